@@ -1,0 +1,3 @@
+//! The `vireo` executable.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Ledger client that verifies receipts and reads against the genesis keys.

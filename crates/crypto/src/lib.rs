@@ -1,0 +1,1 @@
+//! Hashes, signatures, Merkle trees, commitments and zero-knowledge proofs.

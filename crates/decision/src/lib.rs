@@ -1,0 +1,1 @@
+//! The decision committee node, which runs auctions and certifies their outcomes.

@@ -1,0 +1,1 @@
+//! A member's own process: orders, quotes, claim watcher and APIs.

@@ -1,0 +1,1 @@
+//! Local networks, replay, fault injection and history checking.

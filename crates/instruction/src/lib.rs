@@ -1,0 +1,1 @@
+//! The instruction quorum node, which proves and threshold-signs certified decisions.

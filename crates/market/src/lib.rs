@@ -1,0 +1,1 @@
+//! Instruments, prices, accrued interest, orders, quotes and the auction rule.

@@ -1,0 +1,1 @@
+//! Ledger wire types: notes, authorizations, instructions, disputes, receipts and genesis.

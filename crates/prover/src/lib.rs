@@ -1,0 +1,1 @@
+//! Openings, memos, and the construction of instructions, payments and evidence.

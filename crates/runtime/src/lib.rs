@@ -1,0 +1,1 @@
+//! The driver that runs a synchronous core behind sockets, timers, worker threads and a durable log.

@@ -1,0 +1,1 @@
+//! The settlement node: consensus, mempool, header certification and synchronization.

@@ -1,0 +1,1 @@
+//! A settlement node's durable ledger state, receipts and read service.

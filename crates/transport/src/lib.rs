@@ -1,0 +1,1 @@
+//! Authenticated, encrypted messaging with per-peer quotas.

@@ -1,0 +1,1 @@
+//! Workload directories: parsing, validation and seeded generation.
