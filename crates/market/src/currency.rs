@@ -1,0 +1,103 @@
+//! Currencies and the assets that members hold.
+
+use std::{cmp::Ordering, fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    InstrumentId,
+    text_encoding::{ParseError, impl_text_encoding, impl_text_serde},
+};
+
+/// An ISO 4217 currency that has a minor unit. Currencies are ordered by code.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Currency {
+    iso_currency: iso_currency::Currency,
+    minor_digits: u8,
+}
+
+impl Currency {
+    /// Returns the upper-case alphabetic code.
+    pub fn as_str(&self) -> &'static str {
+        self.iso_currency.code()
+    }
+
+    /// Returns the number of decimals of the minor unit: 2 for USD, 0 for JPY, 3 for KWD.
+    pub fn get_minor_digits(self) -> u32 {
+        self.minor_digits.into()
+    }
+}
+
+impl FromStr for Currency {
+    type Err = ParseError;
+
+    /// Parses an alphabetic code in any letter case.
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        iso_currency::Currency::from_code(&text.to_ascii_uppercase())
+            .and_then(|iso_currency| {
+                Some(Self { iso_currency, minor_digits: iso_currency.exponent()?.try_into().ok()? })
+            })
+            .ok_or_else(|| ParseError::new("currency", text, "an ISO 4217 code that has a minor unit"))
+    }
+}
+
+impl Ord for Currency {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.as_str().cmp(other.as_str())
+    }
+}
+
+impl PartialOrd for Currency {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl fmt::Display for Currency {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl fmt::Debug for Currency {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl_text_encoding!(Currency);
+
+/// Cash in one currency, or the face amount of one bond.
+///
+/// Its text form is the currency code or the instrument id. The two cannot collide, because
+/// [`Instrument::validate`](crate::Instrument::validate) refuses a bond whose id is a currency code.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Asset {
+    Currency(Currency),
+    Bond(InstrumentId),
+}
+
+impl Asset {
+    pub fn as_str(&self) -> &str {
+        match self {
+            Self::Currency(currency) => currency.as_str(),
+            Self::Bond(instrument_id) => instrument_id.as_str(),
+        }
+    }
+}
+
+impl FromStr for Asset {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        text.parse().map(Self::Currency).or_else(|_| text.parse().map(Self::Bond))
+    }
+}
+
+impl fmt::Display for Asset {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+impl_text_serde!(Asset);

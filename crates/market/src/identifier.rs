@@ -1,0 +1,74 @@
+//! Validated identifiers of members and instruments.
+
+use std::{borrow::Borrow, fmt, str::FromStr, sync::Arc};
+
+use crate::text_encoding::{ParseError, impl_text_encoding};
+
+/// Maximum length of a member or instrument identifier.
+pub const MAX_IDENTIFIER_BYTES: usize = 64;
+
+fn is_valid_identifier(text: &str) -> bool {
+    (1..=MAX_IDENTIFIER_BYTES).contains(&text.len())
+        && text.trim() == text
+        && !text.chars().any(char::is_control)
+}
+
+macro_rules! define_identifier {
+    ($(#[$documentation:meta])* $name:ident, $kind:literal) => {
+        $(#[$documentation])*
+        ///
+        /// It is case-sensitive, has 1 to [`MAX_IDENTIFIER_BYTES`] bytes, and has no control character and no
+        /// surrounding whitespace. It may contain `/` and `.`, so it is not a file name.
+        #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(Arc<str>);
+
+        impl $name {
+            pub fn as_str(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseError;
+
+            fn from_str(text: &str) -> Result<Self, ParseError> {
+                if !is_valid_identifier(text) {
+                    let expected = "1 to 64 bytes without control characters or surrounding whitespace";
+                    return Err(ParseError::new($kind, text, expected));
+                }
+                Ok(Self(text.into()))
+            }
+        }
+
+        impl Borrow<str> for $name {
+            fn borrow(&self) -> &str {
+                &self.0
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(&self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Debug::fmt(&self.0, formatter)
+            }
+        }
+
+        impl_text_encoding!($name);
+    };
+}
+
+define_identifier!(
+    /// Identifies a bond (usually by ISIN) or a currency pair.
+    InstrumentId,
+    "instrument_id"
+);
+define_identifier!(
+    /// Identifies a dealer or a client.
+    MemberId,
+    "member_id"
+);

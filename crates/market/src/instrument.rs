@@ -1,0 +1,164 @@
+//! Tradable instruments, and the conversion of their quantities and prices to and from market units.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Asset, BondInstrument, Currency, Date, InstrumentId,
+    decimal::{
+        DecimalError, MAX_AMOUNT, PRICE_SCALE_DIGITS, compute_principal, format_amount, format_scaled,
+        parse_amount, parse_scaled, parse_thirty_seconds,
+    },
+};
+
+/// A bond or a currency pair.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Instrument {
+    pub id: InstrumentId,
+    /// The cash currency. For FX this is the quote currency.
+    pub currency: Currency,
+    pub kind: InstrumentKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InstrumentKind {
+    Bond(BondInstrument),
+    Fx { base_currency: Currency },
+}
+
+/// The reason why an instrument's terms are inconsistent, or why it cannot trade on a date.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InstrumentError {
+    #[error("the instrument_id {id} of a bond must not be a currency code")]
+    IdIsCurrencyCode { id: InstrumentId },
+    #[error("base_currency and currency are both {currency}")]
+    IdenticalCurrencies { currency: Currency },
+    #[error("maturity_date {maturity_date} must be after issue_date {issue_date}")]
+    MaturityNotAfterIssue { issue_date: Date, maturity_date: Date },
+    #[error(
+        "the bond has matured: maturity_date {maturity_date} is not after settlement_date {settlement_date}"
+    )]
+    Matured { maturity_date: Date, settlement_date: Date },
+}
+
+impl Instrument {
+    /// Checks that the terms are consistent with each other.
+    pub fn validate(&self) -> Result<(), InstrumentError> {
+        match self.kind {
+            InstrumentKind::Bond(_) if self.id.as_str().parse::<Currency>().is_ok() => {
+                Err(InstrumentError::IdIsCurrencyCode { id: self.id.clone() })
+            }
+            InstrumentKind::Bond(BondInstrument { issue_date, maturity_date, .. })
+                if maturity_date <= issue_date =>
+            {
+                Err(InstrumentError::MaturityNotAfterIssue { issue_date, maturity_date })
+            }
+            InstrumentKind::Fx { base_currency } if base_currency == self.currency => {
+                Err(InstrumentError::IdenticalCurrencies { currency: self.currency })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses a bond that matures on or before `settlement_date`. A when-issued bond trades without accrued
+    /// interest.
+    pub fn check_tradable(&self, settlement_date: Date) -> Result<(), InstrumentError> {
+        match self.kind {
+            InstrumentKind::Bond(BondInstrument { maturity_date, .. })
+                if maturity_date <= settlement_date =>
+            {
+                Err(InstrumentError::Matured { maturity_date, settlement_date })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the asset that the buyer receives: the bond or the base currency.
+    pub fn get_traded_asset(&self) -> Asset {
+        match self.kind {
+            InstrumentKind::Bond(_) => Asset::Bond(self.id.clone()),
+            InstrumentKind::Fx { base_currency } => Asset::Currency(base_currency),
+        }
+    }
+
+    /// Returns the asset that the buyer pays.
+    pub fn get_cash_asset(&self) -> Asset {
+        Asset::Currency(self.currency)
+    }
+
+    /// Returns the decimals of the traded asset's minor unit. A bond's face uses the minor unit of its currency.
+    pub fn get_quantity_digits(&self) -> u32 {
+        match self.kind {
+            InstrumentKind::Bond(_) => self.currency.get_minor_digits(),
+            InstrumentKind::Fx { base_currency } => base_currency.get_minor_digits(),
+        }
+    }
+
+    /// Returns the power of ten that turns a market price into an encoded price. It is at least 8.
+    pub fn get_price_digits(&self) -> u32 {
+        match self.kind {
+            // A bond's price is per 100 of face.
+            InstrumentKind::Bond(_) => PRICE_SCALE_DIGITS - 2,
+            InstrumentKind::Fx { base_currency } => {
+                PRICE_SCALE_DIGITS + self.currency.get_minor_digits() - base_currency.get_minor_digits()
+            }
+        }
+    }
+
+    /// Parses a positive face or base-currency amount and returns it in minor units.
+    pub fn parse_quantity(&self, text: &str) -> Result<u64, DecimalError> {
+        check_positive(parse_amount(text, self.get_quantity_digits())?)
+    }
+
+    /// Parses a positive market price and returns the encoded price. It never rounds.
+    ///
+    /// A bond's price may be in 32nds: `99-16`, `99-16+` or `99-162`.
+    pub fn parse_price(&self, text: &str) -> Result<u64, DecimalError> {
+        let price = match (&self.kind, text.split_once('-')) {
+            (InstrumentKind::Bond(_), Some((whole, ticks))) if !whole.is_empty() => {
+                parse_thirty_seconds(whole, ticks, self.get_price_digits())?
+            }
+            _ => parse_scaled(text, self.get_price_digits())?,
+        };
+        check_positive(price.ok_or(DecimalError::PriceTooLarge)?)
+    }
+
+    /// Formats `quantity` minor units of the traded asset.
+    pub fn format_quantity(&self, quantity: u64) -> String {
+        format_amount(quantity, self.get_quantity_digits())
+    }
+
+    /// Formats an encoded price as an exact decimal market price without trailing zeros.
+    pub fn format_price(&self, price: u64) -> String {
+        format_scaled(price, self.get_price_digits())
+    }
+
+    /// Formats `cash` minor units of the cash currency.
+    pub fn format_cash(&self, cash: u64) -> String {
+        format_amount(cash, self.currency.get_minor_digits())
+    }
+
+    /// Returns the interest accrued on `quantity` at `settlement_date`, in cash minor units. It is zero for FX.
+    pub fn compute_accrued(&self, quantity: u64, settlement_date: Date) -> Result<u64, DecimalError> {
+        match &self.kind {
+            InstrumentKind::Bond(bond) => bond.compute_accrued(quantity, settlement_date),
+            InstrumentKind::Fx { .. } => Ok(0),
+        }
+    }
+
+    /// Returns what the buyer pays for `quantity` at the encoded `price`: principal plus accrued interest.
+    pub fn compute_cash(
+        &self,
+        quantity: u64,
+        price: u64,
+        settlement_date: Date,
+    ) -> Result<u64, DecimalError> {
+        let cash = compute_principal(quantity, price)? + self.compute_accrued(quantity, settlement_date)?;
+        if cash > MAX_AMOUNT { Err(DecimalError::AmountTooLarge) } else { Ok(cash) }
+    }
+}
+
+fn check_positive(value: u64) -> Result<u64, DecimalError> {
+    if value == 0 { Err(DecimalError::Zero) } else { Ok(value) }
+}
