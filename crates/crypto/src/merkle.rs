@@ -1,0 +1,111 @@
+//! Binary Merkle trees whose root binds the leaves, their order and their count.
+//!
+//! A level with an odd number of nodes promotes its last node unchanged. Leaves, inner nodes and the root
+//! use different BLAKE3 keys, so each costs one compression.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Digest;
+
+const LEAF_KEY: &[u8; 32] = b"vireo/merkle/leaf/v1............";
+const NODE_KEY: &[u8; 32] = b"vireo/merkle/node/v1............";
+const ROOT_KEY: &[u8; 32] = b"vireo/merkle/root/v1............";
+
+fn hash_leaf(leaf: &Digest) -> Digest {
+    Digest(blake3::keyed_hash(LEAF_KEY, &leaf.0).into())
+}
+
+fn hash_node(left: &Digest, right: &Digest) -> Digest {
+    Digest(blake3::keyed_hash(NODE_KEY, [left.0, right.0].as_flattened()).into())
+}
+
+fn hash_root(top: &Digest, leaf_count: u32) -> Digest {
+    let mut bytes = [0; 36];
+    bytes[..32].copy_from_slice(&top.0);
+    bytes[32..].copy_from_slice(&leaf_count.to_le_bytes());
+    Digest(blake3::keyed_hash(ROOT_KEY, &bytes).into())
+}
+
+/// A Merkle tree that keeps every level, so that creating a path hashes nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MerkleTree {
+    /// The levels below the top node, starting with the hashed leaves.
+    levels: Vec<Vec<Digest>>,
+    leaf_count: u32,
+    root: Digest,
+}
+
+impl MerkleTree {
+    /// Builds the tree of `leaves`, which may be empty.
+    ///
+    /// # Panics
+    ///
+    /// Panics if there are more than `u32::MAX` leaves.
+    pub fn new(leaves: Vec<Digest>) -> Self {
+        let leaf_count = u32::try_from(leaves.len()).expect("the leaf count fits in u32");
+        let mut level: Vec<Digest> = leaves.into_iter().map(|leaf| hash_leaf(&leaf)).collect();
+        let mut levels = Vec::new();
+        while level.len() > 1 {
+            let (pairs, promoted) = level.as_chunks();
+            let parents = pairs.iter().map(|[left, right]| hash_node(left, right));
+            let parents = parents.chain(promoted.iter().copied()).collect();
+            levels.push(std::mem::replace(&mut level, parents));
+        }
+        Self { levels, leaf_count, root: hash_root(&level.pop().unwrap_or_default(), leaf_count) }
+    }
+
+    /// Returns the root.
+    pub fn get_root(&self) -> Digest {
+        self.root
+    }
+
+    /// Returns the number of leaves.
+    pub fn get_leaf_count(&self) -> usize {
+        self.leaf_count as usize
+    }
+
+    /// Creates the inclusion path of the leaf at `index`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `index` is not less than the leaf count.
+    pub fn create_path(&self, index: usize) -> MerklePath {
+        assert!(index < self.get_leaf_count(), "index {index} is not below leaf_count {}", self.leaf_count);
+        let siblings =
+            self.levels.iter().enumerate().filter_map(|(depth, level)| level.get((index >> depth) ^ 1));
+        MerklePath { index: index as u32, leaf_count: self.leaf_count, siblings: siblings.copied().collect() }
+    }
+}
+
+/// Shows that a leaf is at `index` in a tree of `leaf_count` leaves.
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize,
+)]
+pub struct MerklePath {
+    /// Index of the leaf.
+    pub index: u32,
+    /// Number of leaves in the tree.
+    pub leaf_count: u32,
+    /// Sibling nodes, from the leaf upwards; at most 32 in a valid path.
+    pub siblings: Vec<Digest>,
+}
+
+impl MerklePath {
+    /// Computes the root that this path implies for `leaf`, or `None` if the path is malformed.
+    pub fn compute_root(&self, leaf: &Digest) -> Option<Digest> {
+        if self.index >= self.leaf_count {
+            return None;
+        }
+        let mut siblings = self.siblings.iter();
+        let (mut node, mut index, mut width) = (hash_leaf(leaf), self.index, self.leaf_count);
+        while width > 1 {
+            if index % 2 == 1 {
+                node = hash_node(siblings.next()?, &node);
+            } else if index + 1 < width {
+                node = hash_node(&node, siblings.next()?);
+            }
+            (index, width) = (index / 2, width.div_ceil(2));
+        }
+        siblings.next().is_none().then(|| hash_root(&node, self.leaf_count))
+    }
+}

@@ -1,0 +1,41 @@
+//! Strict decoding of proofs.
+
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::{RistrettoPoint, Scalar};
+
+use super::{Proof, ProofError};
+
+/// Size in bytes of an encoded scalar or point.
+pub(super) const ELEMENT_SIZE: usize = 32;
+
+/// Reads the elements of a proof in order.
+pub(super) struct ProofReader<'a>(&'a [u8]);
+
+impl<'a> ProofReader<'a> {
+    /// Starts reading `proof`, which must have exactly `expected` bytes.
+    pub fn new(proof: &'a Proof, expected: usize) -> Result<Self, ProofError> {
+        let actual = proof.0.len();
+        (actual == expected).then_some(Self(&proof.0)).ok_or(ProofError::InvalidLength { expected, actual })
+    }
+
+    /// Returns the next `size` bytes without consuming them.
+    pub fn peek_bytes(&self, size: usize) -> Result<&'a [u8], ProofError> {
+        self.0.get(..size).ok_or(ProofError::InvalidEncoding)
+    }
+
+    pub fn read_bytes(&mut self, size: usize) -> Result<&'a [u8], ProofError> {
+        self.0.split_off(..size).ok_or(ProofError::InvalidEncoding)
+    }
+
+    pub fn read_element(&mut self) -> Result<[u8; ELEMENT_SIZE], ProofError> {
+        self.read_bytes(ELEMENT_SIZE)?.try_into().map_err(|_| ProofError::InvalidEncoding)
+    }
+
+    pub fn read_point(&mut self) -> Result<RistrettoPoint, ProofError> {
+        CompressedRistretto(self.read_element()?).decompress().ok_or(ProofError::InvalidEncoding)
+    }
+
+    pub fn read_scalar(&mut self) -> Result<Scalar, ProofError> {
+        Scalar::from_canonical_bytes(self.read_element()?).into_option().ok_or(ProofError::InvalidEncoding)
+    }
+}

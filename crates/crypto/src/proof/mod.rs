@@ -1,0 +1,165 @@
+//! Zero-knowledge proofs that committed values are in range and multiply correctly.
+
+mod bulletproofs_plus;
+mod encoding;
+mod relation;
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+pub use self::relation::{MAX_RELATION_PRODUCTS, MAX_RELATION_VALUES, PRICE_SCALE, Product, Relation};
+use crate::{Digest, Opening, Point};
+
+/// The proof system of a network.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum ProofScheme {
+    /// Tari's Bulletproofs+ range proofs, with a sigma protocol for each product.
+    #[default]
+    BulletproofsPlus,
+}
+
+impl ProofScheme {
+    /// Every scheme.
+    pub const ALL: &[Self] = &[Self::BulletproofsPlus];
+
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::BulletproofsPlus => "bulletproofs-plus",
+        }
+    }
+}
+
+impl fmt::Display for ProofScheme {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.get_name())
+    }
+}
+
+/// The text names no [`ProofScheme`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("unknown proof scheme {0:?}: expected one of {names:?}",
+    names = ProofScheme::ALL.iter().map(|scheme| scheme.get_name()).collect::<Vec<_>>())]
+pub struct UnknownProofScheme(String);
+
+impl FromStr for ProofScheme {
+    type Err = UnknownProofScheme;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let scheme = Self::ALL.iter().find(|scheme| scheme.get_name().eq_ignore_ascii_case(text));
+        scheme.copied().ok_or_else(|| UnknownProofScheme(text.to_owned()))
+    }
+}
+
+/// An encoded proof. Its length follows from the scheme and the shape of the relation.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof(pub Vec<u8>);
+
+impl fmt::Debug for Proof {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Proof({} bytes)", self.0.len())
+    }
+}
+
+/// Why a relation cannot be proved, or why a proof is refused. No variant holds a secret.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// The relation exceeds a size limit.
+    #[error(
+        "relation has {value_count} values and {product_count} products; \
+         the limits are {MAX_RELATION_VALUES} and {MAX_RELATION_PRODUCTS}"
+    )]
+    RelationTooLarge { value_count: usize, product_count: usize },
+    /// A product refers to a value that does not exist.
+    #[error("product refers to value {index}, but the relation has {value_count} values")]
+    IndexOutOfBounds { index: usize, value_count: usize },
+    /// A value is negative or too large.
+    #[error("value {index} is outside [0, 2^64)")]
+    ValueOutOfRange { index: usize },
+    /// A product does not hold.
+    #[error("product {index} does not satisfy cash - accrued = round(quantity * price / 10^12)")]
+    ProductMismatch { index: usize },
+    /// The proof is not as long as the relation requires.
+    #[error("proof has {actual} bytes, expected {expected}")]
+    InvalidLength { expected: usize, actual: usize },
+    /// The proof holds a scalar or a point that is not canonically encoded.
+    #[error("proof holds a non-canonical scalar or point")]
+    InvalidEncoding,
+    /// A verification equation does not hold.
+    #[error("proof does not verify")]
+    VerificationFailed,
+}
+
+/// Proves `relation`, in parallel on the current rayon pool. The result depends only on the arguments.
+///
+/// `context` must be a hash that binds the network and every commitment from which the values derive. Schemes
+/// rely on this and need not hash the commitments again; a context that omits one makes proofs forgeable.
+pub fn prove(
+    scheme: ProofScheme,
+    context: &Digest,
+    relation: &Relation<Opening>,
+    rng: &mut impl CryptoRng,
+) -> Result<Proof, ProofError> {
+    let remainders = Zeroizing::new(relation.compute_remainders()?);
+    match scheme {
+        ProofScheme::BulletproofsPlus => bulletproofs_plus::prove(context, relation, &remainders, rng),
+    }
+}
+
+/// Verifies many proofs at once, on the calling thread.
+pub struct ProofBatch(Verifier);
+
+enum Verifier {
+    BulletproofsPlus(bulletproofs_plus::Verifier),
+}
+
+impl ProofBatch {
+    /// Creates an empty batch, which is valid.
+    pub fn new(scheme: ProofScheme) -> Self {
+        Self(match scheme {
+            ProofScheme::BulletproofsPlus => Verifier::BulletproofsPlus(Default::default()),
+        })
+    }
+
+    /// Queues `proof` of `relation`; [`prove`] states what `context` must bind.
+    ///
+    /// An error means that this proof is invalid, and leaves the batch unchanged. Success means nothing
+    /// until [`Self::verify`] succeeds.
+    pub fn add(
+        &mut self,
+        context: &Digest,
+        relation: &Relation<Point>,
+        proof: &Proof,
+    ) -> Result<(), ProofError> {
+        relation.check_shape()?;
+        match &mut self.0 {
+            Verifier::BulletproofsPlus(verifier) => verifier.add(context, relation, proof),
+        }
+    }
+
+    /// Succeeds if every queued proof is valid. Provers must not be able to predict `rng`.
+    pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), ProofError> {
+        match self.0 {
+            Verifier::BulletproofsPlus(verifier) => verifier.verify(rng),
+        }
+    }
+}
