@@ -1,1 +1,35 @@
 //! Ledger wire types: notes, authorizations, instructions, disputes, receipts and genesis.
+//!
+//! Everything here is visible to settlement nodes, so no type holds a price, a quantity or a name.
+//! Every `*_ms` field is on ledger time unless its name says otherwise.
+
+mod bond;
+mod decision;
+mod dispute;
+mod event;
+mod genesis;
+mod header;
+mod instruction;
+pub mod limits;
+mod note;
+mod payment;
+pub mod rpc;
+mod state;
+mod submission;
+mod trade;
+mod trade_values;
+pub mod wire;
+
+pub use bond::*;
+pub use decision::*;
+pub use dispute::*;
+pub use event::*;
+pub use genesis::*;
+pub use header::*;
+pub use instruction::*;
+pub use note::*;
+pub use payment::*;
+pub use state::*;
+pub use submission::*;
+pub use trade::*;
+pub use trade_values::*;

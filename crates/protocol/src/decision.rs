@@ -1,0 +1,81 @@
+//! What a decision committee certifies about an auction. It holds no plaintext and no loser's identity.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Commitment, Digest, MerklePath, Relation, Signature, SignatureBatch, hash};
+
+use crate::{
+    Committed, Genesis, NetworkId, QuorumError, Side, VenueId, compute_margin, header::add_quorum_signatures,
+    limits::DECISION_QUORUM,
+};
+
+/// The winning quote's score: see [`crate::compute_score`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ranking {
+    pub side: Side,
+    pub winner: Commitment,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Decision {
+    pub trade_digest: Digest,
+    pub ranking: Ranking,
+    /// The score of every other eligible quote, sorted by encoding so that the order reveals nothing.
+    pub rivals: Vec<Commitment>,
+}
+
+impl Decision {
+    /// Returns this decision's leaf in the tree that a [`DecisionCertificate`] signs.
+    pub fn compute_digest(&self) -> Digest {
+        hash("vireo/decision", self)
+    }
+
+    /// Returns the number of quotes rounded up to a multiple of four, which hides the exact number.
+    pub fn get_evidence_weight(&self) -> u16 {
+        u16::try_from((self.rivals.len() + 1).next_multiple_of(4)).unwrap_or(u16::MAX)
+    }
+}
+
+/// Appends the requirement that `winner` is no worse than each of `rivals`.
+pub fn append_ranking<T: Committed>(
+    relation: &mut Relation<T>,
+    side: Side,
+    winner: T,
+    rivals: impl IntoIterator<Item = T>,
+) {
+    relation.values.extend(rivals.into_iter().map(|rival| compute_margin(side, winner, rival)));
+}
+
+/// Five of a decision committee's seven signatures over the Merkle root of a batch of decisions.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DecisionCertificate {
+    pub venue: VenueId,
+    pub root: Digest,
+    /// Member indexes in ascending order, with their signatures.
+    pub signatures: Vec<(u8, Signature)>,
+}
+
+impl DecisionCertificate {
+    pub fn compute_signing_digest(network_id: &NetworkId, venue: VenueId, root: &Digest) -> Digest {
+        hash("vireo/decision-batch", &(network_id, venue, root))
+    }
+
+    /// Checks the signer set and adds the signatures to `batch`, which the caller must verify.
+    pub fn add_signatures(&self, genesis: &Genesis, batch: &mut SignatureBatch) -> Result<(), QuorumError> {
+        let venue = genesis.get_venue(self.venue).ok_or(QuorumError::UnknownVenue(self.venue))?;
+        let digest = Self::compute_signing_digest(genesis.get_network_id(), self.venue, &self.root);
+        add_quorum_signatures(&venue.decision_nodes, DECISION_QUORUM, &digest, &self.signatures, batch)
+    }
+}
+
+/// A decision with its path to the root of a certificate that travels beside it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvedDecision {
+    pub decision: Decision,
+    pub path: MerklePath,
+}
+
+impl ProvedDecision {
+    pub fn compute_root(&self) -> Option<Digest> {
+        self.path.compute_root(&self.decision.compute_digest())
+    }
+}

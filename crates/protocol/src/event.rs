@@ -1,0 +1,211 @@
+//! The outcomes of execution. Events determine the whole state, so a node can rebuild it from them alone.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Commitment, Digest, PublicKey, hash};
+
+use crate::{
+    BondBalance, BondChange, LineAssets, Memo, Note, Nullifier, Output, Party, PaymentEffects, Ranking, VenueId,
+    VenueStatus,
+};
+
+/// Identifies one trade and the accounts that it concerns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TradeReference {
+    /// The order's nullifier, which also names the trade's claim.
+    pub nullifier: Nullifier,
+    pub trade_digest: Digest,
+    pub client: PublicKey,
+    pub dealer: PublicKey,
+    pub venue: VenueId,
+}
+
+impl TradeReference {
+    pub fn get_account(&self, party: Party) -> PublicKey {
+        match party {
+            Party::Client => self.client,
+            Party::Dealer => self.dealer,
+        }
+    }
+}
+
+/// The two legs of one line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LineLegs {
+    pub assets: LineAssets,
+    pub quantity: Commitment,
+    pub cash: Commitment,
+}
+
+/// What a trade does to one party's notes at once, whether or not the legs are held in escrow.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PartyEffects {
+    pub spent_notes: Vec<Nullifier>,
+    pub change: Vec<Output>,
+    pub memo: Memo,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TradeEffects {
+    pub reference: TradeReference,
+    pub attempt: u16,
+    pub lines: Vec<LineLegs>,
+    pub client: PartyEffects,
+    pub dealer: PartyEffects,
+}
+
+impl TradeEffects {
+    pub fn get_party(&self, party: Party) -> &PartyEffects {
+        match party {
+            Party::Client => &self.client,
+            Party::Dealer => &self.dealer,
+        }
+    }
+
+    /// Returns the change notes of `party`. Their output indexes follow those of the legs, client first.
+    pub fn list_change_notes(&self, party: Party) -> impl Iterator<Item = Note> {
+        let preceding_count = if party == Party::Dealer { self.client.change.len() } else { 0 };
+        let (owner, nullifier) = (self.reference.get_account(party), self.reference.nullifier);
+        let outputs = self.get_party(party).change.iter().zip(2 * self.lines.len() + preceding_count..);
+        outputs.map(move |(output, index)| output.create_note(owner, nullifier, index))
+    }
+}
+
+/// Returns a note of `owner` for each line's leg that `payer` delivers.
+///
+/// Settlement makes the counterparty the owner, and rejection makes it `payer`.
+pub fn list_leg_notes<'a>(
+    reference: &TradeReference,
+    lines: &'a [LineLegs],
+    payer: Party,
+    owner: Party,
+) -> impl Iterator<Item = Note> + use<'a> {
+    let (owner, nullifier) = (reference.get_account(owner), reference.nullifier);
+    lines.iter().enumerate().map(move |(line_index, line)| {
+        let (asset, commitment) = line.assets.select_leg(payer, line.quantity, line.cash);
+        let output_index = 2 * line_index + usize::from(payer == Party::Dealer);
+        Output { asset, commitment }.create_note(owner, nullifier, output_index)
+    })
+}
+
+/// Why execution refused an item of a valid submission. A refusal moves no note and no bond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the nullifier is already consumed")]
+    DuplicateNullifier,
+    /// The client's authorization, or that of a payment or bond operation.
+    #[error("the authorization has expired")]
+    Expired,
+    #[error("the dealer's quote has expired")]
+    QuoteExpired,
+    /// An input of the client, or of a payment's sender.
+    #[error("an input note is spent or does not exist")]
+    InputSpent,
+    #[error("an input note of the dealer is spent or does not exist")]
+    DealerInputSpent,
+    #[error("the bond account has too little available")]
+    InsufficientBond,
+    #[error("the total of all bonds would exceed its limit")]
+    BondLimitExceeded,
+    #[error("the venue is suspended from making claims")]
+    VenueSuspended,
+    #[error("the venue's pending evidence weight is at its cap")]
+    EvidenceCapReached,
+}
+
+impl Refusal {
+    /// Returns whether an instruction failed only as a claim, and can still settle as proven.
+    pub fn is_claim_throttled(self) -> bool {
+        matches!(self, Self::InsufficientBond | Self::VenueSuspended | Self::EvidenceCapReached)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    /// Final: a proven trade moved all its legs.
+    TradeSettled(TradeEffects),
+    /// The inputs are spent, the change is returned, and the legs are in escrow.
+    ClaimAccepted { effects: TradeEffects, ranking: Ranking, evidence_weight: u16, challenge_deadline_ms: u64 },
+    ClaimChallenged { reference: TradeReference, challenger: PublicKey, response_deadline_ms: u64 },
+    ClaimDefended { reference: TradeReference, challenger: PublicKey },
+    /// Final: the escrow became the payees' notes.
+    ClaimSettled { reference: TradeReference, was_challenged: bool },
+    /// Final: the escrow became the payers' notes, and the bond went to `challenger`.
+    ClaimRejected { reference: TradeReference, challenger: PublicKey },
+    /// Tells the parties of a refusal. A throttled claim has no such event, since its venue sends it again.
+    InstructionRefused { reference: TradeReference, attempt: u16, refusal: Refusal },
+    /// Follows the events of a batch's instructions. It consumes `batch_digest`, so a replay has no effect.
+    BatchExecuted {
+        venue: VenueId,
+        batch_digest: Digest,
+        /// Instruction indexes in ascending order.
+        refusals: Vec<(u16, Refusal)>,
+        bond: BondBalance,
+        status: VenueStatus,
+    },
+    /// Final.
+    PaymentApplied(PaymentEffects),
+    /// Final.
+    BondChanged { nullifier: Nullifier, account: PublicKey, change: BondChange },
+    /// A payment or bond operation failed. It consumes `digest`, the signed digest, so a replay has no effect.
+    OperationRefused { nullifier: Nullifier, digest: Digest, account: PublicKey, refusal: Refusal },
+}
+
+/// A numbered sequence of events that one reader follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Stream {
+    /// Everything that concerns an account's notes or bond, except the bonds of a venue's claims.
+    Account(PublicKey),
+    /// The challenges to a venue's claims, and their outcomes.
+    Disputes(VenueId),
+    /// The execution of a venue's instruction batches.
+    Batches(VenueId),
+}
+
+impl Event {
+    /// Returns the distinct streams that contain this event.
+    pub fn list_streams(&self) -> Vec<Stream> {
+        let list_parties = |trade: &TradeReference| vec![Stream::Account(trade.client), Stream::Account(trade.dealer)];
+        let mut streams = match self {
+            Self::TradeSettled(effects) | Self::ClaimAccepted { effects, .. } => list_parties(&effects.reference),
+            Self::ClaimSettled { reference, .. } | Self::InstructionRefused { reference, .. } => {
+                list_parties(reference)
+            }
+            Self::ClaimChallenged { reference, challenger, .. }
+            | Self::ClaimDefended { reference, challenger }
+            | Self::ClaimRejected { reference, challenger } => {
+                [list_parties(reference), vec![Stream::Account(*challenger), Stream::Disputes(reference.venue)]].concat()
+            }
+            Self::BatchExecuted { venue, .. } => vec![Stream::Batches(*venue)],
+            Self::PaymentApplied(effects) => {
+                let payees = effects.payouts.iter().map(|payout| payout.owner);
+                payees.chain([effects.sender]).map(Stream::Account).collect()
+            }
+            Self::BondChanged { account, .. } | Self::OperationRefused { account, .. } => {
+                vec![Stream::Account(*account)]
+            }
+        };
+        streams.sort_unstable();
+        streams.dedup();
+        streams
+    }
+}
+
+/// An event with its position in each of its streams: a leaf of a block's record tree.
+///
+/// The positions are certified with the event, so a reader detects any omitted event as a gap.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub event: Event,
+    /// Zero-based, in the order of [`Event::list_streams`].
+    pub sequences: Vec<u64>,
+}
+
+impl Record {
+    pub fn compute_digest(&self) -> Digest {
+        hash("vireo/record", self)
+    }
+
+    pub fn list_positions(&self) -> impl Iterator<Item = (Stream, u64)> {
+        self.event.list_streams().into_iter().zip(self.sequences.iter().copied())
+    }
+}

@@ -1,0 +1,177 @@
+//! The public constitution of a network. It names keys and parameters, never members or instruments.
+
+use std::{collections::BTreeSet, ops::Deref};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vireo_crypto::{ProofScheme, PublicKey, define_bytes, hash};
+
+use crate::limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE};
+
+pub const GENESIS_VERSION: u32 = 1;
+
+define_bytes! {
+    /// The hash of a [`GenesisSpec`]. Every signature and proof is bound to it.
+    pub struct NetworkId([u8; 32])
+}
+
+/// An index into [`GenesisSpec::venues`].
+pub type VenueId = u16;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    pub proof_scheme: ProofScheme,
+    pub challenge_window_ms: u64,
+    pub response_window_ms: u64,
+    /// The most that ledger time advances in one block, so that a halt cannot expire a window.
+    pub max_time_step_ms: u64,
+    /// The collateral that a venue locks for each claim.
+    pub claim_bond: u64,
+    /// The collateral that a challenger locks for each challenge.
+    pub challenge_bond: u64,
+    /// How long a forfeit bars its venue from making claims.
+    pub suspension_ms: u64,
+    /// The cap on the evidence weight of all undefended claims, shared equally by the venues.
+    pub max_evidence_weight: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            proof_scheme: ProofScheme::default(),
+            challenge_window_ms: 20_000,
+            response_window_ms: 30_000,
+            max_time_step_ms: 1_000,
+            claim_bond: 1_000,
+            challenge_bond: 100,
+            suspension_ms: 60_000,
+            max_evidence_weight: 720_000,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Venue {
+    pub decision_nodes: [PublicKey; VENUE_COMMITTEE_SIZE],
+    pub instruction_nodes: [PublicKey; VENUE_COMMITTEE_SIZE],
+    /// The FROST group key of the instruction quorum.
+    pub instruction_key: PublicKey,
+    /// The bond account that backs this venue's claims.
+    pub bond_account: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OpeningBond {
+    pub account: PublicKey,
+    pub amount: u64,
+}
+
+/// The unvalidated content of a genesis file.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisSpec {
+    pub version: u32,
+    pub parameters: Parameters,
+    pub settlement_nodes: [PublicKey; SETTLEMENT_NODE_COUNT],
+    pub venues: Vec<Venue>,
+    /// Indexed by [`crate::AssetId::get_issuer_index`].
+    pub issuers: Vec<PublicKey>,
+    /// The agent that holds the collateral behind bond accounts, and signs their top-ups.
+    pub bond_issuer: PublicKey,
+    pub opening_bonds: Vec<OpeningBond>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("genesis version {0} is not supported, expected {GENESIS_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("{field} must be from {min} to {max}, got {actual}")]
+    OutOfRange { field: &'static str, min: u64, max: u64, actual: u64 },
+    #[error("key {key} occurs twice in {field}")]
+    DuplicateKey { field: &'static str, key: PublicKey },
+}
+
+/// A validated [`GenesisSpec`] with its network id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "GenesisSpec", into = "GenesisSpec")]
+pub struct Genesis {
+    network_id: NetworkId,
+    spec: GenesisSpec,
+}
+
+impl Genesis {
+    pub fn get_network_id(&self) -> &NetworkId {
+        &self.network_id
+    }
+
+    pub fn get_venue(&self, venue: VenueId) -> Option<&Venue> {
+        self.venues.get(usize::from(venue))
+    }
+
+    /// Returns the cap on one venue's pending evidence weight.
+    pub fn get_venue_weight_cap(&self) -> u64 {
+        self.parameters.max_evidence_weight / self.venues.len() as u64
+    }
+}
+
+impl Deref for Genesis {
+    type Target = GenesisSpec;
+
+    fn deref(&self) -> &GenesisSpec {
+        &self.spec
+    }
+}
+
+impl From<Genesis> for GenesisSpec {
+    fn from(genesis: Genesis) -> Self {
+        genesis.spec
+    }
+}
+
+impl TryFrom<GenesisSpec> for Genesis {
+    type Error = GenesisError;
+
+    fn try_from(spec: GenesisSpec) -> Result<Self, GenesisError> {
+        const DAY_MS: u64 = 86_400_000;
+        const MAX_BOND: u64 = 1 << 32;
+        if spec.version != GENESIS_VERSION {
+            return Err(GenesisError::UnsupportedVersion(spec.version));
+        }
+        let parameters = &spec.parameters;
+        let bond_total = spec.opening_bonds.iter().fold(0, |total, bond| bond.amount.saturating_add(total));
+        for (field, actual, min, max) in [
+            ("challenge_window_ms", parameters.challenge_window_ms, 1, DAY_MS),
+            ("response_window_ms", parameters.response_window_ms, 1, DAY_MS),
+            ("max_time_step_ms", parameters.max_time_step_ms, 1, DAY_MS),
+            ("suspension_ms", parameters.suspension_ms, 0, DAY_MS),
+            ("claim_bond", parameters.claim_bond, 1, MAX_BOND),
+            ("challenge_bond", parameters.challenge_bond, 1, MAX_BOND),
+            ("the number of venues", spec.venues.len() as u64, 1, VenueId::MAX.into()),
+            ("the number of issuers", spec.issuers.len() as u64, 1, 256),
+            ("the total of opening_bonds", bond_total, 0, i64::MAX as u64),
+        ] {
+            if !(min..=max).contains(&actual) {
+                return Err(GenesisError::OutOfRange { field, min, max, actual });
+            }
+        }
+        let venue_nodes = spec.venues.iter().flat_map(|venue| [&venue.decision_nodes, &venue.instruction_nodes]);
+        check_distinct("the node keys", spec.settlement_nodes.iter().chain(venue_nodes.flatten()))?;
+        check_distinct("the venues' bond accounts", spec.venues.iter().map(|venue| &venue.bond_account))?;
+        check_distinct("opening_bonds", spec.opening_bonds.iter().map(|bond| &bond.account))?;
+        Ok(Self { network_id: NetworkId(hash("vireo/genesis", &spec).0), spec })
+    }
+}
+
+fn check_distinct<'a>(
+    field: &'static str,
+    mut keys: impl Iterator<Item = &'a PublicKey>,
+) -> Result<(), GenesisError> {
+    let mut seen_keys = BTreeSet::new();
+    match keys.find(|key| !seen_keys.insert(**key)) {
+        Some(&key) => Err(GenesisError::DuplicateKey { field, key }),
+        None => Ok(()),
+    }
+}

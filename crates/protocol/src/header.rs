@@ -1,0 +1,158 @@
+//! Post-execution headers, their 11-of-16 certificates, and the receipts that hang from them.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::CryptoRng;
+use vireo_crypto::{Digest, MerklePath, MerkleTree, PublicKey, Signature, SignatureBatch, hash};
+
+use crate::{Genesis, NetworkId, Record, VenueId, limits::SETTLEMENT_QUORUM};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    /// The first block has height 1.
+    pub height: u64,
+    /// The digest of the previous header, or zero at height 1.
+    pub parent: Digest,
+    /// The digest of the consensus block, which names the executed submissions.
+    pub block_digest: Digest,
+    /// The leader's Unix time, which voters checked against their clocks.
+    pub wall_time_ms: u64,
+    pub ledger_time_ms: u64,
+    /// The root of the state tree: see [`crate::StateProof`].
+    pub state_root: Digest,
+    /// A multiset hash of the unspent notes, consumed nullifiers and open claims, for checking a snapshot.
+    pub set_digest: Digest,
+    /// The Merkle root of this block's records.
+    pub record_root: Digest,
+}
+
+impl Header {
+    /// Returns the digest that settlement nodes sign.
+    pub fn compute_digest(&self, network_id: &NetworkId) -> Digest {
+        hash("vireo/header", &(network_id, self))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QuorumError {
+    #[error("a certificate has {actual} signatures, expected {expected}")]
+    WrongSignatureCount { expected: usize, actual: usize },
+    #[error("signer index {0} is repeated, out of order or outside the committee")]
+    InvalidSigner(u8),
+    #[error("venue {0} is not in the genesis file")]
+    UnknownVenue(VenueId),
+    #[error("a signature of the certificate is invalid")]
+    InvalidSignature,
+}
+
+/// Checks that `signatures` come from exactly `quorum` distinct members, and adds them to `batch`.
+pub(crate) fn add_quorum_signatures(
+    members: &[PublicKey],
+    quorum: usize,
+    digest: &Digest,
+    signatures: &[(u8, Signature)],
+    batch: &mut SignatureBatch,
+) -> Result<(), QuorumError> {
+    if signatures.len() != quorum {
+        return Err(QuorumError::WrongSignatureCount { expected: quorum, actual: signatures.len() });
+    }
+    let mut previous_index = None;
+    for &(index, _) in signatures {
+        if usize::from(index) >= members.len() || previous_index >= Some(index) {
+            return Err(QuorumError::InvalidSigner(index));
+        }
+        previous_index = Some(index);
+    }
+    for (index, signature) in signatures {
+        batch.add(&members[usize::from(*index)], digest, signature);
+    }
+    Ok(())
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedHeader {
+    pub header: Header,
+    /// Eleven indexes into the genesis file's settlement nodes, in ascending order, with their signatures.
+    pub signatures: Vec<(u8, Signature)>,
+}
+
+impl CertifiedHeader {
+    pub fn verify(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<(), QuorumError> {
+        let digest = self.header.compute_digest(genesis.get_network_id());
+        let mut batch = SignatureBatch::new();
+        add_quorum_signatures(&genesis.settlement_nodes, SETTLEMENT_QUORUM, &digest, &self.signatures, &mut batch)?;
+        batch.verify(rng).map_err(|_| QuorumError::InvalidSignature)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReceiptError {
+    #[error("the header at height {height} is not certified: {source}")]
+    Uncertified { height: u64, source: QuorumError },
+    #[error("the records do not match record_root at height {height}")]
+    WrongRecords { height: u64 },
+}
+
+impl ReceiptError {
+    fn check_certificate(header: &CertifiedHeader, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<(), Self> {
+        header.verify(genesis, rng).map_err(|source| Self::Uncertified { height: header.header.height, source })
+    }
+
+    fn check_root(header: &Header, root: Option<Digest>) -> Result<(), Self> {
+        if root == Some(header.record_root) { Ok(()) } else { Err(Self::WrongRecords { height: header.height }) }
+    }
+}
+
+/// A record with its path to the `record_root` of a header that travels beside it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvedRecord {
+    pub record: Record,
+    pub path: MerklePath,
+}
+
+impl ProvedRecord {
+    pub fn check_inclusion(&self, header: &Header) -> Result<(), ReceiptError> {
+        ReceiptError::check_root(header, self.path.compute_root(&self.record.compute_digest()))
+    }
+}
+
+/// Proof of one event that anyone can verify offline from the genesis file.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub certificate: Arc<CertifiedHeader>,
+    pub proved: ProvedRecord,
+}
+
+impl Receipt {
+    pub fn get_header(&self) -> &Header {
+        &self.certificate.header
+    }
+
+    pub fn get_event(&self) -> &crate::Event {
+        &self.proved.record.event
+    }
+
+    pub fn verify(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<(), ReceiptError> {
+        self.proved.check_inclusion(self.get_header())?;
+        ReceiptError::check_certificate(&self.certificate, genesis, rng)
+    }
+}
+
+/// All the records of one block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedBlock {
+    pub certificate: CertifiedHeader,
+    pub records: Vec<Record>,
+}
+
+impl CertifiedBlock {
+    pub fn verify(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<(), ReceiptError> {
+        ReceiptError::check_certificate(&self.certificate, genesis, rng)?;
+        ReceiptError::check_root(&self.certificate.header, Some(build_record_tree(&self.records).get_root()))
+    }
+}
+
+pub fn build_record_tree(records: &[Record]) -> MerkleTree {
+    MerkleTree::new(records.iter().map(Record::compute_digest).collect())
+}

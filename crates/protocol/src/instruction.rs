@@ -1,0 +1,72 @@
+//! The threshold-signed batches in which a venue asks the ledger to settle trades.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vireo_crypto::{Digest, Proof, Signature, hash};
+
+use crate::{DecisionCertificate, NetworkId, ProvedDecision, Trade, VenueId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// Settles after the challenge window, backed by a bond.
+    Optimistic,
+    /// Settles at once, backed by evidence.
+    Proven,
+}
+
+/// What shows that a trade is the right outcome of its auction.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Backing {
+    /// The venue posts a bond, and can defend the claim with evidence of at most `evidence_weight`.
+    Claim { evidence_weight: u16 },
+    /// The decision's certificate is in [`InstructionBatch::certificates`].
+    Evidence(ProvedDecision),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Instruction {
+    pub trade: Trade,
+    pub backing: Backing,
+}
+
+/// The part of an instruction that the instruction quorum signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InstructionSummary {
+    pub trade_digest: Digest,
+    /// The evidence weight of a claim, or `None` for a proven instruction.
+    pub claim_weight: Option<u16>,
+}
+
+impl Instruction {
+    pub fn compute_summary(&self) -> InstructionSummary {
+        let claim_weight = match self.backing {
+            Backing::Claim { evidence_weight } => Some(evidence_weight),
+            Backing::Evidence(_) => None,
+        };
+        InstructionSummary { trade_digest: self.trade.compute_digest(), claim_weight }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InstructionBatch {
+    pub venue: VenueId,
+    pub instructions: Vec<Instruction>,
+    /// Exactly the certificates that the proven instructions need.
+    pub certificates: Vec<DecisionCertificate>,
+    /// The quorum's FROST signature over [`compute_batch_digest`].
+    pub signature: Signature,
+    /// For each instruction in order: its [`crate::TradeValues`], then its ranking if it is proven.
+    pub proof: Proof,
+}
+
+/// Returns the digest that the quorum signs. It omits the proof, so that signing and proving overlap.
+pub fn compute_batch_digest(network_id: &NetworkId, venue: VenueId, summaries: &[InstructionSummary]) -> Digest {
+    hash("vireo/instruction-batch", &(network_id, venue, summaries))
+}
+
+/// Returns the proof context, which binds every commitment that the batch's relation is derived from.
+pub fn compute_batch_context(batch_digest: &Digest, instructions: &[Instruction]) -> Digest {
+    let backings: Vec<&Backing> = instructions.iter().map(|instruction| &instruction.backing).collect();
+    hash("vireo/instruction-proof", &(batch_digest, backings))
+}

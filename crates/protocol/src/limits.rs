@@ -1,0 +1,26 @@
+//! Committee sizes, and the bounds that the ledger enforces on every submission.
+
+pub const SETTLEMENT_NODE_COUNT: usize = 16;
+pub const SETTLEMENT_QUORUM: usize = 11;
+/// The number of settlement nodes that may crash or lie.
+pub const SETTLEMENT_FAULT_BOUND: usize = SETTLEMENT_NODE_COUNT - SETTLEMENT_QUORUM;
+
+/// The size of a decision committee, and also of an instruction quorum.
+pub const VENUE_COMMITTEE_SIZE: usize = 7;
+pub const DECISION_QUORUM: usize = 5;
+pub const INSTRUCTION_THRESHOLD: usize = 3;
+
+pub const MAX_LINES_PER_ORDER: usize = 128;
+pub const MAX_QUOTES_PER_ORDER: usize = 64;
+pub const MAX_VENUES_PER_ORDER: usize = 2;
+/// Applies to an order, a quote and a payment separately.
+pub const MAX_INPUT_NOTES: usize = 1024;
+pub const MAX_OUTPUTS_PER_PAYMENT: usize = 4096;
+pub const MAX_INSTRUCTIONS_PER_BATCH: usize = 512;
+pub const MAX_EVIDENCE_PER_BATCH: usize = 512;
+pub const MAX_CHALLENGES_PER_BATCH: usize = 4096;
+/// The number of range-proved values in one submission.
+pub const MAX_PROVED_VALUES: usize = 8192;
+pub const MAX_SUBMISSION_BYTES: usize = 8 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+pub const MAX_CURSORS_PER_READ: usize = 8192;

@@ -1,0 +1,78 @@
+//! Certified reads of the state tree.
+//!
+//! The tree is a binary Merkle trie over the bits of [`StateKey::compute_path`], most significant first. An
+//! empty subtree hashes to zero, a subtree with one entry to [`hash_state_leaf`], and any other to
+//! [`hash_state_branch`]. It has an entry for each stream, bond account and venue, and none for a note.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Digest, PublicKey, hash};
+
+use crate::{BondBalance, Stream, VenueId, VenueStatus};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum StateKey {
+    RecordCount(Stream),
+    Bond(PublicKey),
+    Venue(VenueId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StateValue {
+    RecordCount(u64),
+    Bond(BondBalance),
+    Venue(VenueStatus),
+}
+
+impl StateKey {
+    pub fn compute_path(&self) -> Digest {
+        hash("vireo/state-key", self)
+    }
+}
+
+/// Returns whether `path` descends into the right child of a branch at `depth`, which is below 256.
+pub fn is_right_child(path: &Digest, depth: usize) -> bool {
+    path.0[depth / 8] & (0x80 >> (depth % 8)) != 0
+}
+
+pub fn hash_state_leaf(path: &Digest, value: &StateValue) -> Digest {
+    hash("vireo/state-leaf", &(path, value))
+}
+
+pub fn hash_state_branch(left: &Digest, right: &Digest) -> Digest {
+    hash("vireo/state-branch", &(left, right))
+}
+
+/// Shows the value of one key, or that it has none.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateProof {
+    /// The sibling at each branch on the key's path, from the root down.
+    pub siblings: Vec<Digest>,
+    /// The path and value of the leaf at which the descent ends, or `None` at an empty subtree.
+    pub leaf: Option<(Digest, StateValue)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the proof of {key:?} does not match state_root {state_root}")]
+pub struct InvalidStateProof {
+    pub key: StateKey,
+    pub state_root: Digest,
+}
+
+impl StateProof {
+    pub fn verify(&self, key: StateKey, state_root: Digest) -> Result<Option<StateValue>, InvalidStateProof> {
+        let error = InvalidStateProof { key, state_root };
+        if self.siblings.len() > 256 {
+            return Err(error);
+        }
+        let path = key.compute_path();
+        let terminal = self.leaf.map(|(leaf_path, value)| hash_state_leaf(&leaf_path, &value)).unwrap_or_default();
+        let root = self.siblings.iter().enumerate().rfold(terminal, |child, (depth, sibling)| {
+            let (left, right) = if is_right_child(&path, depth) { (sibling, &child) } else { (&child, sibling) };
+            hash_state_branch(left, right)
+        });
+        if root != state_root {
+            return Err(error);
+        }
+        Ok(self.leaf.filter(|(leaf_path, _)| *leaf_path == path).map(|(_, value)| value))
+    }
+}

@@ -1,0 +1,144 @@
+//! What a client and a dealer sign, and the hidden statement that joins the two.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vireo_crypto::{Commitment, Digest, PublicKey, Signature, hash};
+
+use crate::{AssetId, InputNote, Memo, NetworkId, Nullifier, VenueId};
+
+/// The client's side of a line: a buyer receives the traded asset and pays cash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Side {
+    Buy,
+    Sell,
+}
+
+/// One of the two parties of a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Party {
+    Client,
+    Dealer,
+}
+
+impl Party {
+    pub fn get_counterparty(self) -> Self {
+        match self {
+            Self::Client => Self::Dealer,
+            Self::Dealer => Self::Client,
+        }
+    }
+}
+
+/// Who delivers which asset on one line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LineAssets {
+    pub side: Side,
+    pub traded_asset: AssetId,
+    pub cash_asset: AssetId,
+}
+
+impl LineAssets {
+    /// Returns the asset that `payer` delivers, and whichever of `quantity` and `cash` is its amount.
+    pub fn select_leg<T>(&self, payer: Party, quantity: T, cash: T) -> (AssetId, T) {
+        match (self.side, payer) {
+            (Side::Buy, Party::Client) | (Side::Sell, Party::Dealer) => (self.cash_asset, cash),
+            (Side::Sell, Party::Client) | (Side::Buy, Party::Dealer) => (self.traded_asset, quantity),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderLine {
+    pub assets: LineAssets,
+    pub quantity: Commitment,
+    pub accrued: Commitment,
+    /// An order without a limit commits to `u64::MAX` (buy) or zero (sell), so the two look alike.
+    pub limit: Commitment,
+}
+
+/// A client's authority for one attempt at an order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderAuthorization {
+    pub client: PublicKey,
+    /// A keyed hash of the client's order id, equal for all attempts.
+    pub order_tag: Digest,
+    pub attempt: u16,
+    pub inputs: Vec<InputNote>,
+    pub lines: Vec<OrderLine>,
+    pub venues: Vec<VenueId>,
+    pub is_claim_allowed: bool,
+    /// The ledger honours this authorization while `ledger_time_ms < expiry_ms`.
+    pub expiry_ms: u64,
+    /// A salted hash of the terms that only the venue checks, such as the named dealers.
+    pub terms_digest: Digest,
+}
+
+impl OrderAuthorization {
+    /// Returns the digest that the client signs, and that each quote refers to.
+    pub fn compute_digest(&self, network_id: &NetworkId) -> Digest {
+        hash("vireo/order", &(network_id, self))
+    }
+
+    pub fn compute_nullifier(&self, network_id: &NetworkId) -> Nullifier {
+        compute_order_nullifier(network_id, &self.client, &self.order_tag)
+    }
+}
+
+/// Depends on neither venue, attempt nor notes, so that a retry or a second path collides with it.
+pub fn compute_order_nullifier(network_id: &NetworkId, client: &PublicKey, order_tag: &Digest) -> Nullifier {
+    Nullifier(hash("vireo/order-nullifier", &(network_id, client, order_tag)).0)
+}
+
+/// A dealer's authority to trade one order attempt at committed prices.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuoteAuthorization {
+    pub dealer: PublicKey,
+    /// One commitment for each line of the order.
+    pub prices: Vec<Commitment>,
+    pub inputs: Vec<InputNote>,
+    /// The ledger honours this authorization while `ledger_time_ms < expiry_ms`.
+    pub expiry_ms: u64,
+    /// A salted hash of the dealer's memo key, so that no coordinator can replace it.
+    pub terms_digest: Digest,
+}
+
+impl QuoteAuthorization {
+    /// Returns the digest that the dealer signs.
+    pub fn compute_digest(&self, order_digest: &Digest) -> Digest {
+        hash("vireo/quote", &(order_digest, self))
+    }
+}
+
+/// An authorization with its owner's signature over the authorization's digest.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Signed<T> {
+    pub body: T,
+    pub signature: Signature,
+}
+
+/// The hidden statement of a match. The ledger derives the change, so it is not listed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Trade {
+    pub order: Signed<OrderAuthorization>,
+    pub quote: Signed<QuoteAuthorization>,
+    /// Principal plus accrued interest, for each line.
+    pub cash: Vec<Commitment>,
+    pub client_memo: Memo,
+    pub dealer_memo: Memo,
+}
+
+impl Trade {
+    /// Returns the digest that a decision certificate and an instruction signature cover.
+    pub fn compute_digest(&self) -> Digest {
+        hash("vireo/trade", self)
+    }
+
+    pub fn get_inputs(&self, party: Party) -> &[InputNote] {
+        match party {
+            Party::Client => &self.order.body.inputs,
+            Party::Dealer => &self.quote.body.inputs,
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The arithmetic of a trade, written once for the ledger (`T = Point`) and the prover (`T = Opening`).
+
+use std::ops::{Add, Sub};
+
+use vireo_crypto::{InvalidCommitment, Point, Product, Relation};
+
+use crate::{AssetId, InputNote, LineAssets, Party, Side, Trade, list_input_assets, sum_inputs};
+
+/// A commitment or its opening.
+pub trait Committed: Copy + Default + Add<Output = Self> + Sub<Output = Self> {}
+
+impl<T: Copy + Default + Add<Output = T> + Sub<Output = T>> Committed for T {}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LineValues<T> {
+    pub assets: LineAssets,
+    pub quantity: T,
+    pub accrued: T,
+    pub limit: T,
+    pub price: T,
+    pub cash: T,
+}
+
+/// Every hidden value of a trade.
+#[derive(Clone, Debug)]
+pub struct TradeValues<T> {
+    pub lines: Vec<LineValues<T>>,
+    /// The client's inputs minus its legs, in the order of [`list_input_assets`].
+    pub client_change: Vec<(AssetId, T)>,
+    pub dealer_change: Vec<(AssetId, T)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TradeError {
+    #[error("a trade has {line_count} lines, {price_count} prices and {cash_count} cash commitments")]
+    LineCountMismatch { line_count: usize, price_count: usize, cash_count: usize },
+    #[error("the {payer:?} delivers asset {asset} but has no input note of it")]
+    MissingInput { payer: Party, asset: AssetId },
+    #[error(transparent)]
+    InvalidCommitment(#[from] InvalidCommitment),
+}
+
+/// Returns `funding` (the total of `inputs` for each asset) minus the legs that `payer` delivers.
+pub fn compute_change<T: Committed>(
+    payer: Party,
+    inputs: &[InputNote],
+    funding: &[T],
+    lines: &[LineValues<T>],
+) -> Result<Vec<(AssetId, T)>, TradeError> {
+    let mut change: Vec<_> = list_input_assets(inputs).into_iter().zip(funding.iter().copied()).collect();
+    for line in lines {
+        let (asset, amount) = line.assets.select_leg(payer, line.quantity, line.cash);
+        let entry = change.iter_mut().find(|(input_asset, _)| *input_asset == asset);
+        let (_, balance) = entry.ok_or(TradeError::MissingInput { payer, asset })?;
+        *balance = *balance - amount;
+    }
+    Ok(change)
+}
+
+/// Returns the value by which quotes are ranked, and the side that says which direction is better.
+///
+/// For one line it is the price. For a package it is the net cash that the client pays in the currency of the
+/// first line, which ranks like a buyer's price.
+///
+/// # Panics
+///
+/// If `lines` is empty.
+pub fn compute_score<T: Committed>(lines: &[LineValues<T>]) -> (Side, T) {
+    if let [line] = lines {
+        return (line.assets.side, line.price);
+    }
+    let currency = lines[0].assets.cash_asset;
+    let ranked_lines = lines.iter().filter(|line| line.assets.cash_asset == currency);
+    let net_cash = ranked_lines.fold(T::default(), |total, line| match line.assets.side {
+        Side::Buy => total + line.cash,
+        Side::Sell => total - line.cash,
+    });
+    (Side::Buy, net_cash)
+}
+
+/// Returns how much better `value` is than `bound` for a client on `side`. It is negative if `value` is worse.
+pub fn compute_margin<T: Committed>(side: Side, value: T, bound: T) -> T {
+    match side {
+        Side::Buy => bound - value,
+        Side::Sell => value - bound,
+    }
+}
+
+impl<T: Committed> TradeValues<T> {
+    /// Appends what the ledger requires of every trade: exact cash, a price within the limit, and no
+    /// negative leg or change. Balance holds by construction, because change is inputs minus legs.
+    pub fn append_to(&self, relation: &mut Relation<T>) {
+        for line in &self.lines {
+            let first = relation.values.len();
+            let limit_margin = compute_margin(line.assets.side, line.price, line.limit);
+            relation.values.extend([line.quantity, line.price, line.cash, line.accrued, limit_margin]);
+            relation.products.push(Product { quantity: first, price: first + 1, cash: first + 2, accrued: first + 3 });
+        }
+        relation.values.extend(self.client_change.iter().chain(&self.dealer_change).map(|(_, change)| *change));
+    }
+}
+
+impl Trade {
+    pub fn decompress_values(&self) -> Result<TradeValues<Point>, TradeError> {
+        let (order_lines, prices) = (&self.order.body.lines, &self.quote.body.prices);
+        if prices.len() != order_lines.len() || self.cash.len() != order_lines.len() {
+            return Err(TradeError::LineCountMismatch {
+                line_count: order_lines.len(),
+                price_count: prices.len(),
+                cash_count: self.cash.len(),
+            });
+        }
+        let mut lines = Vec::with_capacity(order_lines.len());
+        for ((line, price), cash) in order_lines.iter().zip(prices).zip(&self.cash) {
+            lines.push(LineValues {
+                assets: line.assets,
+                quantity: line.quantity.decompress()?,
+                accrued: line.accrued.decompress()?,
+                limit: line.limit.decompress()?,
+                price: price.decompress()?,
+                cash: cash.decompress()?,
+            });
+        }
+        let compute_party_change = |party| {
+            let inputs = self.get_inputs(party);
+            compute_change(party, inputs, &sum_inputs(inputs)?, &lines)
+        };
+        let client_change = compute_party_change(Party::Client)?;
+        let dealer_change = compute_party_change(Party::Dealer)?;
+        Ok(TradeValues { lines, client_change, dealer_change })
+    }
+}

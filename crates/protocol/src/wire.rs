@@ -1,0 +1,93 @@
+//! Typed messages between authenticated peers, independent of any socket.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use vireo_crypto::PublicKey;
+
+/// Identifies the type of a payload. The numbers are part of the wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum Channel {
+    /// Readiness probes, which the runtime answers for every process.
+    Status = 0,
+    LedgerRequest = 1,
+    LedgerResponse = 2,
+    SettlementPeer = 3,
+    ToVenue = 4,
+    ToMember = 5,
+    DecisionPeer = 6,
+    ToInstruction = 7,
+    InstructionPeer = 8,
+    KeyGeneration = 9,
+    GatewayRequest = 10,
+    GatewayResponse = 11,
+    IssuerRequest = 12,
+    IssuerResponse = 13,
+}
+
+/// A type that travels on exactly one channel.
+pub trait Message: BorshSerialize + BorshDeserialize {
+    const CHANNEL: Channel;
+}
+
+/// An encoded message with its authenticated sender (inbound) or its recipient (outbound).
+#[derive(Clone)]
+pub struct Envelope {
+    pub peer: PublicKey,
+    pub channel: Channel,
+    pub payload: Bytes,
+}
+
+/// Omits the decoder's own message, which can quote the payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("payload of {byte_count} bytes on channel {channel:?} is not a valid {expected:?} message")]
+pub struct DecodeError {
+    pub channel: Channel,
+    pub expected: Channel,
+    pub byte_count: usize,
+}
+
+impl Envelope {
+    pub fn new<M: Message>(peer: PublicKey, message: &M) -> Self {
+        Self { peer, channel: M::CHANNEL, payload: encode(message).into() }
+    }
+
+    pub fn decode<M: Message>(&self) -> Result<M, DecodeError> {
+        let error = DecodeError { channel: self.channel, expected: M::CHANNEL, byte_count: self.payload.len() };
+        if self.channel != M::CHANNEL {
+            return Err(error);
+        }
+        borsh::from_slice(&self.payload).map_err(|_| error)
+    }
+}
+
+impl std::fmt::Debug for Envelope {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Envelope({}, {:?}, {} bytes)", self.peer, self.channel, self.payload.len())
+    }
+}
+
+/// Returns the canonical encoding of `value`.
+pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    borsh::to_vec(value).expect("encoding into memory cannot fail")
+}
+
+/// Messages that a core has sent. Delivery is best effort: a message may be lost or delayed.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    pub envelopes: Vec<Envelope>,
+}
+
+impl Outbox {
+    pub fn send<M: Message>(&mut self, peer: PublicKey, message: &M) {
+        self.envelopes.push(Envelope::new(peer, message));
+    }
+
+    /// Sends `message` to each of `peers`, encoding it once.
+    pub fn broadcast<M: Message>(&mut self, peers: impl IntoIterator<Item = PublicKey>, message: &M) {
+        let payload = Bytes::from(encode(message));
+        let create_envelope = |peer| Envelope { peer, channel: M::CHANNEL, payload: payload.clone() };
+        self.envelopes.extend(peers.into_iter().map(create_envelope));
+    }
+}
