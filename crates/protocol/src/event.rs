@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Digest, PublicKey, hash};
 
 use crate::{
-    BondBalance, BondChange, LineAssets, Memo, Note, Nullifier, Output, Party, PaymentEffects, Ranking, VenueId,
-    VenueStatus,
+    BondBalance, BondChange, LineAssets, Memo, Note, Nullifier, Output, Party, PaymentEffects, Ranking,
+    VenueId, VenueStatus,
 };
 
 /// Identifies one trade and the accounts that it concerns.
@@ -124,15 +124,37 @@ pub enum Event {
     /// Final: a proven trade moved all its legs.
     TradeSettled(TradeEffects),
     /// The inputs are spent, the change is returned, and the legs are in escrow.
-    ClaimAccepted { effects: TradeEffects, ranking: Ranking, evidence_weight: u16, challenge_deadline_ms: u64 },
-    ClaimChallenged { reference: TradeReference, challenger: PublicKey, response_deadline_ms: u64 },
-    ClaimDefended { reference: TradeReference, challenger: PublicKey },
+    ClaimAccepted {
+        effects: TradeEffects,
+        ranking: Ranking,
+        evidence_weight: u16,
+        challenge_deadline_ms: u64,
+    },
+    ClaimChallenged {
+        reference: TradeReference,
+        challenger: PublicKey,
+        response_deadline_ms: u64,
+    },
+    ClaimDefended {
+        reference: TradeReference,
+        challenger: PublicKey,
+    },
     /// Final: the escrow became the payees' notes.
-    ClaimSettled { reference: TradeReference, was_challenged: bool },
+    ClaimSettled {
+        reference: TradeReference,
+        was_challenged: bool,
+    },
     /// Final: the escrow became the payers' notes, and the bond went to `challenger`.
-    ClaimRejected { reference: TradeReference, challenger: PublicKey },
+    ClaimRejected {
+        reference: TradeReference,
+        challenger: PublicKey,
+    },
     /// Tells the parties of a refusal. A throttled claim has no such event, since its venue sends it again.
-    InstructionRefused { reference: TradeReference, attempt: u16, refusal: Refusal },
+    InstructionRefused {
+        reference: TradeReference,
+        attempt: u16,
+        refusal: Refusal,
+    },
     /// Follows the events of a batch's instructions. It consumes `batch_digest`, so a replay has no effect.
     BatchExecuted {
         venue: VenueId,
@@ -145,9 +167,18 @@ pub enum Event {
     /// Final.
     PaymentApplied(PaymentEffects),
     /// Final.
-    BondChanged { nullifier: Nullifier, account: PublicKey, change: BondChange },
+    BondChanged {
+        nullifier: Nullifier,
+        account: PublicKey,
+        change: BondChange,
+    },
     /// A payment or bond operation failed. It consumes `digest`, the signed digest, so a replay has no effect.
-    OperationRefused { nullifier: Nullifier, digest: Digest, account: PublicKey, refusal: Refusal },
+    OperationRefused {
+        nullifier: Nullifier,
+        digest: Digest,
+        account: PublicKey,
+        refusal: Refusal,
+    },
 }
 
 /// A numbered sequence of events that one reader follows.
@@ -164,17 +195,22 @@ pub enum Stream {
 impl Event {
     /// Returns the distinct streams that contain this event.
     pub fn list_streams(&self) -> Vec<Stream> {
-        let list_parties = |trade: &TradeReference| vec![Stream::Account(trade.client), Stream::Account(trade.dealer)];
+        let list_parties =
+            |trade: &TradeReference| vec![Stream::Account(trade.client), Stream::Account(trade.dealer)];
         let mut streams = match self {
-            Self::TradeSettled(effects) | Self::ClaimAccepted { effects, .. } => list_parties(&effects.reference),
+            Self::TradeSettled(effects) | Self::ClaimAccepted { effects, .. } => {
+                list_parties(&effects.reference)
+            }
             Self::ClaimSettled { reference, .. } | Self::InstructionRefused { reference, .. } => {
                 list_parties(reference)
             }
             Self::ClaimChallenged { reference, challenger, .. }
             | Self::ClaimDefended { reference, challenger }
-            | Self::ClaimRejected { reference, challenger } => {
-                [list_parties(reference), vec![Stream::Account(*challenger), Stream::Disputes(reference.venue)]].concat()
-            }
+            | Self::ClaimRejected { reference, challenger } => [
+                list_parties(reference),
+                vec![Stream::Account(*challenger), Stream::Disputes(reference.venue)],
+            ]
+            .concat(),
             Self::BatchExecuted { venue, .. } => vec![Stream::Batches(*venue)],
             Self::PaymentApplied(effects) => {
                 let payees = effects.payouts.iter().map(|payout| payout.owner);

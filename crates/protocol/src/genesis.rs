@@ -157,7 +157,8 @@ impl TryFrom<GenesisSpec> for Genesis {
                 return Err(GenesisError::OutOfRange { field, min, max, actual });
             }
         }
-        let venue_nodes = spec.venues.iter().flat_map(|venue| [&venue.decision_nodes, &venue.instruction_nodes]);
+        let venue_nodes =
+            spec.venues.iter().flat_map(|venue| [&venue.decision_nodes, &venue.instruction_nodes]);
         check_distinct("the node keys", spec.settlement_nodes.iter().chain(venue_nodes.flatten()))?;
         check_distinct("the venues' bond accounts", spec.venues.iter().map(|venue| &venue.bond_account))?;
         check_distinct("opening_bonds", spec.opening_bonds.iter().map(|bond| &bond.account))?;

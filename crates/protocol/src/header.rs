@@ -81,7 +81,13 @@ impl CertifiedHeader {
     pub fn verify(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<(), QuorumError> {
         let digest = self.header.compute_digest(genesis.get_network_id());
         let mut batch = SignatureBatch::new();
-        add_quorum_signatures(&genesis.settlement_nodes, SETTLEMENT_QUORUM, &digest, &self.signatures, &mut batch)?;
+        add_quorum_signatures(
+            &genesis.settlement_nodes,
+            SETTLEMENT_QUORUM,
+            &digest,
+            &self.signatures,
+            &mut batch,
+        )?;
         batch.verify(rng).map_err(|_| QuorumError::InvalidSignature)
     }
 }
@@ -95,12 +101,22 @@ pub enum ReceiptError {
 }
 
 impl ReceiptError {
-    fn check_certificate(header: &CertifiedHeader, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<(), Self> {
-        header.verify(genesis, rng).map_err(|source| Self::Uncertified { height: header.header.height, source })
+    fn check_certificate(
+        header: &CertifiedHeader,
+        genesis: &Genesis,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), Self> {
+        header
+            .verify(genesis, rng)
+            .map_err(|source| Self::Uncertified { height: header.header.height, source })
     }
 
     fn check_root(header: &Header, root: Option<Digest>) -> Result<(), Self> {
-        if root == Some(header.record_root) { Ok(()) } else { Err(Self::WrongRecords { height: header.height }) }
+        if root == Some(header.record_root) {
+            Ok(())
+        } else {
+            Err(Self::WrongRecords { height: header.height })
+        }
     }
 }
 

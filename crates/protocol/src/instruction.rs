@@ -6,7 +6,9 @@ use vireo_crypto::{Digest, Proof, Signature, hash};
 
 use crate::{DecisionCertificate, NetworkId, ProvedDecision, Trade, VenueId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
     /// Settles after the challenge window, backed by a bond.
@@ -61,7 +63,11 @@ pub struct InstructionBatch {
 }
 
 /// Returns the digest that the quorum signs. It omits the proof, so that signing and proving overlap.
-pub fn compute_batch_digest(network_id: &NetworkId, venue: VenueId, summaries: &[InstructionSummary]) -> Digest {
+pub fn compute_batch_digest(
+    network_id: &NetworkId,
+    venue: VenueId,
+    summaries: &[InstructionSummary],
+) -> Digest {
     hash("vireo/instruction-batch", &(network_id, venue, summaries))
 }
 

@@ -61,7 +61,8 @@ impl Output {
     ///
     /// If `output_index` exceeds `u16::MAX`, which the ledger's limits exclude.
     pub fn create_note(&self, owner: PublicKey, nullifier: Nullifier, output_index: usize) -> Note {
-        let output_index = u16::try_from(output_index).expect("output_index is bounded by the ledger's limits");
+        let output_index =
+            u16::try_from(output_index).expect("output_index is bounded by the ledger's limits");
         let origin = NoteOrigin { nullifier, output_index };
         Note { owner, body: InputNote { asset: self.asset, commitment: self.commitment, origin } }
     }

@@ -45,7 +45,11 @@ impl PaymentAuthorization {
     }
 }
 
-pub fn compute_payment_nullifier(network_id: &NetworkId, sender: &PublicKey, payment_tag: &Digest) -> Nullifier {
+pub fn compute_payment_nullifier(
+    network_id: &NetworkId,
+    sender: &PublicKey,
+    payment_tag: &Digest,
+) -> Nullifier {
     Nullifier(hash("vireo/payment-nullifier", &(network_id, sender, payment_tag)).0)
 }
 
@@ -76,7 +80,12 @@ impl PaymentEffects {
         let payouts = self.payouts.iter().skip(usize::from(self.kind == PaymentKind::Withdrawal));
         payouts.map(move |payout| {
             let outputs = payout.outputs.iter().zip(&mut output_indexes);
-            (payout, outputs.map(|(output, index)| output.create_note(payout.owner, self.nullifier, index)).collect())
+            (
+                payout,
+                outputs
+                    .map(|(output, index)| output.create_note(payout.owner, self.nullifier, index))
+                    .collect(),
+            )
         })
     }
 }

@@ -40,10 +40,18 @@ pub struct Cursor {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
     /// The records from `cursors` on, in ledger order. Without `with_counts` the node waits until there is one.
-    Records { cursors: Vec<Cursor>, max_record_count: u32, with_counts: bool },
-    State { keys: Vec<StateKey> },
+    Records {
+        cursors: Vec<Cursor>,
+        max_record_count: u32,
+        with_counts: bool,
+    },
+    State {
+        keys: Vec<StateKey>,
+    },
     /// Consecutive blocks from `first_height` on. The node waits until there is one.
-    Blocks { first_height: u64 },
+    Blocks {
+        first_height: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,9 +69,13 @@ impl Message for LedgerResponse {
 pub enum SubmitStatus {
     /// The node has verified and synced the submission, or has already executed it.
     Stored,
-    Busy { retry_after_ms: u32 },
+    Busy {
+        retry_after_ms: u32,
+    },
     /// The submission is invalid, or cannot have any effect.
-    Invalid { reason: String },
+    Invalid {
+        reason: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,7 +95,10 @@ pub struct ProvedState {
 pub enum ReadResult {
     /// `blocks` is a prefix of the requested records, cut at `max_record_count` or at the node's size limit.
     /// `counts` proves [`StateKey::RecordCount`] for each cursor, if `with_counts` was set.
-    Records { blocks: Vec<BlockRecords>, counts: Option<ProvedState> },
+    Records {
+        blocks: Vec<BlockRecords>,
+        counts: Option<ProvedState>,
+    },
     State(ProvedState),
     Blocks(Vec<CertifiedBlock>),
     /// The node is below `min_height`, catching up or overloaded, or the request exceeds a limit.

@@ -65,9 +65,11 @@ impl StateProof {
             return Err(error);
         }
         let path = key.compute_path();
-        let terminal = self.leaf.map(|(leaf_path, value)| hash_state_leaf(&leaf_path, &value)).unwrap_or_default();
+        let terminal =
+            self.leaf.map(|(leaf_path, value)| hash_state_leaf(&leaf_path, &value)).unwrap_or_default();
         let root = self.siblings.iter().enumerate().rfold(terminal, |child, (depth, sibling)| {
-            let (left, right) = if is_right_child(&path, depth) { (sibling, &child) } else { (&child, sibling) };
+            let (left, right) =
+                if is_right_child(&path, depth) { (sibling, &child) } else { (&child, sibling) };
             hash_state_branch(left, right)
         });
         if root != state_root {

@@ -7,7 +7,9 @@ use vireo_crypto::{Commitment, Digest, PublicKey, Signature, hash};
 use crate::{AssetId, InputNote, Memo, NetworkId, Nullifier, VenueId};
 
 /// The client's side of a line: a buyer receives the traded asset and pays cash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Side {
     Buy,
@@ -15,7 +17,9 @@ pub enum Side {
 }
 
 /// One of the two parties of a trade.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Party {
     Client,

@@ -91,12 +91,14 @@ impl<T: Committed> TradeValues<T> {
     /// negative leg or change. Balance holds by construction, because change is inputs minus legs.
     pub fn append_to(&self, relation: &mut Relation<T>) {
         for line in &self.lines {
-            let first = relation.values.len();
+            let [quantity, price, cash, accrued] = std::array::from_fn(|index| relation.values.len() + index);
             let limit_margin = compute_margin(line.assets.side, line.price, line.limit);
             relation.values.extend([line.quantity, line.price, line.cash, line.accrued, limit_margin]);
-            relation.products.push(Product { quantity: first, price: first + 1, cash: first + 2, accrued: first + 3 });
+            relation.products.push(Product { quantity, price, cash, accrued });
         }
-        relation.values.extend(self.client_change.iter().chain(&self.dealer_change).map(|(_, change)| *change));
+        relation
+            .values
+            .extend(self.client_change.iter().chain(&self.dealer_change).map(|(_, change)| *change));
     }
 }
 

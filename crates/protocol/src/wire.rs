@@ -54,7 +54,8 @@ impl Envelope {
     }
 
     pub fn decode<M: Message>(&self) -> Result<M, DecodeError> {
-        let error = DecodeError { channel: self.channel, expected: M::CHANNEL, byte_count: self.payload.len() };
+        let error =
+            DecodeError { channel: self.channel, expected: M::CHANNEL, byte_count: self.payload.len() };
         if self.channel != M::CHANNEL {
             return Err(error);
         }

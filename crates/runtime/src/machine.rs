@@ -11,7 +11,12 @@ pub trait Core {
     /// The result of a job or of a log operation.
     type Completion: Send + 'static;
 
-    fn handle_input(&mut self, now_ms: u64, input: Input<Self::Completion>, effects: &mut Effects<Self::Completion>);
+    fn handle_input(
+        &mut self,
+        now_ms: u64,
+        input: Input<Self::Completion>,
+        effects: &mut Effects<Self::Completion>,
+    );
 
     /// Handles due timers and sends what the preceding inputs have accumulated.
     ///
