@@ -3,17 +3,20 @@
 mod bulletproofs_plus;
 mod encoding;
 mod relation;
+#[cfg(test)]
+mod tests;
 
 use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::CryptoRng;
+use rand::rngs::ChaCha20Rng;
+use rand::{CryptoRng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub use self::relation::{MAX_RELATION_PRODUCTS, MAX_RELATION_VALUES, PRICE_SCALE, Product, Relation};
-use crate::{Digest, Opening, Point};
+use crate::{Digest, Opening, Point, Secret};
 
 /// The proof system of a network.
 #[derive(
@@ -120,6 +123,10 @@ pub fn prove(
     rng: &mut impl CryptoRng,
 ) -> Result<Proof, ProofError> {
     let remainders = Zeroizing::new(relation.compute_remainders()?);
+    // Reused masks reveal the values, so they must differ between statements even if `rng` repeats.
+    let statement = (scheme, relation.hash_statement(context), &relation.values);
+    let seed = Secret::generate(rng).derive_secret("vireo/proof/masks/v1", &statement);
+    let rng = &mut ChaCha20Rng::from_seed(*seed.expose_bytes());
     match scheme {
         ProofScheme::BulletproofsPlus => bulletproofs_plus::prove(context, relation, &remainders, rng),
     }

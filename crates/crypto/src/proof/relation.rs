@@ -1,7 +1,7 @@
 //! The statement that every proof scheme proves.
 
 use super::ProofError;
-use crate::Opening;
+use crate::{Digest, Opening, hash};
 
 /// Prices are integers in units of `1 / PRICE_SCALE`.
 pub const PRICE_SCALE: u64 = 1_000_000_000_000;
@@ -60,6 +60,12 @@ impl<T> Default for Relation<T> {
 }
 
 impl<T> Relation<T> {
+    /// Hashes everything public: the shape, and through `context` the commitments.
+    pub(super) fn hash_statement(&self, context: &Digest) -> Digest {
+        let products: Vec<_> = self.products.iter().map(Product::get_indexes).collect();
+        hash("vireo/proof/statement/v1", &(context, self.values.len(), products))
+    }
+
     /// Checks the size limits, and that every product refers to existing values.
     pub(super) fn check_shape(&self) -> Result<(), ProofError> {
         let (value_count, product_count) = (self.values.len(), self.products.len());

@@ -10,6 +10,9 @@
 //!
 //! The range proofs cover every value, each `E`, and each `(10^12 − 1)·G − E`.
 
+#[cfg(test)]
+pub(super) mod forgery;
+
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -30,9 +33,9 @@ use tari_merlin::Transcript;
 use zeroize::Zeroizing;
 
 use super::encoding::{ELEMENT_SIZE, ProofReader};
-use super::{PRICE_SCALE, Product, Proof, ProofError, Relation};
+use super::{PRICE_SCALE, Proof, ProofError, Relation};
 use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR, multiply_value_generator};
-use crate::{Blinding, Digest, Opening, Point, hash};
+use crate::{Blinding, Digest, Opening, Point};
 
 const VALUE_BITS: usize = 64;
 
@@ -74,11 +77,6 @@ fn get_range_proof_size(chunk: &Range<usize>) -> usize {
     1 + ELEMENT_SIZE * (6 + 2 * (VALUE_BITS * chunk.len()).ilog2() as usize)
 }
 
-fn hash_statement<T>(context: &Digest, relation: &Relation<T>) -> Digest {
-    let products: Vec<_> = relation.products.iter().map(Product::get_indexes).collect();
-    hash("vireo/bulletproofs-plus/statement/v1", &(context, relation.values.len(), products))
-}
-
 fn create_transcript(statement: &Digest, label: &'static [u8], index: usize) -> Transcript {
     let mut transcript = Transcript::new(b"vireo/bulletproofs-plus/v1");
     transcript.append_message(b"statement", &statement.0);
@@ -106,7 +104,7 @@ pub(super) fn prove(
     remainders: &[u64],
     rng: &mut impl CryptoRng,
 ) -> Result<Proof, ProofError> {
-    let statement = hash_statement(context, relation);
+    let statement = relation.hash_statement(context);
     let mut bytes = Vec::new();
     let mut openings = Zeroizing::new(Vec::with_capacity(relation.values.len() + 2 * remainders.len()));
     openings.extend(&relation.values);
@@ -204,7 +202,7 @@ impl Verifier {
         let size =
             product_count * PRODUCT_PROOF_SIZE + chunks.iter().map(get_range_proof_size).sum::<usize>();
         let mut reader = ProofReader::new(proof, size)?;
-        let statement = hash_statement(context, relation);
+        let statement = relation.hash_statement(context);
         let max_remainder = multiply_value_generator(PRICE_SCALE - 1);
 
         let mut points: Vec<_> = relation.values.iter().map(|point| point.0).collect();

@@ -1,0 +1,89 @@
+//! Pedersen commitments and their openings.
+
+use curve25519_dalek::Scalar;
+use curve25519_dalek::ristretto::CompressedRistretto;
+use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
+use vireo_crypto::{Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, OpeningBatch, Point};
+
+const MAX: i128 = u64::MAX as i128;
+
+fn create_openings() -> Vec<Opening> {
+    let rng = &mut ChaCha20Rng::seed_from_u64(1);
+    let mut values = vec![0, 1, -1, 8, 15, 16, MAX, -MAX, MAX + 1, -MAX - 1, 1 << 100];
+    values.extend((0..40).map(|_| rng.random_range(-MAX..=MAX)));
+    values.into_iter().map(|value| Opening { value, blinding: Blinding::generate(rng) }).collect()
+}
+
+fn verify_openings(items: &[(Commitment, Opening)]) -> Result<(), InvalidOpening> {
+    let mut batch = OpeningBatch::new();
+    for (commitment, opening) in items {
+        batch.add(commitment, opening);
+    }
+    batch.verify(&mut ChaCha20Rng::seed_from_u64(2))
+}
+
+#[test]
+fn commit_matches_generic_scalar_multiplication() {
+    let generator =
+        CompressedRistretto(Opening::new(1, Blinding::default()).commit().0).decompress().unwrap();
+    for Opening { value, .. } in create_openings() {
+        let magnitude = generator * Scalar::from(value.unsigned_abs());
+        let expected = if value < 0 { -magnitude } else { magnitude };
+        assert_eq!(Opening { value, blinding: Blinding::default() }.commit().0, expected.compress().0);
+    }
+}
+
+#[test]
+fn commitments_are_homomorphic() {
+    for &[first, second] in create_openings().array_windows() {
+        let points = [first, second].map(|opening| opening.commit().decompress().unwrap());
+        assert_eq!((first + second).commit(), (points[0] + points[1]).compress());
+        assert_eq!((first - second).commit(), (points[0] - points[1]).compress());
+    }
+    assert_eq!(Opening::default().compute_point(), Point::default());
+    assert_eq!(Commitment::default().decompress(), Ok(Point::default()));
+}
+
+#[test]
+fn decoding_refuses_non_canonical_input() {
+    for opening in create_openings() {
+        let decoded = borsh::from_slice::<Opening>(&borsh::to_vec(&opening).unwrap());
+        assert_eq!(decoded.ok(), (opening.value.abs() <= MAX).then_some(opening));
+        assert_eq!(opening.get_amount().is_some(), (0..=MAX).contains(&opening.value));
+        assert_eq!(format!("{opening:?} {:?}", opening.blinding), "Opening(<redacted>) Blinding(<redacted>)");
+        let mut commitment = opening.commit();
+        commitment.0[31] |= 0x80;
+        assert_eq!(commitment.decompress(), Err(InvalidCommitment));
+    }
+    assert!(
+        borsh::from_slice::<Opening>(&borsh::to_vec(&(i128::MIN, Blinding::default())).unwrap()).is_err()
+    );
+    let mut group_order = (-Scalar::ONE).to_bytes();
+    group_order[0] += 1;
+    assert!(borsh::from_slice::<Blinding>(&group_order).is_err());
+}
+
+#[test]
+fn opening_batch_refuses_any_mismatch_at_any_size() {
+    let items: Vec<_> = create_openings().into_iter().map(|opening| (opening.commit(), opening)).collect();
+    let errors = [Opening::new(1, Blinding::default()), Opening { value: 0, ..items[0].1 }];
+    for size in [0, 1, 2, 3, 4, items.len()] {
+        let items = &items[..size];
+        assert_eq!(verify_openings(items), Ok(()));
+        for index in 0..size {
+            for error in errors {
+                let mut changed = items.to_vec();
+                changed[index].1 += error;
+                assert_eq!(verify_openings(&changed), Err(InvalidOpening));
+                if index > 0 {
+                    changed[0].1 -= error;
+                    assert_eq!(verify_openings(&changed), Err(InvalidOpening), "the two errors cancel");
+                }
+            }
+            let mut changed = items.to_vec();
+            changed[index].0 = Commitment([0xff; 32]);
+            assert_eq!(verify_openings(&changed), Err(InvalidOpening));
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Digests, key derivation and Merkle trees.
+
+use std::collections::BTreeSet;
+
+use vireo_crypto::{Digest, MerklePath, MerkleTree, Secret, hash};
+
+fn create_leaves(leaf_count: u32) -> Vec<Digest> {
+    (0..leaf_count).map(|index| hash("leaf", &index)).collect()
+}
+
+#[test]
+fn hash_prefixes_the_domain_and_its_length() {
+    assert_eq!(hash("ab", &7u8).0, *blake3::hash(b"\x02\0\0\0ab\x07").as_bytes());
+    assert_ne!(hash("ab", b"c"), hash("a", b"bc"));
+}
+
+#[test]
+fn digest_round_trips_through_every_encoding() {
+    let digest = hash("test", &());
+    assert_eq!(digest.to_string().parse(), Ok(digest));
+    assert_eq!(digest.to_string().to_uppercase().parse(), Ok(digest));
+    assert_eq!(serde_json::to_string(&digest).unwrap(), format!("\"{digest:?}\""));
+    assert_eq!(serde_json::from_value::<Digest>(digest.to_string().into()).unwrap(), digest);
+    assert_eq!(borsh::to_vec(&digest).unwrap(), digest.0);
+    assert_eq!(borsh::from_slice::<Digest>(&digest.0).unwrap(), digest);
+    for text in [String::new(), "0".repeat(63), "0".repeat(66), "g".repeat(64), "é".repeat(32)] {
+        assert_eq!(
+            text.parse::<Digest>().unwrap_err().to_string(),
+            "invalid Digest: expected 64 hexadecimal digits"
+        );
+    }
+}
+
+#[test]
+fn derivations_differ_by_secret_kind_domain_and_value() {
+    let mut outputs = BTreeSet::new();
+    for secret in [[1; 32], [2; 32]].map(Secret::from_bytes) {
+        for (domain, value) in [("a", 0u8), ("a", 1), ("b", 0)] {
+            outputs.insert(secret.derive_secret(domain, &value).expose_bytes().to_vec());
+            outputs.insert(secret.derive_digest(domain, &value).0.to_vec());
+            outputs.insert(borsh::to_vec(&secret.derive_blinding(domain, &value)).unwrap());
+            assert_eq!(secret.derive_secret(domain, &value), secret.derive_secret(domain, &value));
+        }
+        assert_eq!(format!("{secret:?}"), "Secret(<redacted>)");
+    }
+    assert_eq!(outputs.len(), 18);
+}
+
+#[test]
+fn merkle_path_binds_leaf_index_and_leaf_count() {
+    for leaf_count in 1..=18 {
+        let leaves = create_leaves(leaf_count);
+        let tree = MerkleTree::new(leaves.clone());
+        for (leaf_index, leaf) in leaves.iter().enumerate() {
+            let path = tree.create_path(leaf_index);
+            let is_accepted = |path: &MerklePath| path.compute_root(leaf) == Some(tree.get_root());
+            assert_ne!(path.compute_root(&Digest::default()), Some(tree.get_root()));
+            for index in (0..20).chain([u32::MAX - 1, u32::MAX]) {
+                for leaf_count in (0..20).chain([u32::MAX]) {
+                    let candidate = MerklePath { index, leaf_count, ..path.clone() };
+                    assert_eq!(is_accepted(&candidate), candidate == path);
+                }
+            }
+            let mut extended = path;
+            extended.siblings.push(Digest::default());
+            assert_eq!(extended.compute_root(leaf), None);
+        }
+    }
+}
+
+#[test]
+fn merkle_roots_differ_for_empty_zero_and_repeated_leaves() {
+    let roots: BTreeSet<_> =
+        (0..9).map(|count| MerkleTree::new(vec![Digest::default(); count]).get_root()).collect();
+    assert_eq!(roots.len(), 9);
+}
