@@ -97,6 +97,7 @@ macro_rules! define_bytes {
 }
 
 /// Implements `Debug` so that it prints only the name of a type that holds secrets.
+#[macro_export]
 macro_rules! impl_redacted_debug {
     ($name:ident) => {
         impl std::fmt::Debug for $name {

@@ -1,12 +1,18 @@
 //! Instruments, prices, accrued interest, orders, quotes and the auction rule.
 
 mod accrued;
+mod auction;
 mod currency;
 mod date;
 mod decimal;
+mod directory;
 mod identifier;
 mod instrument;
+pub mod messages;
+mod order;
+mod quote;
 mod text_encoding;
+mod verifier;
 
 pub use accrued::{BondInstrument, CouponFrequency, CouponRate, DayCount};
 pub use currency::{Asset, Currency};
@@ -17,3 +23,8 @@ pub use decimal::{
 pub use identifier::{InstrumentId, MAX_IDENTIFIER_BYTES, MemberId};
 pub use instrument::{Instrument, InstrumentError, InstrumentKind};
 pub use text_encoding::ParseError;
+pub use auction::*;
+pub use directory::*;
+pub use order::*;
+pub use quote::*;
+pub use verifier::*;

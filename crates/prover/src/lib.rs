@@ -1,1 +1,19 @@
 //! Openings, memos, and the construction of instructions, payments and evidence.
+
+mod authorization;
+mod evidence;
+mod instruction;
+mod keys;
+mod memo;
+mod payment;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod trade;
+
+pub use authorization::*;
+pub use evidence::*;
+pub use instruction::*;
+pub use keys::*;
+pub use memo::*;
+pub use payment::*;
+pub use trade::*;

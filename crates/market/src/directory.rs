@@ -1,0 +1,204 @@
+//! The member directory and instrument master. Members and venues hold it; settlement nodes never do.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Deref,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vireo_crypto::{Digest, PublicKey, define_bytes, hash};
+use vireo_protocol::{AssetId, LineAssets, Side};
+
+use crate::{Asset, Currency, Date, Instrument, InstrumentError, InstrumentId, InstrumentKind, MemberId};
+
+pub const MARKET_VERSION: u32 = 1;
+
+define_bytes! {
+    /// The X25519 key to which a payment's memo is encrypted.
+    pub struct EncryptionKey([u8; 32])
+}
+
+/// What a payer needs to know about a payee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Address {
+    pub account: PublicKey,
+    pub encryption_key: EncryptionKey,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberRole {
+    Dealer,
+    Client,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub id: MemberId,
+    pub role: MemberRole,
+    pub address: Address,
+    /// The node key of the gateway that hosts this member.
+    pub gateway: PublicKey,
+}
+
+/// The unvalidated content of a market file.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MarketSpec {
+    pub version: u32,
+    /// Accrued interest runs to this date.
+    pub settlement_date: Date,
+    /// An auction closes at the latest this long after the client sent its order.
+    pub quote_timeout_ms: u64,
+    /// Random, and withheld from settlement nodes so that they cannot match asset ids to names.
+    pub asset_salt: Digest,
+    /// In the order of the genesis file's issuers.
+    pub issuers: Vec<Address>,
+    /// The issuer index of each asset that the first issuer does not issue.
+    #[serde(default)]
+    pub issuer_indexes: BTreeMap<Asset, u8>,
+    /// Currencies that members may hold besides those of `instruments`.
+    #[serde(default)]
+    pub currencies: Vec<Currency>,
+    pub instruments: Vec<Instrument>,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MarketError {
+    #[error("market version {0} is not supported, expected {MARKET_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("member {0} repeats the id or the account of another member")]
+    DuplicateMember(MemberId),
+    #[error("instrument {0} is listed twice")]
+    DuplicateInstrument(InstrumentId),
+    #[error("asset {asset} has issuer index {issuer_index}, but there are {issuer_count} issuers")]
+    UnknownIssuer { asset: Asset, issuer_index: u8, issuer_count: usize },
+    #[error(transparent)]
+    InvalidInstrument(#[from] InstrumentError),
+}
+
+/// A validated and indexed [`MarketSpec`].
+#[derive(Deserialize)]
+#[serde(try_from = "MarketSpec")]
+pub struct Market {
+    spec: MarketSpec,
+    member_indexes_by_id: HashMap<MemberId, usize>,
+    member_indexes_by_account: HashMap<PublicKey, usize>,
+    /// The index, traded asset and cash asset of each instrument.
+    listings: HashMap<InstrumentId, (usize, AssetId, AssetId)>,
+    instrument_indexes_by_assets: HashMap<(AssetId, AssetId), usize>,
+    asset_ids: HashMap<Asset, AssetId>,
+    assets: HashMap<AssetId, Asset>,
+}
+
+impl TryFrom<MarketSpec> for Market {
+    type Error = MarketError;
+
+    fn try_from(spec: MarketSpec) -> Result<Self, MarketError> {
+        if spec.version != MARKET_VERSION {
+            return Err(MarketError::UnsupportedVersion(spec.version));
+        }
+        let (mut member_indexes_by_id, mut member_indexes_by_account) = (HashMap::new(), HashMap::new());
+        for (index, member) in spec.members.iter().enumerate() {
+            if member_indexes_by_id.insert(member.id.clone(), index).is_some()
+                || member_indexes_by_account.insert(member.address.account, index).is_some()
+            {
+                return Err(MarketError::DuplicateMember(member.id.clone()));
+            }
+        }
+        let mut asset_ids = HashMap::new();
+        let mut add_asset = |asset: Asset| {
+            let asset_id = spec.compute_asset_id(&asset)?;
+            asset_ids.insert(asset, asset_id);
+            Ok::<_, MarketError>(asset_id)
+        };
+        for currency in &spec.currencies {
+            add_asset(Asset::Currency(*currency))?;
+        }
+        let (mut listings, mut instrument_indexes_by_assets) = (HashMap::new(), HashMap::new());
+        for (index, instrument) in spec.instruments.iter().enumerate() {
+            instrument.validate()?;
+            let traded_asset = add_asset(instrument.get_traded_asset())?;
+            let cash_asset = add_asset(instrument.get_cash_asset())?;
+            instrument_indexes_by_assets.entry((traded_asset, cash_asset)).or_insert(index);
+            if listings.insert(instrument.id.clone(), (index, traded_asset, cash_asset)).is_some() {
+                return Err(MarketError::DuplicateInstrument(instrument.id.clone()));
+            }
+        }
+        Ok(Self {
+            assets: asset_ids.iter().map(|(asset, asset_id)| (*asset_id, asset.clone())).collect(),
+            spec,
+            member_indexes_by_id,
+            member_indexes_by_account,
+            listings,
+            instrument_indexes_by_assets,
+            asset_ids,
+        })
+    }
+}
+
+impl MarketSpec {
+    fn compute_asset_id(&self, asset: &Asset) -> Result<AssetId, MarketError> {
+        let (issuer_index, issuer_count) = (self.issuer_indexes.get(asset).copied().unwrap_or(0), self.issuers.len());
+        if usize::from(issuer_index) >= issuer_count {
+            return Err(MarketError::UnknownIssuer { asset: asset.clone(), issuer_index, issuer_count });
+        }
+        let digest = hash("vireo/asset", &(self.asset_salt, asset));
+        Ok(AssetId(std::array::from_fn(|index| if index == 0 { issuer_index } else { digest.0[index] })))
+    }
+}
+
+impl Deref for Market {
+    type Target = MarketSpec;
+
+    fn deref(&self) -> &MarketSpec {
+        &self.spec
+    }
+}
+
+impl Market {
+    pub fn get_member(&self, id: &MemberId) -> Option<&Member> {
+        self.member_indexes_by_id.get(id).map(|&index| &self.members[index])
+    }
+
+    pub fn get_member_by_account(&self, account: &PublicKey) -> Option<&Member> {
+        self.member_indexes_by_account.get(account).map(|&index| &self.members[index])
+    }
+
+    pub fn get_instrument(&self, id: &InstrumentId) -> Option<&Instrument> {
+        self.listings.get(id).map(|&(index, ..)| &self.instruments[index])
+    }
+
+    /// Returns the first instrument that exchanges the two assets of `assets`.
+    pub fn get_instrument_by_assets(&self, assets: &LineAssets) -> Option<&Instrument> {
+        let index = self.instrument_indexes_by_assets.get(&(assets.traded_asset, assets.cash_asset))?;
+        Some(&self.instruments[*index])
+    }
+
+    pub fn get_line_assets(&self, id: &InstrumentId, side: Side) -> Option<LineAssets> {
+        self.listings.get(id).map(|&(_, traded_asset, cash_asset)| LineAssets { side, traded_asset, cash_asset })
+    }
+
+    pub fn get_asset_id(&self, asset: &Asset) -> Option<AssetId> {
+        self.asset_ids.get(asset).copied()
+    }
+
+    pub fn get_asset(&self, asset_id: &AssetId) -> Option<&Asset> {
+        self.assets.get(asset_id)
+    }
+
+    /// Returns the number of decimal places of `asset`'s amounts, or `None` for an unlisted bond.
+    pub fn get_minor_digits(&self, asset: &Asset) -> Option<u32> {
+        match asset {
+            Asset::Currency(currency) => Some(currency.get_minor_digits()),
+            Asset::Bond(id) => self
+                .get_instrument(id)
+                .filter(|instrument| matches!(instrument.kind, InstrumentKind::Bond(_)))
+                .map(Instrument::get_quantity_digits),
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Messages between gateways and venues, and from a decision committee to its instruction quorum.
+//!
+//! An order attempt is named by the digest of its authorization. Everything that a venue reports is provisional:
+//! only the ledger makes an outcome final.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
+use vireo_protocol::{
+    Decision, DecisionCertificate, ProvedDecision,
+    wire::{Channel, Message},
+};
+
+use crate::{Auction, Order, Request, Response, Unmatched};
+
+/// From a gateway to a decision node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToVenue {
+    /// Asks the recipient to coordinate the auction, or with `is_escalated`, tells all seven members that it has
+    /// no outcome yet. `age_ms` is the time since the gateway first sent this attempt.
+    Order { order: Order, age_ms: u32, is_escalated: bool },
+    Response { order_digest: Digest, response: Response },
+    /// Asks for the certified decision behind a claim that the gateway has seen on the ledger.
+    FetchDecision { order_digest: Digest },
+}
+
+impl Message for ToVenue {
+    const CHANNEL: Channel = Channel::ToVenue;
+}
+
+/// One quote of an auction, as its client sees it afterwards.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuotedPrices {
+    pub dealer: PublicKey,
+    pub prices: Vec<u64>,
+}
+
+impl_redacted_debug!(QuotedPrices);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MatchNotice {
+    pub order_digest: Digest,
+    pub decision: ProvedDecision,
+    /// Best first. The client's gateway gets every quote, and the winner's gateway only its own.
+    pub quotes: Vec<QuotedPrices>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum OrderRefusal {
+    Busy { retry_after_ms: u32 },
+    Invalid { reason: String },
+}
+
+/// From a decision node to a gateway.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToMember {
+    /// To the client: the coordinator has opened the auction.
+    Opened { order_digest: Digest },
+    /// To the client: this node will not run the auction.
+    Refused { order_digest: Digest, refusal: OrderRefusal },
+    /// To a dealer, which sends the same response to every node that asks.
+    Request { dealer: PublicKey, request: Request },
+    /// To the clients and the winning dealers of a certified batch.
+    Matched { certificate: DecisionCertificate, notices: Vec<MatchNotice> },
+    /// To the client, from each member that has checked the auction. Five equal verdicts are the outcome.
+    Unmatched { order_digest: Digest, verdict: Unmatched },
+    /// To dealers whose quotes did not win, as (order digest, dealer).
+    Lost { quotes: Vec<(Digest, PublicKey)> },
+}
+
+impl Message for ToMember {
+    const CHANNEL: Channel = Channel::ToMember;
+}
+
+/// From a decision node to each instruction node of its venue.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedBatch {
+    pub certificate: DecisionCertificate,
+    /// The leaves of `certificate.root`, in order.
+    pub decisions: Vec<Decision>,
+    /// The auction behind each decision.
+    pub auctions: Vec<Auction>,
+}
+
+impl Message for CertifiedBatch {
+    const CHANNEL: Channel = Channel::ToInstruction;
+}

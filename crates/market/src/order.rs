@@ -1,0 +1,115 @@
+//! A client's order in plaintext: the part that dealers see, and the part that only the venue sees.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Digest, Opening, PublicKey, Secret, impl_redacted_debug};
+use vireo_protocol::{OrderAuthorization, Signed};
+
+use crate::InstrumentId;
+
+pub const MAX_REFERENCE_BYTES: usize = 128;
+
+/// Lets a venue encrypt one party's memo. The owner recomputes `key` from its seed and `salt`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemoKey {
+    pub salt: [u8; 16],
+    pub key: Secret,
+}
+
+/// A committed value that all the dealers of an order can open.
+#[derive(Clone, Copy, BorshSerialize)]
+pub enum RequestField {
+    Quantity,
+    Accrued,
+}
+
+impl RequestField {
+    pub fn derive_opening(self, request_secret: &Secret, line_index: usize, amount: u64) -> Opening {
+        Opening::new(amount, request_secret.derive_blinding("vireo/request-blinding", &(self, line_index)))
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestLine {
+    pub instrument: InstrumentId,
+    pub quantity: u64,
+    pub accrued: u64,
+}
+
+/// The plaintext that a dealer needs in order to quote.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestTerms {
+    /// The client's free text for its dealers, such as a FIX `QuoteReqID`.
+    pub reference: String,
+    pub lines: Vec<RequestLine>,
+    /// Fresh for each attempt. It determines the blindings of the quantities and the accrued interest.
+    pub request_secret: Secret,
+    /// The digest of the [`AuctionTerms`], which dealers do not see.
+    pub auction_digest: Digest,
+}
+
+impl RequestTerms {
+    /// Returns the value of [`OrderAuthorization::terms_digest`].
+    pub fn compute_digest(&self) -> Digest {
+        self.request_secret.derive_digest("vireo/request-terms", self)
+    }
+
+    /// Returns the openings of the quantity and the accrued interest of each line.
+    pub fn list_openings(&self) -> impl Iterator<Item = (Opening, Opening)> {
+        self.lines.iter().enumerate().map(|(index, line)| {
+            (
+                RequestField::Quantity.derive_opening(&self.request_secret, index, line.quantity),
+                RequestField::Accrued.derive_opening(&self.request_secret, index, line.accrued),
+            )
+        })
+    }
+}
+
+/// The plaintext that only the venue sees.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AuctionTerms {
+    /// The accounts that are asked to quote, in ascending order.
+    pub dealers: Vec<PublicKey>,
+    /// The committed limit of each line.
+    pub limits: Vec<u64>,
+    /// The total of the input notes, in the order of [`vireo_protocol::list_input_assets`].
+    pub funding: Vec<Opening>,
+    /// Fresh for each attempt. It determines the blindings of the limits, and contributes to those of the cash.
+    pub client_secret: Secret,
+    pub memo_key: MemoKey,
+}
+
+impl AuctionTerms {
+    /// Returns the value of [`RequestTerms::auction_digest`].
+    pub fn compute_digest(&self) -> Digest {
+        self.client_secret.derive_digest("vireo/auction-terms", self)
+    }
+
+    pub fn list_limit_openings(&self) -> impl Iterator<Item = Opening> {
+        let derive_blinding = |index| self.client_secret.derive_blinding("vireo/limit-blinding", &index);
+        self.limits.iter().enumerate().map(move |(index, &limit)| Opening::new(limit, derive_blinding(index)))
+    }
+}
+
+/// A request for quote. The client's one signature covers the terms through `terms_digest`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    pub authorization: Signed<OrderAuthorization>,
+    pub terms: RequestTerms,
+}
+
+/// One attempt at an order, as its venue receives it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub request: Request,
+    pub terms: AuctionTerms,
+}
+
+impl Order {
+    pub fn get_authorization(&self) -> &OrderAuthorization {
+        &self.request.authorization.body
+    }
+}
+
+impl_redacted_debug!(RequestLine);
+impl_redacted_debug!(RequestTerms);
+impl_redacted_debug!(AuctionTerms);

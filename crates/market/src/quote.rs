@@ -1,0 +1,65 @@
+//! A dealer's signed answer to a request, in plaintext.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Digest, Opening, PublicKey, Secret, Signature, hash, impl_redacted_debug};
+use vireo_protocol::{QuoteAuthorization, Signed};
+
+use crate::MemoKey;
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuoteTerms {
+    /// The encoded price of each line.
+    pub prices: Vec<u64>,
+    /// The total of the input notes, in the order of [`vireo_protocol::list_input_assets`].
+    pub funding: Vec<Opening>,
+    /// Fresh for each quote. It determines the blindings of the prices, and contributes to those of the cash.
+    pub dealer_secret: Secret,
+    pub memo_key: MemoKey,
+}
+
+impl_redacted_debug!(QuoteTerms);
+
+impl QuoteTerms {
+    /// Returns the value of [`QuoteAuthorization::terms_digest`].
+    pub fn compute_digest(&self) -> Digest {
+        self.dealer_secret.derive_digest("vireo/quote-terms", self)
+    }
+
+    pub fn list_price_openings(&self) -> impl Iterator<Item = Opening> {
+        let derive_blinding = |index| self.dealer_secret.derive_blinding("vireo/price-blinding", &index);
+        self.prices.iter().enumerate().map(move |(index, &price)| Opening::new(price, derive_blinding(index)))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Quote {
+    pub authorization: Signed<QuoteAuthorization>,
+    pub terms: QuoteTerms,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Quote(Quote),
+    /// Signed over [`compute_decline_digest`], so that no coordinator can decline for a dealer.
+    Decline { dealer: PublicKey, signature: Signature },
+}
+
+impl Response {
+    pub fn get_dealer(&self) -> &PublicKey {
+        match self {
+            Self::Quote(quote) => &quote.authorization.body.dealer,
+            Self::Decline { dealer, .. } => dealer,
+        }
+    }
+
+    pub fn as_quote(&self) -> Option<&Quote> {
+        match self {
+            Self::Quote(quote) => Some(quote),
+            Self::Decline { .. } => None,
+        }
+    }
+}
+
+pub fn compute_decline_digest(order_digest: &Digest) -> Digest {
+    hash("vireo/decline", order_digest)
+}

@@ -1,0 +1,164 @@
+//! Checks requests, orders and responses, deferring all their curve arithmetic to one batch.
+
+use rand::CryptoRng;
+use vireo_crypto::{Digest, Opening, OpeningBatch, SignatureBatch};
+use vireo_protocol::{
+    Genesis, InputNote, Party, ShapeError, VenueId, check_count, limits::MAX_QUOTES_PER_ORDER, list_input_assets,
+    sum_inputs,
+};
+
+use crate::{
+    Auction, MAX_REFERENCE_BYTES, Market, MemberRole, Order, Quote, Request, Response, auction::is_funded,
+    compute_decline_digest,
+};
+
+/// No variant holds a plaintext value, so that any process may log it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VerificationError {
+    #[error(transparent)]
+    Shape(#[from] ShapeError),
+    #[error("the terms do not match the signed terms_digest")]
+    TermsMismatch,
+    #[error("the client's account is not a member")]
+    UnknownClient,
+    #[error("the dealers are not distinct dealer accounts in ascending order")]
+    InvalidDealers,
+    #[error("the order does not name the responding dealer")]
+    DealerNotNamed,
+    #[error("line index {0} names an instrument that is unlisted, not tradable or not its signed assets")]
+    InvalidInstrument(usize),
+    #[error("line index {0} has a zero quantity or the wrong accrued interest")]
+    InvalidAmounts(usize),
+    #[error("a price is zero, or the total cash exceeds the largest amount")]
+    InvalidPrice,
+    #[error("the funding totals are malformed, or do not cover the dealer's legs")]
+    InvalidFunding,
+    #[error("a signature is invalid")]
+    InvalidSignature,
+    #[error("an opening does not match its commitment")]
+    InvalidOpening,
+}
+
+/// Nothing that was added is valid until [`Verifier::verify`] succeeds.
+pub struct Verifier<'a> {
+    genesis: &'a Genesis,
+    market: &'a Market,
+    signatures: SignatureBatch,
+    openings: OpeningBatch,
+}
+
+fn ensure(condition: bool, error: VerificationError) -> Result<(), VerificationError> {
+    if condition { Ok(()) } else { Err(error) }
+}
+
+impl<'a> Verifier<'a> {
+    pub fn new(genesis: &'a Genesis, market: &'a Market) -> Self {
+        Self { genesis, market, signatures: SignatureBatch::new(), openings: OpeningBatch::new() }
+    }
+
+    /// Adds what a dealer checks, and returns the order's digest.
+    pub fn add_request(&mut self, request: &Request, venue: VenueId) -> Result<Digest, VerificationError> {
+        let (authorization, terms) = (&request.authorization.body, &request.terms);
+        authorization.check_shape(venue)?;
+        let line_count = authorization.lines.len();
+        check_count("plaintext lines", terms.lines.len(), line_count, line_count)?;
+        check_count("reference bytes", terms.reference.len(), 0, MAX_REFERENCE_BYTES)?;
+        ensure(self.market.get_member_by_account(&authorization.client).is_some(), VerificationError::UnknownClient)?;
+        ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
+        let date = self.market.settlement_date;
+        for (index, (signed, line)) in authorization.lines.iter().zip(&terms.lines).enumerate() {
+            let instrument = (self.market.get_instrument(&line.instrument))
+                .filter(|instrument| instrument.check_tradable(date).is_ok())
+                .filter(|_| self.market.get_line_assets(&line.instrument, signed.assets.side) == Some(signed.assets))
+                .ok_or(VerificationError::InvalidInstrument(index))?;
+            let is_accrued_exact = instrument.compute_accrued(line.quantity, date) == Ok(line.accrued);
+            ensure(line.quantity > 0 && is_accrued_exact, VerificationError::InvalidAmounts(index))?;
+        }
+        for (signed, (quantity, accrued)) in authorization.lines.iter().zip(terms.list_openings()) {
+            self.openings.add(&signed.quantity, &quantity);
+            self.openings.add(&signed.accrued, &accrued);
+        }
+        let order_digest = authorization.compute_digest(self.genesis.get_network_id());
+        self.signatures.add(&authorization.client, &order_digest, &request.authorization.signature);
+        Ok(order_digest)
+    }
+
+    /// Adds what a venue checks, and returns the order's digest.
+    pub fn add_order(&mut self, order: &Order, venue: VenueId) -> Result<Digest, VerificationError> {
+        let (authorization, terms) = (order.get_authorization(), &order.terms);
+        check_count("dealers", terms.dealers.len(), 1, MAX_QUOTES_PER_ORDER)?;
+        check_count("limits", terms.limits.len(), authorization.lines.len(), authorization.lines.len())?;
+        ensure(terms.compute_digest() == order.request.terms.auction_digest, VerificationError::TermsMismatch)?;
+        let is_dealer =
+            |account| self.market.get_member_by_account(account).is_some_and(|member| member.role == MemberRole::Dealer);
+        let is_ascending = terms.dealers.is_sorted_by(|left, right| left < right);
+        ensure(is_ascending && terms.dealers.iter().all(is_dealer), VerificationError::InvalidDealers)?;
+        let order_digest = self.add_request(&order.request, venue)?;
+        for (signed, limit) in authorization.lines.iter().zip(terms.list_limit_openings()) {
+            self.openings.add(&signed.limit, &limit);
+        }
+        self.add_funding(&authorization.inputs, &terms.funding)?;
+        Ok(order_digest)
+    }
+
+    /// Adds a response to `order`, which must itself be verified.
+    pub fn add_response(
+        &mut self,
+        order: &Order,
+        order_digest: &Digest,
+        response: &Response,
+    ) -> Result<(), VerificationError> {
+        ensure(order.terms.dealers.contains(response.get_dealer()), VerificationError::DealerNotNamed)?;
+        match response {
+            Response::Quote(quote) => self.add_quote(&order.request, order_digest, quote),
+            Response::Decline { dealer, signature } => {
+                self.signatures.add(dealer, &compute_decline_digest(order_digest), signature);
+                Ok(())
+            }
+        }
+    }
+
+    /// Adds an order with all its responses, and returns the order's digest.
+    pub fn add_auction(&mut self, auction: &Auction, venue: VenueId) -> Result<Digest, VerificationError> {
+        let is_ascending = auction.responses.is_sorted_by(|left, right| left.get_dealer() < right.get_dealer());
+        ensure(is_ascending, VerificationError::InvalidDealers)?;
+        let order_digest = self.add_order(&auction.order, venue)?;
+        for response in &auction.responses {
+            self.add_response(&auction.order, &order_digest, response)?;
+        }
+        Ok(order_digest)
+    }
+
+    pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), VerificationError> {
+        self.signatures.verify(rng).map_err(|_| VerificationError::InvalidSignature)?;
+        self.openings.verify(rng).map_err(|_| VerificationError::InvalidOpening)
+    }
+
+    fn add_quote(&mut self, request: &Request, order_digest: &Digest, quote: &Quote) -> Result<(), VerificationError> {
+        let (authorization, terms) = (&quote.authorization.body, &quote.terms);
+        authorization.check_shape(&request.authorization.body)?;
+        check_count("plaintext prices", terms.prices.len(), authorization.prices.len(), authorization.prices.len())?;
+        ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
+        ensure(!terms.prices.contains(&0), VerificationError::InvalidPrice)?;
+        let cash = request.compute_cash(&terms.prices).ok_or(VerificationError::InvalidPrice)?;
+        let required_amounts = request.sum_legs(Party::Dealer, &cash);
+        ensure(is_funded(&authorization.inputs, &terms.funding, &required_amounts), VerificationError::InvalidFunding)?;
+        self.add_funding(&authorization.inputs, &terms.funding)?;
+        for (commitment, price) in authorization.prices.iter().zip(terms.list_price_openings()) {
+            self.openings.add(commitment, &price);
+        }
+        let quote_digest = authorization.compute_digest(order_digest);
+        self.signatures.add(&authorization.dealer, &quote_digest, &quote.authorization.signature);
+        Ok(())
+    }
+
+    fn add_funding(&mut self, inputs: &[InputNote], funding: &[Opening]) -> Result<(), VerificationError> {
+        let is_in_range = funding.iter().all(|total| total.get_amount().is_some());
+        ensure(is_in_range && funding.len() == list_input_assets(inputs).len(), VerificationError::InvalidFunding)?;
+        let totals = sum_inputs(inputs).map_err(|_| VerificationError::InvalidOpening)?;
+        for (total, opening) in totals.iter().zip(funding) {
+            self.openings.add_point(*total, opening);
+        }
+        Ok(())
+    }
+}

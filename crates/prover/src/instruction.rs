@@ -1,0 +1,62 @@
+//! Builds instruction batches. Proving needs no signature, so the quorum can sign at the same time.
+
+use rand::CryptoRng;
+use vireo_crypto::{Digest, Opening, Proof, ProofError, Relation, Signature, prove};
+use vireo_protocol::{
+    Backing, DecisionCertificate, Genesis, Instruction, InstructionBatch, InstructionSummary, Mode, VenueId,
+    compute_batch_context, compute_batch_digest,
+};
+
+use crate::{CertifiedDecision, DerivedTrade, evidence::list_certificates};
+
+/// One certified trade with the mode in which the venue submits it.
+pub struct InstructionDraft {
+    pub derived: DerivedTrade,
+    pub decision: CertifiedDecision,
+    pub mode: Mode,
+}
+
+/// An instruction batch that lacks its proof and its signature.
+pub struct BatchDraft {
+    pub venue: VenueId,
+    pub instructions: Vec<Instruction>,
+    pub certificates: Vec<DecisionCertificate>,
+    pub relation: Relation<Opening>,
+}
+
+impl BatchDraft {
+    pub fn new(venue: VenueId, drafts: Vec<InstructionDraft>) -> Self {
+        let proven_drafts = drafts.iter().filter(|draft| draft.mode == Mode::Proven);
+        let certificates = list_certificates(proven_drafts.map(|draft| &draft.decision));
+        let mut relation = Relation::default();
+        let mut instructions = Vec::with_capacity(drafts.len());
+        for InstructionDraft { derived, decision, mode } in drafts {
+            derived.values.append_to(&mut relation);
+            let backing = match mode {
+                Mode::Optimistic => Backing::Claim { evidence_weight: derived.decision.get_evidence_weight() },
+                Mode::Proven => {
+                    derived.witness.append_to(&mut relation);
+                    Backing::Evidence(decision.proved)
+                }
+            };
+            instructions.push(Instruction { trade: derived.trade, backing });
+        }
+        Self { venue, instructions, certificates, relation }
+    }
+
+    /// Returns the digest that the instruction quorum signs.
+    pub fn compute_digest(&self, genesis: &Genesis) -> Digest {
+        let summaries: Vec<InstructionSummary> = self.instructions.iter().map(Instruction::compute_summary).collect();
+        compute_batch_digest(genesis.get_network_id(), self.venue, &summaries)
+    }
+
+    pub fn create_proof(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<Proof, ProofError> {
+        let context = compute_batch_context(&self.compute_digest(genesis), &self.instructions);
+        prove(genesis.parameters.proof_scheme, &context, &self.relation, rng)
+    }
+
+    pub fn into_batch(self, proof: Proof, signature: Signature) -> InstructionBatch {
+        let Self { venue, instructions, certificates, .. } = self;
+        InstructionBatch { venue, instructions, certificates, signature, proof }
+    }
+}

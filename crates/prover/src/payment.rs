@@ -1,0 +1,85 @@
+//! Builds deposits, splits, transfers and withdrawals.
+
+use std::collections::BTreeMap;
+
+use rand::CryptoRng;
+use vireo_crypto::{Blinding, Digest, Opening, ProofError, Relation, prove};
+use vireo_market::Address;
+use vireo_protocol::{AssetId, Genesis, Output, Payment, PaymentAuthorization, PaymentKind, Payout, list_input_assets};
+
+use crate::{AccountKeys, Funding, memo::seal_payout_memo};
+
+/// The notes that one payee receives.
+#[derive(Clone)]
+pub struct PayoutDraft {
+    pub payee: Address,
+    pub amounts: Vec<(AssetId, u64)>,
+}
+
+/// Unless it is a deposit, its payouts must total its funding for each asset, so they include the change.
+#[derive(Clone)]
+pub struct PaymentDraft {
+    pub kind: PaymentKind,
+    pub payment_tag: Digest,
+    pub funding: Funding,
+    pub payouts: Vec<PayoutDraft>,
+    pub expiry_ms: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum PaymentError {
+    #[error("the payouts of asset {0} do not total its inputs")]
+    Unbalanced(AssetId),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+}
+
+/// Returns an opening for each output, such that outputs and inputs of each asset are equal as commitments.
+fn create_output_openings(draft: &PaymentDraft, rng: &mut impl CryptoRng) -> Result<Vec<Opening>, PaymentError> {
+    let amounts: Vec<_> = draft.payouts.iter().flat_map(|payout| &payout.amounts).collect();
+    let mut openings: Vec<_> = amounts.iter().map(|(_, amount)| Opening::new(*amount, Blinding::generate(rng))).collect();
+    if draft.kind == PaymentKind::Deposit {
+        return Ok(openings);
+    }
+    let input_assets = list_input_assets(draft.funding.get_inputs());
+    let mut residues: BTreeMap<_, _> = input_assets.into_iter().zip(draft.funding.get_totals().iter().copied()).collect();
+    for ((asset, _), opening) in amounts.iter().zip(&openings) {
+        *residues.get_mut(asset).ok_or(PaymentError::Unbalanced(*asset))? -= *opening;
+    }
+    for (asset, residue) in residues {
+        let last_index = amounts.iter().rposition(|(output_asset, _)| *output_asset == asset);
+        openings[last_index.filter(|_| residue.value == 0).ok_or(PaymentError::Unbalanced(asset))?] += residue;
+    }
+    Ok(openings)
+}
+
+/// Returns the signed and proved payment. A withdrawal still needs its issuer's signature.
+pub fn create_payment(
+    keys: &AccountKeys,
+    genesis: &Genesis,
+    draft: PaymentDraft,
+    rng: &mut impl CryptoRng,
+) -> Result<Payment, PaymentError> {
+    let openings = create_output_openings(&draft, rng)?;
+    let mut remaining_openings = openings.iter();
+    let mut payouts = Vec::with_capacity(draft.payouts.len());
+    for PayoutDraft { payee, amounts } in &draft.payouts {
+        let (outputs, memo_entries): (_, Vec<_>) = (amounts.iter().zip(&mut remaining_openings))
+            .map(|(&(asset, amount), opening)| (Output { asset, commitment: opening.commit() }, (amount, opening.blinding)))
+            .unzip();
+        let memo = seal_payout_memo(&payee.encryption_key, &memo_entries, rng);
+        payouts.push(Payout { owner: payee.account, outputs, memo });
+    }
+    let body = PaymentAuthorization {
+        kind: draft.kind,
+        sender: keys.get_account(),
+        payment_tag: draft.payment_tag,
+        inputs: draft.funding.get_inputs().to_vec(),
+        payouts,
+        expiry_ms: draft.expiry_ms,
+    };
+    let digest = body.compute_digest(genesis.get_network_id());
+    let relation = Relation { values: openings, products: Vec::new() };
+    let proof = prove(genesis.parameters.proof_scheme, &digest, &relation, rng)?;
+    Ok(Payment { body, signature: keys.signing_key.sign(&digest), issuer_signature: None, proof })
+}

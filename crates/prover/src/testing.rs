@@ -1,0 +1,266 @@
+//! A network whose keys are all known, with builders of valid orders, quotes, batches and certificates.
+
+use std::sync::Arc;
+
+use rand::{SeedableRng, rngs::ChaCha12Rng};
+use vireo_crypto::{Digest, MerkleTree, PublicKey, Secret, Signature, SigningKey, hash};
+use vireo_market::{
+    Asset, Auction, BondInstrument, CouponFrequency, DayCount, Instrument, InstrumentKind, MARKET_VERSION, Market,
+    MarketSpec, Member, MemberRole, Response,
+};
+use vireo_protocol::{
+    AssetId, CertifiedHeader, Decision, DecisionCertificate, GENESIS_VERSION, Genesis, GenesisSpec, Header,
+    InstructionBatch, Mode, OpeningBond, Parameters, Payment, PaymentKind, ProvedDecision, Side, Venue, VenueId,
+    limits::{DECISION_QUORUM, SETTLEMENT_QUORUM},
+};
+
+use crate::{
+    AccountKeys, BatchDraft, CertifiedDecision, Defence, DraftLine, Funding, InstructionDraft, OrderDraft,
+    PaymentDraft, PayoutDraft, create_order, create_payment, create_quote, derive_trade, open_payout_memo,
+};
+
+pub const VENUE_COUNT: VenueId = 2;
+/// Members are named `dealer-0`, `client-0` and so on, and each is hosted by `gateway-<member>`.
+pub const DEALER_COUNT: usize = 4;
+pub const CLIENT_COUNT: usize = 2;
+pub const OPENING_BOND: u64 = 1_000_000;
+pub const BOND_ID: &str = "US91282CLF67";
+pub const FX_ID: &str = "EURUSD";
+
+/// Returns the secret of a participant, such as `settlement-3`, `decision-0-2`, `instruction-0-2`, `quorum-0`
+/// (a stand-in for the FROST group key), `venue-0` (its bond account), `issuer`, `challenger` or `client-1`.
+pub fn derive_test_secret(name: &str) -> Secret {
+    Secret::from_bytes(hash("vireo/testing", name).0)
+}
+
+pub fn derive_test_keys(name: &str) -> AccountKeys {
+    AccountKeys::from_seed(&derive_test_secret(name))
+}
+
+pub fn derive_test_key(name: &str) -> PublicKey {
+    SigningKey::from_secret(&derive_test_secret(name)).get_public_key()
+}
+
+fn sign_as_committee(prefix: &str, quorum: usize, digest: &Digest) -> Vec<(u8, Signature)> {
+    let sign = |index| SigningKey::from_secret(&derive_test_secret(&format!("{prefix}-{index}"))).sign(digest);
+    (0..quorum as u8).map(|index| (index, sign(index))).collect()
+}
+
+fn list_member_names() -> impl Iterator<Item = (String, MemberRole)> {
+    let dealers = (0..DEALER_COUNT).map(|index| (format!("dealer-{index}"), MemberRole::Dealer));
+    dealers.chain((0..CLIENT_COUNT).map(|index| (format!("client-{index}"), MemberRole::Client)))
+}
+
+pub fn create_genesis_spec(parameters: Parameters) -> GenesisSpec {
+    let create_venue = |venue| Venue {
+        decision_nodes: std::array::from_fn(|index| derive_test_key(&format!("decision-{venue}-{index}"))),
+        instruction_nodes: std::array::from_fn(|index| derive_test_key(&format!("instruction-{venue}-{index}"))),
+        instruction_key: derive_test_key(&format!("quorum-{venue}")),
+        bond_account: derive_test_key(&format!("venue-{venue}")),
+    };
+    let bond_holders = (0..VENUE_COUNT)
+        .map(|venue| format!("venue-{venue}"))
+        .chain(list_member_names().map(|(name, _)| format!("gateway-{name}")))
+        .chain(["challenger".to_owned()]);
+    GenesisSpec {
+        version: GENESIS_VERSION,
+        parameters,
+        settlement_nodes: std::array::from_fn(|index| derive_test_key(&format!("settlement-{index}"))),
+        venues: (0..VENUE_COUNT).map(create_venue).collect(),
+        issuers: vec![derive_test_key("issuer")],
+        bond_issuer: derive_test_key("issuer"),
+        opening_bonds: bond_holders
+            .map(|name| OpeningBond { account: derive_test_key(&name), amount: OPENING_BOND })
+            .collect(),
+    }
+}
+
+pub fn create_market_spec() -> MarketSpec {
+    fn parse<T: std::str::FromStr<Err: std::fmt::Debug>>(text: &str) -> T {
+        text.parse().expect("the literal is valid")
+    }
+    let bond = BondInstrument {
+        coupon_percent: parse("3.875"),
+        coupon_frequency: parse::<CouponFrequency>("2"),
+        day_count: parse::<DayCount>("ACT/ACT-ICMA"),
+        issue_date: parse("2024-08-15"),
+        maturity_date: parse("2034-08-15"),
+    };
+    let create_member = |(name, role): (String, _)| Member {
+        id: parse(&name),
+        role,
+        address: derive_test_keys(&name).address,
+        gateway: derive_test_key(&format!("gateway-{name}")),
+    };
+    MarketSpec {
+        version: MARKET_VERSION,
+        settlement_date: parse("2027-01-29"),
+        quote_timeout_ms: 1_000,
+        asset_salt: hash("vireo/testing", "asset salt"),
+        issuers: vec![derive_test_keys("issuer").address],
+        issuer_indexes: Default::default(),
+        currencies: Vec::new(),
+        instruments: vec![
+            Instrument { id: parse(BOND_ID), currency: parse("USD"), kind: InstrumentKind::Bond(bond) },
+            Instrument { id: parse(FX_ID), currency: parse("USD"), kind: InstrumentKind::Fx { base_currency: parse("EUR") } },
+        ],
+        members: list_member_names().map(create_member).collect(),
+    }
+}
+
+/// Every method panics on invalid arguments.
+pub struct TestNetwork {
+    pub genesis: Arc<Genesis>,
+    pub market: Arc<Market>,
+    pub rng: ChaCha12Rng,
+    /// Every deposit that a builder has created. A test applies them before the trades that they fund.
+    pub deposits: Vec<Payment>,
+    /// The expiry of each authorization that a builder creates.
+    pub expiry_ms: u64,
+}
+
+impl TestNetwork {
+    pub fn new(spec: GenesisSpec) -> Self {
+        Self {
+            genesis: Arc::new(spec.try_into().expect("the genesis is valid")),
+            market: Arc::new(create_market_spec().try_into().expect("the market is valid")),
+            rng: ChaCha12Rng::seed_from_u64(1),
+            deposits: Vec::new(),
+            expiry_ms: 600_000,
+        }
+    }
+
+    /// Returns the id of a currency code or a bond.
+    pub fn get_asset_id(&self, asset: &str) -> AssetId {
+        self.market.get_asset_id(&asset.parse::<Asset>().expect("the asset is valid")).expect("the asset is listed")
+    }
+
+    /// Deposits one note for each of `amounts` into the account of `member`, and returns those notes.
+    pub fn create_funding(&mut self, member: &str, amounts: Vec<(AssetId, u64)>) -> Funding {
+        let keys = derive_test_keys(member);
+        let draft = PaymentDraft {
+            kind: PaymentKind::Deposit,
+            payment_tag: hash("vireo/testing", &Secret::generate(&mut self.rng)),
+            funding: Funding::default(),
+            payouts: vec![PayoutDraft { payee: keys.address, amounts }],
+            expiry_ms: self.expiry_ms,
+        };
+        let deposit = create_payment(&derive_test_keys("issuer"), &self.genesis, draft, &mut self.rng);
+        let deposit = deposit.expect("the deposit is valid");
+        let (payout, nullifier) = (&deposit.body.payouts[0], deposit.body.compute_nullifier(self.genesis.get_network_id()));
+        let openings = open_payout_memo(&payout.memo, &keys.viewing_key).expect("the memo is for the member");
+        let mut funding = Funding::default();
+        for (index, (output, opening)) in payout.outputs.iter().zip(openings).enumerate() {
+            funding.add_notes(&[output.create_note(payout.owner, nullifier, index).body], opening);
+        }
+        self.deposits.push(deposit);
+        funding
+    }
+
+    /// Returns a line from amounts in market units.
+    pub fn create_line(&self, instrument: &str, side: Side, quantity: &str, limit_price: Option<&str>) -> DraftLine {
+        let id = instrument.parse().expect("the id is valid");
+        let instrument = self.market.get_instrument(&id).expect("the instrument is listed");
+        DraftLine {
+            instrument: id,
+            side,
+            quantity: instrument.parse_quantity(quantity).expect("the quantity is valid"),
+            limit_price: limit_price.map(|price| instrument.parse_price(price).expect("the limit is valid")),
+        }
+    }
+
+    /// Returns an order of `client-0` to the first `dealer_count` dealers, valid at every venue and amply funded.
+    pub fn create_order_draft(&mut self, order_id: &str, lines: Vec<DraftLine>, dealer_count: usize) -> OrderDraft {
+        OrderDraft {
+            order_tag: derive_test_keys("client-0").viewing_key.derive_order_tag(order_id),
+            attempt: 0,
+            reference: order_id.to_owned(),
+            dealers: (0..dealer_count).map(|index| derive_test_key(&format!("dealer-{index}"))).collect(),
+            venues: (0..VENUE_COUNT).collect(),
+            is_claim_allowed: true,
+            expiry_ms: self.expiry_ms,
+            funding: self.fund_lines("client-0", vireo_protocol::Party::Client, &lines),
+            lines,
+        }
+    }
+
+    /// Returns the auction of `draft` in which `dealer-<i>` quotes `prices[i]`, in market units for each line.
+    pub fn create_auction(&mut self, draft: OrderDraft, prices: &[&[&str]]) -> Auction {
+        let (client_keys, lines) = (derive_test_keys("client-0"), draft.lines.clone());
+        let created = create_order(&client_keys, self.genesis.get_network_id(), &self.market, draft, &mut self.rng);
+        let (order, order_digest) = created.expect("the draft is valid");
+        let mut responses = Vec::new();
+        for (index, dealer_prices) in prices.iter().enumerate() {
+            let dealer = format!("dealer-{index}");
+            let parse_price = |(line, price): (&DraftLine, &&str)| {
+                self.market.get_instrument(&line.instrument).and_then(|instrument| instrument.parse_price(price).ok())
+            };
+            let prices: Option<_> = lines.iter().zip(*dealer_prices).map(parse_price).collect();
+            let funding = self.fund_lines(&dealer, vireo_protocol::Party::Dealer, &lines);
+            let (keys, prices) = (derive_test_keys(&dealer), prices.expect("the prices are valid"));
+            responses.push(Response::Quote(create_quote(&keys, &order_digest, prices, funding, self.expiry_ms, &mut self.rng)));
+        }
+        responses.sort_by_key(|response| *response.get_dealer());
+        Auction { order, responses }
+    }
+
+    /// Returns an auction for 1,000,000 face of the bond, which `dealer-1` wins against two rivals.
+    pub fn create_bond_auction(&mut self, order_id: &str) -> Auction {
+        let line = self.create_line(BOND_ID, Side::Buy, "1000000", Some("99.75"));
+        let draft = self.create_order_draft(order_id, vec![line], 3);
+        self.create_auction(draft, &[&["99.625"], &["99.515625"], &["99.875"]])
+    }
+
+    pub fn certify_decisions(&self, venue: VenueId, decisions: Vec<Decision>) -> Vec<CertifiedDecision> {
+        let tree = MerkleTree::new(decisions.iter().map(Decision::compute_digest).collect());
+        let root = tree.get_root();
+        let digest = DecisionCertificate::compute_signing_digest(self.genesis.get_network_id(), venue, &root);
+        let signatures = sign_as_committee(&format!("decision-{venue}"), DECISION_QUORUM, &digest);
+        let certificate = Arc::new(DecisionCertificate { venue, root, signatures });
+        let certify = |(index, decision)| CertifiedDecision {
+            proved: ProvedDecision { decision, path: tree.create_path(index) },
+            certificate: certificate.clone(),
+        };
+        decisions.into_iter().enumerate().map(certify).collect()
+    }
+
+    /// Certifies `auctions` as one batch, and returns their instructions with the defence of each.
+    pub fn create_batch_draft(&self, venue: VenueId, auctions: &[Auction], mode: Mode) -> (BatchDraft, Vec<Defence>) {
+        let trades: Vec<_> = auctions.iter().map(|auction| derive_trade(auction).expect("the auction matches")).collect();
+        let decisions = self.certify_decisions(venue, trades.iter().map(|trade| trade.decision.clone()).collect());
+        let (drafts, defences) = (trades.into_iter().zip(decisions))
+            .map(|(derived, decision)| {
+                let claim = derived.trade.order.body.compute_nullifier(self.genesis.get_network_id());
+                let defence = Defence { claim, decision: decision.clone(), witness: derived.witness.clone() };
+                (InstructionDraft { derived, decision, mode }, defence)
+            })
+            .unzip();
+        (BatchDraft::new(venue, drafts), defences)
+    }
+
+    pub fn complete_batch(&mut self, draft: BatchDraft) -> InstructionBatch {
+        let proof = draft.create_proof(&self.genesis, &mut self.rng).expect("the relation holds");
+        let quorum_keys = derive_test_keys(&format!("quorum-{}", draft.venue));
+        let signature = quorum_keys.signing_key.sign(&draft.compute_digest(&self.genesis));
+        draft.into_batch(proof, signature)
+    }
+
+    pub fn certify_header(&self, header: Header) -> CertifiedHeader {
+        let digest = header.compute_digest(self.genesis.get_network_id());
+        CertifiedHeader { header, signatures: sign_as_committee("settlement", SETTLEMENT_QUORUM, &digest) }
+    }
+
+    /// Deposits 10^12 minor units for each line's leg that `payer` delivers.
+    fn fund_lines(&mut self, member: &str, payer: vireo_protocol::Party, lines: &[DraftLine]) -> Funding {
+        const AMOUNT: u64 = 1_000_000_000_000;
+        let get_assets = |line: &DraftLine| self.market.get_line_assets(&line.instrument, line.side);
+        let amounts = lines.iter().filter_map(get_assets).map(|assets| assets.select_leg(payer, AMOUNT, AMOUNT)).collect();
+        self.create_funding(member, amounts)
+    }
+}
+
+impl Default for TestNetwork {
+    fn default() -> Self {
+        Self::new(create_genesis_spec(Parameters::default()))
+    }
+}

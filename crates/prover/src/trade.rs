@@ -1,0 +1,87 @@
+//! Derives the hidden statement of a match. It uses no randomness, so all decision members agree.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Commitment, Opening, Relation};
+use vireo_market::{Auction, Candidate, Match, Unmatched};
+use vireo_protocol::{
+    Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change, compute_score,
+};
+
+use crate::{LineAmounts, TradeMemo};
+
+/// The openings of a decision's ranking: all that is needed to defend its claim.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RankingWitness {
+    pub side: Side,
+    pub winner: Opening,
+    /// In the order of [`Decision::rivals`].
+    pub rivals: Vec<Opening>,
+}
+
+impl RankingWitness {
+    pub fn append_to(&self, relation: &mut Relation<Opening>) {
+        append_ranking(relation, self.side, self.winner, self.rivals.iter().copied());
+    }
+}
+
+/// A match as the ledger will see it, with the openings that prove it.
+#[derive(Clone, Debug)]
+pub struct DerivedTrade {
+    pub trade: Trade,
+    pub decision: Decision,
+    pub values: TradeValues<Opening>,
+    pub witness: RankingWitness,
+}
+
+fn derive_score(candidate: &Candidate) -> (Side, Commitment, Opening) {
+    let (side, score) = compute_score(&candidate.lines);
+    let commitment = match candidate.quote.authorization.body.prices[..] {
+        [price] => price,
+        _ => score.commit(),
+    };
+    (side, commitment, score)
+}
+
+/// Returns the ranking, the rivals' commitments and their witness, without deriving the trade.
+pub fn derive_ranking(matched: &Match) -> (Ranking, Vec<Commitment>, RankingWitness) {
+    let (side, winner_commitment, winner) = derive_score(&matched.winner);
+    let mut scores: Vec<_> = matched.rivals.iter().map(derive_score).collect();
+    scores.sort_by_key(|(_, commitment, _)| *commitment);
+    let (rival_commitments, rivals) = scores.into_iter().map(|(_, commitment, score)| (commitment, score)).unzip();
+    (Ranking { side, winner: winner_commitment }, rival_commitments, RankingWitness { side, winner, rivals })
+}
+
+/// Applies the auction rule to a verified auction and derives the winner's trade.
+///
+/// An unverified auction never causes a panic: its result is an error, or a decision that no certificate lists.
+pub fn derive_trade(auction: &Auction) -> Result<DerivedTrade, Unmatched> {
+    let matched = auction.select_winner()?;
+    let (order, winner) = (&auction.order, &matched.winner);
+    let (quote, lines) = (winner.quote, winner.lines.clone());
+    let get_amount = |opening: Opening| opening.get_amount().expect("the auction rule derives openings from u64 amounts");
+    let memo = TradeMemo {
+        request_secret: order.request.terms.request_secret.clone(),
+        trade_secret: winner.trade_secret.clone(),
+        lines: (lines.iter())
+            .map(|line| LineAmounts {
+                quantity: get_amount(line.quantity),
+                price: get_amount(line.price),
+                cash: get_amount(line.cash),
+            })
+            .collect(),
+    };
+    let trade = Trade {
+        order: order.request.authorization.clone(),
+        quote: quote.authorization.clone(),
+        cash: lines.iter().map(|line| line.cash.commit()).collect(),
+        client_memo: memo.seal(&order.terms.memo_key),
+        dealer_memo: memo.seal(&quote.terms.memo_key),
+    };
+    let derive_change =
+        |party, funding| compute_change(party, trade.get_inputs(party), funding, &lines).map_err(|_| Unmatched::NoTrade);
+    let client_change = derive_change(Party::Client, &order.terms.funding)?;
+    let dealer_change = derive_change(Party::Dealer, &quote.terms.funding)?;
+    let (ranking, rivals, witness) = derive_ranking(&matched);
+    let decision = Decision { trade_digest: trade.compute_digest(), ranking, rivals };
+    Ok(DerivedTrade { trade, decision, values: TradeValues { lines, client_change, dealer_change }, witness })
+}
