@@ -193,7 +193,8 @@ impl_additive_group!(Opening { value, blinding });
 /// Checks many openings with one random linear combination, in constant time in the openings.
 #[derive(Default)]
 pub struct OpeningBatch {
-    commitments: Vec<Commitment>,
+    /// `None` stands for a commitment that does not decompress.
+    points: Vec<Option<RistrettoPoint>>,
     openings: zeroize::Zeroizing<Vec<Opening>>,
 }
 
@@ -205,7 +206,13 @@ impl OpeningBatch {
 
     /// Queues the claim that `opening` opens `commitment`.
     pub fn add(&mut self, commitment: &Commitment, opening: &Opening) {
-        self.commitments.push(*commitment);
+        self.points.push(CompressedRistretto(commitment.0).decompress());
+        self.openings.push(*opening);
+    }
+
+    /// Queues the claim that `opening` opens `point`.
+    pub fn add_point(&mut self, point: Point, opening: &Opening) {
+        self.points.push(Some(point.0));
         self.openings.push(*opening);
     }
 
@@ -217,9 +224,8 @@ impl OpeningBatch {
             value += weight * opening.get_value_scalar();
             blinding += weight * opening.blinding.0;
         }
-        let points = self.commitments.iter().map(|commitment| CompressedRistretto(commitment.0).decompress());
         let expected = *VALUE_GENERATOR * value + RistrettoPoint::mul_base(&blinding);
-        let is_valid = RistrettoPoint::optional_multiscalar_mul(&weights, points) == Some(expected);
+        let is_valid = RistrettoPoint::optional_multiscalar_mul(&weights, self.points) == Some(expected);
         is_valid.then_some(()).ok_or(InvalidOpening)
     }
 }

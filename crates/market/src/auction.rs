@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Opening, Secret, impl_redacted_debug};
-use vireo_protocol::{AssetId, LineValues, Party, Side, compute_change, compute_margin, compute_score, list_input_assets};
+use vireo_protocol::{
+    AssetId, LineValues, Party, Side, compute_change, compute_margin, compute_score, list_input_assets,
+};
 
 use crate::{MAX_AMOUNT, Order, Quote, Request, Response, compute_principal};
 
@@ -73,7 +75,8 @@ impl Request {
 
 impl<'a> Candidate<'a> {
     fn new(order: &Order, quote: &'a Quote, order_values: &[LineValues<Opening>]) -> Option<Self> {
-        let trade_secret = order.terms.client_secret.derive_secret("vireo/trade-secret", &quote.terms.dealer_secret);
+        let trade_secret =
+            order.terms.client_secret.derive_secret("vireo/trade-secret", &quote.terms.dealer_secret);
         let cash = order.request.compute_cash(&quote.terms.prices)?;
         let priced_lines = order_values.iter().zip(quote.terms.list_price_openings()).zip(cash).enumerate();
         let lines = priced_lines
@@ -87,7 +90,9 @@ impl<'a> Candidate<'a> {
     }
 
     fn is_within_limits(&self) -> bool {
-        self.lines.iter().all(|line| compute_margin(line.assets.side, line.price.value, line.limit.value) >= 0)
+        self.lines
+            .iter()
+            .all(|line| compute_margin(line.assets.side, line.price.value, line.limit.value) >= 0)
     }
 
     /// Returns a key that is lowest for the best quote: its score, then its price line by line.
@@ -123,7 +128,8 @@ impl Auction {
             })
             .collect();
         let quotes = self.responses.iter().filter_map(Response::as_quote);
-        let mut candidates: Vec<_> = quotes.filter_map(|quote| Candidate::new(order, quote, &order_values)).collect();
+        let mut candidates: Vec<_> =
+            quotes.filter_map(|quote| Candidate::new(order, quote, &order_values)).collect();
         // A single line keeps its quotes beyond the limit, so that the evidence does not count those within it.
         if order_values.len() > 1 {
             candidates.retain(Candidate::is_within_limits);
@@ -133,10 +139,13 @@ impl Auction {
             return Err(Unmatched::NoTrade);
         }
         let winner = candidates.remove(0);
-        let change = compute_change(Party::Client, &authorization.inputs, &order.terms.funding, &winner.lines);
+        let change =
+            compute_change(Party::Client, &authorization.inputs, &order.terms.funding, &winner.lines);
         if !change.is_ok_and(|change| change.iter().all(|(_, opening)| opening.value >= 0)) {
             let cash: Vec<u64> = winner.lines.iter().filter_map(|line| line.cash.get_amount()).collect();
-            return Err(Unmatched::Underfunded { required_amounts: order.request.sum_legs(Party::Client, &cash) });
+            return Err(Unmatched::Underfunded {
+                required_amounts: order.request.sum_legs(Party::Client, &cash),
+            });
         }
         Ok(Match { winner, rivals: candidates })
     }
@@ -150,6 +159,9 @@ pub(crate) fn is_funded(
 ) -> bool {
     let assets = list_input_assets(inputs);
     required_amounts.iter().all(|(asset, amount)| {
-        assets.iter().zip(funding).any(|(funded, total)| funded == asset && total.value >= i128::from(*amount))
+        assets
+            .iter()
+            .zip(funding)
+            .any(|(funded, total)| funded == asset && total.value >= i128::from(*amount))
     })
 }

@@ -27,7 +27,9 @@ pub struct Address {
     pub encryption_key: EncryptionKey,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum MemberRole {
     Dealer,
@@ -143,7 +145,8 @@ impl TryFrom<MarketSpec> for Market {
 
 impl MarketSpec {
     fn compute_asset_id(&self, asset: &Asset) -> Result<AssetId, MarketError> {
-        let (issuer_index, issuer_count) = (self.issuer_indexes.get(asset).copied().unwrap_or(0), self.issuers.len());
+        let (issuer_index, issuer_count) =
+            (self.issuer_indexes.get(asset).copied().unwrap_or(0), self.issuers.len());
         if usize::from(issuer_index) >= issuer_count {
             return Err(MarketError::UnknownIssuer { asset: asset.clone(), issuer_index, issuer_count });
         }
@@ -180,7 +183,11 @@ impl Market {
     }
 
     pub fn get_line_assets(&self, id: &InstrumentId, side: Side) -> Option<LineAssets> {
-        self.listings.get(id).map(|&(_, traded_asset, cash_asset)| LineAssets { side, traded_asset, cash_asset })
+        self.listings.get(id).map(|&(_, traded_asset, cash_asset)| LineAssets {
+            side,
+            traded_asset,
+            cash_asset,
+        })
     }
 
     pub fn get_asset_id(&self, asset: &Asset) -> Option<AssetId> {

@@ -15,16 +15,16 @@ mod text_encoding;
 mod verifier;
 
 pub use accrued::{BondInstrument, CouponFrequency, CouponRate, DayCount};
+pub use auction::*;
 pub use currency::{Asset, Currency};
 pub use date::Date;
 pub use decimal::{
     DecimalError, MAX_AMOUNT, PRICE_SCALE, PRICE_SCALE_DIGITS, compute_principal, format_amount, parse_amount,
 };
+pub use directory::*;
 pub use identifier::{InstrumentId, MAX_IDENTIFIER_BYTES, MemberId};
 pub use instrument::{Instrument, InstrumentError, InstrumentKind};
-pub use text_encoding::ParseError;
-pub use auction::*;
-pub use directory::*;
 pub use order::*;
 pub use quote::*;
+pub use text_encoding::ParseError;
 pub use verifier::*;

@@ -17,10 +17,19 @@ use crate::{Auction, Order, Request, Response, Unmatched};
 pub enum ToVenue {
     /// Asks the recipient to coordinate the auction, or with `is_escalated`, tells all seven members that it has
     /// no outcome yet. `age_ms` is the time since the gateway first sent this attempt.
-    Order { order: Order, age_ms: u32, is_escalated: bool },
-    Response { order_digest: Digest, response: Response },
+    Order {
+        order: Order,
+        age_ms: u32,
+        is_escalated: bool,
+    },
+    Response {
+        order_digest: Digest,
+        response: Response,
+    },
     /// Asks for the certified decision behind a claim that the gateway has seen on the ledger.
-    FetchDecision { order_digest: Digest },
+    FetchDecision {
+        order_digest: Digest,
+    },
 }
 
 impl Message for ToVenue {

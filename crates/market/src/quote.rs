@@ -41,7 +41,10 @@ pub struct Quote {
 pub enum Response {
     Quote(Quote),
     /// Signed over [`compute_decline_digest`], so that no coordinator can decline for a dealer.
-    Decline { dealer: PublicKey, signature: Signature },
+    Decline {
+        dealer: PublicKey,
+        signature: Signature,
+    },
 }
 
 impl Response {

@@ -3,8 +3,8 @@
 use rand::CryptoRng;
 use vireo_crypto::{Digest, Opening, OpeningBatch, SignatureBatch};
 use vireo_protocol::{
-    Genesis, InputNote, Party, ShapeError, VenueId, check_count, limits::MAX_QUOTES_PER_ORDER, list_input_assets,
-    sum_inputs,
+    Genesis, InputNote, Party, ShapeError, VenueId, check_count, limits::MAX_QUOTES_PER_ORDER,
+    list_input_assets, sum_inputs,
 };
 
 use crate::{
@@ -63,13 +63,18 @@ impl<'a> Verifier<'a> {
         let line_count = authorization.lines.len();
         check_count("plaintext lines", terms.lines.len(), line_count, line_count)?;
         check_count("reference bytes", terms.reference.len(), 0, MAX_REFERENCE_BYTES)?;
-        ensure(self.market.get_member_by_account(&authorization.client).is_some(), VerificationError::UnknownClient)?;
+        ensure(
+            self.market.get_member_by_account(&authorization.client).is_some(),
+            VerificationError::UnknownClient,
+        )?;
         ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
         let date = self.market.settlement_date;
         for (index, (signed, line)) in authorization.lines.iter().zip(&terms.lines).enumerate() {
             let instrument = (self.market.get_instrument(&line.instrument))
                 .filter(|instrument| instrument.check_tradable(date).is_ok())
-                .filter(|_| self.market.get_line_assets(&line.instrument, signed.assets.side) == Some(signed.assets))
+                .filter(|_| {
+                    self.market.get_line_assets(&line.instrument, signed.assets.side) == Some(signed.assets)
+                })
                 .ok_or(VerificationError::InvalidInstrument(index))?;
             let is_accrued_exact = instrument.compute_accrued(line.quantity, date) == Ok(line.accrued);
             ensure(line.quantity > 0 && is_accrued_exact, VerificationError::InvalidAmounts(index))?;
@@ -88,9 +93,13 @@ impl<'a> Verifier<'a> {
         let (authorization, terms) = (order.get_authorization(), &order.terms);
         check_count("dealers", terms.dealers.len(), 1, MAX_QUOTES_PER_ORDER)?;
         check_count("limits", terms.limits.len(), authorization.lines.len(), authorization.lines.len())?;
-        ensure(terms.compute_digest() == order.request.terms.auction_digest, VerificationError::TermsMismatch)?;
-        let is_dealer =
-            |account| self.market.get_member_by_account(account).is_some_and(|member| member.role == MemberRole::Dealer);
+        ensure(
+            terms.compute_digest() == order.request.terms.auction_digest,
+            VerificationError::TermsMismatch,
+        )?;
+        let is_dealer = |account| {
+            self.market.get_member_by_account(account).is_some_and(|member| member.role == MemberRole::Dealer)
+        };
         let is_ascending = terms.dealers.is_sorted_by(|left, right| left < right);
         ensure(is_ascending && terms.dealers.iter().all(is_dealer), VerificationError::InvalidDealers)?;
         let order_digest = self.add_request(&order.request, venue)?;
@@ -120,7 +129,8 @@ impl<'a> Verifier<'a> {
 
     /// Adds an order with all its responses, and returns the order's digest.
     pub fn add_auction(&mut self, auction: &Auction, venue: VenueId) -> Result<Digest, VerificationError> {
-        let is_ascending = auction.responses.is_sorted_by(|left, right| left.get_dealer() < right.get_dealer());
+        let is_ascending =
+            auction.responses.is_sorted_by(|left, right| left.get_dealer() < right.get_dealer());
         ensure(is_ascending, VerificationError::InvalidDealers)?;
         let order_digest = self.add_order(&auction.order, venue)?;
         for response in &auction.responses {
@@ -134,15 +144,28 @@ impl<'a> Verifier<'a> {
         self.openings.verify(rng).map_err(|_| VerificationError::InvalidOpening)
     }
 
-    fn add_quote(&mut self, request: &Request, order_digest: &Digest, quote: &Quote) -> Result<(), VerificationError> {
+    fn add_quote(
+        &mut self,
+        request: &Request,
+        order_digest: &Digest,
+        quote: &Quote,
+    ) -> Result<(), VerificationError> {
         let (authorization, terms) = (&quote.authorization.body, &quote.terms);
         authorization.check_shape(&request.authorization.body)?;
-        check_count("plaintext prices", terms.prices.len(), authorization.prices.len(), authorization.prices.len())?;
+        check_count(
+            "plaintext prices",
+            terms.prices.len(),
+            authorization.prices.len(),
+            authorization.prices.len(),
+        )?;
         ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
         ensure(!terms.prices.contains(&0), VerificationError::InvalidPrice)?;
         let cash = request.compute_cash(&terms.prices).ok_or(VerificationError::InvalidPrice)?;
         let required_amounts = request.sum_legs(Party::Dealer, &cash);
-        ensure(is_funded(&authorization.inputs, &terms.funding, &required_amounts), VerificationError::InvalidFunding)?;
+        ensure(
+            is_funded(&authorization.inputs, &terms.funding, &required_amounts),
+            VerificationError::InvalidFunding,
+        )?;
         self.add_funding(&authorization.inputs, &terms.funding)?;
         for (commitment, price) in authorization.prices.iter().zip(terms.list_price_openings()) {
             self.openings.add(commitment, &price);
@@ -154,7 +177,10 @@ impl<'a> Verifier<'a> {
 
     fn add_funding(&mut self, inputs: &[InputNote], funding: &[Opening]) -> Result<(), VerificationError> {
         let is_in_range = funding.iter().all(|total| total.get_amount().is_some());
-        ensure(is_in_range && funding.len() == list_input_assets(inputs).len(), VerificationError::InvalidFunding)?;
+        ensure(
+            is_in_range && funding.len() == list_input_assets(inputs).len(),
+            VerificationError::InvalidFunding,
+        )?;
         let totals = sum_inputs(inputs).map_err(|_| VerificationError::InvalidOpening)?;
         for (total, opening) in totals.iter().zip(funding) {
             self.openings.add_point(*total, opening);

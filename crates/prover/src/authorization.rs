@@ -3,11 +3,12 @@
 use rand::{CryptoRng, RngExt};
 use vireo_crypto::{Digest, Opening, PublicKey, Secret};
 use vireo_market::{
-    AuctionTerms, DecimalError, InstrumentId, Market, Order, Quote, QuoteTerms, Request, RequestLine, RequestTerms,
-    Response, compute_decline_digest,
+    AuctionTerms, DecimalError, InstrumentId, Market, Order, Quote, QuoteTerms, Request, RequestLine,
+    RequestTerms, Response, compute_decline_digest,
 };
 use vireo_protocol::{
-    InputNote, NetworkId, OrderAuthorization, OrderLine, QuoteAuthorization, Side, Signed, VenueId, list_input_assets,
+    InputNote, NetworkId, OrderAuthorization, OrderLine, QuoteAuthorization, Side, Signed, VenueId,
+    list_input_assets,
 };
 
 use crate::AccountKeys;
@@ -83,7 +84,8 @@ pub fn create_order(
 ) -> Result<(Order, Digest), DraftError> {
     let (mut line_assets, mut request_lines, mut limits) = (Vec::new(), Vec::new(), Vec::new());
     for DraftLine { instrument: id, side, quantity, limit_price } in draft.lines {
-        let Some((instrument, assets)) = market.get_instrument(&id).zip(market.get_line_assets(&id, side)) else {
+        let Some((instrument, assets)) = market.get_instrument(&id).zip(market.get_line_assets(&id, side))
+        else {
             return Err(DraftError::UnknownInstrument(id));
         };
         let accrued = instrument.compute_accrued(quantity, market.settlement_date)?;
@@ -130,7 +132,10 @@ pub fn create_order(
     };
     let order_digest = body.compute_digest(network_id);
     let authorization = Signed { body, signature: keys.signing_key.sign(&order_digest) };
-    Ok((Order { request: Request { authorization, terms: request_terms }, terms: auction_terms }, order_digest))
+    Ok((
+        Order { request: Request { authorization, terms: request_terms }, terms: auction_terms },
+        order_digest,
+    ))
 }
 
 pub fn create_quote(

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use rand::CryptoRng;
 use vireo_crypto::{ProofError, Relation, prove};
 use vireo_protocol::{
-    DecisionCertificate, Evidence, EvidenceBatch, Genesis, Nullifier, ProvedDecision, compute_evidence_context,
+    DecisionCertificate, Evidence, EvidenceBatch, Genesis, Nullifier, ProvedDecision,
+    compute_evidence_context,
 };
 
 use crate::RankingWitness;
@@ -26,7 +27,9 @@ pub struct Defence {
 }
 
 /// Returns one certificate for each distinct root among `decisions`, in order of first use.
-pub(crate) fn list_certificates<'a>(decisions: impl Iterator<Item = &'a CertifiedDecision>) -> Vec<DecisionCertificate> {
+pub(crate) fn list_certificates<'a>(
+    decisions: impl Iterator<Item = &'a CertifiedDecision>,
+) -> Vec<DecisionCertificate> {
     let mut certificates: Vec<DecisionCertificate> = Vec::new();
     for decision in decisions {
         if !certificates.iter().any(|certificate| certificate.root == decision.certificate.root) {

@@ -33,7 +33,9 @@ impl BatchDraft {
         for InstructionDraft { derived, decision, mode } in drafts {
             derived.values.append_to(&mut relation);
             let backing = match mode {
-                Mode::Optimistic => Backing::Claim { evidence_weight: derived.decision.get_evidence_weight() },
+                Mode::Optimistic => {
+                    Backing::Claim { evidence_weight: derived.decision.get_evidence_weight() }
+                }
                 Mode::Proven => {
                     derived.witness.append_to(&mut relation);
                     Backing::Evidence(decision.proved)
@@ -46,7 +48,8 @@ impl BatchDraft {
 
     /// Returns the digest that the instruction quorum signs.
     pub fn compute_digest(&self, genesis: &Genesis) -> Digest {
-        let summaries: Vec<InstructionSummary> = self.instructions.iter().map(Instruction::compute_summary).collect();
+        let summaries: Vec<InstructionSummary> =
+            self.instructions.iter().map(Instruction::compute_summary).collect();
         compute_batch_digest(genesis.get_network_id(), self.venue, &summaries)
     }
 

@@ -39,8 +39,10 @@ impl AccountKeys {
         let signing_key = SigningKey::from_secret(seed);
         let viewing_key = ViewingKey(seed.derive_secret("vireo/viewing-key", &()));
         let encryption_key = x25519_dalek::PublicKey::from(&viewing_key.derive_decryption_key());
-        let address =
-            Address { account: signing_key.get_public_key(), encryption_key: EncryptionKey(encryption_key.to_bytes()) };
+        let address = Address {
+            account: signing_key.get_public_key(),
+            encryption_key: EncryptionKey(encryption_key.to_bytes()),
+        };
         Self { signing_key, viewing_key, address }
     }
 

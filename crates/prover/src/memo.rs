@@ -20,16 +20,25 @@ fn create_cipher(key: &Secret) -> Aes256GcmSiv {
 }
 
 /// Encrypts the concatenation of `head` and `items`, and returns it after the public `prefix`.
-fn seal_memo<T: BorshSerialize>(prefix: &[u8], key: &Secret, head: &impl BorshSerialize, items: &[T]) -> Memo {
+fn seal_memo<T: BorshSerialize>(
+    prefix: &[u8],
+    key: &Secret,
+    head: &impl BorshSerialize,
+    items: &[T],
+) -> Memo {
     let mut plaintext = Zeroizing::new(encode(head));
     for item in items {
         item.serialize(&mut *plaintext).expect("encoding into memory cannot fail");
     }
-    let ciphertext = create_cipher(key).encrypt(&Nonce::default(), &plaintext[..]).expect("a memo is below 64 GiB");
+    let ciphertext =
+        create_cipher(key).encrypt(&Nonce::default(), &plaintext[..]).expect("a memo is below 64 GiB");
     Memo([prefix, &ciphertext].concat())
 }
 
-fn open_memo<H: BorshDeserialize, T: BorshDeserialize>(key: &Secret, ciphertext: &[u8]) -> Option<(H, Vec<T>)> {
+fn open_memo<H: BorshDeserialize, T: BorshDeserialize>(
+    key: &Secret,
+    ciphertext: &[u8],
+) -> Option<(H, Vec<T>)> {
     let plaintext = Zeroizing::new(create_cipher(key).decrypt(&Nonce::default(), ciphertext).ok()?);
     let mut remainder = &plaintext[..];
     let head = H::deserialize(&mut remainder).ok()?;
@@ -67,7 +76,8 @@ impl TradeMemo {
     /// Returns `None` if `memo` is not a trade memo for `viewing_key`.
     pub fn open(memo: &Memo, viewing_key: &ViewingKey) -> Option<Self> {
         let (salt, ciphertext) = memo.0.split_first_chunk()?;
-        let ((request_secret, trade_secret), lines) = open_memo(&viewing_key.derive_memo_key(*salt).key, ciphertext)?;
+        let ((request_secret, trade_secret), lines) =
+            open_memo(&viewing_key.derive_memo_key(*salt).key, ciphertext)?;
         Some(Self { request_secret, trade_secret, lines })
     }
 
@@ -88,7 +98,11 @@ fn derive_payout_key(own_key: &StaticSecret, peer_key: [u8; 32], ephemeral_key: 
 }
 
 /// Encrypts the amounts and blindings of a payout's outputs to `payee`.
-pub(crate) fn seal_payout_memo(payee: &EncryptionKey, outputs: &[(u64, Blinding)], rng: &mut impl CryptoRng) -> Memo {
+pub(crate) fn seal_payout_memo(
+    payee: &EncryptionKey,
+    outputs: &[(u64, Blinding)],
+    rng: &mut impl CryptoRng,
+) -> Memo {
     let ephemeral_secret = StaticSecret::from(*Secret::generate(rng).expose_bytes());
     let ephemeral_key = PublicKey::from(&ephemeral_secret).to_bytes();
     seal_memo(&ephemeral_key, &derive_payout_key(&ephemeral_secret, payee.0, &ephemeral_key), &(), outputs)

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use rand::CryptoRng;
 use vireo_crypto::{Blinding, Digest, Opening, ProofError, Relation, prove};
 use vireo_market::Address;
-use vireo_protocol::{AssetId, Genesis, Output, Payment, PaymentAuthorization, PaymentKind, Payout, list_input_assets};
+use vireo_protocol::{
+    AssetId, Genesis, Output, Payment, PaymentAuthorization, PaymentKind, Payout, list_input_assets,
+};
 
 use crate::{AccountKeys, Funding, memo::seal_payout_memo};
 
@@ -35,20 +37,26 @@ pub enum PaymentError {
 }
 
 /// Returns an opening for each output, such that outputs and inputs of each asset are equal as commitments.
-fn create_output_openings(draft: &PaymentDraft, rng: &mut impl CryptoRng) -> Result<Vec<Opening>, PaymentError> {
+fn create_output_openings(
+    draft: &PaymentDraft,
+    rng: &mut impl CryptoRng,
+) -> Result<Vec<Opening>, PaymentError> {
     let amounts: Vec<_> = draft.payouts.iter().flat_map(|payout| &payout.amounts).collect();
-    let mut openings: Vec<_> = amounts.iter().map(|(_, amount)| Opening::new(*amount, Blinding::generate(rng))).collect();
+    let mut openings: Vec<_> =
+        amounts.iter().map(|(_, amount)| Opening::new(*amount, Blinding::generate(rng))).collect();
     if draft.kind == PaymentKind::Deposit {
         return Ok(openings);
     }
     let input_assets = list_input_assets(draft.funding.get_inputs());
-    let mut residues: BTreeMap<_, _> = input_assets.into_iter().zip(draft.funding.get_totals().iter().copied()).collect();
+    let mut residues: BTreeMap<_, _> =
+        input_assets.into_iter().zip(draft.funding.get_totals().iter().copied()).collect();
     for ((asset, _), opening) in amounts.iter().zip(&openings) {
         *residues.get_mut(asset).ok_or(PaymentError::Unbalanced(*asset))? -= *opening;
     }
     for (asset, residue) in residues {
         let last_index = amounts.iter().rposition(|(output_asset, _)| *output_asset == asset);
-        openings[last_index.filter(|_| residue.value == 0).ok_or(PaymentError::Unbalanced(asset))?] += residue;
+        openings[last_index.filter(|_| residue.value == 0).ok_or(PaymentError::Unbalanced(asset))?] +=
+            residue;
     }
     Ok(openings)
 }
@@ -65,7 +73,9 @@ pub fn create_payment(
     let mut payouts = Vec::with_capacity(draft.payouts.len());
     for PayoutDraft { payee, amounts } in &draft.payouts {
         let (outputs, memo_entries): (_, Vec<_>) = (amounts.iter().zip(&mut remaining_openings))
-            .map(|(&(asset, amount), opening)| (Output { asset, commitment: opening.commit() }, (amount, opening.blinding)))
+            .map(|(&(asset, amount), opening)| {
+                (Output { asset, commitment: opening.commit() }, (amount, opening.blinding))
+            })
             .unzip();
         let memo = seal_payout_memo(&payee.encryption_key, &memo_entries, rng);
         payouts.push(Payout { owner: payee.account, outputs, memo });

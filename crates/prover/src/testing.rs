@@ -5,12 +5,13 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, MerkleTree, PublicKey, Secret, Signature, SigningKey, hash};
 use vireo_market::{
-    Asset, Auction, BondInstrument, CouponFrequency, DayCount, Instrument, InstrumentKind, MARKET_VERSION, Market,
-    MarketSpec, Member, MemberRole, Response,
+    Asset, Auction, BondInstrument, CouponFrequency, DayCount, Instrument, InstrumentKind, MARKET_VERSION,
+    Market, MarketSpec, Member, MemberRole, Response,
 };
 use vireo_protocol::{
     AssetId, CertifiedHeader, Decision, DecisionCertificate, GENESIS_VERSION, Genesis, GenesisSpec, Header,
-    InstructionBatch, Mode, OpeningBond, Parameters, Payment, PaymentKind, ProvedDecision, Side, Venue, VenueId,
+    InstructionBatch, Mode, OpeningBond, Parameters, Payment, PaymentKind, ProvedDecision, Side, Venue,
+    VenueId,
     limits::{DECISION_QUORUM, SETTLEMENT_QUORUM},
 };
 
@@ -42,7 +43,8 @@ pub fn derive_test_key(name: &str) -> PublicKey {
 }
 
 fn sign_as_committee(prefix: &str, quorum: usize, digest: &Digest) -> Vec<(u8, Signature)> {
-    let sign = |index| SigningKey::from_secret(&derive_test_secret(&format!("{prefix}-{index}"))).sign(digest);
+    let sign =
+        |index| SigningKey::from_secret(&derive_test_secret(&format!("{prefix}-{index}"))).sign(digest);
     (0..quorum as u8).map(|index| (index, sign(index))).collect()
 }
 
@@ -54,7 +56,9 @@ fn list_member_names() -> impl Iterator<Item = (String, MemberRole)> {
 pub fn create_genesis_spec(parameters: Parameters) -> GenesisSpec {
     let create_venue = |venue| Venue {
         decision_nodes: std::array::from_fn(|index| derive_test_key(&format!("decision-{venue}-{index}"))),
-        instruction_nodes: std::array::from_fn(|index| derive_test_key(&format!("instruction-{venue}-{index}"))),
+        instruction_nodes: std::array::from_fn(|index| {
+            derive_test_key(&format!("instruction-{venue}-{index}"))
+        }),
         instruction_key: derive_test_key(&format!("quorum-{venue}")),
         bond_account: derive_test_key(&format!("venue-{venue}")),
     };
@@ -102,7 +106,11 @@ pub fn create_market_spec() -> MarketSpec {
         currencies: Vec::new(),
         instruments: vec![
             Instrument { id: parse(BOND_ID), currency: parse("USD"), kind: InstrumentKind::Bond(bond) },
-            Instrument { id: parse(FX_ID), currency: parse("USD"), kind: InstrumentKind::Fx { base_currency: parse("EUR") } },
+            Instrument {
+                id: parse(FX_ID),
+                currency: parse("USD"),
+                kind: InstrumentKind::Fx { base_currency: parse("EUR") },
+            },
         ],
         members: list_member_names().map(create_member).collect(),
     }
@@ -132,7 +140,9 @@ impl TestNetwork {
 
     /// Returns the id of a currency code or a bond.
     pub fn get_asset_id(&self, asset: &str) -> AssetId {
-        self.market.get_asset_id(&asset.parse::<Asset>().expect("the asset is valid")).expect("the asset is listed")
+        self.market
+            .get_asset_id(&asset.parse::<Asset>().expect("the asset is valid"))
+            .expect("the asset is listed")
     }
 
     /// Deposits one note for each of `amounts` into the account of `member`, and returns those notes.
@@ -147,7 +157,8 @@ impl TestNetwork {
         };
         let deposit = create_payment(&derive_test_keys("issuer"), &self.genesis, draft, &mut self.rng);
         let deposit = deposit.expect("the deposit is valid");
-        let (payout, nullifier) = (&deposit.body.payouts[0], deposit.body.compute_nullifier(self.genesis.get_network_id()));
+        let (payout, nullifier) =
+            (&deposit.body.payouts[0], deposit.body.compute_nullifier(self.genesis.get_network_id()));
         let openings = open_payout_memo(&payout.memo, &keys.viewing_key).expect("the memo is for the member");
         let mut funding = Funding::default();
         for (index, (output, opening)) in payout.outputs.iter().zip(openings).enumerate() {
@@ -158,7 +169,13 @@ impl TestNetwork {
     }
 
     /// Returns a line from amounts in market units.
-    pub fn create_line(&self, instrument: &str, side: Side, quantity: &str, limit_price: Option<&str>) -> DraftLine {
+    pub fn create_line(
+        &self,
+        instrument: &str,
+        side: Side,
+        quantity: &str,
+        limit_price: Option<&str>,
+    ) -> DraftLine {
         let id = instrument.parse().expect("the id is valid");
         let instrument = self.market.get_instrument(&id).expect("the instrument is listed");
         DraftLine {
@@ -170,7 +187,12 @@ impl TestNetwork {
     }
 
     /// Returns an order of `client-0` to the first `dealer_count` dealers, valid at every venue and amply funded.
-    pub fn create_order_draft(&mut self, order_id: &str, lines: Vec<DraftLine>, dealer_count: usize) -> OrderDraft {
+    pub fn create_order_draft(
+        &mut self,
+        order_id: &str,
+        lines: Vec<DraftLine>,
+        dealer_count: usize,
+    ) -> OrderDraft {
         OrderDraft {
             order_tag: derive_test_keys("client-0").viewing_key.derive_order_tag(order_id),
             attempt: 0,
@@ -187,18 +209,28 @@ impl TestNetwork {
     /// Returns the auction of `draft` in which `dealer-<i>` quotes `prices[i]`, in market units for each line.
     pub fn create_auction(&mut self, draft: OrderDraft, prices: &[&[&str]]) -> Auction {
         let (client_keys, lines) = (derive_test_keys("client-0"), draft.lines.clone());
-        let created = create_order(&client_keys, self.genesis.get_network_id(), &self.market, draft, &mut self.rng);
+        let created =
+            create_order(&client_keys, self.genesis.get_network_id(), &self.market, draft, &mut self.rng);
         let (order, order_digest) = created.expect("the draft is valid");
         let mut responses = Vec::new();
         for (index, dealer_prices) in prices.iter().enumerate() {
             let dealer = format!("dealer-{index}");
             let parse_price = |(line, price): (&DraftLine, &&str)| {
-                self.market.get_instrument(&line.instrument).and_then(|instrument| instrument.parse_price(price).ok())
+                self.market
+                    .get_instrument(&line.instrument)
+                    .and_then(|instrument| instrument.parse_price(price).ok())
             };
             let prices: Option<_> = lines.iter().zip(*dealer_prices).map(parse_price).collect();
             let funding = self.fund_lines(&dealer, vireo_protocol::Party::Dealer, &lines);
             let (keys, prices) = (derive_test_keys(&dealer), prices.expect("the prices are valid"));
-            responses.push(Response::Quote(create_quote(&keys, &order_digest, prices, funding, self.expiry_ms, &mut self.rng)));
+            responses.push(Response::Quote(create_quote(
+                &keys,
+                &order_digest,
+                prices,
+                funding,
+                self.expiry_ms,
+                &mut self.rng,
+            )));
         }
         responses.sort_by_key(|response| *response.get_dealer());
         Auction { order, responses }
@@ -225,9 +257,16 @@ impl TestNetwork {
     }
 
     /// Certifies `auctions` as one batch, and returns their instructions with the defence of each.
-    pub fn create_batch_draft(&self, venue: VenueId, auctions: &[Auction], mode: Mode) -> (BatchDraft, Vec<Defence>) {
-        let trades: Vec<_> = auctions.iter().map(|auction| derive_trade(auction).expect("the auction matches")).collect();
-        let decisions = self.certify_decisions(venue, trades.iter().map(|trade| trade.decision.clone()).collect());
+    pub fn create_batch_draft(
+        &self,
+        venue: VenueId,
+        auctions: &[Auction],
+        mode: Mode,
+    ) -> (BatchDraft, Vec<Defence>) {
+        let trades: Vec<_> =
+            auctions.iter().map(|auction| derive_trade(auction).expect("the auction matches")).collect();
+        let decisions =
+            self.certify_decisions(venue, trades.iter().map(|trade| trade.decision.clone()).collect());
         let (drafts, defences) = (trades.into_iter().zip(decisions))
             .map(|(derived, decision)| {
                 let claim = derived.trade.order.body.compute_nullifier(self.genesis.get_network_id());
@@ -254,7 +293,11 @@ impl TestNetwork {
     fn fund_lines(&mut self, member: &str, payer: vireo_protocol::Party, lines: &[DraftLine]) -> Funding {
         const AMOUNT: u64 = 1_000_000_000_000;
         let get_assets = |line: &DraftLine| self.market.get_line_assets(&line.instrument, line.side);
-        let amounts = lines.iter().filter_map(get_assets).map(|assets| assets.select_leg(payer, AMOUNT, AMOUNT)).collect();
+        let amounts = lines
+            .iter()
+            .filter_map(get_assets)
+            .map(|assets| assets.select_leg(payer, AMOUNT, AMOUNT))
+            .collect();
         self.create_funding(member, amounts)
     }
 }

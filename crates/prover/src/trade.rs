@@ -47,7 +47,8 @@ pub fn derive_ranking(matched: &Match) -> (Ranking, Vec<Commitment>, RankingWitn
     let (side, winner_commitment, winner) = derive_score(&matched.winner);
     let mut scores: Vec<_> = matched.rivals.iter().map(derive_score).collect();
     scores.sort_by_key(|(_, commitment, _)| *commitment);
-    let (rival_commitments, rivals) = scores.into_iter().map(|(_, commitment, score)| (commitment, score)).unzip();
+    let (rival_commitments, rivals) =
+        scores.into_iter().map(|(_, commitment, score)| (commitment, score)).unzip();
     (Ranking { side, winner: winner_commitment }, rival_commitments, RankingWitness { side, winner, rivals })
 }
 
@@ -58,7 +59,8 @@ pub fn derive_trade(auction: &Auction) -> Result<DerivedTrade, Unmatched> {
     let matched = auction.select_winner()?;
     let (order, winner) = (&auction.order, &matched.winner);
     let (quote, lines) = (winner.quote, winner.lines.clone());
-    let get_amount = |opening: Opening| opening.get_amount().expect("the auction rule derives openings from u64 amounts");
+    let get_amount =
+        |opening: Opening| opening.get_amount().expect("the auction rule derives openings from u64 amounts");
     let memo = TradeMemo {
         request_secret: order.request.terms.request_secret.clone(),
         trade_secret: winner.trade_secret.clone(),
@@ -77,8 +79,9 @@ pub fn derive_trade(auction: &Auction) -> Result<DerivedTrade, Unmatched> {
         client_memo: memo.seal(&order.terms.memo_key),
         dealer_memo: memo.seal(&quote.terms.memo_key),
     };
-    let derive_change =
-        |party, funding| compute_change(party, trade.get_inputs(party), funding, &lines).map_err(|_| Unmatched::NoTrade);
+    let derive_change = |party, funding| {
+        compute_change(party, trade.get_inputs(party), funding, &lines).map_err(|_| Unmatched::NoTrade)
+    };
     let client_change = derive_change(Party::Client, &order.terms.funding)?;
     let dealer_change = derive_change(Party::Dealer, &quote.terms.funding)?;
     let (ranking, rivals, witness) = derive_ranking(&matched);
