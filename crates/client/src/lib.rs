@@ -1,1 +1,56 @@
 //! Ledger client that verifies receipts and reads against the genesis keys.
+//!
+//! [`LedgerClient`] is a synchronous component for a core to embed. It trusts no single settlement node: it
+//! verifies every certificate, never accepts state older than a header that it holds, and regularly asks another
+//! node for certified record counts, which exposes a node that lags or withholds records.
+
+mod client;
+mod nodes;
+mod submissions;
+mod subscription;
+mod verifier;
+
+use std::sync::Arc;
+
+pub use client::{ClientOptions, LedgerClient};
+pub use submissions::SubmissionOutcome;
+use vireo_crypto::Digest;
+use vireo_protocol::{CertifiedBlock, Header, Receipt, StateValue, Stream};
+
+#[derive(Clone, Debug)]
+pub enum LedgerUpdate {
+    /// The next record of a subscribed stream. A record in two subscribed streams is delivered for each.
+    Receipt {
+        stream: Stream,
+        sequence: u64,
+        receipt: Arc<Receipt>,
+    },
+    /// Every record of every subscribed stream, up to and including this header's block, has been delivered.
+    Complete(Header),
+    Submission {
+        digest: Digest,
+        outcome: SubmissionOutcome,
+    },
+    /// The answer to [`LedgerClient::read`].
+    Read {
+        request_id: u64,
+        result: Result<VerifiedRead, ReadTimeout>,
+    },
+}
+
+/// The verified result of the [`vireo_protocol::rpc::Query`] variant with the same name.
+#[derive(Clone, Debug)]
+pub enum VerifiedRead {
+    /// At least one receipt, in ledger order, without a gap after any of the query's cursors.
+    Records(Vec<Arc<Receipt>>),
+    /// One value for each key.
+    State { header: Header, values: Vec<Option<StateValue>> },
+    /// At least one block.
+    Blocks(Vec<CertifiedBlock>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no settlement node returned a result within {timeout_ms} ms")]
+pub struct ReadTimeout {
+    pub timeout_ms: u64,
+}

@@ -1,0 +1,364 @@
+//! Schedules reads over the settlement nodes, and replaces a node that is slow or faulty.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rand::{SeedableRng, rngs::ChaCha12Rng};
+use vireo_crypto::{Digest, PublicKey, Secret};
+use vireo_protocol::{
+    EncodedSubmission, Genesis, Header, StateKey,
+    rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
+    wire::{Envelope, Outbox},
+};
+
+use crate::{
+    LedgerUpdate, ReadTimeout, SubmissionOutcome, VerifiedRead,
+    nodes::NodeSelector,
+    submissions::Submissions,
+    subscription::Subscription,
+    verifier::{ResponseError, Verifier},
+};
+
+/// How long a node may take, beyond its permitted wait, before another is asked.
+const RESPONSE_TIMEOUT_MS: u64 = 300;
+/// How long a late response is still accepted, and how long [`LedgerClient::read`] keeps trying.
+const READ_TIMEOUT_MS: u64 = 10_000;
+/// The least time between two requests for one purpose, unless the first returned something new.
+const RETRY_DELAY_MS: u64 = 50;
+const MAX_RECORDS_PER_READ: u32 = 4_096;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ClientOptions {
+    /// How long a node may hold a read open. It bounds the time to notice that the node has stopped.
+    pub max_wait_ms: u32,
+    /// The interval between audits, which are reads of certified record counts from a random node.
+    pub audit_interval_ms: u64,
+}
+
+impl ClientOptions {
+    pub fn for_gateway() -> Self {
+        Self { max_wait_ms: 400, audit_interval_ms: 700 }
+    }
+
+    pub fn for_venue() -> Self {
+        Self { max_wait_ms: 700, audit_interval_ms: 2_000 }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Purpose {
+    /// The long poll that follows the subscribed streams.
+    Poll,
+    Audit,
+    /// A call of [`LedgerClient::read`], by the id that it returned.
+    Read(u64),
+}
+
+/// Something that the client needs to read, for as long as it needs it.
+struct Task {
+    node_index: usize,
+    /// When to send the next request. If one is outstanding, this is its timeout.
+    due_ms: u64,
+    outstanding_request_id: Option<u64>,
+    /// The query and the deadline of a [`Purpose::Read`].
+    read: Option<(Query, u64)>,
+}
+
+struct SentRequest {
+    purpose: Purpose,
+    node_index: usize,
+    sent_ms: u64,
+    request: ReadRequest,
+}
+
+pub struct LedgerClient {
+    genesis: Arc<Genesis>,
+    options: ClientOptions,
+    rng: ChaCha12Rng,
+    nodes: NodeSelector,
+    verifier: Verifier,
+    subscription: Subscription,
+    submissions: Submissions,
+    tasks: BTreeMap<Purpose, Task>,
+    sent_requests: BTreeMap<u64, SentRequest>,
+    next_id: u64,
+}
+
+impl LedgerClient {
+    /// `seed` must be unpredictable to settlement nodes, and fresh for each process.
+    pub fn new(genesis: Arc<Genesis>, seed: &Secret, options: ClientOptions) -> Self {
+        let mut rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/ledger-client", &()).expose_bytes());
+        let mut client = Self {
+            verifier: Verifier::new(genesis.clone(), ChaCha12Rng::from_rng(&mut rng)),
+            // A random first id keeps a response to an earlier process from matching a request of this one.
+            next_id: u64::from(rand::RngExt::random::<u32>(&mut rng)) << 31,
+            genesis,
+            options,
+            rng,
+            nodes: NodeSelector::default(),
+            subscription: Subscription::default(),
+            submissions: Submissions::default(),
+            tasks: BTreeMap::new(),
+            sent_requests: BTreeMap::new(),
+        };
+        client.add_task(0, Purpose::Audit, None);
+        client
+    }
+
+    /// Follows a stream from `cursor` on. At most `MAX_CURSORS_PER_READ` streams can be followed.
+    pub fn subscribe(&mut self, cursor: Cursor) {
+        self.subscription.add_cursor(cursor);
+        self.add_task(0, Purpose::Poll, None);
+    }
+
+    /// Sends `submission` to every node until a [`LedgerUpdate::Submission`] reports the returned digest.
+    pub fn submit(&mut self, now_ms: u64, submission: EncodedSubmission, outbox: &mut Outbox) -> Digest {
+        self.submissions.submit(now_ms, submission, &self.genesis.settlement_nodes, outbox)
+    }
+
+    /// Starts a read that a [`LedgerUpdate::Read`] with the returned id answers.
+    ///
+    /// The result is no older than any header that the client holds now.
+    pub fn read(&mut self, now_ms: u64, query: Query, outbox: &mut Outbox) -> u64 {
+        let read_id = self.allocate_id();
+        self.add_task(now_ms, Purpose::Read(read_id), Some((query, now_ms + READ_TIMEOUT_MS)));
+        self.send_request(now_ms, Purpose::Read(read_id), outbox);
+        read_id
+    }
+
+    /// Brings the next [`LedgerUpdate::Complete`] forward, for a caller that waits for one.
+    pub fn request_audit(&mut self, now_ms: u64) {
+        if let Some(task) =
+            self.tasks.get_mut(&Purpose::Audit).filter(|task| task.outstanding_request_id.is_none())
+        {
+            task.due_ms = task.due_ms.min(now_ms + RETRY_DELAY_MS);
+        }
+    }
+
+    /// Returns the highest header that the client has verified.
+    pub fn get_header(&self) -> Option<&Header> {
+        self.verifier.get_latest().map(|(header, _)| header)
+    }
+
+    /// Returns the highest certified ledger time, plus the time since it arrived.
+    ///
+    /// The addition is capped at what an audit interval can hide, since ledger time stops during a halt.
+    pub fn estimate_ledger_time_ms(&self, now_ms: u64) -> u64 {
+        let max_addition_ms = self.options.audit_interval_ms + self.genesis.parameters.max_time_step_ms;
+        let estimate = |(header, received_ms): &(Header, u64)| {
+            header.ledger_time_ms + now_ms.saturating_sub(*received_ms).min(max_addition_ms)
+        };
+        self.verifier.get_latest().map_or(0, estimate)
+    }
+
+    /// Handles a message on `Channel::LedgerResponse`. It ignores one from any other peer than a settlement node.
+    pub fn handle_message(&mut self, now_ms: u64, envelope: &Envelope) -> Vec<LedgerUpdate> {
+        let mut updates = Vec::new();
+        match self.find_node(&envelope.peer).zip(envelope.decode().ok()) {
+            Some((node_index, LedgerResponse::Submitted { digest, status })) => {
+                let outcome = self.submissions.handle_status(node_index, digest, status);
+                updates.extend(outcome.map(|outcome| LedgerUpdate::Submission { digest, outcome }));
+            }
+            Some((node_index, LedgerResponse::Read { request_id, result })) => {
+                self.handle_result(now_ms, node_index, request_id, result, &mut updates);
+            }
+            None => {}
+        }
+        updates
+    }
+
+    pub fn handle_disconnect(&mut self, now_ms: u64, peer: &PublicKey) {
+        let Some(node_index) = self.find_node(peer) else { return };
+        self.nodes.record_failure(now_ms, node_index);
+        for task in self.tasks.values_mut().filter(|task| task.node_index == node_index) {
+            if task.outstanding_request_id.is_some() {
+                task.due_ms = task.due_ms.min(now_ms + RETRY_DELAY_MS);
+            }
+        }
+    }
+
+    /// Sends due requests and reports timeouts. The embedding core calls it from its own `advance`.
+    pub fn advance(&mut self, now_ms: u64, outbox: &mut Outbox) -> Vec<LedgerUpdate> {
+        let expired_digests =
+            self.submissions.advance(now_ms, &self.genesis.settlement_nodes, outbox).into_iter();
+        let outcome = SubmissionOutcome::TimedOut;
+        let mut updates: Vec<_> = expired_digests
+            .map(|digest| LedgerUpdate::Submission { digest, outcome: outcome.clone() })
+            .collect();
+        let due_tasks = self.tasks.iter().filter(|(_, task)| task.due_ms <= now_ms);
+        for purpose in due_tasks.map(|(purpose, _)| *purpose).collect::<Vec<_>>() {
+            match (purpose, &self.tasks[&purpose].read) {
+                (Purpose::Read(request_id), Some((_, deadline_ms))) if now_ms >= *deadline_ms => {
+                    self.tasks.remove(&purpose);
+                    let result = Err(ReadTimeout { timeout_ms: READ_TIMEOUT_MS });
+                    updates.push(LedgerUpdate::Read { request_id, result });
+                }
+                _ => self.send_request(now_ms, purpose, outbox),
+            }
+        }
+        while let Some(oldest) = self.sent_requests.first_entry()
+            && now_ms >= oldest.get().sent_ms + READ_TIMEOUT_MS
+        {
+            oldest.remove();
+        }
+        updates
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.tasks.values().map(|task| task.due_ms).chain(self.submissions.get_next_deadline_ms()).min()
+    }
+
+    fn find_node(&self, peer: &PublicKey) -> Option<usize> {
+        self.genesis.settlement_nodes.iter().position(|node| node == peer)
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    fn add_task(&mut self, now_ms: u64, purpose: Purpose, read: Option<(Query, u64)>) {
+        let node_index = self.nodes.select_node(now_ms, &mut self.rng);
+        self.tasks.insert(purpose, Task { node_index, due_ms: now_ms, outstanding_request_id: None, read });
+    }
+
+    fn send_request(&mut self, now_ms: u64, purpose: Purpose, outbox: &mut Outbox) {
+        let request_id = self.allocate_id();
+        let task = self.tasks.get_mut(&purpose).expect("the caller found or added the task");
+        if task.outstanding_request_id.replace(request_id).is_some() {
+            self.nodes.record_failure(now_ms, task.node_index);
+            task.node_index = self.nodes.select_node(now_ms, &mut self.rng);
+        }
+        let query = match &task.read {
+            Some((query, _)) => query.clone(),
+            None => Query::Records {
+                cursors: self.subscription.list_cursors(),
+                max_record_count: MAX_RECORDS_PER_READ,
+                with_counts: purpose == Purpose::Audit,
+            },
+        };
+        let max_wait_ms = self.options.max_wait_ms;
+        task.due_ms = now_ms + u64::from(max_wait_ms) + RESPONSE_TIMEOUT_MS;
+        let request = ReadRequest { request_id, min_height: self.verifier.get_height(), max_wait_ms, query };
+        outbox.send(self.genesis.settlement_nodes[task.node_index], &LedgerRequest::Read(request.clone()));
+        self.sent_requests.insert(
+            request_id,
+            SentRequest { purpose, node_index: task.node_index, sent_ms: now_ms, request },
+        );
+    }
+
+    fn handle_result(
+        &mut self,
+        now_ms: u64,
+        node_index: usize,
+        request_id: u64,
+        result: ReadResult,
+        updates: &mut Vec<LedgerUpdate>,
+    ) {
+        if self.sent_requests.get(&request_id).is_none_or(|sent| sent.node_index != node_index) {
+            return;
+        }
+        let sent = self.sent_requests.remove(&request_id).expect("the request was just found");
+        let is_available = result != ReadResult::Unavailable;
+        let verified = match sent.purpose {
+            _ if !is_available || !self.tasks.contains_key(&sent.purpose) => Ok(()),
+            Purpose::Poll | Purpose::Audit => self.apply_records(now_ms, &sent.request, result, updates),
+            Purpose::Read(request_id) => self.verify_read(now_ms, &sent.request, result).map(|read| {
+                if let Some(read) = read {
+                    self.tasks.remove(&sent.purpose);
+                    updates.push(LedgerUpdate::Read { request_id, result: Ok(read) });
+                }
+            }),
+        };
+        if let Err(error) = &verified {
+            tracing::warn!(node_index, %error, "a settlement node returned an invalid result");
+        }
+        let is_valid = is_available && verified.is_ok();
+        if !is_valid {
+            self.nodes.record_failure(now_ms, node_index);
+        }
+        let has_new_records = updates.iter().any(|update| matches!(update, LedgerUpdate::Receipt { .. }));
+        if let Some(task) = self.tasks.get_mut(&sent.purpose)
+            && task.outstanding_request_id == Some(request_id)
+        {
+            task.outstanding_request_id = None;
+            task.due_ms = match sent.purpose {
+                Purpose::Audit if is_valid => now_ms + self.options.audit_interval_ms,
+                Purpose::Poll if is_valid && has_new_records => now_ms,
+                _ => sent.sent_ms + RETRY_DELAY_MS,
+            };
+            if !is_valid || sent.purpose != Purpose::Poll {
+                task.node_index = self.nodes.select_node(now_ms, &mut self.rng);
+            }
+        }
+        if sent.purpose == Purpose::Audit
+            && is_valid
+            && has_new_records
+            && let Some(poll) = self.tasks.get_mut(&Purpose::Poll)
+        {
+            // The polled node is behind the audited one, or withholds records.
+            *poll = Task { node_index, due_ms: now_ms, outstanding_request_id: None, read: None };
+        }
+    }
+
+    fn apply_records(
+        &mut self,
+        now_ms: u64,
+        request: &ReadRequest,
+        result: ReadResult,
+        updates: &mut Vec<LedgerUpdate>,
+    ) -> Result<(), ResponseError> {
+        let (Query::Records { cursors, with_counts, .. }, ReadResult::Records { blocks, counts }) =
+            (&request.query, result)
+        else {
+            return Err(ResponseError::Mismatch);
+        };
+        let receipts = self.verifier.verify_records(now_ms, blocks)?;
+        // A response that predates a `subscribe` lacks the new stream's records, which is not the node's fault.
+        if cursors.len() != self.subscription.get_stream_count() {
+            return Ok(());
+        }
+        self.subscription.deliver(&receipts, updates)?;
+        self.subscription.check_target(updates);
+        if *with_counts {
+            let keys: Vec<_> = cursors.iter().map(|cursor| StateKey::RecordCount(cursor.stream)).collect();
+            let state = counts.ok_or(ResponseError::Mismatch)?;
+            let (header, values) = self.verifier.verify_state(now_ms, &keys, request.min_height, state)?;
+            self.subscription.add_target(header, cursors, &values);
+            self.subscription.check_target(updates);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the node has nothing to return yet.
+    fn verify_read(
+        &mut self,
+        now_ms: u64,
+        request: &ReadRequest,
+        result: ReadResult,
+    ) -> Result<Option<VerifiedRead>, ResponseError> {
+        match (&request.query, result) {
+            (Query::Records { cursors, .. }, ReadResult::Records { blocks, .. }) => {
+                let (mut subscription, mut updates) = (Subscription::default(), Vec::new());
+                cursors.iter().for_each(|cursor| subscription.add_cursor(*cursor));
+                subscription.deliver(&self.verifier.verify_records(now_ms, blocks)?, &mut updates)?;
+                let mut receipts: Vec<_> = (updates.into_iter())
+                    .filter_map(|update| match update {
+                        LedgerUpdate::Receipt { receipt, .. } => Some(receipt),
+                        _ => None,
+                    })
+                    .collect();
+                receipts.dedup_by(|left, right| Arc::ptr_eq(left, right));
+                Ok((!receipts.is_empty()).then_some(VerifiedRead::Records(receipts)))
+            }
+            (Query::State { keys }, ReadResult::State(state)) => {
+                let (header, values) = self.verifier.verify_state(now_ms, keys, request.min_height, state)?;
+                Ok(Some(VerifiedRead::State { header, values }))
+            }
+            (Query::Blocks { first_height }, ReadResult::Blocks(blocks)) => {
+                self.verifier.verify_blocks(now_ms, *first_height, &blocks)?;
+                Ok((!blocks.is_empty()).then_some(VerifiedRead::Blocks(blocks)))
+            }
+            _ => Err(ResponseError::Mismatch),
+        }
+    }
+}

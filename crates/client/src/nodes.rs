@@ -1,0 +1,26 @@
+//! Chooses the settlement node for a read, avoiding those that recently failed.
+
+use rand::{Rng, seq::IteratorRandom};
+use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
+
+/// How long a node is avoided after a timeout, a refusal or an invalid answer.
+const AVOID_MS: u64 = 5_000;
+
+#[derive(Default)]
+pub(crate) struct NodeSelector {
+    avoided_until_ms: [u64; SETTLEMENT_NODE_COUNT],
+}
+
+impl NodeSelector {
+    pub fn record_failure(&mut self, now_ms: u64, node_index: usize) {
+        self.avoided_until_ms[node_index] = now_ms + AVOID_MS;
+    }
+
+    /// Returns a random node among those not avoided, or else the one whose failure is oldest.
+    pub fn select_node(&self, now_ms: u64, rng: &mut impl Rng) -> usize {
+        let threshold_ms = self.avoided_until_ms.into_iter().fold(u64::MAX, u64::min).max(now_ms);
+        let candidates =
+            (0..SETTLEMENT_NODE_COUNT).filter(|&index| self.avoided_until_ms[index] <= threshold_ms);
+        candidates.choose(rng).expect("the minimum is a candidate")
+    }
+}

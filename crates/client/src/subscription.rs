@@ -1,0 +1,80 @@
+//! Turns receipts from any number of nodes into one gapless sequence for each stream.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use vireo_protocol::{Header, Receipt, StateValue, Stream, rpc::Cursor};
+
+use crate::{LedgerUpdate, verifier::ResponseError};
+
+#[derive(Default)]
+pub(crate) struct Subscription {
+    next_sequences: BTreeMap<Stream, u64>,
+    /// A header, with the certified record counts at it that delivery has not reached yet.
+    target: Option<(Header, Vec<Cursor>)>,
+    complete_height: u64,
+}
+
+impl Subscription {
+    pub fn add_cursor(&mut self, cursor: Cursor) {
+        self.next_sequences.insert(cursor.stream, cursor.sequence);
+        (self.target, self.complete_height) = (None, 0);
+    }
+
+    pub fn get_stream_count(&self) -> usize {
+        self.next_sequences.len()
+    }
+
+    pub fn list_cursors(&self) -> Vec<Cursor> {
+        self.next_sequences.iter().map(|(&stream, &sequence)| Cursor { stream, sequence }).collect()
+    }
+
+    /// Appends the new records among `receipts` to `updates`, stopping before the first gap.
+    pub fn deliver(
+        &mut self,
+        receipts: &[Arc<Receipt>],
+        updates: &mut Vec<LedgerUpdate>,
+    ) -> Result<(), ResponseError> {
+        for receipt in receipts {
+            let mut positions = Vec::new();
+            for (stream, actual) in receipt.proved.record.list_positions() {
+                match self.next_sequences.get(&stream) {
+                    Some(&expected) if actual > expected => {
+                        return Err(ResponseError::Gap { stream, expected, actual });
+                    }
+                    Some(&expected) if actual == expected => positions.push((stream, actual)),
+                    _ => {}
+                }
+            }
+            for (stream, sequence) in positions {
+                self.next_sequences.insert(stream, sequence + 1);
+                updates.push(LedgerUpdate::Receipt { stream, sequence, receipt: receipt.clone() });
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the certified count of each of `cursors` at `header`.
+    ///
+    /// An earlier target stays until it is reached, so that a reader which keeps trailing still completes.
+    pub fn add_target(&mut self, header: Header, cursors: &[Cursor], counts: &[Option<StateValue>]) {
+        if self.target.is_some() || header.height <= self.complete_height {
+            return;
+        }
+        let ends = cursors.iter().zip(counts).filter_map(|(cursor, count)| match count {
+            Some(StateValue::RecordCount(count)) => Some(Cursor { stream: cursor.stream, sequence: *count }),
+            _ => None,
+        });
+        self.target = Some((header, ends.collect()));
+    }
+
+    /// Appends [`LedgerUpdate::Complete`] if delivery has reached the target.
+    pub fn check_target(&mut self, updates: &mut Vec<LedgerUpdate>) {
+        let Some((header, ends)) = &mut self.target else { return };
+        ends.retain(|end| self.next_sequences[&end.stream] < end.sequence);
+        if ends.is_empty() {
+            self.complete_height = header.height;
+            updates.push(LedgerUpdate::Complete(*header));
+            self.target = None;
+        }
+    }
+}

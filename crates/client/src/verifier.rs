@@ -1,0 +1,127 @@
+//! Verifies what a settlement node returns, and remembers the highest certified header.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use rand::rngs::ChaCha12Rng;
+use vireo_protocol::{
+    CertifiedBlock, CertifiedHeader, Genesis, Header, InvalidStateProof, QuorumError, Receipt, ReceiptError,
+    StateKey, StateValue, Stream,
+    rpc::{BlockRecords, ProvedState},
+};
+
+/// The number of recent certificates that are not verified again.
+const CACHED_CERTIFICATE_COUNT: usize = 16;
+
+/// Each of these shows that the answering node is faulty.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ResponseError {
+    #[error(transparent)]
+    Certificate(#[from] QuorumError),
+    #[error(transparent)]
+    Records(#[from] ReceiptError),
+    #[error(transparent)]
+    State(#[from] InvalidStateProof),
+    #[error("the state has height {height}, below min_height {min_height}")]
+    Stale { height: u64, min_height: u64 },
+    #[error("{stream:?} continues at sequence {actual}, expected {expected}")]
+    Gap { stream: Stream, expected: u64, actual: u64 },
+    #[error("the result does not answer the query")]
+    Mismatch,
+}
+
+pub(crate) struct Verifier {
+    genesis: Arc<Genesis>,
+    rng: ChaCha12Rng,
+    cached_certificates: VecDeque<Arc<CertifiedHeader>>,
+    /// The highest verified header, and the local time at which it arrived.
+    latest: Option<(Header, u64)>,
+}
+
+impl Verifier {
+    pub fn new(genesis: Arc<Genesis>, rng: ChaCha12Rng) -> Self {
+        Self { genesis, rng, cached_certificates: VecDeque::new(), latest: None }
+    }
+
+    pub fn get_latest(&self) -> Option<&(Header, u64)> {
+        self.latest.as_ref()
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.latest.map_or(0, |(header, _)| header.height)
+    }
+
+    pub fn verify_records(
+        &mut self,
+        now_ms: u64,
+        blocks: Vec<BlockRecords>,
+    ) -> Result<Vec<Arc<Receipt>>, ResponseError> {
+        let mut receipts = Vec::new();
+        for block in blocks {
+            let certificate = self.verify_certificate(now_ms, block.certificate)?;
+            for proved in block.records {
+                proved.check_inclusion(&certificate.header)?;
+                receipts.push(Arc::new(Receipt { certificate: certificate.clone(), proved }));
+            }
+        }
+        Ok(receipts)
+    }
+
+    pub fn verify_state(
+        &mut self,
+        now_ms: u64,
+        keys: &[StateKey],
+        min_height: u64,
+        state: ProvedState,
+    ) -> Result<(Header, Vec<Option<StateValue>>), ResponseError> {
+        let header = self.verify_certificate(now_ms, state.certificate)?.header;
+        if header.height < min_height {
+            return Err(ResponseError::Stale { height: header.height, min_height });
+        }
+        if state.proofs.len() != keys.len() {
+            return Err(ResponseError::Mismatch);
+        }
+        let values = keys.iter().zip(&state.proofs).map(|(key, proof)| proof.verify(*key, header.state_root));
+        Ok((header, values.collect::<Result<_, _>>()?))
+    }
+
+    pub fn verify_blocks(
+        &mut self,
+        now_ms: u64,
+        first_height: u64,
+        blocks: &[CertifiedBlock],
+    ) -> Result<(), ResponseError> {
+        for (block, height) in blocks.iter().zip(first_height..) {
+            if block.certificate.header.height != height {
+                return Err(ResponseError::Mismatch);
+            }
+            block.verify(&self.genesis, &mut self.rng)?;
+            self.record_header(now_ms, block.certificate.header);
+        }
+        Ok(())
+    }
+
+    /// Returns a valid certificate for the header of `certificate`, which is the cached one if there is one.
+    fn verify_certificate(
+        &mut self,
+        now_ms: u64,
+        certificate: CertifiedHeader,
+    ) -> Result<Arc<CertifiedHeader>, QuorumError> {
+        if let Some(cached) =
+            self.cached_certificates.iter().find(|cached| cached.header == certificate.header)
+        {
+            return Ok(cached.clone());
+        }
+        certificate.verify(&self.genesis, &mut self.rng)?;
+        self.record_header(now_ms, certificate.header);
+        let certificate = Arc::new(certificate);
+        self.cached_certificates.truncate(CACHED_CERTIFICATE_COUNT - 1);
+        self.cached_certificates.push_front(certificate.clone());
+        Ok(certificate)
+    }
+
+    fn record_header(&mut self, now_ms: u64, header: Header) {
+        if header.height > self.get_height() {
+            self.latest = Some((header, now_ms));
+        }
+    }
+}
