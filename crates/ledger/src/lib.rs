@@ -1,1 +1,23 @@
 //! Validation and the pure state machine of notes, nullifiers, claims, bonds and ledger time.
+//!
+//! [`verify_submissions`] does all the cryptography. It needs no state, so it runs in parallel and before
+//! ordering. [`Ledger`] then executes verified submissions in block order, using set membership and counters
+//! alone. It reads no clock and draws no randomness.
+
+mod claim;
+mod execution;
+mod set_hash;
+mod state_tree;
+mod storage;
+mod validation;
+
+pub use claim::{Claim, ClaimStatus, ClaimSummary, Dispute};
+pub use execution::{
+    BlockInput, ExecutedBlock, Ledger, LedgerError, LedgerState, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK,
+};
+pub use set_hash::{SetElement, SetHash};
+pub use state_tree::StateTree;
+pub use storage::{MemoryStorage, Storage};
+pub use validation::{
+    SubmissionClass, ValidationError, VerifiedSubmission, check_shape, derive_submission, verify_submissions,
+};

@@ -166,13 +166,16 @@ pub enum Event {
     },
     /// Final.
     PaymentApplied(PaymentEffects),
-    /// Final.
+    /// Final. It consumes `digest`, the signed digest, as well as `nullifier`.
     BondChanged {
         nullifier: Nullifier,
+        digest: Digest,
         account: PublicKey,
         change: BondChange,
     },
     /// A payment or bond operation failed. It consumes `digest`, the signed digest, so a replay has no effect.
+    ///
+    /// There is no such event for a signer that the ledger has never seen, so a stranger cannot grow the state.
     OperationRefused {
         nullifier: Nullifier,
         digest: Digest,

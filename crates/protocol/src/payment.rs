@@ -68,6 +68,8 @@ pub struct Payment {
 pub struct PaymentEffects {
     pub kind: PaymentKind,
     pub nullifier: Nullifier,
+    /// The signed digest of the attempt that applied. It is consumed too, so a replay has no effect.
+    pub digest: Digest,
     pub sender: PublicKey,
     pub spent_notes: Vec<Nullifier>,
     pub payouts: Vec<Payout>,

@@ -2,8 +2,9 @@
 //! one malformed order cannot invalidate a batch.
 
 use crate::{
-    InputNote, OrderAuthorization, QuoteAuthorization, VenueId,
-    limits::{MAX_INPUT_NOTES, MAX_LINES_PER_ORDER, MAX_VENUES_PER_ORDER},
+    Decision, InputNote, Memo, OrderAuthorization, QuoteAuthorization, Trade, VenueId,
+    limits::{MAX_INPUT_NOTES, MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER, MAX_VENUES_PER_ORDER},
+    list_input_assets,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +17,8 @@ pub enum ShapeError {
     VenueNotAllowed(VenueId),
     #[error("the dealer is the order's own client")]
     SelfTrade,
+    #[error("the rivals of a decision are not sorted by encoding")]
+    UnsortedRivals,
 }
 
 pub fn check_count(field: &'static str, actual: usize, min: usize, max: usize) -> Result<(), ShapeError> {
@@ -53,4 +56,37 @@ impl QuoteAuthorization {
         }
         check_inputs(&self.inputs)
     }
+}
+
+impl Trade {
+    pub fn check_shape(&self, venue: VenueId) -> Result<(), ShapeError> {
+        let order = &self.order.body;
+        order.check_shape(venue)?;
+        self.quote.body.check_shape(order)?;
+        let line_count = order.lines.len();
+        check_count("cash commitments", self.cash.len(), line_count, line_count)?;
+        let memo_length = Memo::get_trade_length(line_count);
+        check_count("bytes of client_memo", self.client_memo.0.len(), memo_length, memo_length)?;
+        check_count("bytes of dealer_memo", self.dealer_memo.0.len(), memo_length, memo_length)
+    }
+
+    /// Returns the number of values that [`crate::TradeValues::append_to`] appends for this trade.
+    pub fn count_proved_values(&self) -> usize {
+        let (order, quote) = (&self.order.body, &self.quote.body);
+        5 * order.lines.len()
+            + list_input_assets(&order.inputs).len()
+            + list_input_assets(&quote.inputs).len()
+    }
+}
+
+impl Decision {
+    pub fn check_shape(&self) -> Result<(), ShapeError> {
+        check_count("rivals", self.rivals.len(), 0, MAX_QUOTES_PER_ORDER - 1)?;
+        if self.rivals.is_sorted() { Ok(()) } else { Err(ShapeError::UnsortedRivals) }
+    }
+}
+
+/// Checks that a claim's `evidence_weight` is within the range of [`Decision::get_evidence_weight`].
+pub fn check_evidence_weight(evidence_weight: u16) -> Result<(), ShapeError> {
+    check_count("quotes in evidence_weight", evidence_weight.into(), 4, MAX_QUOTES_PER_ORDER)
 }

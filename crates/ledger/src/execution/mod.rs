@@ -1,0 +1,171 @@
+//! Ordered execution. [`rules`] decides which events occur and [`transition`] applies them, so executing a
+//! block and applying its records lead to the same state.
+
+mod rules;
+mod transition;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use vireo_crypto::{Digest, MerkleTree};
+use vireo_protocol::{
+    BondBalance, CertifiedBlock, Genesis, Header, Nullifier, Record, StateKey, StateValue, build_record_tree,
+};
+
+use self::{rules::Executor, transition::Transition};
+use crate::{SetHash, StateTree, Storage, VerifiedSubmission};
+
+/// The most claims that one block finalizes. The rest follow in the next blocks, earliest deadline first.
+pub const MAX_DEADLINES_PER_BLOCK: usize = 10_000;
+
+/// The limit on the sum of all bond accounts, which keeps every balance from overflowing.
+pub const MAX_BOND_TOTAL: u64 = i64::MAX as u64;
+
+/// A finalized consensus block.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockInput<'a> {
+    pub block_digest: Digest,
+    /// A value below that of the previous block counts as equal to it.
+    pub wall_time_ms: u64,
+    pub submissions: &'a [Arc<VerifiedSubmission>],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExecutedBlock {
+    pub header: Header,
+    pub records: Vec<Record>,
+    pub record_tree: MerkleTree,
+}
+
+/// After any error but [`Self::WrongParent`], the ledger is in the middle of a block and must be discarded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LedgerError<E> {
+    #[error("ledger storage failed: {0}")]
+    Storage(#[source] E),
+    #[error("the block at height {height} does not extend the local header at height {local_height}")]
+    WrongParent { height: u64, local_height: u64 },
+    #[error("the local state contradicts the block at height {height}: {cause}")]
+    Diverged { height: u64, cause: &'static str },
+}
+
+/// The state after one block, apart from the sets in [`Storage`]. It is cheap to clone.
+#[derive(Clone, Debug)]
+pub struct LedgerState {
+    /// Before the first block, this has height 0 and is not signed by anyone.
+    pub header: Header,
+    pub tree: StateTree,
+    pub set_hash: SetHash,
+}
+
+impl LedgerState {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let tree = StateTree::default().update(genesis.opening_bonds.iter().map(|bond| {
+            (
+                StateKey::Bond(bond.account),
+                StateValue::Bond(BondBalance { available: bond.amount, locked: 0 }),
+            )
+        }));
+        let set_hash = SetHash::default();
+        let header = Header {
+            state_root: tree.get_root(),
+            set_digest: set_hash.compute_digest(),
+            ..Header::default()
+        };
+        Self { header, tree, set_hash }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Ledger<S> {
+    genesis: Arc<Genesis>,
+    storage: S,
+    state: LedgerState,
+    /// Every open claim, by [`crate::Claim::get_deadline_ms`].
+    deadlines: BTreeSet<(u64, Nullifier)>,
+    bond_total: u64,
+}
+
+impl<S: Storage> Ledger<S> {
+    /// Creates the ledger before its first block. `storage` must be empty.
+    pub fn new(genesis: Arc<Genesis>, storage: S) -> Self {
+        let state = LedgerState::from_genesis(&genesis);
+        Self::restore(genesis, storage, state)
+    }
+
+    /// Resumes after the block of `state`, whose sets `storage` must hold.
+    pub fn restore(genesis: Arc<Genesis>, storage: S, state: LedgerState) -> Self {
+        let claims = storage.list_claims();
+        let deadlines =
+            claims.iter().map(|claim| (claim.get_deadline_ms(), claim.reference.nullifier)).collect();
+        let bonds = state.tree.list_entries().into_iter().filter_map(|(_, value)| match value {
+            StateValue::Bond(balance) => Some(balance.available + balance.locked),
+            _ => None,
+        });
+        Self { genesis, storage, deadlines, bond_total: bonds.sum(), state }
+    }
+
+    pub fn get_genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    pub fn get_header(&self) -> &Header {
+        &self.state.header
+    }
+
+    pub fn get_state(&self) -> &LedgerState {
+        &self.state
+    }
+
+    pub fn get_storage(&self) -> &S {
+        &self.storage
+    }
+
+    /// Gives access to the storage for maintenance, which must not change the content of its sets.
+    pub fn get_storage_mut(&mut self) -> &mut S {
+        &mut self.storage
+    }
+
+    /// Executes the next block: evidence, then challenges, then deadlines, then the other submissions in order.
+    pub fn execute_block(&mut self, input: BlockInput<'_>) -> Result<ExecutedBlock, LedgerError<S::Error>> {
+        let mut executor = Executor::new(Transition::begin(self, input.block_digest, input.wall_time_ms));
+        executor.execute_submissions(input.submissions)?;
+        let (transition, records) = executor.finish();
+        let record_tree = build_record_tree(&records);
+        Ok(ExecutedBlock { header: transition.commit(record_tree.get_root()), records, record_tree })
+    }
+
+    /// Applies the next block from its records alone. The caller must have verified its certificate.
+    pub fn apply_block(&mut self, block: &CertifiedBlock) -> Result<MerkleTree, LedgerError<S::Error>> {
+        self.apply_records(&block.certificate.header, &block.records)
+    }
+
+    /// Applies `records` as the next block, checks that the result is `header`, and returns the record tree.
+    pub fn apply_records(
+        &mut self,
+        header: &Header,
+        records: &[Record],
+    ) -> Result<MerkleTree, LedgerError<S::Error>> {
+        let (height, local_height) = (header.height, self.state.header.height);
+        if height != local_height + 1 || header.parent != self.compute_parent_digest() {
+            return Err(LedgerError::WrongParent { height, local_height });
+        }
+        let mut transition = Transition::begin(self, header.block_digest, header.wall_time_ms);
+        for record in records {
+            if transition.apply_event(&record.event)? != record.sequences {
+                return Err(LedgerError::Diverged { height, cause: "the sequences of a record differ" });
+            }
+        }
+        let record_tree = build_record_tree(records);
+        if transition.commit(record_tree.get_root()) != *header {
+            return Err(LedgerError::Diverged { height, cause: "the resulting header differs" });
+        }
+        Ok(record_tree)
+    }
+
+    /// Returns the `parent` of the next header.
+    fn compute_parent_digest(&self) -> Digest {
+        match self.state.header.height {
+            0 => Digest::default(),
+            _ => self.state.header.compute_digest(self.genesis.get_network_id()),
+        }
+    }
+}

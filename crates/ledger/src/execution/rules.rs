@@ -1,0 +1,292 @@
+//! Decides the event, if any, that each item causes. Every check precedes the event, so an item applies
+//! completely or not at all. A move needs `now < deadline`; finalization needs `now ≥ deadline`.
+
+use std::sync::Arc;
+
+use vireo_crypto::{Digest, PublicKey};
+use vireo_protocol::{
+    BondChange, BondOperation, ChallengeBatch, Event, Nullifier, Parameters, PaymentEffects, PaymentKind,
+    Record, Refusal, StateKey, Stream, VenueId,
+};
+
+use super::{LedgerError, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK, Transition};
+use crate::{
+    Claim, Dispute, Storage, VerifiedSubmission,
+    validation::{Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction},
+};
+
+type Result<T, S> = std::result::Result<T, LedgerError<<S as Storage>::Error>>;
+
+/// What payments and bond operations have in common.
+struct Operation {
+    nullifier: Nullifier,
+    digest: Digest,
+    account: PublicKey,
+    expiry_ms: u64,
+    is_signed_by_issuer: bool,
+}
+
+pub(super) struct Executor<'a, S> {
+    transition: Transition<'a, S>,
+    now_ms: u64,
+    records: Vec<Record>,
+}
+
+impl<'a, S: Storage> Executor<'a, S> {
+    pub fn new(transition: Transition<'a, S>) -> Self {
+        Self { now_ms: transition.header.ledger_time_ms, transition, records: Vec::new() }
+    }
+
+    pub fn finish(self) -> (Transition<'a, S>, Vec<Record>) {
+        (self.transition, self.records)
+    }
+
+    /// Deadlines follow evidence, so that a late defence settles at once, and precede new claims, so that those
+    /// can use the bonds released.
+    pub fn execute_submissions(&mut self, submissions: &[Arc<VerifiedSubmission>]) -> Result<(), S> {
+        let actions = || submissions.iter().map(|submission| &submission.0);
+        for action in actions() {
+            if let Action::Evidence(items) = action {
+                items.iter().try_for_each(|evidence| self.execute_evidence(evidence))?;
+            }
+        }
+        for action in actions() {
+            if let Action::Challenges(batch) = action {
+                self.execute_challenges(batch)?;
+            }
+        }
+        self.finalize_due_claims()?;
+        actions().try_for_each(|action| match action {
+            Action::Evidence(_) | Action::Challenges(_) => Ok(()),
+            Action::Instructions(batch) => self.execute_batch(batch),
+            Action::Payment { effects, expiry_ms } => self.execute_payment(effects, *expiry_ms),
+            Action::Bond { operation, digest } => self.execute_bond_operation(operation, *digest),
+        })
+    }
+
+    fn emit_event(&mut self, event: Event) -> Result<(), S> {
+        let sequences = self.transition.apply_event(&event)?;
+        self.records.push(Record { event, sequences });
+        Ok(())
+    }
+
+    fn execute_evidence(&mut self, evidence: &VerifiedEvidence) -> Result<(), S> {
+        if let Some(claim) = self.get_claim_before_deadline(&evidence.claim)
+            && let Dispute::Open { challenger, .. } = claim.dispute
+            && evidence.venue == claim.reference.venue
+            && evidence.trade_digest == claim.reference.trade_digest
+            && evidence.ranking == claim.ranking
+            && evidence.weight <= claim.evidence_weight
+        {
+            self.emit_event(Event::ClaimDefended { reference: claim.reference, challenger })?;
+        }
+        Ok(())
+    }
+
+    /// The first challenge takes a claim. Any other costs nothing and extends nothing.
+    fn execute_challenges(&mut self, batch: &ChallengeBatch) -> Result<(), S> {
+        if self.now_ms >= batch.expiry_ms {
+            return Ok(());
+        }
+        let challenger = batch.challenger;
+        let response_deadline_ms = self.now_ms + self.get_parameters().response_window_ms;
+        for nullifier in &batch.claims {
+            let Some(claim) = self.get_claim_before_deadline(nullifier) else { continue };
+            if claim.dispute != Dispute::Unchallenged {
+                continue;
+            }
+            if self.transition.get_bond(challenger).available < self.get_parameters().challenge_bond {
+                break;
+            }
+            let reference = claim.reference;
+            self.emit_event(Event::ClaimChallenged { reference, challenger, response_deadline_ms })?;
+        }
+        Ok(())
+    }
+
+    fn finalize_due_claims(&mut self) -> Result<(), S> {
+        let ledger = &*self.transition.ledger;
+        let due_claims = ledger.deadlines.iter().take_while(|(deadline_ms, _)| self.now_ms >= *deadline_ms);
+        let decide_outcome = |(_, nullifier): &(u64, Nullifier)| {
+            let claim =
+                ledger.storage.get_claim(nullifier).expect("the deadline index lists only open claims");
+            let reference = claim.reference;
+            match claim.dispute {
+                Dispute::Unchallenged => Event::ClaimSettled { reference, was_challenged: false },
+                Dispute::Defended => Event::ClaimSettled { reference, was_challenged: true },
+                Dispute::Open { challenger, .. } => Event::ClaimRejected { reference, challenger },
+            }
+        };
+        let events: Vec<Event> = due_claims.take(MAX_DEADLINES_PER_BLOCK).map(decide_outcome).collect();
+        events.into_iter().try_for_each(|event| self.emit_event(event))
+    }
+
+    fn execute_batch(&mut self, batch: &VerifiedBatch) -> Result<(), S> {
+        if self.is_consumed(&Nullifier(batch.digest.0))? {
+            return Ok(());
+        }
+        let mut refusals = Vec::new();
+        for (index, instruction) in (0..).zip(&batch.instructions) {
+            let effects = &instruction.effects;
+            let event = match (self.find_trade_refusal(instruction)?, instruction.claim_weight) {
+                (None, None) => Event::TradeSettled(effects.clone()),
+                (None, Some(evidence_weight)) => Event::ClaimAccepted {
+                    effects: effects.clone(),
+                    ranking: instruction.ranking,
+                    evidence_weight,
+                    challenge_deadline_ms: self.now_ms + self.get_parameters().challenge_window_ms,
+                },
+                (Some(refusal), _) => {
+                    refusals.push((index, refusal));
+                    if refusal.is_claim_throttled() {
+                        continue;
+                    }
+                    Event::InstructionRefused {
+                        reference: effects.reference,
+                        attempt: effects.attempt,
+                        refusal,
+                    }
+                }
+            };
+            self.emit_event(event)?;
+        }
+        self.emit_event(Event::BatchExecuted {
+            venue: batch.venue,
+            batch_digest: batch.digest,
+            refusals,
+            bond: self.transition.get_bond(self.get_bond_account(batch.venue)),
+            status: self.transition.get_venue_status(batch.venue),
+        })
+    }
+
+    /// Throttling is checked last, so that it means that the same trade would have settled as proven.
+    fn find_trade_refusal(&self, instruction: &VerifiedInstruction) -> Result<Option<Refusal>, S> {
+        let effects = &instruction.effects;
+        Ok(if self.is_consumed(&effects.reference.nullifier)? {
+            Some(Refusal::DuplicateNullifier)
+        } else if self.now_ms >= instruction.order_expiry_ms {
+            Some(Refusal::Expired)
+        } else if self.now_ms >= instruction.quote_expiry_ms {
+            Some(Refusal::QuoteExpired)
+        } else if !self.are_unspent(&effects.client.spent_notes)? {
+            Some(Refusal::InputSpent)
+        } else if !self.are_unspent(&effects.dealer.spent_notes)? {
+            Some(Refusal::DealerInputSpent)
+        } else {
+            instruction
+                .claim_weight
+                .and_then(|weight| self.find_claim_refusal(effects.reference.venue, weight))
+        })
+    }
+
+    fn find_claim_refusal(&self, venue: VenueId, evidence_weight: u16) -> Option<Refusal> {
+        let status = self.transition.get_venue_status(venue);
+        let bond = self.transition.get_bond(self.get_bond_account(venue));
+        let weight_cap = self.transition.ledger.genesis.get_venue_weight_cap();
+        if self.now_ms < status.suspended_until_ms {
+            Some(Refusal::VenueSuspended)
+        } else if bond.available < self.get_parameters().claim_bond {
+            Some(Refusal::InsufficientBond)
+        } else if status.pending_weight + u64::from(evidence_weight) > weight_cap {
+            Some(Refusal::EvidenceCapReached)
+        } else {
+            None
+        }
+    }
+
+    fn execute_payment(&mut self, effects: &PaymentEffects, expiry_ms: u64) -> Result<(), S> {
+        let operation = Operation {
+            nullifier: effects.nullifier,
+            digest: effects.digest,
+            account: effects.sender,
+            expiry_ms,
+            is_signed_by_issuer: effects.kind != PaymentKind::Transfer,
+        };
+        let refusal = (!self.are_unspent(&effects.spent_notes)?).then_some(Refusal::InputSpent);
+        self.execute_operation(operation, refusal, || Event::PaymentApplied(effects.clone()))
+    }
+
+    fn execute_bond_operation(&mut self, operation: &BondOperation, digest: Digest) -> Result<(), S> {
+        let &BondOperation { account, change, expiry_ms, .. } = operation;
+        let ledger = &*self.transition.ledger;
+        let nullifier = operation.compute_nullifier(ledger.genesis.get_network_id());
+        let refusal = match change {
+            BondChange::TopUp(amount) => {
+                (amount > MAX_BOND_TOTAL - ledger.bond_total).then_some(Refusal::BondLimitExceeded)
+            }
+            BondChange::Withdrawal(amount) => {
+                (amount > self.transition.get_bond(account).available).then_some(Refusal::InsufficientBond)
+            }
+        };
+        let is_signed_by_issuer = matches!(change, BondChange::TopUp(_));
+        let operation = Operation { nullifier, digest, account, expiry_ms, is_signed_by_issuer };
+        self.execute_operation(operation, refusal, || Event::BondChanged {
+            nullifier,
+            digest,
+            account,
+            change,
+        })
+    }
+
+    /// Emits the result of `create_event`, unless a common check or `own_refusal` refuses `operation`.
+    fn execute_operation(
+        &mut self,
+        operation: Operation,
+        own_refusal: Option<Refusal>,
+        create_event: impl FnOnce() -> Event,
+    ) -> Result<(), S> {
+        let Operation { nullifier, digest, account, expiry_ms, is_signed_by_issuer } = operation;
+        if self.is_consumed(&Nullifier(digest.0))? {
+            return Ok(());
+        }
+        let refusal = if self.is_consumed(&nullifier)? {
+            Some(Refusal::DuplicateNullifier)
+        } else if self.now_ms >= expiry_ms {
+            Some(Refusal::Expired)
+        } else {
+            own_refusal
+        };
+        match refusal {
+            None => self.emit_event(create_event()),
+            Some(refusal) if is_signed_by_issuer || self.is_known_account(account) => {
+                self.emit_event(Event::OperationRefused { nullifier, digest, account, refusal })
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    fn is_known_account(&self, account: PublicKey) -> bool {
+        let keys = [StateKey::RecordCount(Stream::Account(account)), StateKey::Bond(account)];
+        keys.into_iter().any(|key| self.transition.get_value(key).is_some())
+    }
+
+    /// A claim past its deadline takes no move, even while it waits to be finalized.
+    fn get_claim_before_deadline(&self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
+        self.transition
+            .ledger
+            .storage
+            .get_claim(nullifier)
+            .filter(|claim| self.now_ms < claim.get_deadline_ms())
+    }
+
+    fn is_consumed(&self, nullifier: &Nullifier) -> Result<bool, S> {
+        self.transition.ledger.storage.has_nullifier(nullifier).map_err(LedgerError::Storage)
+    }
+
+    fn are_unspent(&self, ids: &[Nullifier]) -> Result<bool, S> {
+        for id in ids {
+            if !self.transition.ledger.storage.has_note(id).map_err(LedgerError::Storage)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn get_parameters(&self) -> &Parameters {
+        &self.transition.ledger.genesis.parameters
+    }
+
+    fn get_bond_account(&self, venue: VenueId) -> PublicKey {
+        self.transition.ledger.genesis.venues[usize::from(venue)].bond_account
+    }
+}

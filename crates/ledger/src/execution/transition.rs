@@ -1,0 +1,276 @@
+//! Applies events. This is the only code that changes the ledger's state, and it decides nothing.
+
+use std::{collections::HashMap, sync::Arc};
+
+use vireo_crypto::{Digest, PublicKey};
+use vireo_protocol::{
+    BondBalance, BondChange, Event, Header, LineLegs, Note, Nullifier, Party, StateKey, StateValue, Stream,
+    TradeEffects, TradeReference, VenueId, VenueStatus, list_leg_notes,
+};
+
+use super::{Ledger, LedgerError};
+use crate::{
+    Claim, Dispute, SetElement, Storage,
+    state_tree::{read_bond, read_record_count, read_venue_status},
+};
+
+/// What an event contradicts in the local state. Only a corrupt state or a corrupt quorum causes it.
+type Contradiction = &'static str;
+
+const PARTIES: [Party; 2] = [Party::Client, Party::Dealer];
+
+/// One block in progress.
+pub(super) struct Transition<'a, S> {
+    pub ledger: &'a mut Ledger<S>,
+    /// The roots are set by [`Self::commit`].
+    pub header: Header,
+    /// Changes to the state tree, which is rehashed once for the whole block.
+    changes: HashMap<StateKey, StateValue>,
+}
+
+impl<'a, S: Storage> Transition<'a, S> {
+    /// Starts the next block. Ledger time follows wall time by at most `max_time_step_ms` and never catches up.
+    pub fn begin(ledger: &'a mut Ledger<S>, block_digest: Digest, wall_time_ms: u64) -> Self {
+        let previous = &ledger.state.header;
+        let wall_time_ms = wall_time_ms.max(previous.wall_time_ms);
+        let step_ms = (wall_time_ms - previous.wall_time_ms).min(ledger.genesis.parameters.max_time_step_ms);
+        let header = Header {
+            height: previous.height + 1,
+            parent: ledger.compute_parent_digest(),
+            block_digest,
+            wall_time_ms,
+            ledger_time_ms: previous.ledger_time_ms + step_ms,
+            ..Header::default()
+        };
+        Self { ledger, header, changes: HashMap::new() }
+    }
+
+    pub fn commit(self, record_root: Digest) -> Header {
+        let state = &mut self.ledger.state;
+        state.tree = state.tree.update(self.changes);
+        let (state_root, set_digest) = (state.tree.get_root(), state.set_hash.compute_digest());
+        state.header = Header { state_root, set_digest, record_root, ..self.header };
+        state.header
+    }
+
+    pub fn get_value(&self, key: StateKey) -> Option<StateValue> {
+        self.changes.get(&key).copied().or_else(|| self.ledger.state.tree.get_value(&key))
+    }
+
+    pub fn get_bond(&self, account: PublicKey) -> BondBalance {
+        read_bond(self.get_value(StateKey::Bond(account)))
+    }
+
+    pub fn get_venue_status(&self, venue: VenueId) -> VenueStatus {
+        read_venue_status(self.get_value(StateKey::Venue(venue)))
+    }
+
+    /// Applies `event` and returns its sequence in each of its streams.
+    pub fn apply_event(&mut self, event: &Event) -> Result<Vec<u64>, LedgerError<S::Error>> {
+        self.change_state(event)
+            .map_err(|cause| LedgerError::Diverged { height: self.header.height, cause })?;
+        Ok(event.list_streams().into_iter().map(|stream| self.allocate_sequence(stream)).collect())
+    }
+
+    fn allocate_sequence(&mut self, stream: Stream) -> u64 {
+        let key = StateKey::RecordCount(stream);
+        let sequence = read_record_count(self.get_value(key));
+        self.changes.insert(key, StateValue::RecordCount(sequence + 1));
+        sequence
+    }
+
+    fn change_state(&mut self, event: &Event) -> Result<(), Contradiction> {
+        match event {
+            Event::TradeSettled(effects) => {
+                self.consume_inputs(effects);
+                self.release_legs(&effects.reference, &effects.lines, Party::get_counterparty);
+            }
+            &Event::ClaimAccepted { ref effects, ranking, evidence_weight, challenge_deadline_ms } => {
+                self.consume_inputs(effects);
+                let (reference, lines, dispute) =
+                    (effects.reference, effects.lines.clone(), Dispute::Unchallenged);
+                self.accept_claim(Claim {
+                    reference,
+                    lines,
+                    ranking,
+                    evidence_weight,
+                    challenge_deadline_ms,
+                    dispute,
+                })?;
+            }
+            &Event::ClaimChallenged { reference, challenger, response_deadline_ms } => {
+                let claim = self.remove_claim(&reference)?;
+                self.lock_bond(challenger, self.ledger.genesis.parameters.challenge_bond)?;
+                self.insert_claim(Claim {
+                    dispute: Dispute::Open { challenger, response_deadline_ms },
+                    ..claim
+                });
+            }
+            &Event::ClaimDefended { reference, challenger } => {
+                let claim = self.remove_claim(&reference)?;
+                let proposer = self.get_bond_account(reference.venue)?;
+                self.release_bond(challenger, proposer, self.ledger.genesis.parameters.challenge_bond)?;
+                self.release_weight(&claim)?;
+                self.insert_claim(Claim { dispute: Dispute::Defended, ..claim });
+            }
+            Event::ClaimSettled { reference, .. } => self.settle_claim(reference)?,
+            Event::ClaimRejected { reference, challenger } => self.reject_claim(reference, *challenger)?,
+            Event::InstructionRefused { .. } => {}
+            Event::BatchExecuted { batch_digest: digest, .. } | Event::OperationRefused { digest, .. } => {
+                self.consume_nullifier(Nullifier(digest.0));
+            }
+            Event::PaymentApplied(effects) => {
+                self.consume_nullifier(effects.nullifier);
+                self.consume_nullifier(Nullifier(effects.digest.0));
+                self.spend_notes(&effects.spent_notes);
+                self.create_notes(effects.list_payout_notes().flat_map(|(_, notes)| notes));
+            }
+            &Event::BondChanged { nullifier, digest, account, change } => {
+                self.consume_nullifier(nullifier);
+                self.consume_nullifier(Nullifier(digest.0));
+                let amount = match change {
+                    BondChange::TopUp(amount) => i128::from(amount),
+                    BondChange::Withdrawal(amount) => -i128::from(amount),
+                };
+                self.adjust_bond(account, amount, 0)?;
+                self.ledger.bond_total = add_signed(self.ledger.bond_total, amount)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn accept_claim(&mut self, claim: Claim) -> Result<(), Contradiction> {
+        let venue = claim.reference.venue;
+        self.lock_bond(self.get_bond_account(venue)?, self.ledger.genesis.parameters.claim_bond)?;
+        self.adjust_weight(venue, claim.evidence_weight.into())?;
+        self.insert_claim(claim);
+        Ok(())
+    }
+
+    fn settle_claim(&mut self, reference: &TradeReference) -> Result<(), Contradiction> {
+        let claim = self.remove_claim(reference)?;
+        self.release_legs(reference, &claim.lines, Party::get_counterparty);
+        if claim.dispute == Dispute::Unchallenged {
+            self.release_weight(&claim)?;
+        }
+        let proposer = self.get_bond_account(reference.venue)?;
+        self.release_bond(proposer, proposer, self.ledger.genesis.parameters.claim_bond)
+    }
+
+    fn reject_claim(
+        &mut self,
+        reference: &TradeReference,
+        challenger: PublicKey,
+    ) -> Result<(), Contradiction> {
+        let claim = self.remove_claim(reference)?;
+        self.release_legs(reference, &claim.lines, |payer| payer);
+        self.release_weight(&claim)?;
+        let parameters = self.ledger.genesis.parameters.clone();
+        let suspended_until_ms = self.header.ledger_time_ms + parameters.suspension_ms;
+        let status = VenueStatus { suspended_until_ms, ..self.get_venue_status(reference.venue) };
+        self.changes.insert(StateKey::Venue(reference.venue), StateValue::Venue(status));
+        self.release_bond(challenger, challenger, parameters.challenge_bond)?;
+        self.release_bond(self.get_bond_account(reference.venue)?, challenger, parameters.claim_bond)
+    }
+
+    /// Consumes the order's nullifier and both parties' inputs, and returns their change.
+    fn consume_inputs(&mut self, effects: &TradeEffects) {
+        self.consume_nullifier(effects.reference.nullifier);
+        for party in PARTIES {
+            self.spend_notes(&effects.get_party(party).spent_notes);
+            self.create_notes(effects.list_change_notes(party));
+        }
+    }
+
+    /// Turns each leg into a note of the party that `select_owner` returns for the leg's payer.
+    fn release_legs(
+        &mut self,
+        reference: &TradeReference,
+        lines: &[LineLegs],
+        select_owner: fn(Party) -> Party,
+    ) {
+        for payer in PARTIES {
+            self.create_notes(list_leg_notes(reference, lines, payer, select_owner(payer)));
+        }
+    }
+
+    fn consume_nullifier(&mut self, nullifier: Nullifier) {
+        self.ledger.state.set_hash.insert(SetElement::ConsumedNullifier(&nullifier));
+        self.ledger.storage.insert_nullifier(nullifier);
+    }
+
+    fn spend_notes(&mut self, ids: &[Nullifier]) {
+        for id in ids {
+            self.ledger.state.set_hash.remove(SetElement::UnspentNote(id));
+            self.ledger.storage.remove_note(id);
+        }
+    }
+
+    fn create_notes(&mut self, notes: impl Iterator<Item = Note>) {
+        for id in notes.map(|note| note.compute_nullifier()) {
+            self.ledger.state.set_hash.insert(SetElement::UnspentNote(&id));
+            self.ledger.storage.insert_note(id);
+        }
+    }
+
+    fn insert_claim(&mut self, claim: Claim) {
+        self.ledger.state.set_hash.insert(SetElement::OpenClaim(&claim));
+        self.ledger.deadlines.insert((claim.get_deadline_ms(), claim.reference.nullifier));
+        self.ledger.storage.insert_claim(Arc::new(claim));
+    }
+
+    fn remove_claim(&mut self, reference: &TradeReference) -> Result<Claim, Contradiction> {
+        let claim = self.ledger.storage.remove_claim(&reference.nullifier).ok_or("a claim is not open")?;
+        self.ledger.state.set_hash.remove(SetElement::OpenClaim(&claim));
+        self.ledger.deadlines.remove(&(claim.get_deadline_ms(), reference.nullifier));
+        Ok(Arc::unwrap_or_clone(claim))
+    }
+
+    fn get_bond_account(&self, venue: VenueId) -> Result<PublicKey, Contradiction> {
+        Ok(self.ledger.genesis.get_venue(venue).ok_or("a venue is not in the genesis file")?.bond_account)
+    }
+
+    fn lock_bond(&mut self, account: PublicKey, amount: u64) -> Result<(), Contradiction> {
+        self.adjust_bond(account, -i128::from(amount), amount.into())
+    }
+
+    /// Moves `amount` from the locked balance of `owner` to the available balance of `recipient`.
+    fn release_bond(
+        &mut self,
+        owner: PublicKey,
+        recipient: PublicKey,
+        amount: u64,
+    ) -> Result<(), Contradiction> {
+        self.adjust_bond(owner, 0, -i128::from(amount))?;
+        self.adjust_bond(recipient, amount.into(), 0)
+    }
+
+    fn adjust_bond(
+        &mut self,
+        account: PublicKey,
+        available_change: i128,
+        locked_change: i128,
+    ) -> Result<(), Contradiction> {
+        let balance = self.get_bond(account);
+        let available = add_signed(balance.available, available_change)?;
+        let locked = add_signed(balance.locked, locked_change)?;
+        self.changes.insert(StateKey::Bond(account), StateValue::Bond(BondBalance { available, locked }));
+        Ok(())
+    }
+
+    fn release_weight(&mut self, claim: &Claim) -> Result<(), Contradiction> {
+        self.adjust_weight(claim.reference.venue, -i128::from(claim.evidence_weight))
+    }
+
+    fn adjust_weight(&mut self, venue: VenueId, change: i128) -> Result<(), Contradiction> {
+        let mut status = self.get_venue_status(venue);
+        status.pending_weight = add_signed(status.pending_weight, change)?;
+        self.changes.insert(StateKey::Venue(venue), StateValue::Venue(status));
+        Ok(())
+    }
+}
+
+fn add_signed(counter: u64, change: i128) -> Result<u64, Contradiction> {
+    u64::try_from(i128::from(counter) + change)
+        .map_err(|_| "a bond balance or evidence weight is out of range")
+}

@@ -1,0 +1,209 @@
+//! Derives a submission's effects, and the statement that its proof must show, from its commitments.
+
+use std::collections::BTreeMap;
+
+use vireo_crypto::{Digest, Point, Proof, PublicKey, Relation};
+use vireo_protocol::{
+    AssetId, Backing, Decision, DecisionCertificate, EvidenceBatch, Genesis, InputNote, InstructionBatch,
+    LineLegs, Memo, Output, PartyEffects, Payment, PaymentEffects, PaymentKind, ProvedDecision, Ranking,
+    Submission, Trade, TradeEffects, TradeReference, TradeValues, VenueId, append_ranking,
+    compute_batch_context, compute_score, list_input_nullifiers,
+};
+
+use super::{Action, Digests, ValidationError, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
+
+/// A proof with what it must show.
+pub(super) struct Statement<'a> {
+    pub context: Digest,
+    pub relation: Relation<Point>,
+    pub proof: &'a Proof,
+}
+
+/// Derives the action of `submission`, which must have passed [`super::check_shape`].
+pub(super) fn derive_action<'a>(
+    genesis: &Genesis,
+    submission: &'a Submission,
+    digests: &Digests,
+) -> Result<(Action, Option<Statement<'a>>), ValidationError> {
+    let digest = digests.submission;
+    let mut relation = Relation::default();
+    let (action, context, proof) = match submission {
+        Submission::Instructions(batch) => (
+            Action::Instructions(derive_instructions(genesis, batch, digests, &mut relation)?),
+            compute_batch_context(&digest, &batch.instructions),
+            &batch.proof,
+        ),
+        Submission::Evidence(batch) => {
+            (Action::Evidence(derive_evidence(batch, &mut relation)?), digest, &batch.proof)
+        }
+        Submission::Payment(payment) => {
+            let effects = derive_payment(genesis, payment, digest, &mut relation)?;
+            (Action::Payment { effects, expiry_ms: payment.body.expiry_ms }, digest, &payment.proof)
+        }
+        Submission::Challenges(batch) => return Ok((Action::Challenges(batch.body.clone()), None)),
+        Submission::Bond(operation) => return Ok((Action::Bond { operation: operation.body, digest }, None)),
+    };
+    Ok((action, Some(Statement { context, relation, proof })))
+}
+
+fn derive_instructions(
+    genesis: &Genesis,
+    batch: &InstructionBatch,
+    digests: &Digests,
+    relation: &mut Relation<Point>,
+) -> Result<VerifiedBatch, ValidationError> {
+    let mut certificates = CertificateUsage::new(&batch.certificates);
+    let mut instructions = Vec::with_capacity(batch.instructions.len());
+    for (index, (instruction, summary)) in batch.instructions.iter().zip(&digests.summaries).enumerate() {
+        let trade = &instruction.trade;
+        let values = trade.decompress_values()?;
+        values.append_to(relation);
+        let (side, score) = compute_score(&values.lines);
+        // The score of a single line is its price, whose encoding is at hand.
+        let winner = if let [price] = trade.quote.body.prices[..] { price } else { score.compress() };
+        let ranking = Ranking { side, winner };
+        if let Backing::Evidence(proved) = &instruction.backing {
+            if (proved.decision.trade_digest, proved.decision.ranking) != (summary.trade_digest, ranking) {
+                return Err(ValidationError::DecisionMismatch { index });
+            }
+            certificates.find_venue(proved, index)?;
+            append_decision(relation, &proved.decision, score)?;
+        }
+        let reference = TradeReference {
+            nullifier: trade.order.body.compute_nullifier(genesis.get_network_id()),
+            trade_digest: summary.trade_digest,
+            client: trade.order.body.client,
+            dealer: trade.quote.body.dealer,
+            venue: batch.venue,
+        };
+        instructions.push(VerifiedInstruction {
+            effects: derive_trade_effects(reference, trade, &values),
+            ranking,
+            claim_weight: summary.claim_weight,
+            order_expiry_ms: trade.order.body.expiry_ms,
+            quote_expiry_ms: trade.quote.body.expiry_ms,
+        });
+    }
+    certificates.check_all_used()?;
+    Ok(VerifiedBatch { venue: batch.venue, digest: digests.submission, instructions })
+}
+
+fn derive_trade_effects(
+    reference: TradeReference,
+    trade: &Trade,
+    values: &TradeValues<Point>,
+) -> TradeEffects {
+    let derive_party = |owner: PublicKey, inputs: &[InputNote], change: &[(AssetId, Point)], memo: &Memo| {
+        let change =
+            change.iter().map(|(asset, point)| Output { asset: *asset, commitment: point.compress() });
+        PartyEffects {
+            spent_notes: list_input_nullifiers(owner, inputs).collect(),
+            change: change.collect(),
+            memo: memo.clone(),
+        }
+    };
+    let (order, quote) = (&trade.order.body, &trade.quote.body);
+    let lines = order.lines.iter().zip(&trade.cash);
+    TradeEffects {
+        reference,
+        attempt: order.attempt,
+        lines: lines
+            .map(|(line, &cash)| LineLegs { assets: line.assets, quantity: line.quantity, cash })
+            .collect(),
+        client: derive_party(order.client, &order.inputs, &values.client_change, &trade.client_memo),
+        dealer: derive_party(quote.dealer, &quote.inputs, &values.dealer_change, &trade.dealer_memo),
+    }
+}
+
+fn derive_evidence(
+    batch: &EvidenceBatch,
+    relation: &mut Relation<Point>,
+) -> Result<Vec<VerifiedEvidence>, ValidationError> {
+    let mut certificates = CertificateUsage::new(&batch.certificates);
+    let mut items = Vec::with_capacity(batch.evidence.len());
+    for (index, evidence) in batch.evidence.iter().enumerate() {
+        let venue = certificates.find_venue(&evidence.decision, index)?;
+        let decision = &evidence.decision.decision;
+        append_decision(relation, decision, decision.ranking.winner.decompress()?)?;
+        items.push(VerifiedEvidence {
+            claim: evidence.claim,
+            venue,
+            trade_digest: decision.trade_digest,
+            ranking: decision.ranking,
+            weight: decision.get_evidence_weight(),
+        });
+    }
+    certificates.check_all_used()?;
+    Ok(items)
+}
+
+fn append_decision(
+    relation: &mut Relation<Point>,
+    decision: &Decision,
+    winner: Point,
+) -> Result<(), ValidationError> {
+    let rivals = decision.rivals.iter().map(|rival| rival.decompress()).collect::<Result<Vec<_>, _>>()?;
+    append_ranking(relation, decision.ranking.side, winner, rivals);
+    Ok(())
+}
+
+fn derive_payment(
+    genesis: &Genesis,
+    payment: &Payment,
+    digest: Digest,
+    relation: &mut Relation<Point>,
+) -> Result<PaymentEffects, ValidationError> {
+    let body = &payment.body;
+    let mut residues = BTreeMap::<AssetId, Point>::new();
+    for input in &body.inputs {
+        *residues.entry(input.asset).or_default() += input.commitment.decompress()?;
+    }
+    for output in body.payouts.iter().flat_map(|payout| &payout.outputs) {
+        let point = output.commitment.decompress()?;
+        relation.values.push(point);
+        if body.kind != PaymentKind::Deposit {
+            *residues.get_mut(&output.asset).ok_or(ValidationError::Unbalanced(output.asset))? -= point;
+        }
+    }
+    // The blindings must cancel too, so no proof is needed that a residue commits to zero.
+    if let Some((&asset, _)) = residues.iter().find(|(_, residue)| **residue != Point::default()) {
+        return Err(ValidationError::Unbalanced(asset));
+    }
+    Ok(PaymentEffects {
+        kind: body.kind,
+        nullifier: body.compute_nullifier(genesis.get_network_id()),
+        digest,
+        sender: body.sender,
+        spent_notes: list_input_nullifiers(body.sender, &body.inputs).collect(),
+        payouts: body.payouts.clone(),
+    })
+}
+
+/// Checks that a batch carries exactly the certificates that its decisions need.
+struct CertificateUsage<'a> {
+    certificates: &'a [DecisionCertificate],
+    is_used: Vec<bool>,
+}
+
+impl<'a> CertificateUsage<'a> {
+    fn new(certificates: &'a [DecisionCertificate]) -> Self {
+        Self { certificates, is_used: vec![false; certificates.len()] }
+    }
+
+    /// Returns the venue of the first certificate that covers `proved`, the decision of item `index`.
+    fn find_venue(&mut self, proved: &ProvedDecision, index: usize) -> Result<VenueId, ValidationError> {
+        let certificate_index = proved
+            .compute_root()
+            .and_then(|root| self.certificates.iter().position(|certificate| certificate.root == root))
+            .ok_or(ValidationError::MissingCertificate { index })?;
+        self.is_used[certificate_index] = true;
+        Ok(self.certificates[certificate_index].venue)
+    }
+
+    fn check_all_used(&self) -> Result<(), ValidationError> {
+        match self.is_used.iter().position(|is_used| !is_used) {
+            Some(index) => Err(ValidationError::UnusedCertificate { index }),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Stateless validation, in order of cost: structure, then signatures, then point arithmetic, then proofs.
+
+mod derivation;
+mod shape;
+mod signatures;
+mod verified;
+
+use rand::CryptoRng;
+use vireo_crypto::{InvalidCommitment, ProofBatch, ProofError, SignatureBatch};
+use vireo_protocol::{AssetId, Genesis, QuorumError, ShapeError, Submission, TradeError, VenueId};
+
+pub(crate) use self::verified::{Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
+use self::{derivation::derive_action, signatures::Digests};
+pub use self::{
+    shape::check_shape,
+    verified::{SubmissionClass, VerifiedSubmission},
+};
+
+/// Why a submission is invalid in every state of the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ValidationError {
+    #[error(transparent)]
+    Shape(#[from] ShapeError),
+    #[error("venue {0} is not in the genesis file")]
+    UnknownVenue(VenueId),
+    #[error("instruction {index} is a claim, which its order does not allow")]
+    ClaimNotAllowed { index: usize },
+    #[error("a batch of venue {expected} holds a certificate of venue {actual}")]
+    ForeignCertificate { expected: VenueId, actual: VenueId },
+    #[error("no certificate covers decision {index}")]
+    MissingCertificate { index: usize },
+    #[error("certificate {index} is repeated or covers no decision")]
+    UnusedCertificate { index: usize },
+    #[error("the decision of instruction {index} is for another trade or another ranking")]
+    DecisionMismatch { index: usize },
+    #[error(transparent)]
+    Quorum(#[from] QuorumError),
+    #[error("the account is not the issuer of asset {0}")]
+    WrongIssuer(AssetId),
+    #[error("issuer_signature must be present for a withdrawal and absent otherwise")]
+    IssuerSignatureMismatch,
+    #[error("the inputs and outputs of asset {0} do not balance")]
+    Unbalanced(AssetId),
+    #[error("the amount of a bond operation must be positive")]
+    ZeroBondAmount,
+    #[error(transparent)]
+    Trade(#[from] TradeError),
+    #[error(transparent)]
+    InvalidCommitment(#[from] InvalidCommitment),
+    #[error("a signature is invalid")]
+    InvalidSignature,
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+}
+
+/// Validates `submissions` completely, and returns one result for each, in order.
+///
+/// All signatures share one batch verification and all proofs another; a failed batch is bisected. A submission
+/// with an invalid signature costs no proof verification. Submitters must not be able to predict `rng`.
+pub fn verify_submissions(
+    genesis: &Genesis,
+    submissions: &[Submission],
+    rng: &mut impl CryptoRng,
+) -> Vec<Result<VerifiedSubmission, ValidationError>> {
+    let mut hashed: Vec<_> = submissions
+        .iter()
+        .map(|submission| {
+            check_shape(genesis, submission)?;
+            Ok((submission, Digests::compute(genesis, submission)))
+        })
+        .collect();
+    reject_invalid(&mut hashed, &mut |group| {
+        let mut batch = SignatureBatch::new();
+        for (submission, digests) in group.iter().flatten() {
+            signatures::add_signatures(genesis, submission, digests, &mut batch)?;
+        }
+        batch.verify(rng).map_err(|_| ValidationError::InvalidSignature)
+    });
+
+    let mut derived: Vec<_> = hashed
+        .into_iter()
+        .map(|result| result.and_then(|(submission, digests)| derive_action(genesis, submission, &digests)))
+        .collect();
+    reject_invalid(&mut derived, &mut |group| {
+        let mut batch = ProofBatch::new(genesis.parameters.proof_scheme);
+        for statement in group.iter().flatten().filter_map(|(_, statement)| statement.as_ref()) {
+            batch.add(&statement.context, &statement.relation, statement.proof)?;
+        }
+        Ok(batch.verify(rng)?)
+    });
+    derived.into_iter().map(|result| result.map(|(action, _)| VerifiedSubmission(action))).collect()
+}
+
+/// Returns what [`verify_submissions`] returns for a valid `submission`, without checking signatures or proofs.
+///
+/// Use it only for a submission that this node verified before a restart, or that a quorum has finalized.
+pub fn derive_submission(
+    genesis: &Genesis,
+    submission: &Submission,
+) -> Result<VerifiedSubmission, ValidationError> {
+    check_shape(genesis, submission)?;
+    let (action, _) = derive_action(genesis, submission, &Digests::compute(genesis, submission))?;
+    Ok(VerifiedSubmission(action))
+}
+
+type Outcome<T> = Result<T, ValidationError>;
+
+/// Replaces each item of `group` that fails `verify` by its error. `verify` checks all `Ok` items of a slice.
+fn reject_invalid<T>(group: &mut [Outcome<T>], verify: &mut impl FnMut(&[Outcome<T>]) -> Outcome<()>) {
+    if group.iter().all(Result::is_err) {
+        return;
+    }
+    match (verify(group), group) {
+        (Ok(()), _) => {}
+        (Err(error), [item]) => *item = Err(error),
+        (Err(_), group) => {
+            let (left, right) = group.split_at_mut(group.len() / 2);
+            reject_invalid(left, verify);
+            reject_invalid(right, verify);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The checks that need neither a hash nor a curve operation.
+
+use vireo_crypto::PublicKey;
+use vireo_protocol::{
+    Backing, BondChange, DecisionCertificate, EvidenceBatch, Genesis, InstructionBatch, Memo, Payment,
+    PaymentKind, Payout, Submission, check_count, check_evidence_weight, check_inputs,
+    limits::{
+        DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH, MAX_EVIDENCE_PER_BATCH, MAX_INSTRUCTIONS_PER_BATCH,
+        MAX_OUTPUTS_PER_PAYMENT, MAX_PROVED_VALUES, MAX_SUBMISSION_BYTES,
+    },
+};
+
+use super::ValidationError;
+
+/// Checks every limit and structural rule. It is cheap enough to run before queueing `submission`.
+pub fn check_shape(genesis: &Genesis, submission: &Submission) -> Result<(), ValidationError> {
+    let byte_count = borsh::object_length(submission).unwrap_or(usize::MAX);
+    check_count("bytes of a submission", byte_count, 0, MAX_SUBMISSION_BYTES)?;
+    match submission {
+        Submission::Instructions(batch) => check_instructions(genesis, batch),
+        Submission::Evidence(batch) => check_evidence(genesis, batch),
+        Submission::Payment(payment) => check_payment(genesis, payment),
+        Submission::Challenges(batch) => {
+            Ok(check_count("challenges", batch.body.claims.len(), 1, MAX_CHALLENGES_PER_BATCH)?)
+        }
+        Submission::Bond(operation) => match operation.body.change {
+            BondChange::TopUp(0) | BondChange::Withdrawal(0) => Err(ValidationError::ZeroBondAmount),
+            _ => Ok(()),
+        },
+    }
+}
+
+fn check_instructions(genesis: &Genesis, batch: &InstructionBatch) -> Result<(), ValidationError> {
+    genesis.get_venue(batch.venue).ok_or(ValidationError::UnknownVenue(batch.venue))?;
+    check_count("instructions", batch.instructions.len(), 1, MAX_INSTRUCTIONS_PER_BATCH)?;
+    let mut value_count = 0;
+    for (index, instruction) in batch.instructions.iter().enumerate() {
+        instruction.trade.check_shape(batch.venue)?;
+        value_count += instruction.trade.count_proved_values();
+        match &instruction.backing {
+            Backing::Claim { .. } if !instruction.trade.order.body.is_claim_allowed => {
+                return Err(ValidationError::ClaimNotAllowed { index });
+            }
+            Backing::Claim { evidence_weight } => check_evidence_weight(*evidence_weight)?,
+            Backing::Evidence(proved) => {
+                proved.decision.check_shape()?;
+                value_count += proved.decision.rivals.len();
+            }
+        }
+        check_count("proved values", value_count, 0, MAX_PROVED_VALUES)?;
+    }
+    if let Some(foreign) = batch.certificates.iter().find(|certificate| certificate.venue != batch.venue) {
+        return Err(ValidationError::ForeignCertificate { expected: batch.venue, actual: foreign.venue });
+    }
+    check_certificates(genesis, &batch.certificates, batch.instructions.len())
+}
+
+fn check_evidence(genesis: &Genesis, batch: &EvidenceBatch) -> Result<(), ValidationError> {
+    check_count("evidence items", batch.evidence.len(), 1, MAX_EVIDENCE_PER_BATCH)?;
+    let mut value_count = 0;
+    for evidence in &batch.evidence {
+        evidence.decision.decision.check_shape()?;
+        value_count += evidence.decision.decision.rivals.len();
+    }
+    check_count("proved values", value_count, 0, MAX_PROVED_VALUES)?;
+    check_certificates(genesis, &batch.certificates, batch.evidence.len())
+}
+
+fn check_certificates(
+    genesis: &Genesis,
+    certificates: &[DecisionCertificate],
+    max_count: usize,
+) -> Result<(), ValidationError> {
+    check_count("certificates", certificates.len(), 0, max_count)?;
+    for certificate in certificates {
+        genesis.get_venue(certificate.venue).ok_or(ValidationError::UnknownVenue(certificate.venue))?;
+        check_count(
+            "certificate signatures",
+            certificate.signatures.len(),
+            DECISION_QUORUM,
+            DECISION_QUORUM,
+        )?;
+    }
+    Ok(())
+}
+
+fn check_payment(genesis: &Genesis, payment: &Payment) -> Result<(), ValidationError> {
+    let body = &payment.body;
+    let output_count = body.payouts.iter().map(|payout| payout.outputs.len()).sum();
+    check_count("outputs", output_count, 1, MAX_OUTPUTS_PER_PAYMENT)?;
+    for payout in &body.payouts {
+        check_count("outputs of a payout", payout.outputs.len(), 1, MAX_OUTPUTS_PER_PAYMENT)?;
+        let memo_length = Memo::get_payout_length(payout.outputs.len());
+        check_count("bytes of a payout's memo", payout.memo.0.len(), memo_length, memo_length)?;
+    }
+    if payment.issuer_signature.is_some() != (body.kind == PaymentKind::Withdrawal) {
+        return Err(ValidationError::IssuerSignatureMismatch);
+    }
+    match body.kind {
+        PaymentKind::Deposit => {
+            check_count("input notes of a deposit", body.inputs.len(), 0, 0)?;
+            body.payouts.iter().try_for_each(|payout| check_issuer(genesis, &body.sender, payout))
+        }
+        PaymentKind::Transfer => Ok(check_inputs(&body.inputs)?),
+        PaymentKind::Withdrawal => {
+            check_inputs(&body.inputs)?;
+            check_issuer(genesis, &body.payouts[0].owner, &body.payouts[0])
+        }
+    }
+}
+
+/// Checks that `account` is the issuer of every asset of `payout`.
+fn check_issuer(genesis: &Genesis, account: &PublicKey, payout: &Payout) -> Result<(), ValidationError> {
+    let mut assets = payout.outputs.iter().map(|output| output.asset);
+    match assets.find(|asset| genesis.issuers.get(asset.get_issuer_index()) != Some(account)) {
+        Some(asset) => Err(ValidationError::WrongIssuer(asset)),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,84 @@
+//! Who must sign what. Every function requires a submission that passed [`super::check_shape`].
+
+use vireo_crypto::{Digest, SignatureBatch};
+use vireo_protocol::{
+    BondChange, Genesis, Instruction, InstructionSummary, Submission, compute_batch_digest,
+    compute_evidence_context,
+};
+
+use super::ValidationError;
+
+/// The digests that both signature verification and derivation need.
+pub(super) struct Digests {
+    /// What the submitter signs. Evidence is unsigned, and has its proof context here.
+    pub submission: Digest,
+    /// One for each instruction.
+    pub summaries: Vec<InstructionSummary>,
+}
+
+impl Digests {
+    pub fn compute(genesis: &Genesis, submission: &Submission) -> Self {
+        let network_id = genesis.get_network_id();
+        let mut summaries = Vec::new();
+        let submission = match submission {
+            Submission::Instructions(batch) => {
+                summaries.extend(batch.instructions.iter().map(Instruction::compute_summary));
+                compute_batch_digest(network_id, batch.venue, &summaries)
+            }
+            Submission::Evidence(batch) => compute_evidence_context(network_id, &batch.evidence),
+            Submission::Payment(payment) => payment.body.compute_digest(network_id),
+            Submission::Challenges(batch) => batch.body.compute_digest(network_id),
+            Submission::Bond(operation) => operation.body.compute_digest(network_id),
+        };
+        Self { submission, summaries }
+    }
+}
+
+/// Queues every signature that `submission` needs in `signatures`.
+pub(super) fn add_signatures(
+    genesis: &Genesis,
+    submission: &Submission,
+    digests: &Digests,
+    signatures: &mut SignatureBatch,
+) -> Result<(), ValidationError> {
+    let digest = &digests.submission;
+    match submission {
+        Submission::Instructions(batch) => {
+            let venue = &genesis.venues[usize::from(batch.venue)];
+            signatures.add(&venue.instruction_key, digest, &batch.signature);
+            for Instruction { trade, .. } in &batch.instructions {
+                let (order, quote) = (&trade.order, &trade.quote);
+                let order_digest = order.body.compute_digest(genesis.get_network_id());
+                signatures.add(&order.body.client, &order_digest, &order.signature);
+                signatures.add(
+                    &quote.body.dealer,
+                    &quote.body.compute_digest(&order_digest),
+                    &quote.signature,
+                );
+            }
+            for certificate in &batch.certificates {
+                certificate.add_signatures(genesis, signatures)?;
+            }
+        }
+        Submission::Evidence(batch) => {
+            for certificate in &batch.certificates {
+                certificate.add_signatures(genesis, signatures)?;
+            }
+        }
+        Submission::Payment(payment) => {
+            signatures.add(&payment.body.sender, digest, &payment.signature);
+            if let Some(issuer_signature) = &payment.issuer_signature {
+                signatures.add(&payment.body.payouts[0].owner, digest, issuer_signature);
+            }
+        }
+        Submission::Challenges(batch) => signatures.add(&batch.body.challenger, digest, &batch.signature),
+        Submission::Bond(operation) => {
+            let signer = match operation.body.change {
+                BondChange::TopUp(_) => &genesis.bond_issuer,
+                BondChange::Withdrawal(_) => &operation.body.account,
+            };
+            signatures.add(signer, digest, &operation.signature);
+        }
+    }
+    Ok(())
+}
