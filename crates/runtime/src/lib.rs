@@ -1,5 +1,23 @@
 //! The driver that runs a synchronous core behind sockets, timers, worker threads and a durable log.
 
+mod clock;
+mod config;
+mod driver;
+mod files;
+mod log;
+mod log_thread;
 mod machine;
+mod process;
+mod status;
+mod workers;
 
+pub use clock::{SystemClock, WallClock};
+pub use config::{Addresses, NodeConfig, Role};
+pub use driver::{NodeContext, run_node, run_node_with_services};
+pub use files::*;
+pub use log::{
+    Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, MAX_ENTRY_BYTES, RecoveredEntries,
+};
 pub use machine::*;
+pub use process::{initialize_node_process, raise_open_file_limit, wait_for_termination};
+pub use status::{Status, StatusRequest};

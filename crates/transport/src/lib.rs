@@ -1,1 +1,21 @@
-//! Authenticated, encrypted messaging with per-peer quotas.
+//! Authenticated, encrypted, best-effort messaging between peers that are named by their public keys.
+//!
+//! Every link is TLS 1.3 with raw Ed25519 keys on both sides. An [`Endpoint`] dials a peer when it first has
+//! something to send, and replies over whichever connection exists, so a peer needs no listener. An idle
+//! connection carries no heartbeat.
+//!
+//! A message can be lost, and can be reordered across a reconnection. It is never duplicated or altered.
+
+mod config;
+mod connection;
+mod endpoint;
+mod frame;
+mod local;
+mod peer;
+mod rate_limit;
+mod socket;
+mod tls;
+
+pub use config::{AddressBook, EndpointConfig, PeerQuota};
+pub use endpoint::{Endpoint, TransportError, TransportEvent};
+pub use local::LocalPeer;

@@ -1,0 +1,126 @@
+//! A node's configuration file.
+
+use std::{
+    fmt,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use vireo_crypto::Secret;
+use vireo_protocol::Genesis;
+use vireo_transport::AddressBook;
+
+use crate::files::{
+    DirectoryLock, FileError, get_parent_directory, lock_directory, read_json, read_key_file, read_toml,
+};
+
+const MAX_WORKER_THREADS: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Settlement,
+    Decision,
+    Instruction,
+    Gateway,
+    Issuer,
+    Challenger,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// Where each node listens. Addresses are not part of genesis, so they can change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Addresses {
+    pub rpc: AddressBook,
+    /// The settlement nodes' links among themselves.
+    pub consensus: AddressBook,
+}
+
+/// In the file, a relative path starts at the file's own directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: String,
+    pub role: Role,
+    pub key_file: PathBuf,
+    pub data_directory: PathBuf,
+    pub genesis_file: PathBuf,
+    pub addresses_file: PathBuf,
+    pub listen_address: SocketAddr,
+    pub worker_thread_count: usize,
+    /// For a settlement node.
+    pub consensus_listen_address: Option<SocketAddr>,
+    /// The directory of members and instruments, which a settlement node must not have.
+    pub market_file: Option<PathBuf>,
+    /// For an instruction node.
+    pub key_share_file: Option<PathBuf>,
+    /// For a gateway.
+    pub members_file: Option<PathBuf>,
+}
+
+impl NodeConfig {
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
+        let path = path.as_ref();
+        let mut config: Self = read_toml(path)?;
+        config.check_fields().map_err(|reason| FileError::Invalid { path: path.to_owned(), reason })?;
+        let required_paths = [
+            &mut config.key_file,
+            &mut config.data_directory,
+            &mut config.genesis_file,
+            &mut config.addresses_file,
+        ];
+        let optional_paths = [&mut config.market_file, &mut config.key_share_file, &mut config.members_file];
+        for field in required_paths.into_iter().chain(optional_paths.into_iter().flatten()) {
+            *field = get_parent_directory(path).join(&field);
+        }
+        Ok(config)
+    }
+
+    fn check_fields(&self) -> Result<(), String> {
+        let Self { role, worker_thread_count, .. } = *self;
+        if !(1..=MAX_WORKER_THREADS).contains(&worker_thread_count) {
+            return Err(format!(
+                "worker_thread_count must be from 1 to {MAX_WORKER_THREADS}, got {worker_thread_count}"
+            ));
+        }
+        if role == Role::Settlement && self.market_file.is_some() {
+            return Err("role settlement must not have a market_file".into());
+        }
+        for (required_by, field, is_present) in [
+            (Role::Settlement, "consensus_listen_address", self.consensus_listen_address.is_some()),
+            (Role::Instruction, "key_share_file", self.key_share_file.is_some()),
+            (Role::Gateway, "members_file", self.members_file.is_some()),
+        ] {
+            if role == required_by && !is_present {
+                return Err(format!("role {role} requires {field}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the secret from which the node's signing key derives.
+    pub fn load_secret(&self) -> Result<Secret, FileError> {
+        read_key_file(&self.key_file)
+    }
+
+    pub fn load_genesis(&self) -> Result<Arc<Genesis>, FileError> {
+        read_json(&self.genesis_file).map(Arc::new)
+    }
+
+    pub fn load_addresses(&self) -> Result<Addresses, FileError> {
+        read_json(&self.addresses_file)
+    }
+
+    /// Creates the data directory if it is absent, and locks it against a second instance of this node.
+    pub fn lock_data_directory(&self) -> Result<DirectoryLock, FileError> {
+        lock_directory(&self.data_directory)
+    }
+}

@@ -1,0 +1,214 @@
+//! Runs a core and its sockets on one thread, so that a message costs no cross-thread wake-up.
+
+use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
+
+use anyhow::{Context, anyhow};
+use tokio::{
+    runtime::{Builder, LocalOptions},
+    sync::mpsc,
+    task::spawn_local,
+    time::{Instant, sleep_until},
+};
+use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_protocol::{
+    Genesis,
+    wire::{Channel, Envelope},
+};
+use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
+
+use crate::{
+    Core, Effects, Input, Log, NodeConfig, RecoveredEntries, Status, StatusRequest,
+    log_thread::{CommandSender, start_log_thread},
+    wait_for_termination,
+    workers::Workers,
+};
+
+/// A burst ends at this many inputs or after [`MAX_BURST_DURATION`], so that timers and sends are not starved.
+const MAX_BURST_INPUTS: usize = 1024;
+const MAX_BURST_DURATION: Duration = Duration::from_millis(5);
+/// Keeps any deadline representable as an [`Instant`].
+const MAX_DEADLINE_MS: u64 = 1 << 40;
+
+/// What a core is constructed from.
+pub struct NodeContext {
+    pub secret: Secret,
+    pub signing_key: SigningKey,
+    pub genesis: Arc<Genesis>,
+    /// Fresh entropy, different at every start.
+    pub seed: Secret,
+    /// The entries of the node's log, oldest first.
+    pub entries: RecoveredEntries,
+}
+
+/// Runs the core that `create_core` returns until SIGTERM or SIGINT, or until its log fails.
+///
+/// Every node in the addresses file is a trusted peer, in addition to `trusted_peers`.
+pub fn run_node<C: Core + 'static>(
+    config: &NodeConfig,
+    trusted_peers: impl IntoIterator<Item = PublicKey>,
+    create_core: impl FnOnce(NodeContext) -> anyhow::Result<C>,
+) -> anyhow::Result<()> {
+    run_node_with_services(config, trusted_peers, create_core, async |_| Ok(()))
+}
+
+/// Like [`run_node`], and also runs `run_services` on the core's thread. An error from it stops the node.
+///
+/// A service exchanges envelopes with the core through [`Endpoint::connect_local_peer`].
+pub fn run_node_with_services<C: Core + 'static>(
+    config: &NodeConfig,
+    trusted_peers: impl IntoIterator<Item = PublicKey>,
+    create_core: impl FnOnce(NodeContext) -> anyhow::Result<C>,
+    run_services: impl AsyncFnOnce(Endpoint) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let secret = config.load_secret()?;
+    let signing_key = SigningKey::from_secret(&secret);
+    let endpoint_config = EndpointConfig {
+        listen_address: Some(config.listen_address),
+        addresses: config.load_addresses()?.rpc,
+        trusted_peers: trusted_peers.into_iter().collect(),
+        ..EndpointConfig::new(signing_key.clone())
+    };
+    let genesis = config.load_genesis()?;
+    let _data_lock = config.lock_data_directory()?;
+    let (log, entries) = Log::open(config.data_directory.join("log"))?;
+    tracing::info!(name = config.name, address = %config.listen_address, entry_count = entries.len(), "starting");
+    let seed = Secret::generate(&mut rand::rng());
+    let core = create_core(NodeContext { secret, signing_key, genesis, seed, entries })?;
+
+    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    runtime.block_on(async {
+        let termination = wait_for_termination()?;
+        let (endpoint, event_receiver) = Endpoint::start(endpoint_config).await?;
+        let (completion_sender, completion_receiver) = mpsc::unbounded_channel();
+        let workers = Workers::start(config.worker_thread_count, completion_sender.clone())?;
+        let (log_sender, mut log_exit) = start_log_thread(log, completion_sender)?;
+        let driver = Driver {
+            core,
+            effects: Effects::default(),
+            started_at: Instant::now(),
+            endpoint: endpoint.clone(),
+            event_receiver,
+            completion_receiver,
+            workers,
+            log_sender,
+        };
+        // Waking a spawned task is a queue operation, whereas waking the root future is a system call.
+        let mut driver_task = spawn_local(driver.run());
+        let result = tokio::select! {
+            () = termination => Ok(()),
+            Err(error) = run_services(endpoint) => Err(error),
+            Err(error) = &mut driver_task => Err(anyhow!(error).context("the core has panicked")),
+            log_result = &mut log_exit => {
+                log_result?.context("the log has failed")?;
+                return Err(anyhow!("the core has panicked"));
+            }
+        };
+        driver_task.abort();
+        log_exit.await?.context("the log has failed")?;
+        tracing::info!(name = config.name, "stopped");
+        result
+    })
+}
+
+struct Driver<C: Core> {
+    core: C,
+    effects: Effects<C::Completion>,
+    started_at: Instant,
+    endpoint: Endpoint,
+    event_receiver: mpsc::Receiver<TransportEvent>,
+    completion_receiver: mpsc::UnboundedReceiver<C::Completion>,
+    workers: Workers<C::Completion>,
+    log_sender: CommandSender<C::Completion>,
+}
+
+impl<C: Core> Driver<C> {
+    async fn run(mut self) {
+        let mut timer = pin!(sleep_until(self.started_at));
+        loop {
+            self.core.advance(self.get_time_ms(Instant::now()), &mut self.effects);
+            self.dispatch_effects();
+            yield_to_ready_tasks().await;
+
+            let deadline_ms = self.core.get_next_deadline_ms().unwrap_or(u64::MAX).min(MAX_DEADLINE_MS);
+            let deadline = self.started_at + Duration::from_millis(deadline_ms);
+            if timer.deadline() != deadline {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                Some(completion) = self.completion_receiver.recv() => self.handle_burst(Input::Completed(completion)),
+                Some(event) = self.event_receiver.recv() => self.handle_burst(event.into()),
+                () = &mut timer => {}
+            }
+        }
+    }
+
+    fn get_time_ms(&self, instant: Instant) -> u64 {
+        (instant - self.started_at).as_millis() as u64
+    }
+
+    /// Handles `input` and the inputs that are already waiting. Completions go first, as they free resources.
+    fn handle_burst(&mut self, mut input: Input<C::Completion>) {
+        let burst_started_at = Instant::now();
+        let mut now = burst_started_at;
+        for input_count in 1.. {
+            self.handle_input(self.get_time_ms(now), input);
+            now = Instant::now();
+            if input_count == MAX_BURST_INPUTS || now - burst_started_at >= MAX_BURST_DURATION {
+                return;
+            }
+            let completion = self.completion_receiver.try_recv().map(Input::Completed);
+            let Ok(next_input) = completion.or_else(|_| self.event_receiver.try_recv().map(Input::from))
+            else {
+                return;
+            };
+            input = next_input;
+        }
+    }
+
+    fn handle_input(&mut self, now_ms: u64, input: Input<C::Completion>) {
+        match input {
+            Input::Message(envelope) if envelope.channel == Channel::Status => {
+                if envelope.decode::<StatusRequest>().is_ok() {
+                    let status = Status { is_ready: self.core.is_ready(), height: None };
+                    self.endpoint.send(Envelope::new(envelope.peer, &status));
+                }
+            }
+            input => self.core.handle_input(now_ms, input, &mut self.effects),
+        }
+    }
+
+    fn dispatch_effects(&mut self) {
+        if !self.effects.log_commands.is_empty() {
+            // If the log thread has failed, its exit stops the node.
+            let _ = self.log_sender.send(std::mem::take(&mut self.effects.log_commands));
+        }
+        self.workers.submit_jobs(&mut self.effects.jobs);
+        for envelope in self.effects.outbox.envelopes.drain(..) {
+            self.endpoint.send(envelope);
+        }
+    }
+}
+
+impl<C> From<TransportEvent> for Input<C> {
+    fn from(event: TransportEvent) -> Self {
+        match event {
+            TransportEvent::Message(envelope) => Self::Message(envelope),
+            TransportEvent::Connected(peer) => Self::Connected(peer),
+            TransportEvent::Disconnected(peer) => Self::Disconnected(peer),
+        }
+    }
+}
+
+/// Lets the connection tasks write. Unlike `tokio::task::yield_now`, it does not force a poll of the sockets.
+async fn yield_to_ready_tasks() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

@@ -1,0 +1,256 @@
+//! A durable append-only log in checksummed segment files.
+//!
+//! Appends are buffered, so one [`Log::sync`] commits a group of entries. Recovery cuts a torn tail and reports
+//! any other damage as an error. After an error from a method that writes, the process must stop.
+
+mod segment;
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
+
+use self::segment::{SEGMENT_HEADER_BYTES, Segment};
+use crate::files::create_private_directory;
+
+pub const MAX_ENTRY_BYTES: usize = 256 << 20;
+/// The write buffer is flushed at this size.
+const MAX_BUFFERED_BYTES: usize = 1 << 20;
+const SEGMENT_SUFFIX: &str = ".segment";
+
+pub type RecoveredEntries = std::vec::IntoIter<Vec<u8>>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    #[error("cannot access {path}")]
+    Io { path: PathBuf, source: io::Error },
+    #[error("{path} is corrupt at offset {offset}")]
+    Corrupt { path: PathBuf, offset: u64 },
+    #[error("{path} has format version {version}, expected {expected}")]
+    UnsupportedVersion { path: PathBuf, version: u32, expected: u32 },
+    #[error("entry of {byte_count} bytes exceeds the limit of {MAX_ENTRY_BYTES}")]
+    EntryTooLarge { byte_count: usize },
+}
+
+impl LogError {
+    fn from_io(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |source| Self::Io { path: path.to_owned(), source }
+    }
+}
+
+/// Locates an entry. Positions increase in append order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LogPosition {
+    pub segment_index: u32,
+    pub offset: u32,
+}
+
+pub struct LogEntry {
+    pub position: LogPosition,
+    pub retention_key: u64,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LogOptions {
+    /// An append starts a new segment once the current one has this size. A segment is the unit of pruning.
+    pub segment_bytes: u32,
+    /// Recovery neither verifies nor returns the entries before this position.
+    pub first_recovered_position: Option<LogPosition>,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self { segment_bytes: 16 << 20, first_recovered_position: None }
+    }
+}
+
+/// Reads flushed entries from any thread.
+#[derive(Clone, Default)]
+pub struct LogReader {
+    segments: Arc<RwLock<BTreeMap<u32, Arc<Segment>>>>,
+}
+
+impl LogReader {
+    /// Returns the entry at `position`, or `None` if it has been pruned.
+    pub fn read(&self, position: LogPosition) -> Result<Option<Vec<u8>>, LogError> {
+        let segment = self.segments.read().get(&position.segment_index).cloned();
+        segment.map(|segment| segment.read_entry(position.offset.into())).transpose()
+    }
+}
+
+/// The segment that receives appends.
+struct ActiveSegment {
+    index: u32,
+    segment: Arc<Segment>,
+    max_retention_key: u64,
+    written_length: u64,
+    synced_length: u64,
+}
+
+pub struct Log {
+    directory: PathBuf,
+    segment_bytes: u32,
+    reader: LogReader,
+    /// The highest retention key of each segment before the active one.
+    sealed_segments: BTreeMap<u32, u64>,
+    active: ActiveSegment,
+    buffer: Vec<u8>,
+}
+
+impl Log {
+    /// Opens or creates the log in `directory`, and returns it with all of its entries.
+    pub fn open(directory: impl AsRef<Path>) -> Result<(Self, RecoveredEntries), LogError> {
+        let mut entries = Vec::new();
+        let log = Self::open_with(directory, LogOptions::default(), |entry| {
+            entries.push(entry.bytes);
+            Ok::<_, LogError>(())
+        })?;
+        Ok((log, entries.into_iter()))
+    }
+
+    /// Opens or creates the log in `directory`, and streams its entries through `visit_entry`. Every visited entry
+    /// is durable when this returns. A segment that recovery skips is never pruned.
+    pub fn open_with<E: From<LogError>>(
+        directory: impl AsRef<Path>,
+        options: LogOptions,
+        mut visit_entry: impl FnMut(LogEntry) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let directory = directory.as_ref().to_owned();
+        let indexes = list_segment_indexes(&directory).map_err(LogError::from_io(&directory))?;
+        let first_position =
+            options.first_recovered_position.unwrap_or(LogPosition { segment_index: 0, offset: 0 });
+        let reader = LogReader::default();
+        let mut sealed_segments = BTreeMap::new();
+        let mut active = None;
+        for &index in &indexes {
+            let segment = Arc::new(Segment::open(&get_segment_path(&directory, index))?);
+            reader.segments.write().insert(index, segment.clone());
+            let is_last = Some(&index) == indexes.last();
+            if index < first_position.segment_index && !is_last {
+                continue;
+            }
+            let mut max_retention_key = 0;
+            let length = segment.scan_records(is_last, |offset, retention_key, bytes| {
+                max_retention_key = retention_key.max(max_retention_key);
+                let position = LogPosition { segment_index: index, offset: offset as u32 };
+                if position < first_position {
+                    Ok(())
+                } else {
+                    visit_entry(LogEntry { position, retention_key, bytes })
+                }
+            })?;
+            if is_last {
+                let result = segment.file.set_len(length).and_then(|()| segment.file.sync_data());
+                result.map_err(LogError::from_io(&segment.path))?;
+                let (written_length, synced_length) = (length, length);
+                active =
+                    Some(ActiveSegment { index, segment, max_retention_key, written_length, synced_length });
+            } else {
+                sealed_segments.insert(index, max_retention_key);
+            }
+        }
+        let active = active.map_or_else(|| create_active_segment(&directory, &reader, 0), Ok)?;
+        let segment_bytes = options.segment_bytes;
+        Ok(Self { directory, segment_bytes, reader, sealed_segments, active, buffer: Vec::new() })
+    }
+
+    pub fn get_reader(&self) -> LogReader {
+        self.reader.clone()
+    }
+
+    /// Buffers `entry`. It is readable after [`Log::flush`] and durable after [`Log::sync`].
+    pub fn append(&mut self, entry: &[u8], retention_key: u64) -> Result<LogPosition, LogError> {
+        if entry.len() > MAX_ENTRY_BYTES {
+            return Err(LogError::EntryTooLarge { byte_count: entry.len() });
+        }
+        if self.get_active_length() >= self.segment_bytes.into() {
+            self.seal_active_segment()?;
+        }
+        let offset = self.get_active_length();
+        let active = &mut self.active;
+        active.segment.encode_record(&mut self.buffer, offset, active.synced_length, retention_key, entry);
+        active.max_retention_key = retention_key.max(active.max_retention_key);
+        if self.buffer.len() >= MAX_BUFFERED_BYTES {
+            self.flush()?;
+        }
+        Ok(LogPosition { segment_index: self.active.index, offset: offset as u32 })
+    }
+
+    /// Writes the buffered entries to the operating system.
+    pub fn flush(&mut self) -> Result<(), LogError> {
+        let ActiveSegment { segment, written_length, .. } = &mut self.active;
+        segment.file.write_all_at(&self.buffer, *written_length).map_err(LogError::from_io(&segment.path))?;
+        *written_length += self.buffer.len() as u64;
+        self.buffer.clear();
+        self.buffer.shrink_to(2 * MAX_BUFFERED_BYTES);
+        Ok(())
+    }
+
+    /// Makes every appended entry durable.
+    pub fn sync(&mut self) -> Result<(), LogError> {
+        self.flush()?;
+        let ActiveSegment { segment, written_length, synced_length, .. } = &mut self.active;
+        if synced_length < written_length {
+            segment.file.sync_data().map_err(LogError::from_io(&segment.path))?;
+            *synced_length = *written_length;
+        }
+        Ok(())
+    }
+
+    /// Deletes each full segment whose retention keys are all below `below_retention_key`, after a sync.
+    pub fn prune(&mut self, below_retention_key: u64) -> Result<(), LogError> {
+        let is_obsolete = |_: &u32, max_retention_key: &mut u64| *max_retention_key < below_retention_key;
+        let obsolete_segments: Vec<_> = self.sealed_segments.extract_if(.., is_obsolete).collect();
+        for (index, _) in obsolete_segments {
+            self.sync()?;
+            self.reader.segments.write().remove(&index);
+            let path = get_segment_path(&self.directory, index);
+            fs::remove_file(&path).map_err(LogError::from_io(&path))?;
+        }
+        Ok(())
+    }
+
+    fn get_active_length(&self) -> u64 {
+        self.active.written_length + self.buffer.len() as u64
+    }
+
+    fn seal_active_segment(&mut self) -> Result<(), LogError> {
+        self.sync()?;
+        self.sealed_segments.insert(self.active.index, self.active.max_retention_key);
+        self.active = create_active_segment(&self.directory, &self.reader, self.active.index + 1)?;
+        Ok(())
+    }
+}
+
+fn create_active_segment(
+    directory: &Path,
+    reader: &LogReader,
+    index: u32,
+) -> Result<ActiveSegment, LogError> {
+    let segment = Arc::new(Segment::create(get_segment_path(directory, index))?);
+    reader.segments.write().insert(index, segment.clone());
+    let (written_length, synced_length) = (SEGMENT_HEADER_BYTES, SEGMENT_HEADER_BYTES);
+    Ok(ActiveSegment { index, segment, max_retention_key: 0, written_length, synced_length })
+}
+
+fn get_segment_path(directory: &Path, index: u32) -> PathBuf {
+    directory.join(format!("{index:010}{SEGMENT_SUFFIX}"))
+}
+
+fn list_segment_indexes(directory: &Path) -> io::Result<Vec<u32>> {
+    create_private_directory(directory)?;
+    let mut indexes = Vec::new();
+    for file in fs::read_dir(directory)? {
+        let name = file?.file_name();
+        indexes.extend(name.to_str().and_then(|name| name.strip_suffix(SEGMENT_SUFFIX)?.parse::<u32>().ok()));
+    }
+    indexes.sort_unstable();
+    Ok(indexes)
+}

@@ -1,0 +1,178 @@
+//! The format of a segment file, and its recovery. Integers are little-endian.
+//!
+//! ```text
+//! segment: magic (8 bytes), version (u32), salt (u32), CRC-32 of these (u32), then records
+//! record:  entry length (u32), entry CRC-32 (u32), retention key (u64), synced length (u64), header CRC-32 (u32),
+//!          entry
+//! ```
+//!
+//! Unsynced writes can reach the disk in any order, so a valid record after an invalid one does not show by itself
+//! that confirmed data is damaged. Each header therefore states how much of the segment was synced when it was
+//! written. A header's checksum covers its offset and the segment's random salt, so no entry can imitate one.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, Read},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use super::{LogError, MAX_ENTRY_BYTES};
+use crate::files::write_atomically;
+
+const MAGIC: &[u8; 8] = b"vireolog";
+const VERSION: u32 = 1;
+pub(super) const SEGMENT_HEADER_BYTES: u64 = 20;
+const RECORD_HEADER_BYTES: usize = 28;
+const SCAN_BUFFER_BYTES: usize = 256 << 10;
+
+struct RecordHeader {
+    entry_bytes: u32,
+    entry_checksum: u32,
+    retention_key: u64,
+    synced_length: u64,
+}
+
+pub(super) struct Segment {
+    pub(super) path: PathBuf,
+    pub(super) file: File,
+    salt: u32,
+}
+
+impl Segment {
+    pub(super) fn create(path: PathBuf) -> Result<Self, LogError> {
+        let salt = rand::random();
+        let file =
+            write_atomically(&path, &encode_segment_header(salt), 0o600).map_err(LogError::from_io(&path))?;
+        Ok(Self { path, file, salt })
+    }
+
+    pub(super) fn open(path: &Path) -> Result<Self, LogError> {
+        let file = File::options().read(true).write(true).open(path).map_err(LogError::from_io(path))?;
+        let mut header = [0; SEGMENT_HEADER_BYTES as usize];
+        file.read_exact_at(&mut header, 0).map_err(LogError::from_io(path))?;
+        let version = u32::from_le_bytes(get_field(&header, 8));
+        let salt = u32::from_le_bytes(get_field(&header, 12));
+        if header.starts_with(MAGIC) && version != VERSION {
+            return Err(LogError::UnsupportedVersion { path: path.to_owned(), version, expected: VERSION });
+        }
+        if header[..] != encode_segment_header(salt) {
+            return Err(LogError::Corrupt { path: path.to_owned(), offset: 0 });
+        }
+        Ok(Self { path: path.to_owned(), file, salt })
+    }
+
+    /// Appends to `buffer` the record that belongs at `offset`.
+    pub(super) fn encode_record(
+        &self,
+        buffer: &mut Vec<u8>,
+        offset: u64,
+        synced_length: u64,
+        retention_key: u64,
+        entry: &[u8],
+    ) {
+        let header_start = buffer.len();
+        buffer.extend((entry.len() as u32).to_le_bytes());
+        buffer.extend(crc32fast::hash(entry).to_le_bytes());
+        buffer.extend(retention_key.to_le_bytes());
+        buffer.extend(synced_length.to_le_bytes());
+        buffer.extend(self.compute_header_checksum(offset, &buffer[header_start..]));
+        buffer.extend_from_slice(entry);
+    }
+
+    fn compute_header_checksum(&self, offset: u64, fields: &[u8]) -> [u8; 4] {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.salt);
+        hasher.update(&offset.to_le_bytes());
+        hasher.update(fields);
+        hasher.finalize().to_le_bytes()
+    }
+
+    fn decode_header(&self, offset: u64, bytes: &[u8]) -> Option<RecordHeader> {
+        let header = RecordHeader {
+            entry_bytes: u32::from_le_bytes(get_field(bytes, 0)),
+            entry_checksum: u32::from_le_bytes(get_field(bytes, 4)),
+            retention_key: u64::from_le_bytes(get_field(bytes, 8)),
+            synced_length: u64::from_le_bytes(get_field(bytes, 16)),
+        };
+        let is_valid = header.entry_bytes as usize <= MAX_ENTRY_BYTES
+            && (SEGMENT_HEADER_BYTES..=offset).contains(&header.synced_length)
+            && bytes[24..] == self.compute_header_checksum(offset, &bytes[..24]);
+        is_valid.then_some(header)
+    }
+
+    /// Reads the record at `offset` from `reader`. Returns `None` if it is invalid or incomplete.
+    fn read_record(&self, reader: &mut impl Read, offset: u64) -> Result<Option<(u64, Vec<u8>)>, LogError> {
+        let mut read_checked = || {
+            let mut header = [0; RECORD_HEADER_BYTES];
+            reader.read_exact(&mut header)?;
+            let Some(header) = self.decode_header(offset, &header) else { return io::Result::Ok(None) };
+            let mut entry = vec![0; header.entry_bytes as usize];
+            reader.read_exact(&mut entry)?;
+            Ok((crc32fast::hash(&entry) == header.entry_checksum).then_some((header.retention_key, entry)))
+        };
+        match read_checked() {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+            result => result.map_err(LogError::from_io(&self.path)),
+        }
+    }
+
+    pub(super) fn read_entry(&self, offset: u64) -> Result<Vec<u8>, LogError> {
+        match self.read_record(&mut self.create_cursor(offset), offset)? {
+            Some((_, entry)) => Ok(entry),
+            None => Err(LogError::Corrupt { path: self.path.clone(), offset }),
+        }
+    }
+
+    /// Passes the offset, retention key and entry of each record to `visit_record`, and returns the length of the
+    /// valid prefix. Only the last segment of a log may have a torn tail.
+    pub(super) fn scan_records<E: From<LogError>>(
+        &self,
+        is_last: bool,
+        mut visit_record: impl FnMut(u64, u64, Vec<u8>) -> Result<(), E>,
+    ) -> Result<u64, E> {
+        let mut offset = SEGMENT_HEADER_BYTES;
+        let mut reader = BufReader::with_capacity(SCAN_BUFFER_BYTES, self.create_cursor(offset));
+        while let Some((retention_key, entry)) = self.read_record(&mut reader, offset)? {
+            let record_bytes = (RECORD_HEADER_BYTES + entry.len()) as u64;
+            visit_record(offset, retention_key, entry)?;
+            offset += record_bytes;
+        }
+        let mut tail = Vec::new();
+        self.create_cursor(offset).read_to_end(&mut tail).map_err(LogError::from_io(&self.path))?;
+        let was_tail_synced = std::iter::zip(offset.., tail.windows(RECORD_HEADER_BYTES))
+            .filter_map(|(header_offset, bytes)| self.decode_header(header_offset, bytes))
+            .any(|header| header.synced_length > offset);
+        if was_tail_synced || (!is_last && !tail.is_empty()) {
+            return Err(LogError::Corrupt { path: self.path.clone(), offset }.into());
+        }
+        Ok(offset)
+    }
+
+    fn create_cursor(&self, offset: u64) -> FileCursor<'_> {
+        FileCursor { file: &self.file, offset }
+    }
+}
+
+/// Reads a shared file without moving its position.
+struct FileCursor<'a> {
+    file: &'a File,
+    offset: u64,
+}
+
+impl Read for FileCursor<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.file.read_at(buffer, self.offset)?;
+        self.offset += byte_count as u64;
+        Ok(byte_count)
+    }
+}
+
+fn encode_segment_header(salt: u32) -> Vec<u8> {
+    let mut header = [&MAGIC[..], &VERSION.to_le_bytes(), &salt.to_le_bytes()].concat();
+    header.extend(crc32fast::hash(&header).to_le_bytes());
+    header
+}
+
+fn get_field<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
+    *bytes[offset..].first_chunk().expect("the field lies inside the header")
+}

@@ -1,0 +1,23 @@
+//! The readiness probe that every node answers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_protocol::wire::{Channel, Message};
+
+/// Encodes as an empty payload, so a [`Status`] never decodes as a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StatusRequest;
+
+impl Message for StatusRequest {
+    const CHANNEL: Channel = Channel::Status;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    pub is_ready: bool,
+    /// The certified height of a settlement node.
+    pub height: Option<u64>,
+}
+
+impl Message for Status {
+    const CHANNEL: Channel = Channel::Status;
+}

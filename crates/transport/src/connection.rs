@@ -1,0 +1,91 @@
+//! The task that serves one established connection.
+
+use std::{convert::Infallible, io, sync::Arc};
+
+use bytes::Bytes;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::OwnedSemaphorePermit,
+    time::Instant,
+};
+use vireo_protocol::wire::Envelope;
+
+use crate::{
+    TransportEvent,
+    endpoint::Shared,
+    frame::{get_charged_bytes, read_header, read_payload, write_frames},
+    peer::{ConnectionId, Peer, Registration},
+    tls::TlsStream,
+};
+
+/// A payload that counts towards its sender's memory quota until it is dropped.
+struct ChargedPayload {
+    bytes: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ChargedPayload {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Moves messages in both directions until the connection fails, is replaced or is evicted.
+pub(crate) async fn serve_connection(
+    shared: &Arc<Shared>,
+    peer: &Arc<Peer>,
+    registration: Registration,
+    stream: TlsStream,
+) {
+    shared.report_connection(peer, &registration).await;
+    let (reader, writer) = tokio::io::split(stream);
+    tokio::select! {
+        biased;
+        _ = registration.closed => {}
+        Err(error) = send_messages(peer, registration.id, writer) => {
+            tracing::debug!(peer = %peer.key, %error, "write failed");
+        }
+        Err(error) = receive_messages(shared, peer, reader) => {
+            tracing::debug!(peer = %peer.key, %error, "read failed");
+        }
+    }
+    shared.remove_connection(peer, registration.id).await;
+}
+
+async fn send_messages(
+    peer: &Peer,
+    id: ConnectionId,
+    mut writer: impl AsyncWrite + Unpin,
+) -> io::Result<Infallible> {
+    loop {
+        write_frames(&mut writer, &peer.take_frames(id).await).await?;
+    }
+}
+
+/// Every wait in this loop is first come, first served, with one waiter for each connection. Under overload the
+/// peers therefore take turns, and TCP flow control slows each sender.
+async fn receive_messages(
+    shared: &Shared,
+    peer: &Peer,
+    mut reader: impl AsyncRead + Unpin,
+) -> io::Result<Infallible> {
+    let is_trusted = shared.config.is_trusted(&peer.key);
+    loop {
+        let (channel, payload_bytes) = read_header(&mut reader, peer.quota.max_payload_bytes).await?;
+        let charged_bytes = get_charged_bytes(payload_bytes);
+        if let Some(rate_limiter) = &peer.rate_limiter {
+            rate_limiter.acquire(charged_bytes as u64).await;
+        }
+        let permit_count = charged_bytes.min(peer.quota.max_inbound_bytes) as u32;
+        let permit = peer.inbound_memory.clone().acquire_many_owned(permit_count).await;
+        let _permit = permit.map_err(io::Error::other)?;
+        let bytes = read_payload(&mut reader, payload_bytes).await?;
+        if !is_trusted {
+            // The shared rate is charged after the read, so that a header alone cannot consume it.
+            shared.untrusted_rate_limiter.acquire(charged_bytes as u64).await;
+            *peer.last_received_at.lock() = Instant::now();
+        }
+        let payload = Bytes::from_owner(ChargedPayload { bytes, _permit });
+        shared.emit_event(TransportEvent::Message(Envelope { peer: peer.key, channel, payload })).await;
+    }
+}

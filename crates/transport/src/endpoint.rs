@@ -1,0 +1,232 @@
+//! The public handle, and the table of peers that its tasks share.
+
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    net::SocketAddr,
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use tokio::{runtime::Handle, sync::mpsc};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use vireo_crypto::PublicKey;
+use vireo_protocol::{limits::MAX_MESSAGE_BYTES, wire::Envelope};
+
+use crate::{
+    EndpointConfig, LocalPeer,
+    frame::Frame,
+    local::create_loopback,
+    peer::{ConnectionId, Direction, Peer, Registration},
+    rate_limit::RateLimiter,
+    socket::{accept_connections, bind_listener, dial_peer},
+    tls::TlsIdentity,
+};
+
+const EVENT_QUEUE_CAPACITY: usize = 1024;
+
+#[derive(Debug)]
+pub enum TransportEvent {
+    /// The payload counts towards its sender's [`crate::PeerQuota::max_inbound_bytes`] until it is dropped.
+    Message(Envelope),
+    /// A connection is established. Messages on an earlier one may have been lost.
+    Connected(PublicKey),
+    /// A connection has closed, or a dial has failed. `Connected` follows if another connection exists.
+    Disconnected(PublicKey),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TransportError {
+    #[error("cannot listen on {address}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("cannot configure TLS")]
+    Tls(#[from] rustls::Error),
+}
+
+/// Sends messages to peers. Dropping the last clone closes the listener and every connection.
+#[derive(Clone)]
+pub struct Endpoint {
+    shared: Arc<Shared>,
+    listen_address: Option<SocketAddr>,
+    _shutdown_guard: Arc<DropGuard>,
+}
+
+impl Endpoint {
+    /// Starts an endpoint on the current tokio runtime, and returns it with the receiver of its events.
+    pub async fn start(
+        config: EndpointConfig,
+    ) -> Result<(Self, mpsc::Receiver<TransportEvent>), TransportError> {
+        let (event_sender, event_receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
+        let shared = Arc::new(Shared {
+            own_key: config.signing_key.get_public_key(),
+            identity: TlsIdentity::new(&config.signing_key)?,
+            untrusted_rate_limiter: RateLimiter::new(config.max_untrusted_bytes_per_second),
+            config,
+            peers: Mutex::default(),
+            event_sender,
+            runtime: Handle::current(),
+            shutdown: CancellationToken::new(),
+        });
+        let _shutdown_guard = Arc::new(shared.shutdown.clone().drop_guard());
+        let mut listen_address = None;
+        if let Some(address) = shared.config.listen_address {
+            let create_error = |source| TransportError::Listen { address, source };
+            let listener = bind_listener(address).map_err(create_error)?;
+            listen_address = Some(listener.local_addr().map_err(create_error)?);
+            shared.spawn_task(accept_connections(shared.clone(), listener));
+        }
+        shared.spawn_task(create_loopback(shared.clone()));
+        Ok((Self { shared, listen_address, _shutdown_guard }, event_receiver))
+    }
+
+    pub fn get_public_key(&self) -> PublicKey {
+        self.shared.own_key
+    }
+
+    /// Returns the bound address, which has the actual port if the configured one was 0.
+    pub fn get_listen_address(&self) -> Option<SocketAddr> {
+        self.listen_address
+    }
+
+    /// Queues `envelope` for `envelope.peer`, from any thread and without blocking.
+    ///
+    /// The message is dropped if the peer has neither an address nor a connection, if its queue is full, or if
+    /// it is not written within [`EndpointConfig::max_queue_age`].
+    pub fn send(&self, envelope: Envelope) {
+        let Envelope { peer: key, channel, payload } = envelope;
+        if payload.len() > MAX_MESSAGE_BYTES {
+            tracing::error!(
+                ?channel,
+                byte_count = payload.len(),
+                MAX_MESSAGE_BYTES,
+                "dropping an oversized message"
+            );
+            return;
+        }
+        if let Some(peer) = self.shared.find_recipient(key)
+            && peer.push_frame(Frame { channel, payload })
+        {
+            self.shared.start_dialer(peer);
+        }
+    }
+
+    /// Connects an in-process peer, which receives everything sent to `key`. The caller vouches for `key`, which
+    /// must differ from the endpoint's own.
+    pub async fn connect_local_peer(&self, key: PublicKey) -> LocalPeer {
+        assert_ne!(key, self.shared.own_key, "a local peer cannot have the endpoint's own key");
+        LocalPeer::connect(self.shared.clone(), key).await
+    }
+}
+
+/// Holds every peer that is connected, or that has an address and has been sent to.
+#[derive(Default)]
+struct PeerTable {
+    by_key: HashMap<PublicKey, Arc<Peer>>,
+    untrusted_keys: HashSet<PublicKey>,
+}
+
+impl PeerTable {
+    fn evict_idlest_untrusted_peer(&mut self) {
+        let idlest_key =
+            self.untrusted_keys.iter().min_by_key(|key| *self.by_key[key].last_received_at.lock());
+        if let Some(peer) = idlest_key.copied().and_then(|key| self.remove_peer(&key)) {
+            peer.close_connections();
+        }
+    }
+
+    fn remove_peer(&mut self, key: &PublicKey) -> Option<Arc<Peer>> {
+        self.untrusted_keys.remove(key);
+        self.by_key.remove(key)
+    }
+}
+
+pub(crate) struct Shared {
+    pub(crate) own_key: PublicKey,
+    pub(crate) config: EndpointConfig,
+    pub(crate) identity: TlsIdentity,
+    pub(crate) untrusted_rate_limiter: RateLimiter,
+    /// Locked before any peer's state.
+    peers: Mutex<PeerTable>,
+    event_sender: mpsc::Sender<TransportEvent>,
+    runtime: Handle,
+    shutdown: CancellationToken,
+}
+
+impl Shared {
+    /// Runs `task` until it completes or the endpoint is dropped.
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.shutdown.child_token().run_until_cancelled_owned(task));
+    }
+
+    pub(crate) async fn emit_event(&self, event: TransportEvent) {
+        // An owner that has dropped the receiver only sends.
+        let _ = self.event_sender.send(event).await;
+    }
+
+    fn create_peer(&self, key: PublicKey, is_trusted: bool) -> Arc<Peer> {
+        let quota = if is_trusted { self.config.trusted_quota } else { self.config.untrusted_quota };
+        Arc::new(Peer::new(key, quota, self.config.max_queue_age))
+    }
+
+    fn find_recipient(&self, key: PublicKey) -> Option<Arc<Peer>> {
+        let mut peers = self.peers.lock();
+        if let Some(peer) = peers.by_key.get(&key) {
+            return Some(peer.clone());
+        }
+        self.config.addresses.get(&key)?;
+        Some(peers.by_key.entry(key).or_insert(self.create_peer(key, true)).clone())
+    }
+
+    fn start_dialer(self: &Arc<Self>, peer: Arc<Peer>) {
+        if let Some(address) = self.config.addresses.get(&peer.key) {
+            self.spawn_task(dial_peer(self.clone(), peer, address.clone()));
+        }
+    }
+
+    pub(crate) fn add_connection(&self, key: PublicKey, direction: Direction) -> (Arc<Peer>, Registration) {
+        let is_trusted = direction == Direction::Local || self.config.is_trusted(&key);
+        let mut peers = self.peers.lock();
+        if is_trusted {
+            peers.untrusted_keys.remove(&key);
+        } else if !peers.by_key.contains_key(&key) {
+            if peers.untrusted_keys.len() >= self.config.max_untrusted_peers {
+                peers.evict_idlest_untrusted_peer();
+            }
+            peers.untrusted_keys.insert(key);
+        }
+        let peer = peers.by_key.entry(key).or_insert_with(|| self.create_peer(key, is_trusted)).clone();
+        let registration = peer.add_connection(direction, self.config.handshake_timeout);
+        (peer, registration)
+    }
+
+    pub(crate) async fn report_connection(&self, peer: &Peer, registration: &Registration) {
+        if registration.has_replaced {
+            self.emit_event(TransportEvent::Disconnected(peer.key)).await;
+        }
+        if registration.has_replaced || registration.is_first {
+            self.emit_event(TransportEvent::Connected(peer.key)).await;
+        }
+    }
+
+    pub(crate) async fn remove_connection(self: &Arc<Self>, peer: &Arc<Peer>, id: ConnectionId) {
+        {
+            let mut peers = self.peers.lock();
+            if !peer.remove_connection(id) && peer.is_connected() {
+                // The connection that replaced this one has reported the loss.
+                return;
+            }
+            let is_current = peers.by_key.get(&peer.key).is_some_and(|current| Arc::ptr_eq(current, peer));
+            if is_current && !peer.is_connected() && !self.config.addresses.contains_key(&peer.key) {
+                peers.remove_peer(&peer.key);
+            }
+        }
+        if peer.claim_dialer() {
+            self.start_dialer(peer.clone());
+        }
+        self.emit_event(TransportEvent::Disconnected(peer.key)).await;
+        // The lookup also finds a connection that was established while the event waited for queue capacity.
+        if self.peers.lock().by_key.get(&peer.key).is_some_and(|current| current.is_connected()) {
+            self.emit_event(TransportEvent::Connected(peer.key)).await;
+        }
+    }
+}

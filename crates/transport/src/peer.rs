@@ -1,0 +1,213 @@
+//! What an endpoint keeps for one peer: its outbound queue, its connections and its quotas.
+//!
+//! A peer has at most one inbound and one outbound connection. Both are read, and the older one is written.
+//! After simultaneous dials both therefore stay open, and neither side loses or reorders a message.
+
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    sync::Arc,
+    task::{Poll, Waker},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::Instant,
+};
+use vireo_crypto::PublicKey;
+
+use crate::{
+    PeerQuota,
+    frame::{Frame, get_charged_bytes},
+    rate_limit::RateLimiter,
+};
+
+/// A write stops taking frames from the queue at this size, so that the remainder can still expire.
+const MAX_WRITE_BYTES: usize = 256 << 10;
+/// The capacity that an empty queue keeps, in frames.
+const IDLE_QUEUE_CAPACITY: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Inbound,
+    Outbound,
+    /// The peer is in this process.
+    Local,
+}
+
+pub(crate) type ConnectionId = u64;
+
+struct Connection {
+    id: ConnectionId,
+    direction: Direction,
+    established_at: Instant,
+    /// Wakes the task that waits for frames to write.
+    waker: Option<Waker>,
+    /// Dropping it closes the connection.
+    _close_sender: oneshot::Sender<()>,
+}
+
+/// Identifies a connection to the task that serves it.
+pub(crate) struct Registration {
+    pub(crate) id: ConnectionId,
+    /// Completes when the connection is replaced or evicted.
+    pub(crate) closed: oneshot::Receiver<()>,
+    pub(crate) is_first: bool,
+    pub(crate) has_replaced: bool,
+}
+
+#[derive(Default)]
+struct PeerState {
+    queue: VecDeque<(Instant, Frame)>,
+    queued_bytes: usize,
+    /// Oldest first.
+    connections: Vec<Connection>,
+    next_connection_id: ConnectionId,
+    has_dialer: bool,
+}
+
+impl PeerState {
+    fn pop_frame(&mut self) -> Option<Frame> {
+        let (_, frame) = self.queue.pop_front()?;
+        self.queued_bytes -= get_charged_bytes(frame.payload.len());
+        Some(frame)
+    }
+
+    fn drop_expired_frames(&mut self, now: Instant, max_age: Duration) {
+        while self.queue.front().is_some_and(|(queued_at, _)| now - *queued_at > max_age) {
+            self.pop_frame();
+        }
+    }
+
+    fn wake_writer(&mut self) {
+        if let Some(waker) = self.connections.first_mut().and_then(|connection| connection.waker.take()) {
+            waker.wake();
+        }
+    }
+}
+
+pub(crate) struct Peer {
+    pub(crate) key: PublicKey,
+    pub(crate) quota: PeerQuota,
+    /// One permit for each byte of `quota.max_inbound_bytes`.
+    pub(crate) inbound_memory: Arc<Semaphore>,
+    pub(crate) rate_limiter: Option<RateLimiter>,
+    /// Maintained for untrusted peers only.
+    pub(crate) last_received_at: Mutex<Instant>,
+    max_queue_age: Duration,
+    state: Mutex<PeerState>,
+}
+
+impl Peer {
+    pub(crate) fn new(key: PublicKey, quota: PeerQuota, max_queue_age: Duration) -> Self {
+        Self {
+            key,
+            quota,
+            inbound_memory: Arc::new(Semaphore::new(quota.max_inbound_bytes)),
+            rate_limiter: quota.max_bytes_per_second.map(RateLimiter::new),
+            last_received_at: Mutex::new(Instant::now()),
+            max_queue_age,
+            state: Mutex::default(),
+        }
+    }
+
+    /// Queues `frame` unless the queue is full. Returns whether the caller must start a dialer.
+    pub(crate) fn push_frame(&self, frame: Frame) -> bool {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        state.drop_expired_frames(now, self.max_queue_age);
+        if state.queued_bytes >= self.quota.max_outbound_bytes {
+            tracing::debug!(peer = %self.key, state.queued_bytes, "outbound queue is full, dropping a message");
+            return false;
+        }
+        state.queued_bytes += get_charged_bytes(frame.payload.len());
+        state.queue.push_back((now, frame));
+        state.wake_writer();
+        state.connections.is_empty() && !std::mem::replace(&mut state.has_dialer, true)
+    }
+
+    /// Waits until connection `id` is the one to write and there are frames, and takes the next of them.
+    pub(crate) async fn take_frames(&self, id: ConnectionId) -> Vec<Frame> {
+        poll_fn(|context| {
+            let mut state = self.state.lock();
+            let Some(index) = state.connections.iter().position(|connection| connection.id == id) else {
+                return Poll::Pending;
+            };
+            if !state.queue.is_empty() {
+                state.drop_expired_frames(Instant::now(), self.max_queue_age);
+            }
+            if index != 0 || state.queue.is_empty() {
+                state.connections[index].waker = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+            let remaining_bytes = state.queued_bytes.saturating_sub(MAX_WRITE_BYTES);
+            let mut frames = Vec::new();
+            while state.queued_bytes > remaining_bytes {
+                frames.extend(state.pop_frame());
+            }
+            if state.queue.is_empty() {
+                state.queue.shrink_to(IDLE_QUEUE_CAPACITY);
+            }
+            Poll::Ready(frames)
+        })
+        .await
+    }
+
+    /// Adds a connection. An inbound one closes the earlier inbound one, and also an outbound one that is older
+    /// than `simultaneous_window`: a peer dials only when it has no connection, so it has lost those.
+    pub(crate) fn add_connection(&self, direction: Direction, simultaneous_window: Duration) -> Registration {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        let previous_count = state.connections.len();
+        state.connections.retain(|connection| match (connection.direction, direction) {
+            (Direction::Outbound, Direction::Inbound) => {
+                now - connection.established_at <= simultaneous_window
+            }
+            (Direction::Local, Direction::Local) | (Direction::Inbound, Direction::Inbound) => false,
+            (_, Direction::Local) => false,
+            _ => true,
+        });
+        let has_replaced = state.connections.len() < previous_count;
+        let id = state.next_connection_id;
+        state.next_connection_id += 1;
+        let (_close_sender, closed) = oneshot::channel();
+        state.connections.push(Connection { id, direction, established_at: now, waker: None, _close_sender });
+        state.wake_writer();
+        Registration { id, closed, is_first: previous_count == 0, has_replaced }
+    }
+
+    /// Removes connection `id`. Returns `false` if it had already been replaced.
+    pub(crate) fn remove_connection(&self, id: ConnectionId) -> bool {
+        let mut state = self.state.lock();
+        let previous_count = state.connections.len();
+        state.connections.retain(|connection| connection.id != id);
+        state.wake_writer();
+        state.connections.len() < previous_count
+    }
+
+    pub(crate) fn close_connections(&self) {
+        self.state.lock().connections.clear();
+    }
+
+    pub(crate) fn is_connected(&self) -> bool {
+        !self.state.lock().connections.is_empty()
+    }
+
+    /// Returns whether the caller must start a dialer for frames that a closed connection left in the queue.
+    pub(crate) fn claim_dialer(&self) -> bool {
+        let mut state = self.state.lock();
+        state.connections.is_empty()
+            && !state.queue.is_empty()
+            && !std::mem::replace(&mut state.has_dialer, true)
+    }
+
+    /// Returns whether the dialer still has a reason to dial. If not, the dialer must exit.
+    pub(crate) fn continue_dialing(&self) -> bool {
+        let mut state = self.state.lock();
+        state.drop_expired_frames(Instant::now(), self.max_queue_age);
+        state.has_dialer = state.connections.is_empty() && !state.queue.is_empty();
+        state.has_dialer
+    }
+}

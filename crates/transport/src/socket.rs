@@ -1,0 +1,116 @@
+//! Establishes connections: the listener and the dialer.
+
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    task::JoinHandle,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    TransportEvent,
+    connection::serve_connection,
+    endpoint::Shared,
+    peer::{Direction, Peer},
+    rate_limit::RateLimiter,
+};
+
+const LISTEN_BACKLOG: u32 = 1024;
+/// An inbound handshake is aborted once this many later ones have started, so stalled ones block nobody.
+const MAX_PENDING_HANDSHAKES: usize = 1024;
+const MAX_HANDSHAKES_PER_SECOND: u64 = 1000;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MIN_DIAL_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_DIAL_BACKOFF: Duration = Duration::from_millis(500);
+/// The kernel closes a connection whose sent data stays unacknowledged, or whose window stays closed, this long.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(30);
+/// The kernel probes a connection that has been idle this long. No process wakes up for that.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
+/// Keeps the backlog for a slow peer in the outbound queue, where it expires, and out of the kernel.
+const MAX_UNSENT_KERNEL_BYTES: u32 = 256 << 10;
+
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+fn configure_socket(socket: TcpStream) -> io::Result<TcpStream> {
+    let options = SockRef::from(&socket);
+    options.set_tcp_nodelay(true)?;
+    options.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
+    options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))?;
+    Ok(socket)
+}
+
+pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
+    let rate_limiter = RateLimiter::new(MAX_HANDSHAKES_PER_SECOND);
+    let mut handshakes = VecDeque::<JoinHandle<()>>::new();
+    loop {
+        rate_limiter.acquire(1).await;
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        while let Some(oldest) = handshakes.front()
+            && (oldest.is_finished() || handshakes.len() >= MAX_PENDING_HANDSHAKES)
+        {
+            oldest.abort();
+            handshakes.pop_front();
+        }
+        let shared = shared.clone();
+        handshakes.push_back(tokio::spawn(async move {
+            if let Err(error) = accept_connection(shared, socket).await {
+                tracing::debug!(%address, %error, "inbound handshake failed");
+            }
+        }));
+    }
+}
+
+async fn accept_connection(shared: Arc<Shared>, socket: TcpStream) -> io::Result<()> {
+    let handshake = shared.identity.accept(configure_socket(socket)?);
+    let (key, stream) = timeout(shared.config.handshake_timeout, handshake).await??;
+    let (peer, registration) = shared.add_connection(key, Direction::Inbound);
+    shared.clone().spawn_task(async move { serve_connection(&shared, &peer, registration, stream).await });
+    Ok(())
+}
+
+/// Dials `peer` and serves the connection, again and again while there is something to send.
+pub(crate) async fn dial_peer(shared: Arc<Shared>, peer: Arc<Peer>, address: String) {
+    let mut backoff = MIN_DIAL_BACKOFF;
+    while peer.continue_dialing() {
+        let handshake = Box::pin(async {
+            let socket = configure_socket(TcpStream::connect(&address).await?)?;
+            shared.identity.connect(socket, &peer.key).await
+        });
+        match timeout(shared.config.handshake_timeout, handshake)
+            .await
+            .unwrap_or_else(|error| Err(error.into()))
+        {
+            Ok(stream) => {
+                let established_at = Instant::now();
+                let (_, registration) = shared.add_connection(peer.key, Direction::Outbound);
+                serve_connection(&shared, &peer, registration, stream).await;
+                if established_at.elapsed() > MAX_DIAL_BACKOFF {
+                    backoff = MIN_DIAL_BACKOFF;
+                }
+            }
+            Err(error) => {
+                tracing::debug!(peer = %peer.key, address, %error, "dial failed");
+                if !peer.is_connected() {
+                    shared.emit_event(TransportEvent::Disconnected(peer.key)).await;
+                }
+            }
+        }
+        sleep(backoff).await;
+        backoff = MAX_DIAL_BACKOFF.min(2 * backoff);
+    }
+}

@@ -1,0 +1,169 @@
+//! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250).
+
+use std::{io, net::Ipv4Addr, sync::Arc};
+
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
+    ServerConfig, SignatureScheme,
+    client::{
+        AlwaysResolvesClientRawPublicKeys, Resumption,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key},
+    pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime},
+    server::{
+        AlwaysResolvesServerRawPublicKeys,
+        danger::{ClientCertVerified, ClientCertVerifier},
+    },
+    sign::CertifiedKey,
+    version::TLS13,
+};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use vireo_crypto::{PublicKey, SigningKey};
+
+pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
+
+/// The version of the framing and of every message. Peers of different versions refuse each other.
+const ALPN_PROTOCOL: &[u8] = b"vireo/1";
+/// The DER encodings of RFC 8410, up to the 32 bytes of the key.
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+pub(crate) struct TlsIdentity {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl TlsIdentity {
+    pub(crate) fn new(signing_key: &SigningKey) -> Result<Self, Error> {
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
+            kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
+            ..aws_lc_rs::default_provider()
+        });
+        let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &signing_key.expose_seed()].concat());
+        let certified_key = Arc::new(CertifiedKey::new(
+            vec![[PUBLIC_KEY_PREFIX, &signing_key.get_public_key().0].concat().into()],
+            provider.key_provider.load_private_key(private_key.into())?,
+        ));
+        let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
+
+        let mut client_config = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                certified_key.clone(),
+            )));
+        client_config.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
+        client_config.resumption = Resumption::disabled();
+
+        let mut server_config = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified_key)));
+        server_config.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
+        server_config.send_tls13_tickets = 0;
+
+        Ok(Self { connector: Arc::new(client_config).into(), acceptor: Arc::new(server_config).into() })
+    }
+
+    /// Completes a handshake as the client. Fails unless the server holds `expected_key`.
+    pub(crate) async fn connect(&self, socket: TcpStream, expected_key: &PublicKey) -> io::Result<TlsStream> {
+        // The key identifies the server. An IP address as its name suppresses the SNI extension.
+        let stream = self.connector.connect(ServerName::from(Ipv4Addr::UNSPECIFIED), socket).await?.into();
+        match get_peer_key(&stream)? {
+            key if key == *expected_key => Ok(stream),
+            key => Err(io::Error::other(format!("the server has key {key}, expected {expected_key}"))),
+        }
+    }
+
+    /// Completes a handshake as the server, and returns the key that the client holds.
+    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<(PublicKey, TlsStream)> {
+        let stream = self.acceptor.accept(socket).await?.into();
+        Ok((get_peer_key(&stream)?, stream))
+    }
+}
+
+fn get_peer_key(stream: &TlsStream) -> io::Result<PublicKey> {
+    let (_, state) = stream.get_ref();
+    if state.alpn_protocol() != Some(ALPN_PROTOCOL) {
+        return Err(io::Error::other(Error::NoApplicationProtocol));
+    }
+    let raw_key = state.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented);
+    raw_key.and_then(parse_raw_key).map_err(io::Error::other)
+}
+
+fn parse_raw_key(raw_key: &CertificateDer<'_>) -> Result<PublicKey, Error> {
+    let bytes = raw_key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|bytes| bytes.try_into().ok());
+    bytes.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
+}
+
+/// Accepts any peer that proves possession of an Ed25519 key. The caller decides what that key may do.
+#[derive(Debug)]
+struct RawKeyVerifier(WebPkiSupportedAlgorithms);
+
+/// Implements the methods that the client's and the server's verifier traits have in common.
+macro_rules! impl_signature_verification {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _raw_key: &CertificateDer<'_>,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            raw_key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let raw_key = SubjectPublicKeyInfoDer::from(raw_key.as_ref());
+            verify_tls13_signature_with_raw_key(message, &raw_key, signature, &self.0)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for RawKeyVerifier {
+    impl_signature_verification!();
+
+    fn verify_server_cert(
+        &self,
+        raw_key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        parse_raw_key(raw_key).map(|_| ServerCertVerified::assertion())
+    }
+}
+
+impl ClientCertVerifier for RawKeyVerifier {
+    impl_signature_verification!();
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        raw_key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        parse_raw_key(raw_key).map(|_| ClientCertVerified::assertion())
+    }
+}
