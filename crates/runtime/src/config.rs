@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use vireo_crypto::Secret;
+use vireo_crypto::{PublicKey, Secret};
 use vireo_protocol::Genesis;
 use vireo_transport::AddressBook;
 
@@ -64,6 +64,8 @@ pub struct NodeConfig {
     pub key_share_file: Option<PathBuf>,
     /// For a gateway.
     pub members_file: Option<PathBuf>,
+    /// For an issuer or a challenger: the only key from which it accepts operator commands.
+    pub operator_key: Option<PublicKey>,
 }
 
 impl NodeConfig {
