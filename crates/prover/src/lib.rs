@@ -1,19 +1,23 @@
 //! Openings, memos, and the construction of instructions, payments and evidence.
 
 mod authorization;
+mod defence;
 mod evidence;
 mod instruction;
 mod keys;
 mod memo;
 mod payment;
+mod rotation;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod trade;
 
 pub use authorization::*;
+pub use defence::*;
 pub use evidence::*;
 pub use instruction::*;
 pub use keys::*;
 pub use memo::*;
 pub use payment::*;
+pub use rotation::*;
 pub use trade::*;

@@ -1,0 +1,376 @@
+//! Answers challenges to a venue's claims. Each of the venue's 14 nodes embeds one [`Defender`].
+//!
+//! A certificate's root selects a [`Rotation`], so claims that share a certificate share a submission. The seven
+//! instruction nodes come first, since each receives every certified batch; the decision nodes follow. A node
+//! takes a claim when one of these holds:
+//!
+//! 1. Every node before it is known to be absent.
+//! 2. The oldest claims of that rotation have seen no answer for one turn for each node before it. A turn does
+//!    not count while the node's own answers take as long, because then the ledger or the machine is slow.
+//! 3. The claim has used 40% of its response window, plus 3% for each node before it.
+
+mod job;
+mod witnesses;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use vireo_crypto::{Digest, PublicKey, Secret};
+use vireo_protocol::{
+    EncodedSubmission, Event, Genesis, Nullifier, Receipt, VenueId, limits::VENUE_COMMITTEE_SIZE,
+};
+
+use self::{
+    job::DefenceTask,
+    witnesses::{StoredWitness, TradeKey, WitnessStore, get_trade_key},
+};
+pub use self::{
+    job::{DefenceJob, DefenceResult},
+    witnesses::DefenceBatch,
+};
+use crate::Rotation;
+
+/// A job takes claims until it has this many quotes, so that the ledger verifies while the rest is being proved.
+const QUOTES_PER_JOB: usize = 512;
+const MAX_RUNNING_JOBS: usize = 2;
+const MAX_TURN_MS: u64 = 1_500;
+
+/// (response deadline, batch id, trade digest): earliest deadline first, with each certificate's claims adjacent.
+type QueueKey = (u64, u32, Digest);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Left to other nodes until `timer_ms`.
+    Watching { timer_ms: u64 },
+    /// In the queue, or being proved.
+    Taken { taken_ms: u64 },
+    /// Proved again at `timer_ms`, in case the submission is lost.
+    Submitted { taken_ms: u64, timer_ms: u64 },
+}
+
+/// An open challenge. The ledger's cap on evidence weight bounds their number.
+struct Challenge {
+    claim: Nullifier,
+    deadline_ms: u64,
+    /// Empty until this node receives the claim's batch. Only then does the challenge have a stage.
+    witnesses: Vec<StoredWitness>,
+    stage: Option<Stage>,
+}
+
+impl Challenge {
+    fn get_rotation(&self) -> Option<Rotation> {
+        self.witnesses.first().map(|witness| Rotation::from_digest(&witness.batch.certificate.root))
+    }
+
+    fn get_queue_key(&self, trade_digest: Digest) -> QueueKey {
+        (self.deadline_ms, self.witnesses.first().map_or(0, |witness| witness.batch_id), trade_digest)
+    }
+}
+
+/// The open challenges of one rotation.
+struct Lane {
+    /// (response deadline, trade digest)
+    challenges: BTreeSet<(u64, Digest)>,
+    progress_ms: u64,
+    missed_turn_count: u64,
+    turn_end_ms: u64,
+}
+
+pub struct Defender {
+    genesis: Arc<Genesis>,
+    venue: VenueId,
+    member_index: usize,
+    is_decision_node: bool,
+    is_absent: [bool; VENUE_COMMITTEE_SIZE],
+    seed: Secret,
+    turn_ms: u64,
+    ledger_time_ms: u64,
+    store: WitnessStore,
+    challenges: BTreeMap<Digest, Challenge>,
+    /// Every open challenge, for matching a batch that arrives after it.
+    challenged_trades: BTreeSet<(TradeKey, Digest)>,
+    lanes: BTreeMap<Rotation, Lane>,
+    timers: BTreeSet<(u64, Digest)>,
+    /// The claims that this node has taken and the ledger has not yet answered, by `taken_ms`.
+    taken: BTreeSet<(u64, Digest)>,
+    queue: BTreeSet<QueueKey>,
+    next_job_ms: u64,
+    running_job_count: usize,
+    started_job_count: u64,
+}
+
+impl Defender {
+    /// Returns `None` unless `node_key` is a decision or instruction node of `venue`. `seed` must be fresh.
+    pub fn new(genesis: Arc<Genesis>, venue: VenueId, node_key: &PublicKey, seed: &Secret) -> Option<Self> {
+        let committees = genesis.get_venue(venue)?;
+        let mut nodes = committees.instruction_nodes.iter().chain(&committees.decision_nodes);
+        let node_index = nodes.position(|key| key == node_key)?;
+        Some(Self {
+            venue,
+            member_index: node_index % VENUE_COMMITTEE_SIZE,
+            is_decision_node: node_index >= VENUE_COMMITTEE_SIZE,
+            is_absent: Default::default(),
+            seed: seed.derive_secret("vireo/defender", &()),
+            turn_ms: (genesis.parameters.response_window_ms / 20).clamp(1, MAX_TURN_MS),
+            ledger_time_ms: 0,
+            store: WitnessStore::default(),
+            challenges: BTreeMap::new(),
+            challenged_trades: BTreeSet::new(),
+            lanes: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            taken: BTreeSet::new(),
+            queue: BTreeSet::new(),
+            next_job_ms: 0,
+            running_job_count: 0,
+            started_job_count: 0,
+            genesis,
+        })
+    }
+
+    pub fn get_witness_count(&self) -> usize {
+        self.store.get_witness_count()
+    }
+
+    pub fn get_challenge_count(&self) -> usize {
+        self.challenges.len()
+    }
+
+    /// Stores the witnesses of a certified batch. A job verifies whatever it uses of them.
+    pub fn insert_batch(&mut self, now_ms: u64, batch: DefenceBatch) {
+        let batch = Arc::new(batch);
+        self.store.insert_batch(batch.clone());
+        for key in batch.list_trade_keys() {
+            let challenged =
+                self.challenged_trades.range((key, Digest([0; 32]))..=(key, Digest([u8::MAX; 32])));
+            for (_, trade_digest) in challenged.copied().collect::<Vec<_>>() {
+                if let Some(challenge) = self.close_challenge(&trade_digest) {
+                    self.open_challenge(now_ms, trade_digest, challenge.claim, challenge.deadline_ms);
+                }
+            }
+        }
+    }
+
+    /// Says which members of this node's own committee seem dead, so that their turns are skipped.
+    pub fn set_absent_members(&mut self, now_ms: u64, is_absent: [bool; VENUE_COMMITTEE_SIZE]) {
+        if std::mem::replace(&mut self.is_absent, is_absent) != is_absent {
+            for rotation in self.lanes.keys().copied().collect::<Vec<_>>() {
+                self.take_lane_if_due(now_ms, rotation);
+            }
+        }
+    }
+
+    /// Handles a receipt of `Stream::Disputes(venue)`, and ignores any other.
+    pub fn handle_receipt(&mut self, now_ms: u64, receipt: &Receipt) {
+        self.handle_event(now_ms, receipt.get_header().ledger_time_ms, receipt.get_event());
+    }
+
+    /// Handles an event of a block whose time is `ledger_time_ms`.
+    pub fn handle_event(&mut self, now_ms: u64, ledger_time_ms: u64, event: &Event) {
+        self.ledger_time_ms = self.ledger_time_ms.max(ledger_time_ms);
+        match *event {
+            Event::ClaimChallenged { reference, response_deadline_ms, .. }
+                if reference.venue == self.venue =>
+            {
+                self.close_challenge(&reference.trade_digest);
+                self.open_challenge(
+                    now_ms,
+                    reference.trade_digest,
+                    reference.nullifier,
+                    response_deadline_ms,
+                );
+            }
+            Event::ClaimDefended { reference, .. } | Event::ClaimRejected { reference, .. } => {
+                let Some(challenge) = self.close_challenge(&reference.trade_digest) else { return };
+                let lane = challenge.get_rotation().and_then(|rotation| self.lanes.get_mut(&rotation));
+                // An answer that overtakes much older claims is no sign that those will be answered.
+                if let Some(lane) = lane
+                    && lane.challenges.first().is_some_and(|(oldest_ms, _)| {
+                        challenge.deadline_ms <= oldest_ms.saturating_add(self.turn_ms / 2)
+                    })
+                {
+                    (lane.progress_ms, lane.missed_turn_count) = (now_ms, 0);
+                    lane.turn_end_ms = now_ms + self.turn_ms;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Drops the witnesses of claims that can no longer be challenged.
+    ///
+    /// Every event of the dispute stream up to `ledger_time_ms` must have been handled.
+    pub fn prune_witnesses(&mut self, ledger_time_ms: u64) {
+        self.ledger_time_ms = self.ledger_time_ms.max(ledger_time_ms);
+        if let Some(expiry_ms) = ledger_time_ms.checked_sub(self.genesis.parameters.challenge_window_ms) {
+            self.store.remove_expired(expiry_ms);
+        }
+    }
+
+    /// Handles due timers, and returns the jobs to start.
+    pub fn advance(&mut self, now_ms: u64) -> Vec<DefenceJob> {
+        while let Some(&(timer_ms, trade_digest)) = self.timers.first()
+            && timer_ms <= now_ms
+        {
+            self.set_stage(trade_digest, Some(Stage::Taken { taken_ms: now_ms }));
+        }
+        self.end_due_turns(now_ms);
+        let mut jobs = Vec::new();
+        while self.get_next_job_ms().is_some_and(|job_ms| job_ms <= now_ms) {
+            jobs.push(self.create_job(now_ms));
+        }
+        jobs
+    }
+
+    /// Returns the evidence to submit to the ledger.
+    pub fn complete_job(&mut self, now_ms: u64, result: DefenceResult) -> Option<EncodedSubmission> {
+        self.running_job_count -= 1;
+        let timer_ms = now_ms + self.genesis.parameters.response_window_ms.div_ceil(4);
+        for (trade_digest, is_proved) in result.trades {
+            let stage = self.challenges.get(&trade_digest).and_then(|challenge| challenge.stage);
+            if let Some(Stage::Taken { taken_ms }) = stage {
+                let stage = if is_proved {
+                    Stage::Submitted { taken_ms, timer_ms }
+                } else {
+                    Stage::Watching { timer_ms }
+                };
+                self.set_stage(trade_digest, Some(stage));
+            }
+        }
+        result.submission
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        let timer_ms = self.timers.first().map(|(timer_ms, _)| *timer_ms);
+        self.lanes.values().map(|lane| lane.turn_end_ms).chain(timer_ms).chain(self.get_next_job_ms()).min()
+    }
+
+    /// Returns how many nodes come before this one.
+    fn get_rank(&self, rotation: Rotation) -> u64 {
+        let committee_offset = if self.is_decision_node { VENUE_COMMITTEE_SIZE as u64 } else { 0 };
+        committee_offset + rotation.get_rank(self.member_index, &self.is_absent)
+    }
+
+    fn open_challenge(&mut self, now_ms: u64, trade_digest: Digest, claim: Nullifier, deadline_ms: u64) {
+        let key = get_trade_key(&trade_digest);
+        let challenge =
+            Challenge { claim, deadline_ms, witnesses: self.store.list_witnesses(key), stage: None };
+        let rotation = challenge.get_rotation();
+        self.challenges.insert(trade_digest, challenge);
+        self.challenged_trades.insert((key, trade_digest));
+        let Some(rotation) = rotation else { return };
+        let lane = self.lanes.entry(rotation).or_insert_with(|| Lane {
+            challenges: BTreeSet::new(),
+            progress_ms: now_ms,
+            missed_turn_count: 0,
+            turn_end_ms: now_ms + self.turn_ms,
+        });
+        lane.challenges.insert((deadline_ms, trade_digest));
+        let stage = match self.get_rank(rotation) {
+            0 => Stage::Taken { taken_ms: now_ms },
+            rank => {
+                // Ledger time never outruns the local clock, so this timer is not late.
+                let reserve_ms = self.genesis.parameters.response_window_ms * (60 - 3 * rank) / 100;
+                Stage::Watching {
+                    timer_ms: now_ms + deadline_ms.saturating_sub(self.ledger_time_ms + reserve_ms),
+                }
+            }
+        };
+        self.set_stage(trade_digest, Some(stage));
+    }
+
+    fn close_challenge(&mut self, trade_digest: &Digest) -> Option<Challenge> {
+        self.set_stage(*trade_digest, None);
+        let challenge = self.challenges.remove(trade_digest)?;
+        self.challenged_trades.remove(&(get_trade_key(trade_digest), *trade_digest));
+        if let Some(rotation) = challenge.get_rotation()
+            && let Some(lane) = self.lanes.get_mut(&rotation)
+        {
+            lane.challenges.remove(&(challenge.deadline_ms, *trade_digest));
+            if lane.challenges.is_empty() {
+                self.lanes.remove(&rotation);
+            }
+        }
+        Some(challenge)
+    }
+
+    /// Changes a challenge's stage, and its entries in `timers`, `taken` and `queue` to match.
+    fn set_stage(&mut self, trade_digest: Digest, stage: Option<Stage>) {
+        let Some(challenge) = self.challenges.get_mut(&trade_digest) else { return };
+        let queue_key = challenge.get_queue_key(trade_digest);
+        let previous_stage = std::mem::replace(&mut challenge.stage, stage);
+        if let Some(Stage::Watching { timer_ms } | Stage::Submitted { timer_ms, .. }) = previous_stage {
+            self.timers.remove(&(timer_ms, trade_digest));
+        }
+        if let Some(Stage::Taken { taken_ms } | Stage::Submitted { taken_ms, .. }) = previous_stage {
+            self.taken.remove(&(taken_ms, trade_digest));
+            self.queue.remove(&queue_key);
+        }
+        if let Some(Stage::Watching { timer_ms } | Stage::Submitted { timer_ms, .. }) = stage {
+            self.timers.insert((timer_ms, trade_digest));
+        }
+        if let Some(Stage::Taken { taken_ms } | Stage::Submitted { taken_ms, .. }) = stage {
+            self.taken.insert((taken_ms, trade_digest));
+        }
+        if let Some(Stage::Taken { .. }) = stage {
+            self.queue.insert(queue_key);
+        }
+    }
+
+    fn end_due_turns(&mut self, now_ms: u64) {
+        let oldest_taken_ms = self.taken.first().map(|(taken_ms, _)| *taken_ms);
+        let mut stalled_rotations = Vec::new();
+        for (rotation, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.turn_end_ms <= now_ms) {
+            lane.turn_end_ms = now_ms + self.turn_ms;
+            if oldest_taken_ms.is_none_or(|taken_ms| taken_ms > lane.progress_ms + self.turn_ms / 4) {
+                lane.missed_turn_count += 1;
+                stalled_rotations.push(*rotation);
+            }
+        }
+        for rotation in stalled_rotations {
+            self.take_lane_if_due(now_ms, rotation);
+        }
+    }
+
+    fn take_lane_if_due(&mut self, now_ms: u64, rotation: Rotation) {
+        let lane = &self.lanes[&rotation];
+        if lane.missed_turn_count < self.get_rank(rotation) {
+            return;
+        }
+        let is_watched = |trade_digest: &Digest| {
+            matches!(self.challenges[trade_digest].stage, Some(Stage::Watching { .. }))
+        };
+        let trades: Vec<Digest> =
+            lane.challenges.iter().map(|(_, trade_digest)| *trade_digest).filter(is_watched).collect();
+        for trade_digest in trades {
+            self.set_stage(trade_digest, Some(Stage::Taken { taken_ms: now_ms }));
+        }
+    }
+
+    /// A short queue waits for `next_job_ms`, so that a steady flow of challenges makes few submissions.
+    fn get_next_job_ms(&self) -> Option<u64> {
+        let is_long = self.queue.len() >= QUOTES_PER_JOB / 4;
+        (!self.queue.is_empty() && self.running_job_count < MAX_RUNNING_JOBS).then_some(if is_long {
+            0
+        } else {
+            self.next_job_ms
+        })
+    }
+
+    fn create_job(&mut self, now_ms: u64) -> DefenceJob {
+        let (mut tasks, mut quote_count) = (Vec::new(), 0);
+        while quote_count < QUOTES_PER_JOB
+            && let Some((_, _, trade_digest)) = self.queue.pop_first()
+        {
+            let Challenge { claim, witnesses, .. } = &self.challenges[&trade_digest];
+            quote_count += witnesses.iter().map(StoredWitness::get_quote_count).max().unwrap_or(1);
+            tasks.push(DefenceTask { claim: *claim, trade_digest, witnesses: witnesses.clone() });
+        }
+        self.next_job_ms = now_ms + self.turn_ms / 4;
+        self.running_job_count += 1;
+        self.started_job_count += 1;
+        let seed = self.seed.derive_secret("vireo/defence-job", &self.started_job_count);
+        DefenceJob { genesis: self.genesis.clone(), venue: self.venue, seed, tasks }
+    }
+}

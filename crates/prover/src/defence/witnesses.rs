@@ -1,0 +1,207 @@
+//! Compact storage of the witnesses behind a venue's claims.
+//!
+//! Few claims are ever challenged, so only leaves and openings are kept. Commitments and Merkle paths are
+//! recomputed for a challenged claim, which also checks the witness against its certificate.
+
+use std::{
+    borrow::Borrow,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use vireo_crypto::{Digest, MerkleTree, Opening};
+use vireo_market::{Auction, messages::CertifiedBatch};
+use vireo_protocol::{Decision, DecisionCertificate, Nullifier, ProvedDecision, Ranking, Side};
+
+use crate::{CertifiedDecision, Defence, RankingWitness, derive_ranking};
+
+/// The bound on a node's stored leaves and openings: about 64 MiB, or 300,000 auctions of three quotes.
+const MAX_STORED_ITEMS: usize = 1_200_000;
+
+/// The first bytes of a trade digest. A collision only adds a candidate that fails its check.
+pub(super) type TradeKey = u64;
+
+pub(super) fn get_trade_key(trade_digest: &Digest) -> TradeKey {
+    u64::from_le_bytes(std::array::from_fn(|index| trade_digest.0[index]))
+}
+
+struct Entry {
+    trade_key: TradeKey,
+    leaf_index: u32,
+    /// The range in [`DefenceBatch::scores`] of the winner and then the rivals.
+    score_range: std::ops::Range<u32>,
+    side: Side,
+}
+
+/// What a node keeps of one certified batch in order to defend its claims.
+pub struct DefenceBatch {
+    pub(super) certificate: Arc<DecisionCertificate>,
+    leaves: Box<[Digest]>,
+    entries: Box<[Entry]>,
+    scores: Box<[Opening]>,
+    /// The ledger time from which no trade of this batch can become a claim.
+    expiry_ms: u64,
+}
+
+impl DefenceBatch {
+    /// `leaves` are the decisions under `certificate.root` in order, each with its witness if its order allows a
+    /// claim. `expiry_ms` is the ledger time from which none can become a claim. Nothing need be verified.
+    pub fn new<'a, W: Borrow<RankingWitness>>(
+        certificate: Arc<DecisionCertificate>,
+        leaves: impl IntoIterator<Item = (&'a Decision, Option<W>)>,
+        expiry_ms: u64,
+    ) -> Self {
+        let (mut digests, mut entries, mut scores) = (Vec::new(), Vec::new(), Vec::new());
+        for (leaf_index, (decision, witness)) in (0..).zip(leaves) {
+            digests.push(decision.compute_digest());
+            let Some(witness) = witness.as_ref().map(W::borrow) else { continue };
+            let start = scores.len() as u32;
+            scores.push(witness.winner);
+            scores.extend(&witness.rivals);
+            entries.push(Entry {
+                trade_key: get_trade_key(&decision.trade_digest),
+                leaf_index,
+                score_range: start..scores.len() as u32,
+                side: witness.side,
+            });
+        }
+        Self {
+            certificate,
+            leaves: digests.into(),
+            entries: entries.into(),
+            scores: scores.into(),
+            expiry_ms,
+        }
+    }
+
+    /// Derives the witnesses from the auctions of `batch`, which need not be verified.
+    pub fn from_certified(batch: &CertifiedBatch) -> Self {
+        let derive_witness = |auction: &Auction| {
+            let matched =
+                auction.order.get_authorization().is_claim_allowed.then(|| auction.select_winner())?;
+            Some(derive_ranking(&matched.ok()?).2)
+        };
+        let leaves = batch.decisions.iter().zip(batch.auctions.iter().map(derive_witness));
+        let expiry_ms =
+            batch.auctions.iter().map(|auction| auction.order.get_authorization().expiry_ms).max();
+        Self::new(Arc::new(batch.certificate.clone()), leaves, expiry_ms.unwrap_or(0))
+    }
+
+    pub(super) fn build_tree(&self) -> MerkleTree {
+        MerkleTree::new(self.leaves.to_vec())
+    }
+
+    pub(super) fn list_trade_keys(&self) -> impl Iterator<Item = TradeKey> {
+        self.entries.iter().map(|entry| entry.trade_key)
+    }
+
+    fn get_item_count(&self) -> usize {
+        self.leaves.len() + self.scores.len()
+    }
+}
+
+/// One stored witness that may defend a trade.
+#[derive(Clone)]
+pub(super) struct StoredWitness {
+    pub batch_id: u32,
+    pub batch: Arc<DefenceBatch>,
+    entry_index: u32,
+}
+
+impl StoredWitness {
+    fn get_entry(&self) -> &Entry {
+        &self.batch.entries[self.entry_index as usize]
+    }
+
+    pub fn get_quote_count(&self) -> usize {
+        self.get_entry().score_range.len()
+    }
+
+    /// Returns `None` unless the openings and `trade_digest` give the stored leaf. `tree` is that of the batch.
+    pub fn restore_defence(
+        &self,
+        claim: Nullifier,
+        trade_digest: Digest,
+        tree: &MerkleTree,
+    ) -> Option<Defence> {
+        let Entry { leaf_index, score_range, side, .. } = self.get_entry();
+        let (winner, rivals) =
+            self.batch.scores[score_range.start as usize..score_range.end as usize].split_first()?;
+        let decision = Decision {
+            trade_digest,
+            ranking: Ranking { side: *side, winner: winner.commit() },
+            rivals: rivals.iter().map(Opening::commit).collect(),
+        };
+        (decision.compute_digest() == self.batch.leaves[*leaf_index as usize]).then(|| Defence {
+            claim,
+            decision: CertifiedDecision {
+                proved: ProvedDecision { decision, path: tree.create_path(*leaf_index as usize) },
+                certificate: self.batch.certificate.clone(),
+            },
+            witness: RankingWitness { side: *side, winner: *winner, rivals: rivals.to_vec() },
+        })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct WitnessStore {
+    batches: BTreeMap<u32, Arc<DefenceBatch>>,
+    /// (trade, batch id, entry index). A trade that was decided twice has several entries.
+    trades: BTreeSet<(TradeKey, u32, u32)>,
+    /// (expiry, batch id)
+    expiries: BTreeSet<(u64, u32)>,
+    next_batch_id: u32,
+    item_count: usize,
+}
+
+impl WitnessStore {
+    pub fn get_witness_count(&self) -> usize {
+        self.trades.len()
+    }
+
+    /// At the bound it evicts the latest expiry, so that long-lived orders cannot displace ordinary ones.
+    pub fn insert_batch(&mut self, batch: Arc<DefenceBatch>) {
+        if batch.entries.is_empty() {
+            return;
+        }
+        let batch_id = self.next_batch_id;
+        self.next_batch_id = batch_id.wrapping_add(1);
+        self.trades.extend(batch.list_trade_keys().zip(0..).map(|(key, index)| (key, batch_id, index)));
+        self.expiries.insert((batch.expiry_ms, batch_id));
+        self.item_count += batch.get_item_count();
+        self.batches.insert(batch_id, batch);
+        while self.item_count > MAX_STORED_ITEMS
+            && let Some((_, batch_id)) = self.expiries.pop_last()
+        {
+            self.remove_batch(batch_id);
+        }
+    }
+
+    pub fn list_witnesses(&self, key: TradeKey) -> Vec<StoredWitness> {
+        (self.trades.range((key, 0, 0)..=(key, u32::MAX, u32::MAX)))
+            .map(|&(_, batch_id, entry_index)| StoredWitness {
+                batch_id,
+                batch: self.batches[&batch_id].clone(),
+                entry_index,
+            })
+            .collect()
+    }
+
+    /// Removes every batch whose authorizations expire at or before `ledger_time_ms`.
+    pub fn remove_expired(&mut self, ledger_time_ms: u64) {
+        while let Some(&(expiry_ms, batch_id)) = self.expiries.first()
+            && expiry_ms <= ledger_time_ms
+        {
+            self.expiries.pop_first();
+            self.remove_batch(batch_id);
+        }
+    }
+
+    fn remove_batch(&mut self, batch_id: u32) {
+        let Some(batch) = self.batches.remove(&batch_id) else { return };
+        self.item_count -= batch.get_item_count();
+        for (key, index) in batch.list_trade_keys().zip(0..) {
+            self.trades.remove(&(key, batch_id, index));
+        }
+    }
+}
