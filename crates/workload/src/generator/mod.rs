@@ -1,0 +1,50 @@
+//! Seeded synthetic workloads.
+//!
+//! Arrivals are a Poisson process with a fixed order count. Clients, dealers and instruments follow Zipf's law.
+//! Every order has one best quote, which is within its limit, and the opening holdings fund every order and every
+//! quote at once. So every order of a generated workload is expected to settle.
+
+mod funding;
+mod listing;
+mod options;
+mod order_flow;
+
+pub use options::{GeneratorError, GeneratorOptions};
+use rand::{SeedableRng, rngs::ChaCha8Rng};
+
+use self::{funding::Funding, listing::create_listings, order_flow::OrderFlow};
+use crate::{Member, Role, Scenario, Workload, limits::MAX_HOLDINGS};
+
+const SETTLEMENT_DATE: jiff::civil::Date = jiff::civil::date(2027, 1, 29);
+
+/// Generates the workload that `options` describe. Equal options give equal workloads.
+pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, GeneratorError> {
+    options.validate()?;
+    let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    let dealers = (1..=options.dealers).map(|number| create_member(format!("D{number:03}"), Role::Dealer));
+    let clients = (1..=options.clients).map(|number| create_member(format!("C{number:05}"), Role::Client));
+    let members: Vec<_> = dealers.chain(clients).collect();
+    let listings = create_listings(options.instruments, &mut rng);
+    let mut funding = Funding::new(members.len(), &listings);
+    let orders = OrderFlow::new(options, &listings, &mut funding, &mut rng).generate_orders();
+    let holdings = funding.into_holdings(options.min_holdings as usize, &mut rng)?;
+    if holdings.len() > MAX_HOLDINGS {
+        return Err(GeneratorError::TooManyHoldings { holding_count: holdings.len() });
+    }
+    let scenario = Scenario {
+        settlement_date: SETTLEMENT_DATE.into(),
+        challenge_window_ms: options.challenge_window_ms,
+        response_window_ms: options.response_window_ms,
+        quote_timeout_ms: options.quote_timeout_ms,
+        venue_bond_claims: None,
+        faults: Vec::new(),
+        challenge_floods: Vec::new(),
+        false_claims: Vec::new(),
+    };
+    let instruments = listings.into_iter().map(|listing| listing.instrument).collect();
+    Ok(Workload { scenario, members, instruments, holdings, orders })
+}
+
+fn create_member(id: String, role: Role) -> Member {
+    Member { id: id.parse().expect("a letter and digits form a valid member_id"), role }
+}

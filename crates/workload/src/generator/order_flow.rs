@@ -1,0 +1,157 @@
+//! Synthetic orders and quotes.
+
+use rand::{
+    RngExt,
+    distr::{Distribution, weighted::WeightedIndex},
+    rngs::ChaCha8Rng,
+    seq::SliceRandom,
+};
+use vireo_protocol::{Mode, Side};
+
+use super::{GeneratorOptions, funding::Funding, listing::Listing};
+use crate::{Order, OrderLine};
+
+const MAX_PACKAGE_LINES: usize = 6;
+const LIMIT_FRACTION: f64 = 0.3;
+/// The share of quantities that are not round lots, and so exercise the rounding of cash.
+const ODD_LOT_FRACTION: f64 = 0.25;
+const MAX_DELAY_MS: u64 = 50;
+/// The most ticks between mid and the best quote, and between one quote and the next.
+const MAX_TICK_STEP: u64 = 3;
+/// A client sells only what it holds, and holds about this many assets at most.
+const MAX_PORTFOLIO_ASSETS: usize = 64;
+
+/// A Zipf distribution with exponent 1 over indexes from 0.
+struct Zipf {
+    count: usize,
+    distribution: WeightedIndex<f64>,
+}
+
+impl Zipf {
+    fn new(count: u32) -> Self {
+        let weights = (1..=count).map(|rank| 1.0 / f64::from(rank));
+        Self { count: count as usize, distribution: WeightedIndex::new(weights).expect("count is positive") }
+    }
+
+    /// Adds distinct samples to `indexes` until it has `count`, or every index.
+    fn extend_distinct(&self, indexes: &mut Vec<usize>, count: usize, rng: &mut ChaCha8Rng) {
+        while indexes.len() < count.min(self.count) {
+            let index = self.distribution.sample(rng);
+            if !indexes.contains(&index) {
+                indexes.push(index);
+            }
+        }
+    }
+}
+
+pub(super) struct OrderFlow<'a, 'b> {
+    options: &'a GeneratorOptions,
+    listings: &'a [Listing],
+    funding: &'a mut Funding<'b>,
+    rng: &'a mut ChaCha8Rng,
+    dealers: Zipf,
+    clients: Zipf,
+    instruments: Zipf,
+}
+
+impl<'a, 'b> OrderFlow<'a, 'b> {
+    pub fn new(
+        options: &'a GeneratorOptions,
+        listings: &'a [Listing],
+        funding: &'a mut Funding<'b>,
+        rng: &'a mut ChaCha8Rng,
+    ) -> Self {
+        let [dealers, clients, instruments] =
+            [options.dealers, options.clients, options.instruments].map(Zipf::new);
+        Self { options, listings, funding, rng, dealers, clients, instruments }
+    }
+
+    pub fn generate_orders(mut self) -> Vec<Order> {
+        let GeneratorOptions { rate, seconds, .. } = *self.options;
+        let mut times_ms: Vec<_> =
+            (0..rate * seconds).map(|_| self.rng.random_range(0..seconds * 1000)).collect();
+        times_ms.sort_unstable();
+        times_ms.into_iter().zip(1..).map(|(time_ms, number)| self.generate_order(number, time_ms)).collect()
+    }
+
+    fn generate_order(&mut self, number: u32, time_ms: u64) -> Order {
+        let client_index = self.options.dealers + self.clients.distribution.sample(self.rng) as u32;
+        let is_package = self.rng.random_bool(self.options.package_fraction);
+        let line_count = if is_package { self.rng.random_range(2..=MAX_PACKAGE_LINES) } else { 1 };
+        let mut listing_indexes = Vec::new();
+        self.instruments.extend_distinct(&mut listing_indexes, line_count, self.rng);
+        let mut order = Order {
+            id: format!("O{number:08}").into(),
+            time_ms,
+            client_index,
+            mode: if self.rng.random_bool(self.options.proven_fraction) {
+                Mode::Proven
+            } else {
+                Mode::Optimistic
+            },
+            path_count: if self.rng.random_bool(self.options.dual_path_fraction) { 2 } else { 1 },
+            lines: listing_indexes.iter().map(|&index| self.generate_line(client_index, index)).collect(),
+            line_quotes: Vec::new(),
+        };
+        self.add_quotes(&mut order);
+        order
+    }
+
+    fn generate_line(&mut self, client_index: u32, listing_index: usize) -> OrderLine {
+        let can_sell = self.funding.can_hold(client_index, listing_index, MAX_PORTFOLIO_ASSETS);
+        let side = if can_sell && self.rng.random() { Side::Sell } else { Side::Buy };
+        // Round lots are 1, 2 or 5 times a power of ten, from 10,000 to 50,000,000, and mostly in the middle.
+        let lot_digits = 4 + (0..3).filter(|_| self.rng.random_bool(0.45)).count() as u32;
+        let minor_digits = self.listings[listing_index].instrument.get_quantity_digits();
+        let lot = [1, 2, 5][self.rng.random_range(0..3)] * 10u64.pow(lot_digits + minor_digits);
+        let quantity =
+            if self.rng.random_bool(ODD_LOT_FRACTION) { self.rng.random_range(lot / 2..lot) } else { lot };
+        OrderLine { instrument_index: listing_index as u32, side, quantity, limit_price: None }
+    }
+
+    /// Adds quotes that rank the same on every line, then limits that admit at least the best quote.
+    fn add_quotes(&mut self, order: &mut Order) {
+        let mut prices: Vec<_> =
+            order.lines.iter().map(|line| self.listings[line.instrument_index as usize].mid_price).collect();
+        let mut quotes = Vec::new();
+        for dealer_index in self.sample_ranked_dealers() {
+            for (line, price) in order.lines.iter().zip(&mut prices) {
+                let tick_size = self.listings[line.instrument_index as usize].tick_size;
+                let step = tick_size * self.rng.random_range(1..=MAX_TICK_STEP);
+                let (dealer_side, worse_price) = match line.side {
+                    Side::Buy => (Side::Sell, *price + step),
+                    Side::Sell => (Side::Buy, *price - step),
+                };
+                *price = worse_price;
+                self.funding.add_obligation(dealer_index as u32, dealer_side, line, *price);
+            }
+            quotes.push((dealer_index as u32, prices.clone()));
+        }
+        for (line_index, line) in order.lines.iter_mut().enumerate() {
+            if self.rng.random_bool(LIMIT_FRACTION) {
+                line.limit_price = Some(quotes[self.rng.random_range(0..quotes.len())].1[line_index]);
+            }
+            self.funding.add_obligation(order.client_index, line.side, line, prices[line_index]);
+        }
+        quotes.shuffle(self.rng);
+        for (dealer_index, prices) in quotes {
+            let delay_ms = self.rng.random_range(0..=MAX_DELAY_MS.min(self.options.quote_timeout_ms / 4));
+            order.add_quote(dealer_index, delay_ms as u32, &prices);
+        }
+    }
+
+    /// Returns the dealers that quote an order, the winner first.
+    fn sample_ranked_dealers(&mut self) -> Vec<usize> {
+        const TOP_DEALER: usize = 0;
+        let mut dealer_indexes = Vec::new();
+        if let Some(share) = self.options.top_dealer_share {
+            dealer_indexes.push(TOP_DEALER);
+            if !self.rng.random_bool(share) {
+                self.dealers.extend_distinct(&mut dealer_indexes, 2, self.rng);
+                dealer_indexes.remove(0);
+            }
+        }
+        self.dealers.extend_distinct(&mut dealer_indexes, self.options.quotes_per_order as usize, self.rng);
+        dealer_indexes
+    }
+}

@@ -1,0 +1,156 @@
+//! The content of a workload directory.
+//!
+//! Rows refer to members and instruments by index, which keeps millions of orders compact. Amounts are in minor
+//! units, and prices are encoded as in [`Instrument::parse_price`].
+
+use std::{path::Path, sync::Arc};
+
+use vireo_market::{Asset, Instrument, MemberId};
+use vireo_protocol::{Mode, Side};
+
+use crate::{InputError, Scenario, order_files, reference_files::ReferenceData, scenario, table::Keyword};
+
+/// A trading period.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Workload {
+    pub scenario: Scenario,
+    pub members: Vec<Member>,
+    pub instruments: Vec<Instrument>,
+    /// At most one for each member and asset.
+    pub holdings: Vec<Holding>,
+    /// In order of `time_ms`.
+    pub orders: Vec<Order>,
+}
+
+impl Workload {
+    /// Reads and validates the workload in `directory`.
+    pub fn load(directory: &Path) -> Result<Self, InputError> {
+        Self::load_for_venues(directory, u16::MAX.into())
+    }
+
+    /// Like [`Workload::load`], and also refuses a scenario that names a venue from `venue_count` on.
+    pub fn load_for_venues(directory: &Path, venue_count: usize) -> Result<Self, InputError> {
+        let scenario = Scenario::load(&directory.join(scenario::FILE_NAME), venue_count)?;
+        let reference_data = ReferenceData::load(directory)?;
+        let holdings = reference_data.load_holdings(directory)?;
+        let orders = order_files::load_orders(directory, &reference_data, scenario.settlement_date)?;
+        let ReferenceData { members, instruments, .. } = reference_data;
+        Ok(Self { scenario, members, instruments, holdings, orders })
+    }
+
+    pub fn get_member(&self, member_index: u32) -> &Member {
+        &self.members[member_index as usize]
+    }
+
+    pub fn get_instrument(&self, instrument_index: u32) -> &Instrument {
+        &self.instruments[instrument_index as usize]
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub id: MemberId,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Dealer,
+    Client,
+}
+
+impl Keyword for Role {
+    const ALL: &[Self] = &[Self::Dealer, Self::Client];
+
+    fn get_keyword(self) -> &'static str {
+        match self {
+            Self::Dealer => "dealer",
+            Self::Client => "client",
+        }
+    }
+}
+
+/// A member's opening deposit of one asset.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holding {
+    pub member_index: u32,
+    pub asset: Asset,
+    /// The number of decimals of the asset's minor unit.
+    pub minor_digits: u32,
+    /// May be zero.
+    pub amount: u64,
+}
+
+/// A request for quote, with the answers that its dealers give.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    pub id: Arc<str>,
+    /// From the start of the replay.
+    pub time_ms: u64,
+    pub client_index: u32,
+    pub mode: Mode,
+    /// The number of venues that receive the order at once: 1 or 2.
+    pub path_count: u8,
+    /// Line 1 first. Never empty.
+    pub lines: Vec<OrderLine>,
+    /// For each dealer in turn, one entry for each line.
+    pub(crate) line_quotes: Vec<LineQuote>,
+}
+
+impl Order {
+    /// Returns each dealer's quote. An order may have none.
+    pub fn iter_quotes(&self) -> impl ExactSizeIterator<Item = Quote<'_>> + Clone {
+        self.line_quotes.chunks_exact(self.lines.len()).map(Quote)
+    }
+
+    pub fn find_quote(&self, dealer_index: u32) -> Option<Quote<'_>> {
+        self.iter_quotes().find(|quote| quote.get_dealer_index() == dealer_index)
+    }
+
+    /// Adds the quote of a dealer that has none yet.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless `prices` has one price for each line.
+    pub fn add_quote(&mut self, dealer_index: u32, delay_ms: u32, prices: &[u64]) {
+        assert_eq!(prices.len(), self.lines.len(), "prices must have one price for each line");
+        self.line_quotes.extend(prices.iter().map(|&price| LineQuote { dealer_index, delay_ms, price }));
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OrderLine {
+    pub instrument_index: u32,
+    /// The client's side, of the bond or the base currency.
+    pub side: Side,
+    pub quantity: u64,
+    pub limit_price: Option<u64>,
+}
+
+/// One row of `quotes.csv`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LineQuote {
+    pub dealer_index: u32,
+    pub delay_ms: u32,
+    pub price: u64,
+}
+
+/// One dealer's prices for all lines of an order.
+#[derive(Clone, Copy, Debug)]
+pub struct Quote<'a>(pub(crate) &'a [LineQuote]);
+
+impl<'a> Quote<'a> {
+    pub fn get_dealer_index(self) -> u32 {
+        self.0[0].dealer_index
+    }
+
+    /// Returns the dealer's think time: the longest over the lines.
+    pub fn get_delay_ms(self) -> u64 {
+        self.0.iter().fold(0, |delay_ms, line_quote| delay_ms.max(line_quote.delay_ms.into()))
+    }
+
+    /// Returns the price of each line.
+    pub fn iter_prices(self) -> impl ExactSizeIterator<Item = u64> + Clone + 'a {
+        self.0.iter().map(|line_quote| line_quote.price)
+    }
+}

@@ -1,0 +1,258 @@
+//! `scenario.toml`: a workload's settings, faults and attacks.
+
+use std::{fmt::Display, ops::RangeInclusive, path::Path};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use toml::de::DeValue;
+use vireo_market::Date;
+use vireo_protocol::{
+    VenueId,
+    limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
+};
+
+use crate::{
+    InputError,
+    limits::{
+        MAX_CLOCK_OFFSET_MS, MAX_FALSE_CLAIMS, MAX_INVALID_CHALLENGES_PER_SECOND, MAX_QUOTE_TIMEOUT_MS,
+        MAX_SCENARIO_BYTES, MAX_TIME_MS, MAX_VENUE_BOND_CLAIMS,
+    },
+    source::Source,
+    table::date::parse_date,
+};
+
+pub(crate) const FILE_NAME: &str = "scenario.toml";
+
+/// The settings of a replay, and what goes wrong during it. Every `at_ms` counts from the start of the replay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// Interest accrues to this date.
+    #[serde(serialize_with = "serialize_date", deserialize_with = "deserialize_date")]
+    pub settlement_date: Date,
+    pub challenge_window_ms: u64,
+    pub response_window_ms: u64,
+    /// An auction closes when every named dealer has answered, or after this long.
+    pub quote_timeout_ms: u64,
+    /// The number of claims that each venue's bond covers. By default it covers peak load.
+    pub venue_bond_claims: Option<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub faults: Vec<Fault>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub challenge_floods: Vec<ChallengeFlood>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub false_claims: Vec<FalseClaims>,
+}
+
+/// An action on some nodes of a committee, undone after `duration_ms`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_ms: u64,
+    pub duration_ms: u64,
+    #[serde(deserialize_with = "deserialize_keyword")]
+    pub action: FaultAction,
+    #[serde(deserialize_with = "deserialize_keyword")]
+    pub committee: Committee,
+    /// `None` for the settlement committee, and for a fault in every venue.
+    pub venue: Option<VenueId>,
+    /// Indexes inside the committee. Never empty; an index may repeat.
+    pub nodes: Vec<usize>,
+    /// Present exactly if `action` is [`FaultAction::ClockSkew`].
+    pub offset_ms: Option<i64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultAction {
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+    /// SIGKILL, then a restart on the same disk.
+    Kill,
+    /// SIGKILL, then a restart with the same keys and an empty data directory.
+    Wipe,
+    /// SIGKILL, then a restart on the data directory as it was when the replay began.
+    Rollback,
+    /// The nodes reach each other and clients, but no other node.
+    Partition,
+    /// The nodes' wall clocks are off by `offset_ms`.
+    ClockSkew,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Committee {
+    Settlement,
+    Decision,
+    Instruction,
+}
+
+/// A period in which attackers challenge honest claims.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChallengeFlood {
+    pub at_ms: u64,
+    pub duration_ms: u64,
+    /// The share of pending claims that funded attackers challenge.
+    #[serde(default)]
+    pub fraction: f64,
+    /// The rate of extra challenges that are duplicate, unfunded, late or badly signed.
+    #[serde(default)]
+    pub invalid_per_second: u64,
+}
+
+/// Three corrupt signers of `venue` race `count` claims for losing quotes ahead of the honest claims.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FalseClaims {
+    pub at_ms: u64,
+    pub venue: VenueId,
+    pub count: u64,
+}
+
+/// A key whose value has the right type but is not allowed.
+struct InvalidKey {
+    /// The name of the array of tables that holds the key, and the index in it.
+    entry: Option<(&'static str, usize)>,
+    key: &'static str,
+    message: String,
+}
+
+impl InvalidKey {
+    fn new(key: &'static str, message: impl Display) -> Self {
+        Self { entry: None, key, message: format!("{key} {message}") }
+    }
+
+    /// Returns the offset of the key's value in `text`, or that of its table if the key is absent.
+    fn find_offset(&self, text: &str) -> Option<usize> {
+        let document = toml::de::DeTable::parse(text).ok()?;
+        let document = toml::Spanned::new(document.span(), DeValue::Table(document.into_inner()));
+        let table = match self.entry {
+            Some((name, index)) => document.get_ref().get(name)?.get_ref().get(index)?,
+            None => &document,
+        };
+        Some(table.get_ref().get(self.key).unwrap_or(table).span().start)
+    }
+}
+
+impl Scenario {
+    /// Reads and validates the scenario at `path`, for a network of `venue_count` venues.
+    pub fn load(path: &Path, venue_count: usize) -> Result<Self, InputError> {
+        let source = Source::read(path, MAX_SCENARIO_BYTES)?;
+        let create_error = |offset: Option<usize>, field, message| InputError {
+            line: offset.map(|offset| source.find_line(offset)),
+            column: offset.map(|offset| source.find_character_column(offset)),
+            field,
+            ..source.create_file_error(message)
+        };
+        let scenario: Self = toml::from_str(&source.text).map_err(|error| {
+            create_error(error.span().map(|span| span.start), None, error.message().into())
+        })?;
+        scenario
+            .validate(venue_count)
+            .map_err(|error| create_error(error.find_offset(&source.text), Some(error.key), error.message))?;
+        Ok(scenario)
+    }
+
+    fn validate(&self, venue_count: usize) -> Result<(), InvalidKey> {
+        check_range("challenge_window_ms", self.challenge_window_ms, 1..=MAX_TIME_MS)?;
+        check_range("response_window_ms", self.response_window_ms, 1..=MAX_TIME_MS)?;
+        check_range("quote_timeout_ms", self.quote_timeout_ms, 1..=MAX_QUOTE_TIMEOUT_MS)?;
+        check_range("venue_bond_claims", self.venue_bond_claims.unwrap_or(0), 0..=MAX_VENUE_BOND_CLAIMS)?;
+        check_entries("faults", &self.faults, |fault| fault.validate(venue_count))?;
+        check_entries("challenge_floods", &self.challenge_floods, |flood| {
+            check_range("at_ms", flood.at_ms, 0..=MAX_TIME_MS)?;
+            check_range("duration_ms", flood.duration_ms, 0..=MAX_TIME_MS)?;
+            check_range("fraction", flood.fraction, 0.0..=1.0)?;
+            check_range("invalid_per_second", flood.invalid_per_second, 0..=MAX_INVALID_CHALLENGES_PER_SECOND)
+        })?;
+        check_entries("false_claims", &self.false_claims, |claims| {
+            check_range("at_ms", claims.at_ms, 0..=MAX_TIME_MS)?;
+            check_venue(claims.venue, venue_count)?;
+            check_range("count", claims.count, 0..=MAX_FALSE_CLAIMS)
+        })
+    }
+}
+
+impl Fault {
+    fn validate(&self, venue_count: usize) -> Result<(), InvalidKey> {
+        check_range("at_ms", self.at_ms, 0..=MAX_TIME_MS)?;
+        check_range("duration_ms", self.duration_ms, 0..=MAX_TIME_MS)?;
+        let is_settlement = self.committee == Committee::Settlement;
+        match self.venue {
+            Some(_) if is_settlement => {
+                return Err(InvalidKey::new(
+                    "venue",
+                    "applies only to the decision and instruction committees",
+                ));
+            }
+            Some(venue) => check_venue(venue, venue_count)?,
+            None => {}
+        }
+        if self.nodes.is_empty() {
+            return Err(InvalidKey::new("nodes", "must name at least one node"));
+        }
+        let node_count = if is_settlement { SETTLEMENT_NODE_COUNT } else { VENUE_COMMITTEE_SIZE };
+        self.nodes.iter().try_for_each(|&index| check_range("nodes", index, 0..=node_count - 1))?;
+        match (self.action, self.offset_ms) {
+            (FaultAction::ClockSkew, Some(offset_ms)) => {
+                check_range("offset_ms", offset_ms, -MAX_CLOCK_OFFSET_MS..=MAX_CLOCK_OFFSET_MS)
+            }
+            (FaultAction::ClockSkew, None) => Err(InvalidKey::new("offset_ms", "is required for clock_skew")),
+            (_, Some(_)) => Err(InvalidKey::new("offset_ms", "applies only to clock_skew")),
+            (_, None) => Ok(()),
+        }
+    }
+}
+
+fn check_range<T: PartialOrd + Display>(
+    key: &'static str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), InvalidKey> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(InvalidKey::new(key, format_args!("must be from {} to {}, got {value}", range.start(), range.end())))
+}
+
+fn check_venue(venue: VenueId, venue_count: usize) -> Result<(), InvalidKey> {
+    if usize::from(venue) < venue_count {
+        return Ok(());
+    }
+    Err(InvalidKey::new(
+        "venue",
+        format_args!("must be below the network's venue count {venue_count}, got {venue}"),
+    ))
+}
+
+fn check_entries<T>(
+    name: &'static str,
+    entries: &[T],
+    check_entry: impl Fn(&T) -> Result<(), InvalidKey>,
+) -> Result<(), InvalidKey> {
+    entries.iter().enumerate().try_for_each(|(index, entry)| {
+        check_entry(entry).map_err(|error| InvalidKey { entry: Some((name, index)), ..error })
+    })
+}
+
+fn serialize_date<S: Serializer>(date: &Date, serializer: S) -> Result<S::Ok, S::Error> {
+    date.to_string().parse::<toml::value::Datetime>().map_err(ser::Error::custom)?.serialize(serializer)
+}
+
+/// Accepts a TOML date, or a string in any unambiguous spelling.
+fn deserialize_date<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Date, D::Error> {
+    let text = match toml::Value::deserialize(deserializer)? {
+        toml::Value::String(text) => text,
+        value => value.to_string(),
+    };
+    parse_date(&text, || None).map_err(|error| de::Error::custom(format_args!("settlement_date: {error}")))
+}
+
+/// Accepts a variant's name in any letter case.
+fn deserialize_keyword<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    T::deserialize(de::value::StringDeserializer::new(
+        String::deserialize(deserializer)?.to_ascii_lowercase(),
+    ))
+}

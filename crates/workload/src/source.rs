@@ -1,0 +1,51 @@
+//! The text of an input file, and the locations in it.
+
+use std::{
+    borrow::Cow,
+    fs::File,
+    io::Read,
+    path::{Path, PathBuf},
+};
+
+use crate::InputError;
+
+pub(crate) struct Source {
+    path: PathBuf,
+    pub text: String,
+}
+
+impl Source {
+    /// Reads UTF-8 text, or the encoding that a byte order mark names. Invalid bytes become U+FFFD.
+    pub fn read(path: &Path, max_bytes: u64) -> Result<Self, InputError> {
+        let mut source = Self { path: path.to_owned(), text: String::new() };
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(max_bytes + 1).read_to_end(&mut bytes))
+            .map_err(|error| source.create_file_error(format!("cannot read the file: {error}")))?;
+        if bytes.len() as u64 > max_bytes {
+            return Err(source.create_file_error(format!("the file exceeds the limit of {max_bytes} bytes")));
+        }
+        source.text = Cow::into_owned(encoding_rs::UTF_8.decode(&bytes).0);
+        Ok(source)
+    }
+
+    pub fn create_file_error(&self, message: String) -> InputError {
+        InputError { path: self.path.clone(), line: None, column: None, field: None, message }
+    }
+
+    /// Returns the number of the line that holds the byte at `offset`. LF, CRLF and CR each end a line.
+    pub fn find_line(&self, offset: usize) -> usize {
+        let bytes = self.text.as_bytes();
+        let is_line_end = |&index: &usize| match bytes[index] {
+            b'\r' => bytes.get(index + 1) != Some(&b'\n'),
+            byte => byte == b'\n',
+        };
+        (0..offset.min(bytes.len())).filter(is_line_end).count() + 1
+    }
+
+    /// Returns the number, within its line, of the character at `offset`.
+    pub fn find_character_column(&self, offset: usize) -> usize {
+        let prefix = self.text.get(..offset).unwrap_or_default();
+        prefix.chars().rev().take_while(|&character| character != '\n').count() + 1
+    }
+}

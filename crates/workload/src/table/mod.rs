@@ -1,0 +1,195 @@
+//! Delimited tables as people and spreadsheets save them.
+//!
+//! [`Table`] accepts commas, semicolons, tabs or pipes, any line ending, rows above the header, empty rows,
+//! repeated headers, padded cells, and columns in any order and letter case. It reads numbers and dates in local
+//! spellings when the file leaves no doubt about their value, and otherwise refuses them with their location.
+
+pub(crate) mod date;
+mod header;
+mod number;
+mod row;
+
+use std::{cell::OnceCell, fmt::Display, path::Path};
+
+use csv::StringRecord;
+pub use row::{Keyword, Row, RowPosition};
+
+use self::{date::DateOrder, header::Header, number::DecimalMark};
+use crate::{InputError, limits::MAX_TABLE_BYTES, source::Source};
+
+/// The characters that make a spreadsheet run a cell as a formula.
+pub const FORMULA_PREFIXES: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
+
+/// What a column holds. Numbers and dates tell the table which spelling the file uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnKind {
+    Text,
+    /// A number that is often in the thousands, so that `1.500` may be a grouped integer.
+    Amount,
+    /// A price, for which three decimals are ordinary.
+    Rate,
+    /// A number below 1,000, in which a point or a comma can only be the decimal mark.
+    Percent,
+    Date,
+}
+
+/// A column of a table's schema.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Column {
+    /// In lower case, with underscores. A header may use any letter case, spaces or hyphens.
+    pub name: &'static str,
+    pub kind: ColumnKind,
+    /// Whether the header must have this column. An absent column reads as empty.
+    pub is_required: bool,
+}
+
+impl Column {
+    pub const fn required(name: &'static str, kind: ColumnKind) -> Self {
+        Self { name, kind, is_required: true }
+    }
+
+    pub const fn optional(name: &'static str, kind: ColumnKind) -> Self {
+        Self { name, kind, is_required: false }
+    }
+}
+
+/// A table file whose header has been matched against a schema.
+pub struct Table {
+    source: Source,
+    header: Header,
+    decimal_mark: OnceCell<Option<DecimalMark>>,
+    date_order: OnceCell<Option<DateOrder>>,
+}
+
+impl Table {
+    /// Reads the file at `path` and finds its delimiter and its header. Columns outside `schema` are ignored.
+    pub fn open(path: &Path, schema: &[Column]) -> Result<Self, InputError> {
+        let source = Source::read(path, MAX_TABLE_BYTES)?;
+        let header = Header::find(&source, schema)?;
+        Ok(Self { source, header, decimal_mark: OnceCell::new(), date_order: OnceCell::new() })
+    }
+
+    /// Calls `visit` with each data row in file order, and stops at the first error.
+    pub fn visit_rows(
+        &self,
+        mut visit: impl FnMut(&Row<'_>) -> Result<(), InputError>,
+    ) -> Result<(), InputError> {
+        let mut records = self.read_records();
+        while let Some((position, record)) = records.read_next() {
+            if !self.header.is_repeated_in(record) {
+                self.check_width(position, record)?;
+                visit(&Row::new(self, position, record))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns an error for a cell of a row that was visited earlier.
+    pub fn create_error(&self, position: RowPosition, column: Column, message: impl Display) -> InputError {
+        InputError {
+            line: Some(self.find_line(position)),
+            column: self.header.find_field_index(column).map(|index| index + 1),
+            field: Some(column.name),
+            ..self.source.create_file_error(message.to_string())
+        }
+    }
+
+    /// Returns the line on which a row starts. It scans the file, so it is for error messages only.
+    pub fn find_line(&self, position: RowPosition) -> usize {
+        self.source.find_line(position.0)
+    }
+
+    /// Refuses a value past the last named column: an unquoted delimiter has then shifted the row's cells.
+    fn check_width(&self, position: RowPosition, record: &StringRecord) -> Result<(), InputError> {
+        let width = self.header.width;
+        let Some(index) = (width..record.len()).find(|&index| !record[index].trim().is_empty()) else {
+            return Ok(());
+        };
+        let message = format!(
+            "the row has a value past the {width} columns of the header; quote any value that contains {:?}",
+            char::from(self.header.delimiter)
+        );
+        Err(InputError {
+            line: Some(self.find_line(position)),
+            column: Some(index + 1),
+            ..self.source.create_file_error(message)
+        })
+    }
+
+    fn read_records(&self) -> Records<'_> {
+        Records::new(&self.source.text, self.header.end_offset, self.header.delimiter)
+    }
+
+    /// Returns the decimal mark that most of the file's unambiguous numbers use.
+    fn get_decimal_mark(&self) -> Option<DecimalMark> {
+        *self.decimal_mark.get_or_init(|| {
+            let marks =
+                self.sample_cells(&[ColumnKind::Amount, ColumnKind::Rate], number::infer_decimal_mark);
+            let comma_count = marks.iter().filter(|&&mark| mark == DecimalMark::Comma).count();
+            let mark = if 2 * comma_count > marks.len() { DecimalMark::Comma } else { DecimalMark::Point };
+            (!marks.is_empty()).then_some(mark)
+        })
+    }
+
+    /// Returns the order of day and month on which all of the file's unambiguous dates agree.
+    fn get_date_order(&self) -> Option<DateOrder> {
+        *self.date_order.get_or_init(|| {
+            let orders = self.sample_cells(&[ColumnKind::Date], date::infer_date_order);
+            orders.first().copied().filter(|first| orders.iter().all(|order| order == first))
+        })
+    }
+
+    /// Returns the first results of `infer` over the cells of the columns of `kinds`.
+    fn sample_cells<T>(&self, kinds: &[ColumnKind], infer: fn(&str) -> Option<T>) -> Vec<T> {
+        const SAMPLE_COUNT: usize = 10_000;
+        let fields = self.header.fields.iter().filter(|(column, _)| kinds.contains(&column.kind));
+        let mut samples = Vec::new();
+        let mut records = self.read_records();
+        while samples.len() < SAMPLE_COUNT
+            && let Some((_, record)) = records.read_next()
+        {
+            samples.extend(fields.clone().filter_map(|&(_, index)| infer(record.get(index)?.trim())));
+        }
+        samples
+    }
+}
+
+/// The non-empty records of a text, from a byte offset.
+struct Records<'a> {
+    text: &'a str,
+    start_offset: usize,
+    reader: csv::Reader<&'a [u8]>,
+    record: StringRecord,
+}
+
+impl<'a> Records<'a> {
+    fn new(text: &'a str, start_offset: usize, delimiter: u8) -> Self {
+        let reader = csv::ReaderBuilder::new()
+            .delimiter(delimiter)
+            .has_headers(false)
+            .flexible(true)
+            .from_reader(&text.as_bytes()[start_offset..]);
+        Self { text, start_offset, reader, record: StringRecord::new() }
+    }
+
+    /// Returns the offset of the first byte that has not been read.
+    fn get_offset(&self) -> usize {
+        self.start_offset + self.reader.position().byte() as usize
+    }
+
+    fn read_next(&mut self) -> Option<(RowPosition, &StringRecord)> {
+        loop {
+            // The reader skips line ends before a record, and counts them as part of it.
+            let offset = self.get_offset();
+            let unread_bytes = self.text.as_bytes()[offset..].iter();
+            let offset = offset + unread_bytes.take_while(|byte| matches!(byte, b'\r' | b'\n')).count();
+            let has_record = self.reader.read_record(&mut self.record);
+            if !has_record.expect("a flexible reader cannot fail on UTF-8 in memory") {
+                return None;
+            }
+            if self.record.iter().any(|cell| !cell.trim().is_empty()) {
+                return Some((RowPosition(offset), &self.record));
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Typed access to the cells of one row.
+
+use std::{fmt::Display, ops::RangeInclusive, str::FromStr};
+
+use csv::StringRecord;
+use vireo_market::{Date, parse_amount};
+use vireo_protocol::{Mode, Side};
+
+use super::{
+    Column, ColumnKind, Table,
+    date::parse_date,
+    number::{DecimalMark, normalize_number},
+};
+use crate::{InputError, error::quote_text};
+
+/// The location of a row in its table, kept for errors that are found after the row was visited.
+#[derive(Clone, Copy, Debug)]
+pub struct RowPosition(pub(super) usize);
+
+/// A value that a table spells as one of a few words, in any letter case.
+pub trait Keyword: Copy + 'static {
+    const ALL: &[Self];
+
+    fn get_keyword(self) -> &'static str;
+}
+
+impl Keyword for Side {
+    const ALL: &[Self] = &[Self::Buy, Self::Sell];
+
+    fn get_keyword(self) -> &'static str {
+        match self {
+            Self::Buy => "buy",
+            Self::Sell => "sell",
+        }
+    }
+}
+
+impl Keyword for Mode {
+    const ALL: &[Self] = &[Self::Optimistic, Self::Proven];
+
+    fn get_keyword(self) -> &'static str {
+        match self {
+            Self::Optimistic => "optimistic",
+            Self::Proven => "proven",
+        }
+    }
+}
+
+/// A data row. Every `parse_` method refuses an empty cell; [`Row::parse_optional`] allows one.
+pub struct Row<'a> {
+    table: &'a Table,
+    position: RowPosition,
+    record: &'a StringRecord,
+}
+
+impl<'a> Row<'a> {
+    pub(super) fn new(table: &'a Table, position: RowPosition, record: &'a StringRecord) -> Self {
+        Self { table, position, record }
+    }
+
+    pub fn get_position(&self) -> RowPosition {
+        self.position
+    }
+
+    /// Returns the cell without surrounding whitespace. It is empty if the table or the row lacks the column.
+    pub fn get_cell(&self, column: Column) -> &'a str {
+        self.table
+            .header
+            .find_field_index(column)
+            .and_then(|index| self.record.get(index))
+            .map_or("", str::trim)
+    }
+
+    pub fn create_error(&self, column: Column, message: impl Display) -> InputError {
+        self.table.create_error(self.position, column, message)
+    }
+
+    /// Returns an error that quotes the cell and gives `reason`.
+    pub fn create_value_error(&self, column: Column, reason: impl Display) -> InputError {
+        self.create_error(
+            column,
+            format_args!("invalid value {}: {reason}", quote_text(self.get_cell(column))),
+        )
+    }
+
+    /// Returns `None` for an empty cell, and otherwise the result of `parse`.
+    pub fn parse_optional<T>(
+        &self,
+        column: Column,
+        parse: impl FnOnce(Column) -> Result<T, InputError>,
+    ) -> Result<Option<T>, InputError> {
+        if self.get_cell(column).is_empty() { Ok(None) } else { parse(column).map(Some) }
+    }
+
+    pub fn parse_text(&self, column: Column) -> Result<&'a str, InputError> {
+        match self.get_cell(column) {
+            "" => Err(self.create_error(column, "the value is missing")),
+            text if !text.is_ascii() && text.contains(char::REPLACEMENT_CHARACTER) => {
+                Err(self.create_value_error(column, "the text is not UTF-8; save the file as UTF-8"))
+            }
+            text => Ok(text),
+        }
+    }
+
+    /// Parses the cell with `FromStr`, whose error must quote the text.
+    pub fn parse_value<T: FromStr<Err: Display>>(&self, column: Column) -> Result<T, InputError> {
+        self.parse_text(column)?.parse().map_err(|error| self.create_error(column, error))
+    }
+
+    pub fn parse_keyword<T: Keyword>(&self, column: Column) -> Result<T, InputError> {
+        let text = self.parse_text(column)?;
+        T::ALL.iter().copied().find(|value| value.get_keyword().eq_ignore_ascii_case(text)).ok_or_else(|| {
+            let keywords: Vec<_> = T::ALL.iter().map(|value| value.get_keyword()).collect();
+            self.create_value_error(column, format_args!("expected {}", keywords.join(" or ")))
+        })
+    }
+
+    /// Rewrites the cell as a plain decimal, and passes that to `parse`.
+    pub fn parse_number<T, E: Display>(
+        &self,
+        column: Column,
+        parse: impl FnOnce(&str) -> Result<T, E>,
+    ) -> Result<T, InputError> {
+        let text = self.parse_text(column)?;
+        let mark = match column.kind {
+            ColumnKind::Percent if text.contains(',') => Some(DecimalMark::Comma),
+            ColumnKind::Percent => Some(DecimalMark::Point),
+            // Programs that group thousands with points do not delimit with commas.
+            ColumnKind::Amount if self.table.header.delimiter != b',' => self.table.get_decimal_mark(),
+            _ => self.table.get_decimal_mark().or(Some(DecimalMark::Point)),
+        };
+        let text = normalize_number(text, mark).map_err(|error| self.create_value_error(column, error))?;
+        parse(&text).map_err(|error| self.create_value_error(column, error))
+    }
+
+    pub fn parse_integer(&self, column: Column, range: RangeInclusive<u64>) -> Result<u64, InputError> {
+        self.parse_number(column, |text| {
+            let integer = parse_amount(text, 0).ok().filter(|integer| range.contains(integer));
+            integer.ok_or_else(|| format!("expected an integer from {} to {}", range.start(), range.end()))
+        })
+    }
+
+    pub fn parse_date(&self, column: Column) -> Result<Date, InputError> {
+        parse_date(self.parse_text(column)?, || self.table.get_date_order())
+            .map_err(|error| self.create_value_error(column, error))
+    }
+}

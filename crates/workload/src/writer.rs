@@ -1,0 +1,129 @@
+//! Writes a workload directory.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use vireo_market::{Instrument, InstrumentKind, format_amount};
+
+use crate::{
+    Order, Workload,
+    order_files::{ORDER_COLUMNS, ORDERS_FILE, QUOTE_COLUMNS, QUOTES_FILE},
+    reference_files::{
+        HOLDING_COLUMNS, HOLDINGS_FILE, INSTRUMENT_COLUMNS, INSTRUMENTS_FILE, Kind, MEMBER_COLUMNS,
+        MEMBERS_FILE,
+    },
+    scenario,
+    table::{Column, Keyword},
+};
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write {}", path.display())]
+pub struct WriteError {
+    pub path: PathBuf,
+    pub source: io::Error,
+}
+
+impl Workload {
+    /// Writes all files into `directory`, which is created if it is missing. Existing files are replaced.
+    pub fn write(&self, directory: &Path) -> Result<(), WriteError> {
+        write_path(directory.to_owned(), |path| fs::create_dir_all(path))?;
+        write_path(directory.join(scenario::FILE_NAME), |path| {
+            fs::write(path, toml::to_string(&self.scenario).map_err(io::Error::other)?)
+        })?;
+        write_table(directory.join(MEMBERS_FILE), &MEMBER_COLUMNS, &self.members, |writer, member| {
+            writer.write_record([member.id.as_str(), member.role.get_keyword()])
+        })?;
+        write_table(
+            directory.join(INSTRUMENTS_FILE),
+            &INSTRUMENT_COLUMNS,
+            &self.instruments,
+            write_instrument,
+        )?;
+        write_table(directory.join(HOLDINGS_FILE), &HOLDING_COLUMNS, &self.holdings, |writer, holding| {
+            let amount = format_amount(holding.amount, holding.minor_digits);
+            writer.write_record([
+                self.get_member(holding.member_index).id.as_str(),
+                holding.asset.as_str(),
+                &amount,
+            ])
+        })?;
+        write_table(directory.join(ORDERS_FILE), &ORDER_COLUMNS, &self.orders, |writer, order| {
+            self.write_order(writer, order)
+        })?;
+        write_table(directory.join(QUOTES_FILE), &QUOTE_COLUMNS, &self.orders, |writer, order| {
+            self.write_quotes(writer, order)
+        })
+    }
+
+    fn write_order(&self, writer: &mut csv::Writer<File>, order: &Order) -> csv::Result<()> {
+        order.lines.iter().zip(1u32..).try_for_each(|(line, line_number)| {
+            let instrument = self.get_instrument(line.instrument_index);
+            writer.serialize((
+                &*order.id,
+                line_number,
+                order.time_ms,
+                self.get_member(order.client_index).id.as_str(),
+                instrument.id.as_str(),
+                line.side.get_keyword(),
+                instrument.format_quantity(line.quantity),
+                line.limit_price.map(|price| instrument.format_price(price)),
+                order.mode.get_keyword(),
+                order.path_count,
+            ))
+        })
+    }
+
+    fn write_quotes(&self, writer: &mut csv::Writer<File>, order: &Order) -> csv::Result<()> {
+        let numbered_lines = order.lines.iter().zip(1u32..).cycle();
+        order.line_quotes.iter().zip(numbered_lines).try_for_each(|(line_quote, (line, line_number))| {
+            writer.serialize((
+                &*order.id,
+                line_number,
+                self.get_member(line_quote.dealer_index).id.as_str(),
+                self.get_instrument(line.instrument_index).format_price(line_quote.price),
+                line_quote.delay_ms,
+            ))
+        })
+    }
+}
+
+fn write_instrument(writer: &mut csv::Writer<File>, instrument: &Instrument) -> csv::Result<()> {
+    let Instrument { id, currency, kind } = instrument;
+    match kind {
+        InstrumentKind::Bond(bond) => writer.serialize((
+            id,
+            Kind::Bond.get_keyword(),
+            currency,
+            "",
+            bond.coupon_percent,
+            bond.coupon_frequency,
+            bond.day_count,
+            bond.issue_date,
+            bond.maturity_date,
+        )),
+        InstrumentKind::Fx { base_currency } => {
+            writer.serialize((id, Kind::Fx.get_keyword(), currency, base_currency, [""; 5]))
+        }
+    }
+}
+
+fn write_table<T>(
+    path: PathBuf,
+    columns: &[Column],
+    items: &[T],
+    write_item: impl Fn(&mut csv::Writer<File>, &T) -> csv::Result<()>,
+) -> Result<(), WriteError> {
+    write_path(path, |path| {
+        let mut writer = csv::WriterBuilder::new().has_headers(false).from_path(path)?;
+        writer.write_record(columns.iter().map(|column| column.name))?;
+        items.iter().try_for_each(|item| write_item(&mut writer, item))?;
+        writer.flush()
+    })
+}
+
+fn write_path(path: PathBuf, write: impl FnOnce(&Path) -> io::Result<()>) -> Result<(), WriteError> {
+    write(&path).map_err(|source| WriteError { path, source })
+}
