@@ -6,17 +6,30 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
 use vireo_protocol::{
-    Decision, DecisionCertificate, ProvedDecision,
+    Decision, DecisionCertificate, ProvedDecision, VenueId,
+    limits::VENUE_COMMITTEE_SIZE,
     wire::{Channel, Message},
 };
 
 use crate::{Auction, Order, Request, Response, Unmatched};
+
+/// How far beyond the quote timeout an order may expire. It bounds how long a venue keeps the order's witness.
+pub const MAX_ORDER_LIFETIME_MS: u64 = 120_000;
+
+/// Returns the decision member to which gateways send a venue's orders unless they suspect it.
+///
+/// The members that follow it, cyclically, take over in that order.
+pub fn get_coordinator_index(venue: VenueId) -> usize {
+    usize::from(venue) % VENUE_COMMITTEE_SIZE
+}
 
 /// From a gateway to a decision node.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToVenue {
     /// Asks the recipient to coordinate the auction, or with `is_escalated`, tells all seven members that it has
     /// no outcome yet. `age_ms` is the time since the gateway first sent this attempt.
+    ///
+    /// A gateway repeats an escalation until it has an outcome, and again if the ledger does not show the match.
     Order {
         order: Order,
         age_ms: u32,

@@ -3,7 +3,7 @@
 use rand::CryptoRng;
 use vireo_crypto::{Digest, Opening, OpeningBatch, SignatureBatch};
 use vireo_protocol::{
-    Genesis, InputNote, Party, ShapeError, VenueId, check_count, limits::MAX_QUOTES_PER_ORDER,
+    Genesis, InputNote, Party, ShapeError, Signed, VenueId, check_count, limits::MAX_QUOTES_PER_ORDER,
     list_input_assets, sum_inputs,
 };
 
@@ -51,6 +51,74 @@ fn ensure(condition: bool, error: VerificationError) -> Result<(), VerificationE
     if condition { Ok(()) } else { Err(error) }
 }
 
+/// Checks everything about a request but its signature and openings.
+fn check_request(market: &Market, request: &Request, venue: VenueId) -> Result<(), VerificationError> {
+    let (authorization, terms) = (&request.authorization.body, &request.terms);
+    authorization.check_shape(venue)?;
+    let line_count = authorization.lines.len();
+    check_count("plaintext lines", terms.lines.len(), line_count, line_count)?;
+    check_count("reference bytes", terms.reference.len(), 0, MAX_REFERENCE_BYTES)?;
+    ensure(market.get_member_by_account(&authorization.client).is_some(), VerificationError::UnknownClient)?;
+    ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
+    let date = market.settlement_date;
+    for (index, (signed, line)) in authorization.lines.iter().zip(&terms.lines).enumerate() {
+        let instrument = (market.get_instrument(&line.instrument))
+            .filter(|instrument| instrument.check_tradable(date).is_ok())
+            .filter(|_| market.get_line_assets(&line.instrument, signed.assets.side) == Some(signed.assets))
+            .ok_or(VerificationError::InvalidInstrument(index))?;
+        let is_accrued_exact = instrument.compute_accrued(line.quantity, date) == Ok(line.accrued);
+        ensure(line.quantity > 0 && is_accrued_exact, VerificationError::InvalidAmounts(index))?;
+    }
+    Ok(())
+}
+
+/// Checks everything about an order but its signature and openings, which costs no curve arithmetic.
+pub fn check_order(market: &Market, order: &Order, venue: VenueId) -> Result<(), VerificationError> {
+    let (authorization, terms) = (order.get_authorization(), &order.terms);
+    check_count("dealers", terms.dealers.len(), 1, MAX_QUOTES_PER_ORDER)?;
+    check_count("limits", terms.limits.len(), authorization.lines.len(), authorization.lines.len())?;
+    ensure(terms.compute_digest() == order.request.terms.auction_digest, VerificationError::TermsMismatch)?;
+    let is_dealer = |account| {
+        market.get_member_by_account(account).is_some_and(|member| member.role == MemberRole::Dealer)
+    };
+    let is_ascending = terms.dealers.is_sorted_by(|left, right| left < right);
+    ensure(is_ascending && terms.dealers.iter().all(is_dealer), VerificationError::InvalidDealers)?;
+    check_request(market, &order.request, venue)?;
+    check_funding(&authorization.inputs, &terms.funding)
+}
+
+/// Checks everything about a response to `order` but its signature and openings.
+pub fn check_response(order: &Order, response: &Response) -> Result<(), VerificationError> {
+    ensure(order.terms.dealers.contains(response.get_dealer()), VerificationError::DealerNotNamed)?;
+    let Response::Quote(quote) = response else { return Ok(()) };
+    let (authorization, terms, request) = (&quote.authorization.body, &quote.terms, &order.request);
+    authorization.check_shape(order.get_authorization())?;
+    let line_count = authorization.prices.len();
+    check_count("plaintext prices", terms.prices.len(), line_count, line_count)?;
+    ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
+    ensure(!terms.prices.contains(&0), VerificationError::InvalidPrice)?;
+    let cash = request.compute_cash(&terms.prices).ok_or(VerificationError::InvalidPrice)?;
+    let required_amounts = request.sum_legs(Party::Dealer, &cash);
+    ensure(
+        is_funded(&authorization.inputs, &terms.funding, &required_amounts),
+        VerificationError::InvalidFunding,
+    )?;
+    check_funding(&authorization.inputs, &terms.funding)
+}
+
+fn check_funding(inputs: &[InputNote], funding: &[Opening]) -> Result<(), VerificationError> {
+    let is_in_range = funding.iter().all(|total| total.get_amount().is_some());
+    ensure(is_in_range && funding.len() == list_input_assets(inputs).len(), VerificationError::InvalidFunding)
+}
+
+impl Auction {
+    /// Checks that the responses are those of distinct dealers, in ascending order.
+    pub fn check_response_order(&self) -> Result<(), VerificationError> {
+        let is_ascending = self.responses.is_sorted_by(|left, right| left.get_dealer() < right.get_dealer());
+        ensure(is_ascending, VerificationError::InvalidDealers)
+    }
+}
+
 impl<'a> Verifier<'a> {
     pub fn new(genesis: &'a Genesis, market: &'a Market) -> Self {
         Self { genesis, market, signatures: SignatureBatch::new(), openings: OpeningBatch::new() }
@@ -58,56 +126,19 @@ impl<'a> Verifier<'a> {
 
     /// Adds what a dealer checks, and returns the order's digest.
     pub fn add_request(&mut self, request: &Request, venue: VenueId) -> Result<Digest, VerificationError> {
-        let (authorization, terms) = (&request.authorization.body, &request.terms);
-        authorization.check_shape(venue)?;
-        let line_count = authorization.lines.len();
-        check_count("plaintext lines", terms.lines.len(), line_count, line_count)?;
-        check_count("reference bytes", terms.reference.len(), 0, MAX_REFERENCE_BYTES)?;
-        ensure(
-            self.market.get_member_by_account(&authorization.client).is_some(),
-            VerificationError::UnknownClient,
-        )?;
-        ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
-        let date = self.market.settlement_date;
-        for (index, (signed, line)) in authorization.lines.iter().zip(&terms.lines).enumerate() {
-            let instrument = (self.market.get_instrument(&line.instrument))
-                .filter(|instrument| instrument.check_tradable(date).is_ok())
-                .filter(|_| {
-                    self.market.get_line_assets(&line.instrument, signed.assets.side) == Some(signed.assets)
-                })
-                .ok_or(VerificationError::InvalidInstrument(index))?;
-            let is_accrued_exact = instrument.compute_accrued(line.quantity, date) == Ok(line.accrued);
-            ensure(line.quantity > 0 && is_accrued_exact, VerificationError::InvalidAmounts(index))?;
-        }
-        for (signed, (quantity, accrued)) in authorization.lines.iter().zip(terms.list_openings()) {
-            self.openings.add(&signed.quantity, &quantity);
-            self.openings.add(&signed.accrued, &accrued);
-        }
-        let order_digest = authorization.compute_digest(self.genesis.get_network_id());
-        self.signatures.add(&authorization.client, &order_digest, &request.authorization.signature);
-        Ok(order_digest)
+        check_request(self.market, request, venue)?;
+        Ok(self.add_checked_request(request))
     }
 
     /// Adds what a venue checks, and returns the order's digest.
     pub fn add_order(&mut self, order: &Order, venue: VenueId) -> Result<Digest, VerificationError> {
-        let (authorization, terms) = (order.get_authorization(), &order.terms);
-        check_count("dealers", terms.dealers.len(), 1, MAX_QUOTES_PER_ORDER)?;
-        check_count("limits", terms.limits.len(), authorization.lines.len(), authorization.lines.len())?;
-        ensure(
-            terms.compute_digest() == order.request.terms.auction_digest,
-            VerificationError::TermsMismatch,
-        )?;
-        let is_dealer = |account| {
-            self.market.get_member_by_account(account).is_some_and(|member| member.role == MemberRole::Dealer)
-        };
-        let is_ascending = terms.dealers.is_sorted_by(|left, right| left < right);
-        ensure(is_ascending && terms.dealers.iter().all(is_dealer), VerificationError::InvalidDealers)?;
-        let order_digest = self.add_request(&order.request, venue)?;
-        for (signed, limit) in authorization.lines.iter().zip(terms.list_limit_openings()) {
+        check_order(self.market, order, venue)?;
+        let authorization = order.get_authorization();
+        self.add_funding(&authorization.inputs, &order.terms.funding)?;
+        for (signed, limit) in authorization.lines.iter().zip(order.terms.list_limit_openings()) {
             self.openings.add(&signed.limit, &limit);
         }
-        self.add_funding(&authorization.inputs, &terms.funding)?;
-        Ok(order_digest)
+        Ok(self.add_checked_request(&order.request))
     }
 
     /// Adds a response to `order`, which must itself be verified.
@@ -117,21 +148,25 @@ impl<'a> Verifier<'a> {
         order_digest: &Digest,
         response: &Response,
     ) -> Result<(), VerificationError> {
-        ensure(order.terms.dealers.contains(response.get_dealer()), VerificationError::DealerNotNamed)?;
+        check_response(order, response)?;
         match response {
-            Response::Quote(quote) => self.add_quote(&order.request, order_digest, quote),
+            Response::Quote(Quote { authorization: Signed { body, signature }, terms }) => {
+                self.add_funding(&body.inputs, &terms.funding)?;
+                for (commitment, price) in body.prices.iter().zip(terms.list_price_openings()) {
+                    self.openings.add(commitment, &price);
+                }
+                self.signatures.add(&body.dealer, &body.compute_digest(order_digest), signature);
+            }
             Response::Decline { dealer, signature } => {
                 self.signatures.add(dealer, &compute_decline_digest(order_digest), signature);
-                Ok(())
             }
         }
+        Ok(())
     }
 
     /// Adds an order with all its responses, and returns the order's digest.
     pub fn add_auction(&mut self, auction: &Auction, venue: VenueId) -> Result<Digest, VerificationError> {
-        let is_ascending =
-            auction.responses.is_sorted_by(|left, right| left.get_dealer() < right.get_dealer());
-        ensure(is_ascending, VerificationError::InvalidDealers)?;
+        auction.check_response_order()?;
         let order_digest = self.add_order(&auction.order, venue)?;
         for response in &auction.responses {
             self.add_response(&auction.order, &order_digest, response)?;
@@ -144,43 +179,18 @@ impl<'a> Verifier<'a> {
         self.openings.verify(rng).map_err(|_| VerificationError::InvalidOpening)
     }
 
-    fn add_quote(
-        &mut self,
-        request: &Request,
-        order_digest: &Digest,
-        quote: &Quote,
-    ) -> Result<(), VerificationError> {
-        let (authorization, terms) = (&quote.authorization.body, &quote.terms);
-        authorization.check_shape(&request.authorization.body)?;
-        check_count(
-            "plaintext prices",
-            terms.prices.len(),
-            authorization.prices.len(),
-            authorization.prices.len(),
-        )?;
-        ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
-        ensure(!terms.prices.contains(&0), VerificationError::InvalidPrice)?;
-        let cash = request.compute_cash(&terms.prices).ok_or(VerificationError::InvalidPrice)?;
-        let required_amounts = request.sum_legs(Party::Dealer, &cash);
-        ensure(
-            is_funded(&authorization.inputs, &terms.funding, &required_amounts),
-            VerificationError::InvalidFunding,
-        )?;
-        self.add_funding(&authorization.inputs, &terms.funding)?;
-        for (commitment, price) in authorization.prices.iter().zip(terms.list_price_openings()) {
-            self.openings.add(commitment, &price);
+    fn add_checked_request(&mut self, request: &Request) -> Digest {
+        let Signed { body, signature } = &request.authorization;
+        for (signed, (quantity, accrued)) in body.lines.iter().zip(request.terms.list_openings()) {
+            self.openings.add(&signed.quantity, &quantity);
+            self.openings.add(&signed.accrued, &accrued);
         }
-        let quote_digest = authorization.compute_digest(order_digest);
-        self.signatures.add(&authorization.dealer, &quote_digest, &quote.authorization.signature);
-        Ok(())
+        let order_digest = body.compute_digest(self.genesis.get_network_id());
+        self.signatures.add(&body.client, &order_digest, signature);
+        order_digest
     }
 
     fn add_funding(&mut self, inputs: &[InputNote], funding: &[Opening]) -> Result<(), VerificationError> {
-        let is_in_range = funding.iter().all(|total| total.get_amount().is_some());
-        ensure(
-            is_in_range && funding.len() == list_input_assets(inputs).len(),
-            VerificationError::InvalidFunding,
-        )?;
         let totals = sum_inputs(inputs).map_err(|_| VerificationError::InvalidOpening)?;
         for (total, opening) in totals.iter().zip(funding) {
             self.openings.add_point(*total, opening);
