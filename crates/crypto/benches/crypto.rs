@@ -1,0 +1,146 @@
+//! Single-threaded cost of each operation. Run `cargo bench -p vireo-crypto [-- FILTER]`.
+
+use std::hint::black_box;
+use std::time::{Duration, Instant};
+
+use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
+use vireo_crypto::{
+    Blinding, Digest, MerkleTree, Opening, OpeningBatch, PRICE_SCALE, Product, ProofBatch, ProofScheme,
+    Relation, Secret, SignatureBatch, SigningKey, get_backend_name, hash, prove,
+};
+
+const MIN_DURATION: Duration = Duration::from_millis(400);
+const MIN_SAMPLE_COUNT: usize = 5;
+
+fn is_selected(name: &str) -> bool {
+    std::env::args()
+        .skip(1)
+        .find(|argument| !argument.starts_with('-'))
+        .is_none_or(|filter| name.contains(&filter))
+}
+
+/// Prints the minimum and median time of `operation`, divided by `item_count`.
+fn measure<T>(name: &str, item_count: usize, mut operation: impl FnMut() -> T) {
+    if !is_selected(name) {
+        return;
+    }
+    let (start, mut samples) = (Instant::now(), Vec::new());
+    while samples.len() < MIN_SAMPLE_COUNT || start.elapsed() < MIN_DURATION {
+        let sample_start = Instant::now();
+        black_box(operation());
+        samples.push(sample_start.elapsed().as_secs_f64() * 1e6 / item_count as f64);
+    }
+    samples.sort_by(f64::total_cmp);
+    println!("{name:<68}{:>12.2}{:>12.2}", samples[0], samples[samples.len() / 2]);
+}
+
+/// Creates seven values and one product for each trade.
+fn create_trades(trade_count: usize, rng: &mut ChaCha20Rng) -> Relation<Opening> {
+    let mut relation = Relation::default();
+    for first in (0..trade_count).map(|trade| 7 * trade) {
+        let [quantity, price, accrued] = [40, 44, 30].map(|bits| rng.random_range(0..1u64 << bits));
+        let scale = u128::from(PRICE_SCALE);
+        let cash = ((u128::from(quantity) * u128::from(price) + scale / 2) / scale) as u64 + accrued;
+        let amounts = [quantity, price, cash, accrued, rng.random(), rng.random(), rng.random()];
+        relation.values.extend(amounts.map(|amount| Opening::new(amount, Blinding::generate(rng))));
+        relation.products.push(Product {
+            quantity: first,
+            price: first + 1,
+            cash: first + 2,
+            accrued: first + 3,
+        });
+    }
+    relation
+}
+
+fn measure_proofs(scheme: ProofScheme, trade_count: usize, rng: &mut ChaCha20Rng) {
+    let name = format!("{scheme}, {trade_count} trades a proof, per trade:");
+    if !is_selected(&name) {
+        return;
+    }
+    let context = Digest::default();
+    let relation = create_trades(trade_count, rng);
+    let values = relation.values.iter().map(Opening::compute_point).collect();
+    let points = Relation { values, products: relation.products.clone() };
+    let proof = prove(scheme, &context, &relation, rng).expect("the relation holds");
+    measure(&format!("{name} prove ({} B)", proof.0.len() / trade_count), trade_count, || {
+        prove(scheme, &context, &relation, rng)
+    });
+    for proof_count in [1, 15] {
+        measure(&format!("{name} verify {proof_count}"), trade_count * proof_count, || {
+            let mut batch = ProofBatch::new(scheme);
+            for _ in 0..proof_count {
+                batch.add(&context, &points, &proof).expect("the proof is well formed");
+            }
+            batch.verify(rng).expect("the proofs are valid");
+        });
+    }
+}
+
+fn measure_signatures(rng: &mut ChaCha20Rng) {
+    let keys: Vec<_> = (0..256).map(|_| SigningKey::from_secret(&Secret::generate(rng))).collect();
+    let digest = Digest(rng.random());
+    let items: Vec<_> = keys.iter().map(|key| (key.get_public_key(), key.sign(&digest))).collect();
+    measure("signature: sign", keys.len(), || keys.iter().map(|key| key.sign(&digest)).collect::<Vec<_>>());
+    measure("signature: verify", items.len(), || {
+        assert!(items.iter().all(|(key, signature)| key.verify(&digest, signature).is_ok()));
+    });
+    for (size, key_count) in [(1, 1), (2, 2), (5, 5), (11, 11), (64, 64), (64, 16), (256, 256)] {
+        measure(&format!("signature: batch of {size} under {key_count} keys, each"), size, || {
+            let mut batch = SignatureBatch::new();
+            for (key, signature) in items[..key_count].iter().cycle().take(size) {
+                batch.add(key, &digest, signature);
+            }
+            batch.verify(rng).expect("the signatures are valid");
+        });
+    }
+}
+
+fn measure_commitments(rng: &mut ChaCha20Rng) {
+    let openings: Vec<_> = (0..256).map(|_| Opening::new(rng.random(), Blinding::generate(rng))).collect();
+    let commit_all = || openings.iter().map(Opening::commit).collect::<Vec<_>>();
+    let commitments = commit_all();
+    measure("commitment: commit", openings.len(), commit_all);
+    measure("commitment: decompress", commitments.len(), || {
+        commitments.iter().map(|commitment| commitment.decompress()).collect::<Vec<_>>()
+    });
+    for size in [1, 2, 4, 8, 32, 256] {
+        measure(&format!("commitment: batch of {size} openings, each"), size, || {
+            let mut batch = OpeningBatch::new();
+            for (commitment, opening) in commitments.iter().zip(&openings).take(size) {
+                batch.add(commitment, opening);
+            }
+            batch.verify(rng).expect("the openings match");
+        });
+    }
+}
+
+fn measure_hashes(rng: &mut ChaCha20Rng) {
+    let leaves: Vec<_> = (0..1024).map(|_| Digest(rng.random())).collect();
+    measure("hash: one digest", leaves.len(), || leaves.iter().map(|leaf| hash("bench", leaf)).max());
+    measure("hash: long input, per KiB", leaves.len() / 32, || hash("bench", &leaves));
+    measure("hash: Merkle tree, per leaf", leaves.len(), || MerkleTree::new(leaves.clone()));
+    let secret = Secret::generate(rng);
+    measure("hash: derive_blinding", leaves.len(), || {
+        leaves.iter().map(|leaf| secret.derive_blinding("bench", leaf)).collect::<Vec<_>>()
+    });
+}
+
+fn main() {
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(1)
+        .use_current_thread()
+        .build_global()
+        .expect("no pool exists");
+    println!("{:<68}{:>12}{:>12}", format!("backend {}", get_backend_name()), "min µs", "median µs");
+    let rng = &mut ChaCha20Rng::seed_from_u64(1);
+    measure_hashes(rng);
+    measure_signatures(rng);
+    measure_commitments(rng);
+    for &scheme in ProofScheme::ALL {
+        for trade_count in [1, 3, 10, 20, 45] {
+            measure_proofs(scheme, trade_count, rng);
+        }
+    }
+}
