@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, Signature, impl_redacted_debug};
 use vireo_market::{Asset, MemberId};
 use vireo_protocol::{
-    PaymentAuthorization, Refusal,
+    PaymentAuthorization,
     wire::{Channel, Message},
 };
 
@@ -70,8 +70,6 @@ pub enum IssuerError {
     SupplyExceeded(Asset),
     #[error("invalid request: {0}")]
     Invalid(String),
-    #[error("the ledger refused the operation: {0}")]
-    Refused(Refusal),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -7,10 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_crypto::{Digest, PublicKey, Secret};
-use vireo_market::{Asset, Market};
+use vireo_market::{Asset, Market, MemberId};
 use vireo_protocol::{
     AssetId, BondChange, BondOperation, EncodedSubmission, Event, Genesis, Nullifier, PaymentAuthorization, PaymentKind,
-    Payout, Refusal, Signed, Stream, Submission, check_count, compute_payment_nullifier,
+    Payout, Signed, Stream, Submission, check_count, compute_payment_nullifier,
     limits::MAX_OUTPUTS_PER_PAYMENT,
     rpc::Cursor,
     wire::{Channel, Envelope, Outbox, encode},
@@ -25,6 +25,7 @@ use crate::{
 
 /// How long an attempt stays valid on ledger time. A new attempt follows once it has expired.
 const ATTEMPT_LIFETIME_MS: u64 = 30_000;
+const MAX_TOP_UP: u64 = 1 << 48;
 const MAX_PENDING_OPERATIONS: usize = 16_384;
 /// Attempts beyond this number wait, so that none expires in the queue for a worker thread.
 const MAX_ATTEMPTS_IN_FLIGHT: usize = 256;
@@ -121,11 +122,21 @@ impl IssuerCore {
         asset_id.ok_or_else(|| IssuerError::Invalid(format!("asset {asset} is not listed under this issuer")))
     }
 
-    fn create_payout(&self, member: &vireo_market::MemberId, notes: &[(Asset, u64)]) -> Result<PayoutDraft, IssuerError> {
+    fn create_payout(&self, member: &MemberId, notes: &[(Asset, u64)]) -> Result<PayoutDraft, IssuerError> {
         check_count("notes", notes.len(), 1, MAX_OUTPUTS_PER_PAYMENT).map_err(|error| IssuerError::Invalid(error.to_string()))?;
         let payee = self.market.get_member(member).ok_or_else(|| IssuerError::Invalid(format!("{member} is not a member")))?;
         let amounts = notes.iter().map(|(asset, amount)| Ok((self.get_own_asset_id(asset)?, *amount)));
         Ok(PayoutDraft { payee: payee.address, amounts: amounts.collect::<Result<_, _>>()? })
+    }
+
+    fn check_top_up(&self, amount: u64) -> Result<(), IssuerError> {
+        if self.genesis.bond_issuer != self.keys.get_account() {
+            return Err(IssuerError::Invalid("this issuer is not the genesis file's bond_issuer".to_owned()));
+        }
+        if !(1..=MAX_TOP_UP).contains(&amount) {
+            return Err(IssuerError::Invalid(format!("a top-up must be from 1 to {MAX_TOP_UP}, got {amount}")));
+        }
+        Ok(())
     }
 
     /// Returns `None` if the reply follows once the ledger has applied the issuance.
@@ -150,8 +161,7 @@ impl IssuerCore {
             None => {
                 match &issuance {
                     Issuance::Deposit { member, notes } => drop(self.create_payout(member, notes)?),
-                    Issuance::BondTopUp { .. } if self.genesis.bond_issuer == self.keys.get_account() => {}
-                    Issuance::BondTopUp { .. } => return Err(IssuerError::Invalid("this is not the bond issuer".to_owned())),
+                    Issuance::BondTopUp { amount, .. } => self.check_top_up(*amount)?,
                 }
                 self.book.check_supply(&issuance)?;
                 let entry = encode(&LogEntry::IssuanceV1 { operation_tag, issuance: issuance.clone() });
@@ -266,11 +276,6 @@ impl IssuerCore {
             }
             Event::BondChanged { nullifier, change: BondChange::TopUp(_), .. } => {
                 self.complete_operation(*nullifier, height, outbox);
-            }
-            Event::OperationRefused { nullifier, refusal: refusal @ Refusal::BondLimitExceeded, .. } => {
-                self.reply(nullifier, Err(IssuerError::Refused(*refusal)), outbox);
-                self.pending_operations.remove(nullifier);
-                self.attempt_expiries_ms.remove(nullifier);
             }
             _ => {}
         }

@@ -172,6 +172,8 @@ pub enum Event {
         digest: Digest,
         account: PublicKey,
         change: BondChange,
+        /// The agent that holds the collateral, which follows every change.
+        bond_issuer: PublicKey,
     },
     /// A payment or bond operation failed. It consumes `digest`, the signed digest, so a replay has no effect.
     ///
@@ -219,9 +221,10 @@ impl Event {
                 let payees = effects.payouts.iter().map(|payout| payout.owner);
                 payees.chain([effects.sender]).map(Stream::Account).collect()
             }
-            Self::BondChanged { account, .. } | Self::OperationRefused { account, .. } => {
-                vec![Stream::Account(*account)]
+            Self::BondChanged { account, bond_issuer, .. } => {
+                vec![Stream::Account(*account), Stream::Account(*bond_issuer)]
             }
+            Self::OperationRefused { account, .. } => vec![Stream::Account(*account)],
         };
         streams.sort_unstable();
         streams.dedup();

@@ -125,7 +125,7 @@ impl<'a, S: Storage> Transition<'a, S> {
                 self.spend_notes(&effects.spent_notes);
                 self.create_notes(effects.list_payout_notes().flat_map(|(_, notes)| notes));
             }
-            &Event::BondChanged { nullifier, digest, account, change } => {
+            &Event::BondChanged { nullifier, digest, account, change, .. } => {
                 self.consume_nullifier(nullifier);
                 self.consume_nullifier(Nullifier(digest.0));
                 let amount = match change {
