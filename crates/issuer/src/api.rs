@@ -14,8 +14,14 @@ pub const MAX_OPERATION_ID_BYTES: usize = 128;
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Issuance {
     /// Creates one note for each amount, in minor units.
-    Deposit { member: MemberId, notes: Vec<(Asset, u64)> },
-    BondTopUp { account: PublicKey, amount: u64 },
+    Deposit {
+        member: MemberId,
+        notes: Vec<(Asset, u64)>,
+    },
+    BondTopUp {
+        account: PublicKey,
+        amount: u64,
+    },
 }
 
 impl_redacted_debug!(Issuance);
@@ -52,9 +58,14 @@ impl_redacted_debug!(Supply);
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum IssuerReply {
     /// The issuance is final at `height`.
-    Issued { height: u64 },
+    Issued {
+        height: u64,
+    },
     /// Complete up to at least `height`.
-    Supply { height: u64, assets: Vec<(Asset, Supply)> },
+    Supply {
+        height: u64,
+        assets: Vec<(Asset, Supply)>,
+    },
     Countersigned(Signature),
 }
 

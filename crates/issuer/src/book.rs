@@ -40,7 +40,8 @@ impl Book {
     }
 
     pub fn list_pending(&self) -> impl Iterator<Item = Nullifier> {
-        let pending = self.operations.iter().filter(|(_, (_, progress))| matches!(progress, Progress::Pending(_)));
+        let pending =
+            self.operations.iter().filter(|(_, (_, progress))| matches!(progress, Progress::Pending(_)));
         pending.map(|(nullifier, _)| *nullifier)
     }
 
@@ -54,7 +55,8 @@ impl Book {
         for (asset, amount) in list_notes(issuance) {
             let outstanding = outstanding_amounts.entry(asset).or_insert_with(|| {
                 let supply = self.supplies.get(asset).copied().unwrap_or_default();
-                supply.deposited.saturating_sub(supply.withdrawn) + self.pending_amounts.get(asset).unwrap_or(&0)
+                supply.deposited.saturating_sub(supply.withdrawn)
+                    + self.pending_amounts.get(asset).unwrap_or(&0)
             });
             *outstanding += u128::from(*amount);
             if *outstanding > MAX_AMOUNT.into() {
@@ -68,7 +70,8 @@ impl Book {
         for (asset, amount) in list_notes(&issuance) {
             *self.pending_amounts.entry(asset.clone()).or_default() += u128::from(*amount);
         }
-        self.operations.insert(nullifier, (Some(compute_issuance_digest(&issuance)), Progress::Pending(issuance)));
+        self.operations
+            .insert(nullifier, (Some(compute_issuance_digest(&issuance)), Progress::Pending(issuance)));
     }
 
     pub fn record_applied(&mut self, nullifier: Nullifier, height: u64) {

@@ -45,8 +45,13 @@ pub struct IssuerClient {
 }
 
 impl IssuerClient {
-    pub async fn connect(operator_key: SigningKey, issuer: PublicKey, address: String) -> Result<Self, IssuerClientError> {
-        let config = EndpointConfig { addresses: [(issuer, address)].into(), ..EndpointConfig::new(operator_key) };
+    pub async fn connect(
+        operator_key: SigningKey,
+        issuer: PublicKey,
+        address: String,
+    ) -> Result<Self, IssuerClientError> {
+        let config =
+            EndpointConfig { addresses: [(issuer, address)].into(), ..EndpointConfig::new(operator_key) };
         let (endpoint, mut events) = Endpoint::start(config).await?;
         let reply_senders = ReplySenders::default();
         let dispatcher_senders = reply_senders.clone();
@@ -54,7 +59,8 @@ impl IssuerClient {
             while let Some(event) = events.recv().await {
                 if let TransportEvent::Message(envelope) = event
                     && let Ok(IssuerResponse { request_id, result }) = envelope.decode()
-                    && let Some(sender) = dispatcher_senders.lock().expect("no holder panics").get(&request_id)
+                    && let Some(sender) =
+                        dispatcher_senders.lock().expect("no holder panics").get(&request_id)
                 {
                     let _ = sender.try_send(result);
                 }
@@ -66,12 +72,22 @@ impl IssuerClient {
     }
 
     /// Creates one note for each amount, and returns the height at which the deposit is final.
-    pub async fn deposit(&self, deposit_id: &str, member: &MemberId, notes: Vec<(Asset, u64)>) -> Result<u64, IssuerClientError> {
+    pub async fn deposit(
+        &self,
+        deposit_id: &str,
+        member: &MemberId,
+        notes: Vec<(Asset, u64)>,
+    ) -> Result<u64, IssuerClientError> {
         self.issue(deposit_id, Issuance::Deposit { member: member.clone(), notes }).await
     }
 
     /// Returns the height at which the top-up is final.
-    pub async fn top_up_bond(&self, operation_id: &str, account: PublicKey, amount: u64) -> Result<u64, IssuerClientError> {
+    pub async fn top_up_bond(
+        &self,
+        operation_id: &str,
+        account: PublicKey,
+        amount: u64,
+    ) -> Result<u64, IssuerClientError> {
         self.issue(operation_id, Issuance::BondTopUp { account, amount }).await
     }
 

@@ -9,8 +9,8 @@ use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_market::{Asset, Market, MemberId};
 use vireo_protocol::{
-    AssetId, BondChange, BondOperation, EncodedSubmission, Event, Genesis, Nullifier, PaymentAuthorization, PaymentKind,
-    Payout, Signed, Stream, Submission, check_count, compute_payment_nullifier,
+    AssetId, BondChange, BondOperation, EncodedSubmission, Event, Genesis, Nullifier, PaymentAuthorization,
+    PaymentKind, Payout, Signed, Stream, Submission, check_count, compute_payment_nullifier,
     limits::MAX_OUTPUTS_PER_PAYMENT,
     rpc::Cursor,
     wire::{Channel, Envelope, Outbox, encode},
@@ -19,7 +19,9 @@ use vireo_prover::{AccountKeys, Funding, PaymentDraft, PayoutDraft, create_payme
 use vireo_runtime::{Core, Effects, Input, Priority};
 
 use crate::{
-    api::{Issuance, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, MAX_OPERATION_ID_BYTES},
+    api::{
+        Issuance, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, MAX_OPERATION_ID_BYTES,
+    },
     book::{Book, Progress},
 };
 
@@ -101,7 +103,9 @@ impl IssuerCore {
     fn compute_nullifier(&self, operation_tag: Digest, issuance: &Issuance) -> Nullifier {
         let network_id = self.genesis.get_network_id();
         match *issuance {
-            Issuance::Deposit { .. } => compute_payment_nullifier(network_id, &self.keys.get_account(), &operation_tag),
+            Issuance::Deposit { .. } => {
+                compute_payment_nullifier(network_id, &self.keys.get_account(), &operation_tag)
+            }
             Issuance::BondTopUp { account, amount } => {
                 BondOperation { account, change: BondChange::TopUp(amount), operation_tag, expiry_ms: 0 }
                     .compute_nullifier(network_id)
@@ -117,14 +121,19 @@ impl IssuerCore {
 
     /// Returns the id of `asset` if this issuer issues it.
     fn get_own_asset_id(&self, asset: &Asset) -> Result<AssetId, IssuerError> {
-        let is_own = |id: &AssetId| self.genesis.issuers.get(id.get_issuer_index()) == Some(&self.keys.get_account());
+        let is_own =
+            |id: &AssetId| self.genesis.issuers.get(id.get_issuer_index()) == Some(&self.keys.get_account());
         let asset_id = self.market.get_asset_id(asset).filter(is_own);
         asset_id.ok_or_else(|| IssuerError::Invalid(format!("asset {asset} is not listed under this issuer")))
     }
 
     fn create_payout(&self, member: &MemberId, notes: &[(Asset, u64)]) -> Result<PayoutDraft, IssuerError> {
-        check_count("notes", notes.len(), 1, MAX_OUTPUTS_PER_PAYMENT).map_err(|error| IssuerError::Invalid(error.to_string()))?;
-        let payee = self.market.get_member(member).ok_or_else(|| IssuerError::Invalid(format!("{member} is not a member")))?;
+        check_count("notes", notes.len(), 1, MAX_OUTPUTS_PER_PAYMENT)
+            .map_err(|error| IssuerError::Invalid(error.to_string()))?;
+        let payee = self
+            .market
+            .get_member(member)
+            .ok_or_else(|| IssuerError::Invalid(format!("{member} is not a member")))?;
         let amounts = notes.iter().map(|(asset, amount)| Ok((self.get_own_asset_id(asset)?, *amount)));
         Ok(PayoutDraft { payee: payee.address, amounts: amounts.collect::<Result<_, _>>()? })
     }
@@ -134,7 +143,9 @@ impl IssuerCore {
             return Err(IssuerError::Invalid("this issuer is not the genesis file's bond_issuer".to_owned()));
         }
         if !(1..=MAX_TOP_UP).contains(&amount) {
-            return Err(IssuerError::Invalid(format!("a top-up must be from 1 to {MAX_TOP_UP}, got {amount}")));
+            return Err(IssuerError::Invalid(format!(
+                "a top-up must be from 1 to {MAX_TOP_UP}, got {amount}"
+            )));
         }
         Ok(())
     }
@@ -181,21 +192,30 @@ impl IssuerCore {
         }
         (payout.outputs.iter().zip(openings))
             .map(|(output, opening)| {
-                let asset = self.market.get_asset(&output.asset).filter(|_| opening.commit() == output.commitment)?;
+                let asset =
+                    self.market.get_asset(&output.asset).filter(|_| opening.commit() == output.commitment)?;
                 Some((asset.clone(), opening.get_amount()?))
             })
             .collect()
     }
 
-    fn countersign(&self, caller: &PublicKey, payment: &PaymentAuthorization) -> Result<IssuerReply, IssuerError> {
+    fn countersign(
+        &self,
+        caller: &PublicKey,
+        payment: &PaymentAuthorization,
+    ) -> Result<IssuerReply, IssuerError> {
         if self.market.get_member_by_account(&payment.sender).is_none_or(|member| member.gateway != *caller) {
             return Err(IssuerError::Unauthorized);
         }
         let payout = payment.payouts.first().filter(|_| payment.kind == PaymentKind::Withdrawal);
         if payout.and_then(|payout| self.open_withdrawal(payout)).is_none() {
-            return Err(IssuerError::Invalid("the payment is not a withdrawal that this issuer can open".to_owned()));
+            return Err(IssuerError::Invalid(
+                "the payment is not a withdrawal that this issuer can open".to_owned(),
+            ));
         }
-        Ok(IssuerReply::Countersigned(self.keys.signing_key.sign(&payment.compute_digest(self.genesis.get_network_id()))))
+        Ok(IssuerReply::Countersigned(
+            self.keys.signing_key.sign(&payment.compute_digest(self.genesis.get_network_id())),
+        ))
     }
 
     fn handle_request(&mut self, envelope: &Envelope, effects: &mut Effects<Completion>) {
@@ -204,7 +224,9 @@ impl IssuerCore {
             (IssuerCall::Countersign(payment), _) => self.countersign(&envelope.peer, &payment).map(Some),
             _ if envelope.peer != self.operator => Err(IssuerError::Unauthorized),
             (_, None) => Err(IssuerError::Busy),
-            (IssuerCall::GetSupply, Some(height)) => Ok(Some(IssuerReply::Supply { height, assets: self.book.list_supplies() })),
+            (IssuerCall::GetSupply, Some(height)) => {
+                Ok(Some(IssuerReply::Supply { height, assets: self.book.list_supplies() }))
+            }
             (IssuerCall::Issue { operation_id, issuance }, _) => {
                 self.issue((envelope.peer, request_id), operation_id, issuance, effects)
             }
@@ -220,11 +242,14 @@ impl IssuerCore {
         else {
             return;
         };
-        let (operation_tag, expiry_ms) = (operation.operation_tag, self.ledger.estimate_ledger_time_ms(now_ms) + ATTEMPT_LIFETIME_MS);
+        let (operation_tag, expiry_ms) =
+            (operation.operation_tag, self.ledger.estimate_ledger_time_ms(now_ms) + ATTEMPT_LIFETIME_MS);
         match issuance {
             &Issuance::BondTopUp { account, amount } => {
-                let body = BondOperation { account, change: BondChange::TopUp(amount), operation_tag, expiry_ms };
-                let signature = self.keys.signing_key.sign(&body.compute_digest(self.genesis.get_network_id()));
+                let body =
+                    BondOperation { account, change: BondChange::TopUp(amount), operation_tag, expiry_ms };
+                let signature =
+                    self.keys.signing_key.sign(&body.compute_digest(self.genesis.get_network_id()));
                 let submission = EncodedSubmission::new(&Submission::Bond(Signed { body, signature }));
                 self.ledger.submit(now_ms, submission, &mut effects.outbox);
             }
@@ -240,9 +265,11 @@ impl IssuerCore {
                     payouts: vec![payout],
                     expiry_ms,
                 };
-                let (keys, genesis, mut rng) = (self.keys.clone(), self.genesis.clone(), ChaCha12Rng::from_rng(&mut self.rng));
+                let (keys, genesis, mut rng) =
+                    (self.keys.clone(), self.genesis.clone(), ChaCha12Rng::from_rng(&mut self.rng));
                 effects.spawn_job(Priority::Normal, move || {
-                    let payment = create_payment(&keys, &genesis, draft, &mut rng).expect("a deposit's amounts are in range");
+                    let payment = create_payment(&keys, &genesis, draft, &mut rng)
+                        .expect("a deposit's amounts are in range");
                     Completion::Signed(EncodedSubmission::new(&Submission::Payment(payment)))
                 });
             }
@@ -251,7 +278,9 @@ impl IssuerCore {
     }
 
     fn reply(&self, nullifier: &Nullifier, result: Result<IssuerReply, IssuerError>, outbox: &mut Outbox) {
-        if let Some((caller, request_id)) = self.pending_operations.get(nullifier).and_then(|operation| operation.caller) {
+        if let Some((caller, request_id)) =
+            self.pending_operations.get(nullifier).and_then(|operation| operation.caller)
+        {
             outbox.send(caller, &IssuerResponse { request_id, result });
         }
     }
@@ -284,10 +313,14 @@ impl IssuerCore {
     fn handle_updates(&mut self, updates: Vec<LedgerUpdate>, outbox: &mut Outbox) {
         for update in updates {
             match update {
-                LedgerUpdate::Receipt { receipt, .. } => self.handle_event(receipt.get_event(), receipt.get_header().height, outbox),
+                LedgerUpdate::Receipt { receipt, .. } => {
+                    self.handle_event(receipt.get_event(), receipt.get_header().height, outbox)
+                }
                 LedgerUpdate::Complete(header) => {
                     self.complete_height = Some(header.height);
-                    let expired = self.attempt_expiries_ms.extract_if(.., |_, expiry_ms| *expiry_ms <= header.ledger_time_ms);
+                    let expired = self
+                        .attempt_expiries_ms
+                        .extract_if(.., |_, expiry_ms| *expiry_ms <= header.ledger_time_ms);
                     self.queue.extend(expired.map(|(nullifier, _)| nullifier));
                 }
                 LedgerUpdate::Submission { .. } | LedgerUpdate::Read { .. } => {}
@@ -309,7 +342,9 @@ impl Core for IssuerCore {
             Input::Connected(_) => {}
             Input::Disconnected(peer) => self.ledger.handle_disconnect(now_ms, &peer),
             Input::Completed(Completion::Logged(nullifier)) => self.queue.push(nullifier),
-            Input::Completed(Completion::Signed(submission)) => drop(self.ledger.submit(now_ms, submission, &mut effects.outbox)),
+            Input::Completed(Completion::Signed(submission)) => {
+                drop(self.ledger.submit(now_ms, submission, &mut effects.outbox))
+            }
         }
     }
 
