@@ -343,7 +343,7 @@ impl Core for IssuerCore {
             Input::Disconnected(peer) => self.ledger.handle_disconnect(now_ms, &peer),
             Input::Completed(Completion::Logged(nullifier)) => self.queue.push(nullifier),
             Input::Completed(Completion::Signed(submission)) => {
-                drop(self.ledger.submit(now_ms, submission, &mut effects.outbox))
+                self.ledger.submit(now_ms, submission, &mut effects.outbox);
             }
         }
     }

@@ -220,7 +220,7 @@ impl<'a, S: Storage> Executor<'a, S> {
         };
         let is_signed_by_issuer = matches!(change, BondChange::TopUp(_));
         let operation = Operation { nullifier, digest, account, expiry_ms, is_signed_by_issuer };
-        let bond_issuer = self.ledger.genesis.bond_issuer;
+        let bond_issuer = self.transition.ledger.genesis.bond_issuer;
         self.execute_operation(operation, refusal, || Event::BondChanged {
             nullifier,
             digest,
