@@ -17,6 +17,6 @@ mod writer;
 
 pub use error::InputError;
 pub use generator::{GeneratorError, GeneratorOptions, generate_workload};
-pub use model::{Holding, Member, Order, OrderLine, Quote, Role, Workload};
+pub use model::{Holding, Member, Order, OrderLine, Quote, Workload};
 pub use scenario::{ChallengeFlood, Committee, FalseClaims, Fault, FaultAction, Scenario};
 pub use writer::WriteError;

@@ -5,7 +5,7 @@
 
 use std::{path::Path, sync::Arc};
 
-use vireo_market::{Asset, Instrument, MemberId};
+use vireo_market::{Asset, Instrument, MemberId, MemberRole};
 use vireo_protocol::{Mode, Side};
 
 use crate::{InputError, Scenario, order_files, reference_files::ReferenceData, scenario, table::Keyword};
@@ -50,16 +50,10 @@ impl Workload {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     pub id: MemberId,
-    pub role: Role,
+    pub role: MemberRole,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Dealer,
-    Client,
-}
-
-impl Keyword for Role {
+impl Keyword for MemberRole {
     const ALL: &[Self] = &[Self::Dealer, Self::Client];
 
     fn get_keyword(self) -> &'static str {

@@ -2,10 +2,10 @@
 
 use std::path::Path;
 
-use vireo_market::{Date, Instrument};
+use vireo_market::{Date, Instrument, MemberRole};
 
 use crate::{
-    InputError, Order, OrderLine, Role,
+    InputError, Order, OrderLine,
     id_index::IdIndex,
     limits::{MAX_LINES_PER_ORDER, MAX_ORDERS, MAX_QUOTES_PER_ORDER, MAX_TIME_MS},
     model::LineQuote,
@@ -91,7 +91,7 @@ impl OrderLoader<'_> {
     /// Returns the index of the row's order, after checking that the row agrees with the order's other rows.
     fn find_or_add_order(&mut self, row: &Row<'_>) -> Result<usize, InputError> {
         let time_ms = row.parse_integer(TIME_MS, 0..=MAX_TIME_MS)?;
-        let client_index = self.reference_data.resolve_member(row, CLIENT_ID, Role::Client)?;
+        let client_index = self.reference_data.resolve_member(row, CLIENT_ID, MemberRole::Client)?;
         let mode = row.parse_keyword(MODE)?;
         let path_count = row.parse_integer(PATH_COUNT, 1..=2)? as u8;
         let Some(order_index) = self.order_ids.get_exact_index(row.get_cell(ORDER_ID)) else {
@@ -195,7 +195,7 @@ impl OrderLoader<'_> {
             )
         })?;
         let instrument: &Instrument = &self.reference_data.instruments[line.instrument_index as usize];
-        let dealer_index = self.reference_data.resolve_member(row, DEALER_ID, Role::Dealer)?;
+        let dealer_index = self.reference_data.resolve_member(row, DEALER_ID, MemberRole::Dealer)?;
         let price = row.parse_number(PRICE, |text| instrument.parse_price(text))?;
         instrument.compute_cash(line.quantity, price, self.settlement_date).map_err(|error| {
             row.create_value_error(PRICE, format_args!("cannot compute the cash amount: {error}"))

@@ -7,11 +7,11 @@ use std::{
 
 use vireo_market::{
     Asset, BondInstrument, CouponFrequency, CouponRate, Currency, DayCount, Instrument, InstrumentError,
-    InstrumentKind, MAX_AMOUNT, parse_amount,
+    InstrumentKind, MAX_AMOUNT, MemberRole, parse_amount,
 };
 
 use crate::{
-    Holding, InputError, Member, Role,
+    Holding, InputError, Member,
     id_index::IdIndex,
     limits::{MAX_HOLDINGS, MAX_INSTRUMENTS, MAX_MEMBERS},
     table::{Column, ColumnKind, Keyword, Row, Table},
@@ -133,7 +133,7 @@ impl ReferenceData {
         &self,
         row: &Row<'_>,
         column: Column,
-        expected_role: Role,
+        expected_role: MemberRole,
     ) -> Result<u32, InputError> {
         let member_index = self.member_ids.resolve_id(row, column)?;
         if self.members[member_index as usize].role != expected_role {

@@ -11,9 +11,10 @@ mod order_flow;
 
 pub use options::{GeneratorError, GeneratorOptions};
 use rand::{SeedableRng, rngs::ChaCha8Rng};
+use vireo_market::MemberRole;
 
 use self::{funding::Funding, listing::create_listings, order_flow::OrderFlow};
-use crate::{Member, Role, Scenario, Workload, limits::MAX_HOLDINGS};
+use crate::{Member, Scenario, Workload, limits::MAX_HOLDINGS};
 
 const SETTLEMENT_DATE: jiff::civil::Date = jiff::civil::date(2027, 1, 29);
 
@@ -21,8 +22,10 @@ const SETTLEMENT_DATE: jiff::civil::Date = jiff::civil::date(2027, 1, 29);
 pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, GeneratorError> {
     options.validate()?;
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
-    let dealers = (1..=options.dealers).map(|number| create_member(format!("D{number:03}"), Role::Dealer));
-    let clients = (1..=options.clients).map(|number| create_member(format!("C{number:05}"), Role::Client));
+    let dealers =
+        (1..=options.dealers).map(|number| create_member(format!("D{number:03}"), MemberRole::Dealer));
+    let clients =
+        (1..=options.clients).map(|number| create_member(format!("C{number:05}"), MemberRole::Client));
     let members: Vec<_> = dealers.chain(clients).collect();
     let listings = create_listings(options.instruments, &mut rng);
     let mut funding = Funding::new(members.len(), &listings);
@@ -45,6 +48,6 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Generat
     Ok(Workload { scenario, members, instruments, holdings, orders })
 }
 
-fn create_member(id: String, role: Role) -> Member {
+fn create_member(id: String, role: MemberRole) -> Member {
     Member { id: id.parse().expect("a letter and digits form a valid member_id"), role }
 }
