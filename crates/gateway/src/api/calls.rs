@@ -1,0 +1,136 @@
+//! The calls of the member API and their replies.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
+use vireo_market::{Asset, InstrumentId, MemberId};
+use vireo_protocol::{
+    BondBalance, Mode, Nullifier, Receipt, Side, VenueId, VenueStatus,
+    wire::{Channel, Message},
+};
+
+use super::{ApiError, Balances, EventBatch, EventPoll, LedgerPosition, OrderStatus, QuoteState};
+
+/// The length limit of an order id, a payment id and an operation id.
+pub const MAX_ID_BYTES: usize = 128;
+pub const MAX_CALLS_PER_MESSAGE: usize = 256;
+pub const MAX_RECEIPTS_PER_CALL: u32 = 1024;
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewOrderLine {
+    pub instrument: InstrumentId,
+    pub side: Side,
+    pub quantity: u64,
+    pub limit_price: Option<u64>,
+}
+
+impl_redacted_debug!(NewOrderLine);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewOrder {
+    /// Unique for the member. One id gives at most one trade.
+    pub order_id: String,
+    /// Free text that the dealers see, of at most [`vireo_market::MAX_REFERENCE_BYTES`].
+    pub reference: String,
+    pub lines: Vec<NewOrderLine>,
+    pub dealers: Vec<MemberId>,
+    pub mode: Mode,
+    /// 1, or 2 to send each attempt to two venues at once.
+    pub path_count: u8,
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PaymentAction {
+    /// Creates a note for each of `amounts`. The gateway also splits notes by itself.
+    Split {
+        amounts: Vec<u64>,
+    },
+    Transfer {
+        payee: MemberId,
+        amount: u64,
+    },
+    Withdraw {
+        amount: u64,
+    },
+}
+
+impl_redacted_debug!(PaymentAction);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewPayment {
+    /// Unique for the member. One id gives at most one payment.
+    pub payment_id: String,
+    pub asset: Asset,
+    pub action: PaymentAction,
+}
+
+/// [`super::GatewayClient`] has a documented method for each call.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Call {
+    SubmitOrder { member: MemberId, order: NewOrder },
+    GetOrder { member: MemberId, order_id: String },
+    Quote { member: MemberId, request_id: Digest, prices: Vec<u64> },
+    Decline { member: MemberId, request_id: Digest },
+    GetBalances { member: MemberId, min_height: u64 },
+    SubmitPayment { member: MemberId, payment: NewPayment },
+    ListReceipts { member: MemberId, first_sequence: u64, max_count: u32 },
+    Challenge { claims: Vec<Nullifier> },
+    WithdrawBond { operation_id: String, amount: u64 },
+    GetBond { account: PublicKey, min_height: u64 },
+    GetVenue { venue: VenueId, min_height: u64 },
+    PollEvents(EventPoll),
+}
+
+impl_redacted_debug!(Call);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderReport {
+    pub status: OrderStatus,
+    /// The receipt of the latest ledger event of the order's trade.
+    pub receipt: Option<Arc<Receipt>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BondReport {
+    pub position: LedgerPosition,
+    pub balance: BondBalance,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VenueReport {
+    pub position: LedgerPosition,
+    pub bond: BondBalance,
+    pub status: VenueStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    Order(OrderReport),
+    Quote(QuoteState),
+    Balances(Balances),
+    /// The receipt of a payment or of a bond withdrawal.
+    Receipt(Arc<Receipt>),
+    Receipts(Vec<Arc<Receipt>>),
+    /// Eleven settlement nodes have stored the challenges.
+    ChallengesStored,
+    Bond(BondReport),
+    Venue(VenueReport),
+    Events(EventBatch),
+}
+
+/// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id that the caller chooses.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GatewayRequest(pub Vec<(u64, Call)>);
+
+impl Message for GatewayRequest {
+    const CHANNEL: Channel = Channel::GatewayRequest;
+}
+
+/// Replies in any order, each with the id of its call. A repeated call may be answered once or repeatedly.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GatewayResponse(pub Vec<(u64, Result<Reply, ApiError>)>);
+
+impl Message for GatewayResponse {
+    const CHANNEL: Channel = Channel::GatewayResponse;
+}

@@ -1,0 +1,279 @@
+//! The typed asynchronous client of one gateway.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use tokio::sync::{mpsc, oneshot};
+use vireo_crypto::{Digest, PublicKey, SigningKey};
+use vireo_market::MemberId;
+use vireo_protocol::{Nullifier, Receipt, VenueId};
+use vireo_transport::{Endpoint, EndpointConfig};
+
+use super::{
+    ApiError, Balances, BondReport, Call, ErrorCode, EventKind, EventPoll, MemberEvent, NewOrder, NewPayment,
+    OrderReport, QuoteState, Reply, StreamItem, VenueReport,
+    connection::{Command, Connection},
+};
+
+const MAX_QUEUED_CALLS: usize = 4096;
+const MAX_QUEUED_EVENTS: usize = 16_384;
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// One of the `api_keys` or `operator_keys` of the gateway's members file. A gateway keeps one connection
+    /// for each key, so two clients that run at once need two keys.
+    pub api_key: SigningKey,
+    /// The gateway's node key.
+    pub gateway: PublicKey,
+    /// The gateway's `host:port`.
+    pub address: String,
+    /// How long a call is repeated before it fails with [`ErrorCode::Timeout`].
+    pub call_timeout: Duration,
+}
+
+impl ClientConfig {
+    pub fn new(api_key: SigningKey, gateway: PublicKey, address: String) -> Self {
+        Self { api_key, gateway, address, call_timeout: Duration::from_secs(600) }
+    }
+}
+
+/// The submitted orders that have no final status yet, while an [`EventStream`] exists.
+type OpenOrders = Option<HashMap<(MemberId, String), NewOrder>>;
+
+/// Clones share one connection, on which concurrent calls are pipelined and batched.
+///
+/// The client dials when it first needs to, reconnects by itself, and repeats each call until it has a reply.
+#[derive(Clone)]
+pub struct GatewayClient {
+    commands: mpsc::Sender<Command>,
+    call_timeout: Duration,
+    open_orders: Arc<Mutex<OpenOrders>>,
+}
+
+/// Sends a call and returns the value of the expected variant of [`Reply`].
+macro_rules! call {
+    ($client:expr, $call:expr, $pattern:pat => $value:expr) => {
+        match $client.send_call($call).await? {
+            $pattern => Ok($value),
+            _ => Err(ApiError::new(ErrorCode::InvalidArgument, "the reply does not match its call")),
+        }
+    };
+}
+
+impl GatewayClient {
+    /// Starts the client on the current Tokio runtime.
+    pub async fn start(config: ClientConfig) -> anyhow::Result<Self> {
+        let mut endpoint_config = EndpointConfig::new(config.api_key);
+        endpoint_config.addresses = [(config.gateway, config.address)].into_iter().collect();
+        endpoint_config.trusted_peers.insert(config.gateway);
+        let (endpoint, events) = Endpoint::start(endpoint_config).await?;
+        let (commands, command_receiver) = mpsc::channel(MAX_QUEUED_CALLS);
+        tokio::spawn(Connection::new(endpoint, config.gateway).run(command_receiver, events));
+        Ok(Self { commands, call_timeout: config.call_timeout, open_orders: Arc::default() })
+    }
+
+    pub async fn send_call(&self, call: Call) -> Result<Reply, ApiError> {
+        let (reply_sender, reply) = oneshot::channel();
+        let exchange = async {
+            self.commands.send(Command { call, reply_sender }).await.ok()?;
+            reply.await.ok()
+        };
+        tokio::time::timeout(self.call_timeout, exchange).await.ok().flatten().unwrap_or_else(|| {
+            Err(ApiError::new(ErrorCode::Timeout, format!("no reply within {:?}", self.call_timeout)))
+        })
+    }
+
+    /// Returns once the order is durable. A duplicate returns the original's status, and an order that reuses
+    /// an id with other arguments fails with [`ErrorCode::Conflict`]. Later states arrive as events.
+    pub async fn submit_order(&self, member: MemberId, order: NewOrder) -> Result<OrderReport, ApiError> {
+        let key = (member.clone(), order.order_id.clone());
+        let mut is_first_call = false;
+        self.update_open_orders(|orders| {
+            is_first_call = !orders.contains_key(&key);
+            orders.entry(key.clone()).or_insert_with(|| order.clone());
+        });
+        let report = self.send_order(member, order).await;
+        let is_finished = match &report {
+            Ok(report) => report.status.is_final(),
+            Err(error) => error.code != ErrorCode::Timeout,
+        };
+        if is_first_call && is_finished {
+            self.update_open_orders(|orders| drop(orders.remove(&key)));
+        }
+        report
+    }
+
+    pub async fn get_order(&self, member: MemberId, order_id: String) -> Result<OrderReport, ApiError> {
+        call!(self, Call::GetOrder { member, order_id }, Reply::Order(report) => report)
+    }
+
+    /// Answers a request with a price for each line. The gateway declines if the dealer cannot fund the quote.
+    /// A request takes one answer, and [`ErrorCode::NotFound`] means that it has expired.
+    pub async fn submit_quote(
+        &self,
+        member: MemberId,
+        request_id: Digest,
+        prices: Vec<u64>,
+    ) -> Result<QuoteState, ApiError> {
+        call!(self, Call::Quote { member, request_id, prices }, Reply::Quote(state) => state)
+    }
+
+    pub async fn decline_request(
+        &self,
+        member: MemberId,
+        request_id: Digest,
+    ) -> Result<QuoteState, ApiError> {
+        call!(self, Call::Decline { member, request_id }, Reply::Quote(state) => state)
+    }
+
+    /// Returns once the balances are certified complete at `min_height` or later.
+    pub async fn get_balances(&self, member: MemberId, min_height: u64) -> Result<Balances, ApiError> {
+        call!(self, Call::GetBalances { member, min_height }, Reply::Balances(balances) => balances)
+    }
+
+    /// Returns once the split, transfer or withdrawal is final.
+    pub async fn submit_payment(
+        &self,
+        member: MemberId,
+        payment: NewPayment,
+    ) -> Result<Arc<Receipt>, ApiError> {
+        call!(self, Call::SubmitPayment { member, payment }, Reply::Receipt(receipt) => receipt)
+    }
+
+    /// Returns consecutive receipts of the member's account from the zero-based `first_sequence` on. The list
+    /// is empty only if there is none.
+    pub async fn list_receipts(
+        &self,
+        member: MemberId,
+        first_sequence: u64,
+        max_count: u32,
+    ) -> Result<Vec<Arc<Receipt>>, ApiError> {
+        call!(self, Call::ListReceipts { member, first_sequence, max_count }, Reply::Receipts(list) => list)
+    }
+
+    /// Challenges any claims from the gateway's bond account, and returns once the ledger has stored the
+    /// challenges. It needs an operator key.
+    pub async fn challenge_claims(&self, claims: Vec<Nullifier>) -> Result<(), ApiError> {
+        call!(self, Call::Challenge { claims }, Reply::ChallengesStored => ())
+    }
+
+    /// Withdraws from the gateway's bond account, and returns once that is final. It needs an operator key.
+    pub async fn withdraw_bond(&self, operation_id: String, amount: u64) -> Result<Arc<Receipt>, ApiError> {
+        call!(self, Call::WithdrawBond { operation_id, amount }, Reply::Receipt(receipt) => receipt)
+    }
+
+    /// Reads any bond account from certified state. A gateway's bond account is its node key.
+    pub async fn get_bond(&self, account: PublicKey, min_height: u64) -> Result<BondReport, ApiError> {
+        call!(self, Call::GetBond { account, min_height }, Reply::Bond(report) => report)
+    }
+
+    pub async fn get_venue(&self, venue: VenueId, min_height: u64) -> Result<VenueReport, ApiError> {
+        call!(self, Call::GetVenue { venue, min_height }, Reply::Venue(report) => report)
+    }
+
+    /// Returns the events of every member for which the key may act, from the oldest that the gateway retains.
+    /// Call it once, before submitting orders.
+    pub fn subscribe_events(&self, with_receipts: bool) -> EventStream {
+        self.lock_open_orders().get_or_insert_default();
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let client = self.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                Err(error) = client.forward_events(with_receipts, &sender) => drop(sender.send(Err(error)).await),
+                () = sender.closed() => {}
+            }
+            *client.lock_open_orders() = None;
+        });
+        EventStream(receiver)
+    }
+
+    async fn send_order(&self, member: MemberId, order: NewOrder) -> Result<OrderReport, ApiError> {
+        call!(self, Call::SubmitOrder { member, order }, Reply::Order(report) => report)
+    }
+
+    fn lock_open_orders(&self) -> std::sync::MutexGuard<'_, OpenOrders> {
+        self.open_orders.lock().expect("no holder of the lock panics")
+    }
+
+    fn update_open_orders(&self, update: impl FnOnce(&mut HashMap<(MemberId, String), NewOrder>)) {
+        self.lock_open_orders().as_mut().map(update);
+    }
+
+    async fn forward_events(&self, with_receipts: bool, sender: &ItemSender) -> Result<(), ApiError> {
+        let (mut cursor, mut certificates) = (None, BTreeMap::new());
+        loop {
+            let poll =
+                EventPoll { cursor, with_receipts, cached_heights: certificates.keys().copied().collect() };
+            let batch =
+                match async { call!(self, Call::PollEvents(poll), Reply::Events(batch) => batch) }.await {
+                    Err(ApiError { code: ErrorCode::Timeout, .. }) => continue,
+                    batch => batch?,
+                };
+            cursor = Some(batch.next_cursor);
+            let is_reset = batch.is_reset;
+            if is_reset {
+                drop(sender.send(Ok(StreamItem::Reset)).await);
+            }
+            for event in batch.unpack_events(&mut certificates) {
+                self.forward_event(event, sender).await;
+            }
+            if is_reset {
+                self.resubmit_open_orders(sender).await;
+            }
+        }
+    }
+
+    async fn forward_event(&self, event: MemberEvent, sender: &ItemSender) {
+        if let EventKind::Order(status) = &event.kind
+            && status.is_final()
+        {
+            self.update_open_orders(|orders| {
+                drop(orders.remove(&(event.member.clone(), status.order_id.clone())))
+            });
+        }
+        drop(sender.send(Ok(StreamItem::Event(event))).await);
+    }
+
+    /// Submits each open order again, which also restores it at a gateway that has lost its disk.
+    async fn resubmit_open_orders(&self, sender: &ItemSender) {
+        let open_orders = self.lock_open_orders().clone().unwrap_or_default();
+        let mut tasks = tokio::task::JoinSet::new();
+        for ((member, _), order) in open_orders {
+            let client = self.clone();
+            tasks.spawn(async move {
+                loop {
+                    match client.send_order(member.clone(), order.clone()).await {
+                        Err(ApiError { retry_after_ms: Some(delay_ms), .. }) => {
+                            tokio::time::sleep(Duration::from_millis(delay_ms.into())).await;
+                        }
+                        report => return (member, report),
+                    }
+                }
+            });
+        }
+        while let Some(result) = tasks.join_next().await {
+            if let Ok((member, Ok(OrderReport { status, receipt }))) = result {
+                self.forward_event(MemberEvent { member, kind: EventKind::Order(status), receipt }, sender)
+                    .await;
+            }
+        }
+    }
+}
+
+type ItemSender = mpsc::Sender<Result<StreamItem, ApiError>>;
+
+/// Resumes by itself after a reconnection or a restart of the gateway.
+pub struct EventStream(mpsc::Receiver<Result<StreamItem, ApiError>>);
+
+impl EventStream {
+    /// Waits for the next item. It is cancel safe. An error, such as an unauthorized key, ends the stream.
+    pub async fn receive_item(&mut self) -> Result<StreamItem, ApiError> {
+        self.0
+            .recv()
+            .await
+            .unwrap_or_else(|| Err(ApiError::new(ErrorCode::Refused, "the event stream has ended")))
+    }
+}

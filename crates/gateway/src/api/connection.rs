@@ -1,0 +1,127 @@
+//! The task that batches a client's calls, matches their replies, and repeats them until they have one.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
+
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep_until},
+};
+use vireo_crypto::PublicKey;
+use vireo_protocol::wire::Envelope;
+use vireo_transport::{Endpoint, TransportEvent};
+
+use super::{ApiError, Call, ErrorCode, GatewayRequest, GatewayResponse, MAX_CALLS_PER_MESSAGE, Reply};
+
+/// How long a call waits for its reply before it is sent again.
+const RESEND_INTERVAL: Duration = Duration::from_secs(3);
+/// How long calls wait after a connection fails, before they dial again.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(super) struct Command {
+    pub call: Call,
+    pub reply_sender: oneshot::Sender<Result<Reply, ApiError>>,
+}
+
+pub(super) struct Connection {
+    endpoint: Endpoint,
+    gateway: PublicKey,
+    next_call_id: u64,
+    /// Each unanswered call with the time at which it is next sent.
+    calls: HashMap<u64, (Command, Instant)>,
+    send_times: BTreeSet<(Instant, u64)>,
+}
+
+impl Connection {
+    pub fn new(endpoint: Endpoint, gateway: PublicKey) -> Self {
+        // A random start keeps a late reply to an earlier process with the same key from matching a call.
+        let next_call_id = rand::random::<u64>() >> 1;
+        Self { endpoint, gateway, next_call_id, calls: HashMap::new(), send_times: BTreeSet::new() }
+    }
+
+    /// Runs until every sender of `commands` is dropped.
+    pub async fn run(
+        mut self,
+        mut commands: mpsc::Receiver<Command>,
+        mut events: mpsc::Receiver<TransportEvent>,
+    ) {
+        let mut new_commands = Vec::new();
+        loop {
+            let send_time = self.send_times.first().map(|(time, _)| *time);
+            tokio::select! {
+                command_count = commands.recv_many(&mut new_commands, MAX_CALLS_PER_MESSAGE) => {
+                    if command_count == 0 {
+                        return;
+                    }
+                    let now = Instant::now();
+                    for command in new_commands.drain(..) {
+                        self.next_call_id += 1;
+                        self.schedule_call(self.next_call_id, command, now);
+                    }
+                }
+                Some(event) = events.recv() => self.handle_event(event),
+                () = sleep_until(send_time.unwrap_or_else(Instant::now)), if send_time.is_some() => {}
+            }
+            self.send_due_calls();
+        }
+    }
+
+    fn schedule_call(&mut self, call_id: u64, command: Command, send_time: Instant) {
+        self.send_times.insert((send_time, call_id));
+        self.calls.insert(call_id, (command, send_time));
+    }
+
+    fn remove_call(&mut self, call_id: u64) -> Option<Command> {
+        let (command, send_time) = self.calls.remove(&call_id)?;
+        self.send_times.remove(&(send_time, call_id));
+        Some(command)
+    }
+
+    fn handle_event(&mut self, event: TransportEvent) {
+        match event {
+            TransportEvent::Message(envelope) if envelope.peer == self.gateway => match envelope.decode() {
+                Ok(GatewayResponse(replies)) => {
+                    replies.into_iter().for_each(|(call_id, reply)| self.handle_reply(call_id, reply));
+                }
+                Err(error) => tracing::warn!(%error, "the gateway sent an invalid response"),
+            },
+            TransportEvent::Disconnected(_) => {
+                let send_time = Instant::now() + RECONNECT_INTERVAL;
+                self.calls.values_mut().for_each(|(_, time)| *time = send_time.min(*time));
+                self.send_times = self.calls.iter().map(|(call_id, (_, time))| (*time, *call_id)).collect();
+            }
+            TransportEvent::Message(_) | TransportEvent::Connected(_) => {}
+        }
+    }
+
+    fn handle_reply(&mut self, call_id: u64, reply: Result<Reply, ApiError>) {
+        let Some(command) = self.remove_call(call_id) else { return };
+        match reply {
+            Err(ApiError { code: ErrorCode::Unavailable, retry_after_ms: Some(delay_ms), .. }) => {
+                self.schedule_call(call_id, command, Instant::now() + Duration::from_millis(delay_ms.into()));
+            }
+            // The send fails only if the caller no longer waits.
+            reply => drop(command.reply_sender.send(reply)),
+        }
+    }
+
+    fn send_due_calls(&mut self) {
+        let now = Instant::now();
+        let mut due_calls = Vec::new();
+        while let Some(&(_, call_id)) = self.send_times.first().filter(|(time, _)| *time <= now) {
+            if let Some(command) =
+                self.remove_call(call_id).filter(|command| !command.reply_sender.is_closed())
+            {
+                due_calls.push((call_id, command.call.clone()));
+                self.schedule_call(call_id, command, now + RESEND_INTERVAL);
+            }
+        }
+        let mut due_calls = due_calls.into_iter().peekable();
+        while due_calls.peek().is_some() {
+            let request = GatewayRequest(due_calls.by_ref().take(MAX_CALLS_PER_MESSAGE).collect());
+            self.endpoint.send(Envelope::new(self.gateway, &request));
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The members that a gateway hosts, and the keys that may act for them.
+
+use serde::{Deserialize, Serialize};
+use vireo_crypto::{PublicKey, Secret};
+use vireo_market::MemberId;
+
+pub const MEMBERS_FILE_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostedMember {
+    pub id: MemberId,
+    /// Determines all the member's keys: see [`vireo_prover::AccountKeys::from_seed`].
+    #[serde(with = "seed_encoding")]
+    pub seed: Secret,
+    /// The transport keys that may act for this member. One key may serve many members.
+    pub api_keys: Vec<PublicKey>,
+}
+
+/// The content of a members file. It holds seeds, so only its owner may read it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MembersFile {
+    pub version: u32,
+    pub members: Vec<HostedMember>,
+    /// The transport keys that may use the gateway's own bond account: challenge a claim, or withdraw.
+    #[serde(default)]
+    pub operator_keys: Vec<PublicKey>,
+}
+
+impl MembersFile {
+    pub fn new(members: Vec<HostedMember>, operator_keys: Vec<PublicKey>) -> Self {
+        Self { version: MEMBERS_FILE_VERSION, members, operator_keys }
+    }
+
+    /// Returns every key that may call the gateway, with repetitions.
+    pub fn list_api_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.members.iter().flat_map(|member| &member.api_keys).chain(&self.operator_keys).copied()
+    }
+}
+
+mod seed_encoding {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+    use vireo_crypto::{Secret, bytes::parse_hex};
+
+    pub fn serialize<S: Serializer>(seed: &Secret, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&hex::encode(seed.expose_bytes()))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Secret, D::Error> {
+        parse_hex("seed", &String::deserialize(deserializer)?).map(Secret::from_bytes).map_err(Error::custom)
+    }
+}

@@ -1,0 +1,19 @@
+//! The native member API: its messages, its client, and the file that says who may call it.
+//!
+//! Amounts are in minor units and prices are encoded as in [`vireo_market::Instrument::parse_price`]. Every call
+//! is idempotent, so a caller repeats it until it has a reply. Every `*_ledger_ms` field is on ledger time.
+
+mod calls;
+mod client;
+mod connection;
+mod error;
+mod events;
+mod members;
+mod status;
+
+pub use calls::*;
+pub use client::*;
+pub use error::*;
+pub use events::*;
+pub use members::*;
+pub use status::*;

@@ -1,0 +1,202 @@
+//! The state of orders, quotes, trades and balances, as a member sees it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Digest, impl_redacted_debug};
+use vireo_market::{Asset, InstrumentId, MemberId};
+use vireo_protocol::{Header, Mode, Nullifier, Party, Side, VenueId};
+
+/// The block in which something happened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerPosition {
+    pub height: u64,
+    pub ledger_time_ms: u64,
+}
+
+impl From<&Header> for LedgerPosition {
+    fn from(header: &Header) -> Self {
+        Self { height: header.height, ledger_time_ms: header.ledger_time_ms }
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TradeLine {
+    pub instrument: InstrumentId,
+    /// The client's side.
+    pub side: Side,
+    pub quantity: u64,
+    pub price: u64,
+    pub principal: u64,
+    pub accrued: u64,
+    /// `principal` plus `accrued`.
+    pub cash: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TradeStage {
+    /// The claim is on the ledger, and settles at its challenge deadline unless it is challenged.
+    Pending,
+    Challenged {
+        response_deadline_ledger_ms: u64,
+    },
+    /// The challenge failed, so the claim settles at its challenge deadline.
+    Defended,
+    /// Final.
+    Settled(LedgerPosition),
+    /// Final: the claim lost its challenge, and the legs were refunded.
+    Rejected(LedgerPosition),
+}
+
+/// A trade that is on the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TradeStatus {
+    /// The order's nullifier, which also names the claim.
+    pub nullifier: Nullifier,
+    /// The side of the member that sees this status.
+    pub party: Party,
+    /// `None` if the other account is not in the market file.
+    pub counterparty: Option<MemberId>,
+    pub venue: VenueId,
+    /// The mode in which the ledger accepted the trade, which may differ from the order's.
+    pub mode: Mode,
+    /// Empty if the trade's memo does not open its commitments, which only a false claim causes.
+    pub lines: Vec<TradeLine>,
+    /// The block that accepted the claim, or settled the proven trade.
+    pub accepted: LedgerPosition,
+    /// `None` for a proven trade.
+    pub challenge_deadline_ledger_ms: Option<u64>,
+    pub was_challenged: bool,
+    pub stage: TradeStage,
+}
+
+impl TradeStatus {
+    pub fn is_final(&self) -> bool {
+        matches!(self.stage, TradeStage::Settled(_) | TradeStage::Rejected(_))
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DealerPrices {
+    pub dealer: MemberId,
+    pub prices: Vec<u64>,
+}
+
+/// Why an order has no trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Failure {
+    /// No quote was within every limit.
+    NoTrade,
+    /// The client's settled holdings do not cover the order.
+    Unfunded,
+    /// The venues refused every attempt as invalid, or the order used all its attempts.
+    Refused,
+    /// An order with this id traded so long ago that the gateway no longer indexes it.
+    Duplicate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum OrderState {
+    /// The order is durable, and is waiting for notes or for its auction.
+    Open,
+    /// Provisional: a decision committee certified these quotes, of which the first won.
+    Matched {
+        venue: VenueId,
+        quotes: Vec<DealerPrices>,
+    },
+    /// Provisional until `is_final`, which means that the ledger can no longer honour any attempt.
+    Failed {
+        failure: Failure,
+        is_final: bool,
+    },
+    Traded(TradeStatus),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderStatus {
+    pub order_id: String,
+    pub nullifier: Nullifier,
+    pub state: OrderState,
+}
+
+impl OrderStatus {
+    pub fn is_final(&self) -> bool {
+        match &self.state {
+            OrderState::Open | OrderState::Matched { .. } => false,
+            OrderState::Failed { is_final, .. } => *is_final,
+            OrderState::Traded(trade) => trade.is_final(),
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestedLine {
+    pub instrument: InstrumentId,
+    /// The client's side.
+    pub side: Side,
+    pub quantity: u64,
+    pub accrued: u64,
+}
+
+/// A verified request for quote. Each attempt at an order is a request of its own with the same `nullifier`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuoteRequest {
+    pub request_id: Digest,
+    pub nullifier: Nullifier,
+    pub client: MemberId,
+    pub reference: String,
+    pub lines: Vec<RequestedLine>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DeclineReason {
+    /// The dealer called [`super::Call::Decline`].
+    Dealer,
+    /// The dealer's settled holdings do not cover the quote.
+    Insufficient,
+    /// The holdings suffice, but other quotes held them until the auction closed.
+    Reserved,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum QuoteState {
+    /// The holdings suffice, and the quote is sent as soon as enough notes are free.
+    Waiting,
+    Sent,
+    /// Final: no quote was signed.
+    Declined(DeclineReason),
+    /// Provisional: a decision committee certified this quote as the winner.
+    Matched,
+    /// Provisional: the ledger honours the quote until it expires.
+    Lost,
+    /// Final: the ledger can no longer honour the quote.
+    Expired,
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AssetBalance {
+    pub asset: Asset,
+    /// In notes that nothing holds.
+    pub available: u128,
+    /// In notes that an order, a quote or a payment holds. With `available`, it is the settled total.
+    pub reserved: u128,
+    /// What pending claims deliver to the member if they settle.
+    pub incoming: u128,
+    /// What pending claims hold in escrow, and refund if they are rejected.
+    pub outgoing: u128,
+    pub note_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Balances {
+    /// The certified state shows that the balances omit no event up to this block.
+    pub complete: LedgerPosition,
+    /// The number of the account's events that the balances reflect.
+    pub event_count: u64,
+    pub assets: Vec<AssetBalance>,
+    /// The number of notes that no balance includes, because their memos do not open them.
+    pub unreadable_note_count: u32,
+}
+
+impl_redacted_debug!(TradeLine);
+impl_redacted_debug!(DealerPrices);
+impl_redacted_debug!(RequestedLine);
+impl_redacted_debug!(AssetBalance);
