@@ -32,6 +32,9 @@ pub trait Storage {
 
     fn insert_claim(&mut self, claim: Arc<Claim>);
 
+    /// Replaces the open claim that has the same nullifier as `claim`.
+    fn update_claim(&mut self, claim: Arc<Claim>);
+
     fn remove_claim(&mut self, nullifier: &Nullifier) -> Option<Arc<Claim>>;
 
     /// Returns every open claim, in any order.
@@ -75,6 +78,10 @@ impl Storage for MemoryStorage {
 
     fn insert_claim(&mut self, claim: Arc<Claim>) {
         self.claims.insert(claim.reference.nullifier, claim);
+    }
+
+    fn update_claim(&mut self, claim: Arc<Claim>) {
+        self.insert_claim(claim);
     }
 
     fn remove_claim(&mut self, nullifier: &Nullifier) -> Option<Arc<Claim>> {

@@ -1,1 +1,28 @@
 //! A settlement node's durable ledger state, receipts and read service.
+//!
+//! ```text
+//! directory/log     every block's records and certificate, written once and kept for ever
+//! directory/tables  notes, nullifiers, claims, the state tree and the indexes, as of the last checkpoint
+//! ```
+//!
+//! The log is the source of truth and the write-ahead log, so a block costs one append and one sync. Changes to
+//! the tables collect in memory, and a background thread writes them as one atomic checkpoint once their last
+//! block is certified and synced. A restart loads the checkpoint and replays the log from there. Deleted tables
+//! are rebuilt from the log.
+
+mod cache;
+mod checkpoint;
+mod entry;
+mod error;
+mod history;
+mod query;
+mod reader;
+mod store;
+mod tables;
+mod writer;
+
+pub use error::StoreError;
+pub use query::MAX_RESULT_BYTES;
+pub use reader::StoreReader;
+pub use store::{Store, StoreOptions};
+pub use vireo_ledger::{BlockInput, ClaimStatus, ClaimSummary};

@@ -17,6 +17,8 @@ use crate::{
 /// What an event contradicts in the local state. Only a corrupt state or a corrupt quorum causes it.
 type Contradiction = &'static str;
 
+const UNKNOWN_CLAIM: Contradiction = "a claim is not open";
+
 const PARTIES: [Party; 2] = [Party::Client, Party::Dealer];
 
 /// One block in progress.
@@ -99,19 +101,14 @@ impl<'a, S: Storage> Transition<'a, S> {
                 })?;
             }
             &Event::ClaimChallenged { reference, challenger, response_deadline_ms } => {
-                let claim = self.remove_claim(&reference)?;
+                self.set_dispute(&reference, Dispute::Open { challenger, response_deadline_ms })?;
                 self.lock_bond(challenger, self.ledger.genesis.parameters.challenge_bond)?;
-                self.insert_claim(Claim {
-                    dispute: Dispute::Open { challenger, response_deadline_ms },
-                    ..claim
-                });
             }
             &Event::ClaimDefended { reference, challenger } => {
-                let claim = self.remove_claim(&reference)?;
+                let claim = self.set_dispute(&reference, Dispute::Defended)?;
                 let proposer = self.get_bond_account(reference.venue)?;
                 self.release_bond(challenger, proposer, self.ledger.genesis.parameters.challenge_bond)?;
                 self.release_weight(&claim)?;
-                self.insert_claim(Claim { dispute: Dispute::Defended, ..claim });
             }
             Event::ClaimSettled { reference, .. } => self.settle_claim(reference)?,
             Event::ClaimRejected { reference, challenger } => self.reject_claim(reference, *challenger)?,
@@ -143,7 +140,8 @@ impl<'a, S: Storage> Transition<'a, S> {
         let venue = claim.reference.venue;
         self.lock_bond(self.get_bond_account(venue)?, self.ledger.genesis.parameters.claim_bond)?;
         self.adjust_weight(venue, claim.evidence_weight.into())?;
-        self.insert_claim(claim);
+        self.index_claim(&claim);
+        self.ledger.storage.insert_claim(Arc::new(claim));
         Ok(())
     }
 
@@ -213,17 +211,33 @@ impl<'a, S: Storage> Transition<'a, S> {
         }
     }
 
-    fn insert_claim(&mut self, claim: Claim) {
-        self.ledger.state.set_hash.insert(SetElement::OpenClaim(&claim));
-        self.ledger.deadlines.insert((claim.get_deadline_ms(), claim.reference.nullifier));
-        self.ledger.storage.insert_claim(Arc::new(claim));
+    fn set_dispute(
+        &mut self,
+        reference: &TradeReference,
+        dispute: Dispute,
+    ) -> Result<Arc<Claim>, Contradiction> {
+        let previous = self.ledger.storage.get_claim(&reference.nullifier).ok_or(UNKNOWN_CLAIM)?;
+        let claim = Arc::new(Claim { dispute, ..Claim::clone(&previous) });
+        self.unindex_claim(&previous);
+        self.index_claim(&claim);
+        self.ledger.storage.update_claim(claim.clone());
+        Ok(claim)
     }
 
-    fn remove_claim(&mut self, reference: &TradeReference) -> Result<Claim, Contradiction> {
-        let claim = self.ledger.storage.remove_claim(&reference.nullifier).ok_or("a claim is not open")?;
-        self.ledger.state.set_hash.remove(SetElement::OpenClaim(&claim));
-        self.ledger.deadlines.remove(&(claim.get_deadline_ms(), reference.nullifier));
-        Ok(Arc::unwrap_or_clone(claim))
+    fn remove_claim(&mut self, reference: &TradeReference) -> Result<Arc<Claim>, Contradiction> {
+        let claim = self.ledger.storage.remove_claim(&reference.nullifier).ok_or(UNKNOWN_CLAIM)?;
+        self.unindex_claim(&claim);
+        Ok(claim)
+    }
+
+    fn index_claim(&mut self, claim: &Claim) {
+        self.ledger.state.set_hash.insert(SetElement::OpenClaim(claim));
+        self.ledger.deadlines.insert((claim.get_deadline_ms(), claim.reference.nullifier));
+    }
+
+    fn unindex_claim(&mut self, claim: &Claim) {
+        self.ledger.state.set_hash.remove(SetElement::OpenClaim(claim));
+        self.ledger.deadlines.remove(&(claim.get_deadline_ms(), claim.reference.nullifier));
     }
 
     fn get_bond_account(&self, venue: VenueId) -> Result<PublicKey, Contradiction> {

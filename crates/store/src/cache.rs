@@ -1,0 +1,160 @@
+//! The write-back cache that execution uses as its [`Storage`].
+
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+};
+
+use parking_lot::RwLock;
+use vireo_ledger::{Claim, Storage};
+use vireo_protocol::Nullifier;
+
+use crate::tables::{Table, Tables, WriteBatch};
+
+/// Every open claim. Readers share it for admission hints.
+pub(crate) type OpenClaims = Arc<RwLock<HashMap<Nullifier, Arc<Claim>>>>;
+
+struct RowChange<V> {
+    /// Whether the row existed before the first change.
+    did_exist: bool,
+    value: Option<V>,
+}
+
+/// The net changes to one table. A row that is added and removed again never reaches the disk.
+struct TableChanges<V>(HashMap<Nullifier, RowChange<V>>);
+
+impl<V> Default for TableChanges<V> {
+    fn default() -> Self {
+        Self(HashMap::new())
+    }
+}
+
+impl<V: borsh::BorshSerialize> TableChanges<V> {
+    /// Adds the row `id`, which must be absent.
+    fn insert(&mut self, id: Nullifier, value: V) {
+        self.0.entry(id).or_insert(RowChange { did_exist: false, value: None }).value = Some(value);
+    }
+
+    /// Removes the row `id`, which must be present.
+    fn remove(&mut self, id: Nullifier) {
+        match self.0.entry(id) {
+            Entry::Occupied(entry) if !entry.get().did_exist => drop(entry.remove()),
+            entry => drop(entry.insert_entry(RowChange { did_exist: true, value: None })),
+        }
+    }
+
+    /// Returns whether the row `id` is present, or `None` if it has not changed.
+    fn get_presence(&self, id: &Nullifier) -> Option<bool> {
+        self.0.get(id).map(|change| change.value.is_some())
+    }
+
+    fn add_rows(&self, table: Table, batch: &mut WriteBatch) {
+        for (id, change) in &self.0 {
+            batch.set_by_id(table, id, change.value.as_ref());
+        }
+    }
+}
+
+/// The net changes of a sequence of blocks.
+#[derive(Default)]
+pub(crate) struct Changes {
+    notes: TableChanges<()>,
+    nullifiers: TableChanges<()>,
+    claims: TableChanges<Arc<Claim>>,
+}
+
+impl Changes {
+    pub fn add_rows(&self, batch: &mut WriteBatch) {
+        self.notes.add_rows(Table::Notes, batch);
+        self.nullifiers.add_rows(Table::Nullifiers, batch);
+        self.claims.add_rows(Table::Claims, batch);
+    }
+}
+
+/// A lookup tries the active changes, then those of the checkpoint in progress, then the tables.
+pub(crate) struct Cache {
+    active: Changes,
+    frozen: Option<Arc<Changes>>,
+    tables: Tables,
+    claims: OpenClaims,
+}
+
+impl Cache {
+    pub fn new(tables: Tables, claims: OpenClaims) -> Self {
+        Self { active: Changes::default(), frozen: None, tables, claims }
+    }
+
+    pub fn count_changed_rows(&self) -> usize {
+        self.active.notes.0.len() + self.active.nullifiers.0.len() + self.active.claims.0.len()
+    }
+
+    /// Hands the active changes to a checkpoint. They stay readable until [`Self::release_frozen_changes`].
+    pub fn freeze_changes(&mut self) -> Arc<Changes> {
+        assert!(self.frozen.is_none(), "the previous checkpoint is not complete");
+        self.frozen.insert(Arc::new(std::mem::take(&mut self.active))).clone()
+    }
+
+    /// Forgets the frozen changes, which the tables must hold by now.
+    pub fn release_frozen_changes(&mut self) {
+        self.frozen = None;
+    }
+
+    fn contains_id(
+        &self,
+        table: Table,
+        select_changes: impl Fn(&Changes) -> &TableChanges<()>,
+        id: &Nullifier,
+    ) -> lsm_tree::Result<bool> {
+        let mut layers = std::iter::once(&self.active).chain(self.frozen.as_deref());
+        let presence = layers.find_map(|changes| select_changes(changes).get_presence(id));
+        presence.map_or_else(|| self.tables.contains_id(table, id), Ok)
+    }
+}
+
+impl Storage for Cache {
+    type Error = lsm_tree::Error;
+
+    fn has_note(&self, id: &Nullifier) -> lsm_tree::Result<bool> {
+        self.contains_id(Table::Notes, |changes| &changes.notes, id)
+    }
+
+    fn insert_note(&mut self, id: Nullifier) {
+        self.active.notes.insert(id, ());
+    }
+
+    fn remove_note(&mut self, id: &Nullifier) {
+        self.active.notes.remove(*id);
+    }
+
+    fn has_nullifier(&self, nullifier: &Nullifier) -> lsm_tree::Result<bool> {
+        self.contains_id(Table::Nullifiers, |changes| &changes.nullifiers, nullifier)
+    }
+
+    fn insert_nullifier(&mut self, nullifier: Nullifier) {
+        self.active.nullifiers.insert(nullifier, ());
+    }
+
+    fn get_claim(&self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
+        self.claims.read().get(nullifier).cloned()
+    }
+
+    fn insert_claim(&mut self, claim: Arc<Claim>) {
+        self.active.claims.insert(claim.reference.nullifier, claim.clone());
+        self.claims.write().insert(claim.reference.nullifier, claim);
+    }
+
+    fn remove_claim(&mut self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
+        let claim = self.claims.write().remove(nullifier)?;
+        self.active.claims.remove(*nullifier);
+        Some(claim)
+    }
+
+    fn update_claim(&mut self, claim: Arc<Claim>) {
+        self.active.claims.remove(claim.reference.nullifier);
+        self.insert_claim(claim);
+    }
+
+    fn list_claims(&self) -> Vec<Arc<Claim>> {
+        self.claims.read().values().cloned().collect()
+    }
+}

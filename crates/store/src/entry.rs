@@ -1,0 +1,75 @@
+//! The entries of the ledger log.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::Signature;
+use vireo_protocol::{Genesis, Header, NetworkId, Record, wire::encode};
+
+use crate::error::{Result, StoreError, decode};
+
+/// The version of the log's entries and of the tables' rows.
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Format {
+    version: u32,
+    network_id: NetworkId,
+}
+
+impl Format {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { version: FORMAT_VERSION, network_id: *genesis.get_network_id() }
+    }
+
+    pub fn check(&self, genesis: &Genesis) -> Result<()> {
+        let expected = Self::new(genesis);
+        if self.version != expected.version {
+            return Err(StoreError::UnsupportedVersion { expected: expected.version, actual: self.version });
+        }
+        if self.network_id != expected.network_id {
+            return Err(StoreError::WrongNetwork { expected: expected.network_id, actual: self.network_id });
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Entry {
+    /// The first entry of a log.
+    Format(Format),
+    Block {
+        header: Header,
+        records: CompressedRecords,
+    },
+    /// Follows the block at `height`, and possibly later blocks too.
+    Certificate {
+        height: u64,
+        signatures: Vec<(u8, Signature)>,
+    },
+}
+
+impl Entry {
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        decode("a log entry", bytes)
+    }
+}
+
+/// A block's records in the LZ4 block format, which removes repeated keys, asset ids and zero bytes.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CompressedRecords {
+    pub uncompressed_bytes: u32,
+    bytes: Vec<u8>,
+}
+
+impl CompressedRecords {
+    pub fn compress(records: &[Record]) -> Self {
+        let encoding = encode(records);
+        let uncompressed_bytes = u32::try_from(encoding.len()).expect("a block's records are below 4 GiB");
+        Self { uncompressed_bytes, bytes: lz4_flex::block::compress(&encoding) }
+    }
+
+    pub fn decompress(&self) -> Result<Vec<Record>> {
+        let encoding = lz4_flex::block::decompress(&self.bytes, self.uncompressed_bytes as usize)
+            .map_err(|error| StoreError::Corrupt(format!("cannot decompress a block's records: {error}")))?;
+        decode("a block's records", &encoding)
+    }
+}
