@@ -58,6 +58,8 @@ pub struct NodeConfig {
     pub worker_thread_count: usize,
     /// For a settlement node.
     pub consensus_listen_address: Option<SocketAddr>,
+    /// For a settlement node: the disk space for its share of the certified submissions. The default is 512 MiB.
+    pub archive_byte_budget: Option<u64>,
     /// The directory of members and instruments, which a settlement node must not have.
     pub market_file: Option<PathBuf>,
     /// For an instruction node.
