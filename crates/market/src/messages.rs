@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
 use vireo_protocol::{
-    Decision, DecisionCertificate, ProvedDecision, VenueId,
+    Decision, DecisionCertificate, Nullifier, ProvedDecision, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
     wire::{Channel, Message},
 };
@@ -15,6 +15,7 @@ use crate::{Auction, Order, Request, Response, Unmatched};
 
 /// How far beyond the quote timeout an order may expire. It bounds how long a venue keeps the order's witness.
 pub const MAX_ORDER_LIFETIME_MS: u64 = 120_000;
+pub const MAX_FETCHED_DECISIONS: usize = 1_024;
 
 /// Returns the decision member to which gateways send a venue's orders unless they suspect it.
 ///
@@ -39,9 +40,10 @@ pub enum ToVenue {
         order_digest: Digest,
         response: Response,
     },
-    /// Asks for the certified decision behind a claim that the gateway has seen on the ledger.
-    FetchDecision {
-        order_digest: Digest,
+    /// Asks for the certified decisions behind at most [`MAX_FETCHED_DECISIONS`] claims, as (nullifier, trade
+    /// digest). A member that signed one answers with [`ToMember::Matched`] if the gateway hosts a party to it.
+    FetchDecisions {
+        claims: Vec<(Nullifier, Digest)>,
     },
 }
 

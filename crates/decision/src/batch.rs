@@ -1,0 +1,200 @@
+//! Verifies closed auctions and derives their trades, on a worker thread.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::CryptoRng;
+use vireo_crypto::{Digest, MerkleTree, PublicKey};
+use vireo_market::{
+    Auction, Quote, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
+};
+use vireo_protocol::Decision;
+use vireo_prover::{RankingWitness, derive_trade};
+
+use crate::committee::Committee;
+
+/// One signed part of an auction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Part {
+    Order,
+    /// By dealer.
+    Response(PublicKey),
+}
+
+/// An auction whose responses are in ascending order of dealer, with what is left to verify of it.
+#[derive(Clone)]
+pub(crate) struct BatchEntry {
+    pub order_digest: Digest,
+    pub auction: Arc<Auction>,
+    pub unverified_parts: Vec<Part>,
+}
+
+impl BatchEntry {
+    pub fn new(order_digest: Digest, auction: Arc<Auction>) -> Self {
+        let responses = auction.responses.iter().map(|response| Part::Response(*response.get_dealer()));
+        let unverified_parts = [Part::Order].into_iter().chain(responses).collect();
+        Self { order_digest, auction, unverified_parts }
+    }
+
+    /// Returns the index of `dealer`'s response, or else the index at which to insert it.
+    pub fn find_response(&self, dealer: &PublicKey) -> Result<usize, usize> {
+        self.auction.responses.binary_search_by(|response| response.get_dealer().cmp(dealer))
+    }
+
+    pub fn get_response(&self, dealer: &PublicKey) -> Option<&Response> {
+        self.find_response(dealer).ok().map(|index| &self.auction.responses[index])
+    }
+
+    /// Marks as verified every part that `other` holds verified and unchanged.
+    pub fn inherit_verification(&mut self, other: &Self) {
+        let mut parts = std::mem::take(&mut self.unverified_parts);
+        parts.retain(|part| {
+            other.unverified_parts.contains(part)
+                || match part {
+                    Part::Order => self.auction.order != other.auction.order,
+                    Part::Response(dealer) => self.get_response(dealer) != other.get_response(dealer),
+                }
+        });
+        self.unverified_parts = parts;
+    }
+}
+
+/// What a signer keeps of a match: enough to defend its claim and to repeat its notice.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TradeRecord {
+    pub order_digest: Digest,
+    pub client: PublicKey,
+    /// The ledger time from which the trade can no longer be executed.
+    pub expiry_ms: u64,
+    pub decision: Decision,
+    /// Absent if the order allows no claim.
+    pub witness: Option<RankingWitness>,
+    pub winner: QuotedPrices,
+    /// The other quotes, best first.
+    pub losers: Vec<QuotedPrices>,
+}
+
+pub(crate) fn build_decision_tree(trades: &[TradeRecord]) -> MerkleTree {
+    MerkleTree::new(trades.iter().map(|trade| trade.decision.compute_digest()).collect())
+}
+
+#[derive(Clone)]
+pub(crate) struct VerifiedAuction {
+    pub order_digest: Digest,
+    pub auction: Arc<Auction>,
+    /// `None` for a match.
+    pub verdict: Option<Unmatched>,
+}
+
+pub(crate) struct InvalidPart {
+    pub order_digest: Digest,
+    pub part: Part,
+    pub error: VerificationError,
+}
+
+/// The result of [`verify_batch`].
+pub(crate) struct VerifiedBatch {
+    /// The auctions that have no invalid part, in their original order.
+    pub auctions: Vec<VerifiedAuction>,
+    /// One for each of `auctions` that matches.
+    pub trades: Vec<TradeRecord>,
+    pub root: Digest,
+    pub invalid_parts: Vec<InvalidPart>,
+}
+
+pub(crate) fn verify_batch(
+    committee: &Committee,
+    entries: Vec<BatchEntry>,
+    rng: &mut impl CryptoRng,
+) -> VerifiedBatch {
+    let parts: Vec<_> = entries
+        .iter()
+        .flat_map(|entry| entry.unverified_parts.iter().map(move |part| (entry, *part)))
+        .collect();
+    let mut invalid_parts = Vec::new();
+    find_invalid_parts(committee, &parts, rng, &mut invalid_parts);
+
+    let (mut auctions, mut trades) = (Vec::with_capacity(entries.len()), Vec::with_capacity(entries.len()));
+    for BatchEntry { order_digest, auction, .. } in entries {
+        if invalid_parts.iter().all(|invalid| invalid.order_digest != order_digest) {
+            let verdict = derive_record(order_digest, &auction).map(|trade| trades.push(trade)).err();
+            auctions.push(VerifiedAuction { order_digest, auction, verdict });
+        }
+    }
+    VerifiedBatch { auctions, root: build_decision_tree(&trades).get_root(), trades, invalid_parts }
+}
+
+/// Verifies one response by itself, for the rare response that a proposal omits.
+pub(crate) fn is_valid_response(
+    committee: &Committee,
+    entry: &BatchEntry,
+    response: &Response,
+    rng: &mut impl CryptoRng,
+) -> bool {
+    let mut verifier = Verifier::new(&committee.genesis, &committee.market);
+    verifier.add_response(&entry.auction.order, &entry.order_digest, response).is_ok()
+        && verifier.verify(rng).is_ok()
+}
+
+/// Verifies `parts` together, and bisects them if that fails.
+fn find_invalid_parts(
+    committee: &Committee,
+    parts: &[(&BatchEntry, Part)],
+    rng: &mut impl CryptoRng,
+    invalid_parts: &mut Vec<InvalidPart>,
+) {
+    if parts.is_empty() {
+        return;
+    }
+    let Err(error) = verify_parts(committee, parts, rng) else { return };
+    if let [(entry, part)] = *parts {
+        invalid_parts.push(InvalidPart { order_digest: entry.order_digest, part, error });
+    } else {
+        let (left, right) = parts.split_at(parts.len() / 2);
+        find_invalid_parts(committee, left, rng, invalid_parts);
+        find_invalid_parts(committee, right, rng, invalid_parts);
+    }
+}
+
+fn verify_parts(
+    committee: &Committee,
+    parts: &[(&BatchEntry, Part)],
+    rng: &mut impl CryptoRng,
+) -> Result<(), VerificationError> {
+    let mut verifier = Verifier::new(&committee.genesis, &committee.market);
+    for (entry, part) in parts {
+        let order = &entry.auction.order;
+        match part {
+            Part::Order => drop(verifier.add_order(order, committee.venue)?),
+            Part::Response(dealer) => {
+                let response = entry.get_response(dealer).expect("an entry holds each of its parts");
+                verifier.add_response(order, &entry.order_digest, response)?;
+            }
+        }
+    }
+    verifier.verify(rng)
+}
+
+fn derive_record(order_digest: Digest, auction: &Auction) -> Result<TradeRecord, Unmatched> {
+    let (derived, matched) = (derive_trade(auction)?, auction.select_winner()?);
+    let (order, winner) = (auction.order.get_authorization(), matched.winner.quote);
+    let mut losers: Vec<&Quote> = matched.rivals.iter().map(|rival| rival.quote).collect();
+    for quote in auction.responses.iter().filter_map(Response::as_quote) {
+        if !std::ptr::eq(quote, winner) && !losers.iter().any(|loser| std::ptr::eq(quote, *loser)) {
+            losers.push(quote);
+        }
+    }
+    let to_prices = |quote: &Quote| QuotedPrices {
+        dealer: quote.authorization.body.dealer,
+        prices: quote.terms.prices.clone(),
+    };
+    Ok(TradeRecord {
+        order_digest,
+        client: order.client,
+        expiry_ms: order.expiry_ms.min(winner.authorization.body.expiry_ms),
+        decision: derived.decision,
+        witness: order.is_claim_allowed.then_some(derived.witness),
+        winner: to_prices(winner),
+        losers: losers.into_iter().map(to_prices).collect(),
+    })
+}

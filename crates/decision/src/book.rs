@@ -1,0 +1,241 @@
+//! The recent auctions that a member knows of, each with its responses, its local deadline and its next timer.
+
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    sync::Arc,
+};
+
+use borsh::BorshSerialize;
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{Auction, Response, Unmatched};
+
+use crate::{
+    batch::{BatchEntry, Part},
+    takeover::Watch,
+};
+
+/// How long after the quote timeout an auction is kept. A member that has forgotten one asks its dealers again.
+const RETENTION_MS: u64 = 6_000;
+/// Past this many encoded bytes the oldest auctions are forgotten early.
+const MAX_BOOK_BYTES: usize = 48 << 20;
+/// The bound on the auctions that a member coordinates or watches at once.
+const MAX_ACTIVE_AUCTIONS: usize = 16_384;
+
+/// What this member still has to do for an auction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Duty {
+    /// Nothing, until another message concerns the auction.
+    Idle,
+    /// Another member coordinates, and this one takes over if no certificate comes.
+    Watching,
+    /// It has asked for existing certificates, and takes over next.
+    Inquiring,
+    /// It coordinates, and waits for responses.
+    Collecting,
+    /// It coordinates, and has closed the auction.
+    Proposing,
+}
+
+pub(crate) struct TrackedAuction {
+    /// The order with the responses that arrived before `deadline_ms` or that another member has shown.
+    pub entry: BatchEntry,
+    pub deadline_ms: u64,
+    /// When this member last sent the request to the dealers.
+    pub asked_ms: Option<u64>,
+    /// The verdict that this member has sent to the client.
+    pub verdict: Option<Unmatched>,
+    pub watch: Watch,
+    /// Whether this member is or was the coordinator.
+    pub is_coordinated: bool,
+    /// Dealers whose gateways have sent an invalid response, and get no second try.
+    excluded_dealers: Vec<PublicKey>,
+    duty: Duty,
+    timer_ms: Option<u64>,
+    byte_count: usize,
+}
+
+impl TrackedAuction {
+    pub fn get_duty(&self) -> Duty {
+        self.duty
+    }
+
+    pub fn get_timer_ms(&self) -> Option<u64> {
+        self.timer_ms
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn is_awaiting(&self, dealer: &PublicKey) -> bool {
+        self.entry.find_response(dealer).is_err() && !self.excluded_dealers.contains(dealer)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.entry.auction.is_complete()
+    }
+}
+
+pub(crate) struct Book {
+    auctions: HashMap<Digest, TrackedAuction>,
+    /// Each auction with the time at which it is forgotten, oldest first.
+    expiries: VecDeque<(u64, Digest)>,
+    timers: BTreeSet<(u64, Digest)>,
+    retention_ms: u64,
+    byte_count: usize,
+    active_count: usize,
+}
+
+pub(crate) fn count_bytes(value: &impl BorshSerialize) -> usize {
+    borsh::object_length(value).expect("a decoded value can be encoded")
+}
+
+impl Book {
+    pub fn new(quote_timeout_ms: u64) -> Self {
+        Self {
+            auctions: HashMap::new(),
+            expiries: VecDeque::new(),
+            timers: BTreeSet::new(),
+            retention_ms: quote_timeout_ms.saturating_add(RETENTION_MS),
+            byte_count: 0,
+            active_count: 0,
+        }
+    }
+
+    pub fn get_retention_ms(&self) -> u64 {
+        self.retention_ms
+    }
+
+    pub fn get_auction_count(&self) -> usize {
+        self.auctions.len()
+    }
+
+    pub fn get(&self, order_digest: &Digest) -> Option<&TrackedAuction> {
+        self.auctions.get(order_digest)
+    }
+
+    pub fn get_mut(&mut self, order_digest: &Digest) -> Option<&mut TrackedAuction> {
+        self.auctions.get_mut(order_digest)
+    }
+
+    pub fn get_duty(&self, order_digest: &Digest) -> Duty {
+        self.get(order_digest).map_or(Duty::Idle, TrackedAuction::get_duty)
+    }
+
+    /// Returns whether one more active auction would exceed a bound, or displace another active one.
+    pub fn is_full(&self) -> bool {
+        self.active_count >= MAX_ACTIVE_AUCTIONS
+            || (self.byte_count >= MAX_BOOK_BYTES / 8 * 7
+                && self.expiries.front().is_some_and(|(_, oldest)| self.get_duty(oldest) != Duty::Idle))
+    }
+
+    /// Adds an auction that is not in the book.
+    pub fn insert(&mut self, now_ms: u64, entry: BatchEntry, deadline_ms: u64) {
+        let (order_digest, byte_count) = (entry.order_digest, count_bytes(&entry.auction));
+        let tracked = TrackedAuction {
+            entry,
+            deadline_ms,
+            asked_ms: None,
+            verdict: None,
+            watch: Watch::default(),
+            is_coordinated: false,
+            excluded_dealers: Vec::new(),
+            duty: Duty::Idle,
+            timer_ms: None,
+            byte_count,
+        };
+        self.auctions.insert(order_digest, tracked);
+        self.expiries.push_back((now_ms.saturating_add(self.retention_ms), order_digest));
+        self.byte_count += byte_count;
+    }
+
+    /// Stores `response`, unless the auction holds a verified one of the same dealer.
+    pub fn insert_response(&mut self, order_digest: &Digest, response: Response, is_verified: bool) {
+        let Some(tracked) = self.auctions.get_mut(order_digest) else { return };
+        let (entry, part) = (&mut tracked.entry, Part::Response(*response.get_dealer()));
+        match entry.find_response(response.get_dealer()) {
+            Ok(_) if !entry.unverified_parts.contains(&part) => return,
+            Ok(index) => Arc::make_mut(&mut entry.auction).responses[index] = response,
+            Err(index) => {
+                let byte_count = count_bytes(&response);
+                tracked.byte_count += byte_count;
+                self.byte_count += byte_count;
+                Arc::make_mut(&mut entry.auction).responses.insert(index, response);
+            }
+        }
+        entry.unverified_parts.retain(|unverified| *unverified != part);
+        entry.unverified_parts.extend((!is_verified).then_some(part));
+    }
+
+    /// Removes the response of `dealer` if it is unverified, and ignores any further one from its gateway.
+    pub fn exclude_dealer(&mut self, order_digest: &Digest, dealer: PublicKey) {
+        let Some(TrackedAuction { entry, excluded_dealers, .. }) = self.auctions.get_mut(order_digest) else {
+            return;
+        };
+        if let Ok(index) = entry.find_response(&dealer)
+            && entry.unverified_parts.contains(&Part::Response(dealer))
+        {
+            Arc::make_mut(&mut entry.auction).responses.remove(index);
+            entry.unverified_parts.retain(|part| *part != Part::Response(dealer));
+            excluded_dealers.push(dealer);
+        }
+    }
+
+    /// Adds a verified auction, or merges it into the tracked one so that no part is verified again.
+    pub fn merge_verified(
+        &mut self,
+        now_ms: u64,
+        order_digest: Digest,
+        auction: &Arc<Auction>,
+        deadline_ms: u64,
+    ) {
+        let verified = BatchEntry { order_digest, auction: auction.clone(), unverified_parts: Vec::new() };
+        let Some(TrackedAuction { entry, .. }) = self.auctions.get_mut(&order_digest) else {
+            return self.insert(now_ms, verified, deadline_ms);
+        };
+        if entry.auction == *auction {
+            *entry = verified;
+            return;
+        }
+        if entry.unverified_parts.contains(&Part::Order) {
+            entry.unverified_parts.retain(|part| *part != Part::Order);
+            Arc::make_mut(&mut entry.auction).order = auction.order.clone();
+        }
+        for response in &auction.responses {
+            self.insert_response(&order_digest, response.clone(), true);
+        }
+    }
+
+    /// Replaces the auction's duty and its one timer.
+    pub fn set_duty(&mut self, order_digest: &Digest, duty: Duty, timer_ms: Option<u64>) {
+        let Some(tracked) = self.auctions.get_mut(order_digest) else { return };
+        self.active_count += usize::from(duty != Duty::Idle);
+        self.active_count -= usize::from(std::mem::replace(&mut tracked.duty, duty) != Duty::Idle);
+        if let Some(previous_ms) = std::mem::replace(&mut tracked.timer_ms, timer_ms) {
+            self.timers.remove(&(previous_ms, *order_digest));
+        }
+        self.timers.extend(timer_ms.map(|timer_ms| (timer_ms, *order_digest)));
+    }
+
+    pub fn get_next_timer_ms(&self) -> Option<u64> {
+        self.timers.first().map(|(timer_ms, _)| *timer_ms)
+    }
+
+    /// Cancels the first timer that is due, and returns its auction.
+    pub fn pop_due_timer(&mut self, now_ms: u64) -> Option<(Digest, Duty)> {
+        let &(_, order_digest) = self.timers.first().filter(|(timer_ms, _)| *timer_ms <= now_ms)?;
+        let duty = self.get_duty(&order_digest);
+        self.set_duty(&order_digest, duty, None);
+        Some((order_digest, duty))
+    }
+
+    pub fn remove_expired(&mut self, now_ms: u64) {
+        while let Some(&(expiry_ms, order_digest)) = self.expiries.front()
+            && (expiry_ms <= now_ms || self.byte_count > MAX_BOOK_BYTES)
+        {
+            self.expiries.pop_front();
+            self.set_duty(&order_digest, Duty::Idle, None);
+            self.byte_count -= self.auctions.remove(&order_digest).map_or(0, |tracked| tracked.byte_count);
+        }
+    }
+}

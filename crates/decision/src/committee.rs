@@ -1,0 +1,131 @@
+//! A member's fixed view of the network, which its core shares with its jobs.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rand::CryptoRng;
+use vireo_crypto::{Digest, PublicKey, Signature, SignatureBatch, SigningKey};
+use vireo_market::{Market, messages::get_coordinator_index};
+use vireo_protocol::{
+    DecisionCertificate, Genesis, Venue, VenueId,
+    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
+};
+
+/// An index into a venue's `decision_nodes`.
+pub(crate) type MemberIndex = u8;
+
+/// The number of members among which at least one is honest. As many refusals rule out a certificate.
+pub(crate) const HONEST_WITNESS_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StartError {
+    #[error("key {0} is not a decision node in the genesis file")]
+    NotAMember(PublicKey),
+    #[error("log entry {entry_index} is malformed or has an unsupported version")]
+    InvalidLogEntry { entry_index: usize },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct MemberSet(u8);
+
+impl MemberSet {
+    pub fn insert(&mut self, member: MemberIndex) {
+        self.0 |= 1 << member;
+    }
+
+    pub fn contains(self, member: MemberIndex) -> bool {
+        self.0 & (1 << member) != 0
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
+
+/// Verified signatures over one root.
+pub(crate) type Signatures = BTreeMap<MemberIndex, Signature>;
+
+pub(crate) struct Committee {
+    pub genesis: Arc<Genesis>,
+    pub market: Arc<Market>,
+    pub venue: VenueId,
+    pub own_index: MemberIndex,
+    signing_key: SigningKey,
+}
+
+impl Committee {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        market: Arc<Market>,
+        signing_key: SigningKey,
+    ) -> Result<Self, StartError> {
+        let own_key = signing_key.get_public_key();
+        let (venue, own_index) = (genesis.venues.iter().zip(0..))
+            .find_map(|(nodes, venue)| Some((venue, find_member(nodes, &own_key)?)))
+            .ok_or(StartError::NotAMember(own_key))?;
+        Ok(Self { genesis, market, venue, own_index, signing_key })
+    }
+
+    pub fn get_venue(&self) -> &Venue {
+        &self.genesis.venues[usize::from(self.venue)]
+    }
+
+    pub fn get_key(&self, member: MemberIndex) -> PublicKey {
+        self.get_venue().decision_nodes[usize::from(member)]
+    }
+
+    /// Returns the index of `key` if it is another member of this committee.
+    pub fn find_peer(&self, key: &PublicKey) -> Option<MemberIndex> {
+        find_member(self.get_venue(), key).filter(|member| *member != self.own_index)
+    }
+
+    /// Returns the other six members, starting with the one that follows this member.
+    pub fn list_peers(&self) -> impl Iterator<Item = MemberIndex> {
+        (1..VENUE_COMMITTEE_SIZE as u8).map(|offset| (self.own_index + offset) % VENUE_COMMITTEE_SIZE as u8)
+    }
+
+    pub fn list_peer_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.list_peers().map(|member| self.get_key(member))
+    }
+
+    /// Returns the number of members that take over before `member`.
+    pub fn get_rank(&self, member: MemberIndex) -> u64 {
+        let offset = usize::from(member) + VENUE_COMMITTEE_SIZE - get_coordinator_index(self.venue);
+        (offset % VENUE_COMMITTEE_SIZE) as u64
+    }
+
+    pub fn find_gateway(&self, account: &PublicKey) -> Option<PublicKey> {
+        self.market.get_member_by_account(account).map(|member| member.gateway)
+    }
+
+    pub fn sign_root(&self, root: &Digest) -> Signature {
+        self.signing_key.sign(&self.compute_signing_digest(root))
+    }
+
+    pub fn is_valid_signature(&self, member: MemberIndex, root: &Digest, signature: &Signature) -> bool {
+        self.get_key(member).verify(&self.compute_signing_digest(root), signature).is_ok()
+    }
+
+    /// Returns `None` while `signatures` are fewer than a quorum.
+    pub fn create_certificate(&self, root: Digest, signatures: &Signatures) -> Option<DecisionCertificate> {
+        (signatures.len() >= DECISION_QUORUM).then(|| DecisionCertificate {
+            venue: self.venue,
+            root,
+            signatures: signatures.clone().into_iter().take(DECISION_QUORUM).collect(),
+        })
+    }
+
+    pub fn is_valid_certificate(&self, certificate: &DecisionCertificate, rng: &mut impl CryptoRng) -> bool {
+        let mut batch = SignatureBatch::new();
+        certificate.venue == self.venue
+            && certificate.add_signatures(&self.genesis, &mut batch).is_ok()
+            && batch.verify(rng).is_ok()
+    }
+
+    fn compute_signing_digest(&self, root: &Digest) -> Digest {
+        DecisionCertificate::compute_signing_digest(self.genesis.get_network_id(), self.venue, root)
+    }
+}
+
+fn find_member(venue: &Venue, key: &PublicKey) -> Option<MemberIndex> {
+    venue.decision_nodes.iter().zip(0..).find_map(|(node, member)| (node == key).then_some(member))
+}

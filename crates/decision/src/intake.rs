@@ -1,0 +1,235 @@
+//! Admits orders and responses from gateways, and closes the auctions that this member coordinates.
+
+use std::sync::Arc;
+
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{
+    Auction, Order, Response, check_order, check_response,
+    messages::{MAX_FETCHED_DECISIONS, MAX_ORDER_LIFETIME_MS, OrderRefusal, ToMember, ToVenue},
+};
+
+use crate::{
+    DecisionCore,
+    batch::{BatchEntry, is_valid_response},
+    book::Duty,
+    machine::Effects,
+};
+
+/// The least time that dealers get to answer a member, however old the order is when it reaches that member.
+const MIN_COLLECTION_MS: u64 = 150;
+/// A coordinator closes this long after its deadline, by when the other members' timers have run out too.
+const CLOSE_DELAY_MS: u64 = 10;
+/// The least time between two requests to the dealers of one order.
+const REQUEST_INTERVAL_MS: u64 = 250;
+const BUSY_RETRY_MS: u32 = 200;
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum ExpiryError {
+    #[error("expiry_ms {expiry_ms} is not after ledger_time_ms {ledger_time_ms}")]
+    Expired { expiry_ms: u64, ledger_time_ms: u64 },
+    #[error("expiry_ms {expiry_ms} is after the limit of {max_expiry_ms}")]
+    TooDistant { expiry_ms: u64, max_expiry_ms: u64 },
+}
+
+impl DecisionCore {
+    pub(crate) fn handle_gateway_message(
+        &mut self,
+        now_ms: u64,
+        sender: PublicKey,
+        message: ToVenue,
+        effects: &mut Effects,
+    ) {
+        match message {
+            ToVenue::Order { order, age_ms, is_escalated } => {
+                if self.committee.find_gateway(&order.get_authorization().client) == Some(sender) {
+                    self.handle_order(now_ms, sender, order, age_ms.into(), is_escalated, effects);
+                }
+            }
+            ToVenue::Response { order_digest, response } => {
+                if self.committee.find_gateway(response.get_dealer()) == Some(sender) {
+                    self.handle_response(now_ms, sender, order_digest, response, effects);
+                } else if self.committee.find_peer(&sender).is_some() {
+                    self.handle_relayed_response(now_ms, order_digest, response);
+                }
+            }
+            ToVenue::FetchDecisions { claims } => {
+                if claims.len() <= MAX_FETCHED_DECISIONS {
+                    self.send_decisions(
+                        sender,
+                        claims.into_iter().map(|(_, trade_digest)| trade_digest).collect(),
+                        effects,
+                    );
+                }
+            }
+        }
+    }
+
+    pub(crate) fn check_expiry(&self, order: &Order) -> Result<(), ExpiryError> {
+        let (expiry_ms, ledger_time_ms) =
+            (order.get_authorization().expiry_ms, self.disputes.get_ledger_time_ms());
+        let lifetime_ms = self.committee.market.quote_timeout_ms.saturating_add(MAX_ORDER_LIFETIME_MS);
+        let max_expiry_ms = ledger_time_ms.saturating_add(lifetime_ms);
+        if expiry_ms <= ledger_time_ms {
+            Err(ExpiryError::Expired { expiry_ms, ledger_time_ms })
+        } else if expiry_ms > max_expiry_ms {
+            Err(ExpiryError::TooDistant { expiry_ms, max_expiry_ms })
+        } else {
+            Ok(())
+        }
+    }
+
+    fn handle_order(
+        &mut self,
+        now_ms: u64,
+        gateway: PublicKey,
+        order: Order,
+        age_ms: u64,
+        is_escalated: bool,
+        effects: &mut Effects,
+    ) {
+        let order_digest = order.get_authorization().compute_digest(self.committee.genesis.get_network_id());
+        if self.repeat_certified_outcome(now_ms, gateway, order_digest, effects) {
+            return;
+        }
+        if self.book.get_duty(&order_digest) == Duty::Idle
+            && let Err(refusal) = self.check_admission(now_ms, &order, is_escalated)
+        {
+            return effects.outbox.send(gateway, &ToMember::Refused { order_digest, refusal });
+        }
+        self.track_order(now_ms, order_digest, order, age_ms);
+        self.ask_dealers(now_ms, &order_digest, effects);
+        if is_escalated {
+            self.handle_escalation(now_ms, gateway, order_digest, effects);
+        } else {
+            effects.outbox.send(gateway, &ToMember::Opened { order_digest });
+            if self.book.get_duty(&order_digest) != Duty::Proposing {
+                self.collect_responses(now_ms, order_digest);
+            }
+        }
+    }
+
+    /// An escalated order is admitted under overload too, since watching it costs no verification.
+    fn check_admission(&self, now_ms: u64, order: &Order, is_escalated: bool) -> Result<(), OrderRefusal> {
+        let is_overloaded = !is_escalated && self.coordinator.is_overloaded(now_ms);
+        if is_overloaded || self.book.is_full() || !self.disputes.has_ledger_time() {
+            return Err(OrderRefusal::Busy { retry_after_ms: BUSY_RETRY_MS });
+        }
+        check_order(&self.committee.market, order, self.committee.venue)
+            .map_err(|error| error.to_string())
+            .and_then(|()| self.check_expiry(order).map_err(|error| error.to_string()))
+            .map_err(|reason| OrderRefusal::Invalid { reason })
+    }
+
+    /// Dates the auction from `age_ms`. That only ever brings the deadline of a tracked auction forward.
+    fn track_order(&mut self, now_ms: u64, order_digest: Digest, order: Order, age_ms: u64) {
+        let timeout_ms = self.committee.market.quote_timeout_ms;
+        let compute_deadline_ms = |asked_ms: u64| {
+            let timeout_end_ms = now_ms.saturating_add(timeout_ms).saturating_sub(age_ms);
+            timeout_end_ms.max(asked_ms + MIN_COLLECTION_MS.min(timeout_ms))
+        };
+        let Some(tracked) = self.book.get_mut(&order_digest) else {
+            let entry = BatchEntry::new(order_digest, Arc::new(Auction { order, responses: Vec::new() }));
+            return self.book.insert(now_ms, entry, compute_deadline_ms(now_ms));
+        };
+        let deadline_ms = compute_deadline_ms(tracked.asked_ms.unwrap_or(now_ms));
+        if deadline_ms < tracked.deadline_ms {
+            tracked.deadline_ms = deadline_ms;
+            self.signer.wake_held_reviews(deadline_ms);
+        }
+    }
+
+    /// Sends the request to each dealer from which this member has no response, while there is time to answer.
+    pub(crate) fn ask_dealers(&mut self, now_ms: u64, order_digest: &Digest, effects: &mut Effects) {
+        let Some(tracked) = self.book.get_mut(order_digest) else { return };
+        let was_just_asked = tracked.asked_ms.is_some_and(|asked_ms| now_ms < asked_ms + REQUEST_INTERVAL_MS);
+        if was_just_asked || now_ms >= tracked.deadline_ms {
+            return;
+        }
+        tracked.asked_ms = Some(now_ms);
+        let order = &tracked.entry.auction.order;
+        for &dealer in order.terms.dealers.iter().filter(|dealer| tracked.is_awaiting(dealer)) {
+            if let Some(gateway) = self.committee.find_gateway(&dealer) {
+                effects.outbox.send(gateway, &ToMember::Request { dealer, request: order.request.clone() });
+            }
+        }
+    }
+
+    /// Stores a response from its dealer's own gateway. It is verified with the batch.
+    fn handle_response(
+        &mut self,
+        now_ms: u64,
+        gateway: PublicKey,
+        order_digest: Digest,
+        response: Response,
+        effects: &mut Effects,
+    ) {
+        let Some(tracked) = self.book.get(&order_digest) else { return };
+        let dealer = *response.get_dealer();
+        if !tracked.is_awaiting(&dealer) {
+            return;
+        }
+        if now_ms >= tracked.deadline_ms {
+            // Only the coordinator knows that the quote is in no proposal.
+            if tracked.is_coordinated && response.as_quote().is_some() {
+                effects.outbox.send(gateway, &ToMember::Lost { quotes: vec![(order_digest, dealer)] });
+            }
+            return;
+        }
+        if let Err(error) = check_response(&tracked.entry.auction.order, &response) {
+            return tracing::debug!(%order_digest, %error, "ignoring an invalid response");
+        }
+        self.book.insert_response(&order_digest, response, false);
+        self.handle_new_response(now_ms, order_digest);
+    }
+
+    /// Verifies at once a response that another member supplies, so that a forged one cannot mask the real one.
+    ///
+    /// Returns `false` if it is invalid. It may be late, since that member received it before its own deadline.
+    pub(crate) fn handle_relayed_response(
+        &mut self,
+        now_ms: u64,
+        order_digest: Digest,
+        response: Response,
+    ) -> bool {
+        let Some(tracked) = self.book.get(&order_digest) else { return true };
+        if tracked.entry.get_response(response.get_dealer()).is_some() {
+            return true;
+        }
+        let is_valid = is_valid_response(&self.committee, &tracked.entry, &response, &mut self.rng);
+        if is_valid {
+            self.book.insert_response(&order_digest, response, true);
+            self.handle_new_response(now_ms, order_digest);
+        }
+        is_valid
+    }
+
+    pub(crate) fn handle_new_response(&mut self, now_ms: u64, order_digest: Digest) {
+        match self
+            .book
+            .get(&order_digest)
+            .filter(|tracked| tracked.is_complete())
+            .map(|tracked| tracked.get_duty())
+        {
+            Some(Duty::Collecting) => self.close_auction(now_ms, order_digest),
+            Some(Duty::Watching) => self.schedule_inquiry(now_ms, order_digest),
+            _ => {}
+        }
+    }
+
+    /// Makes this member the auction's coordinator, and closes the auction if it is complete or timed out.
+    pub(crate) fn collect_responses(&mut self, now_ms: u64, order_digest: Digest) {
+        let Some(tracked) = self.book.get_mut(&order_digest) else { return };
+        tracked.is_coordinated = true;
+        let close_ms = tracked.deadline_ms.saturating_add(CLOSE_DELAY_MS);
+        if tracked.is_complete() || now_ms >= close_ms {
+            self.close_auction(now_ms, order_digest);
+        } else {
+            self.book.set_duty(&order_digest, Duty::Collecting, Some(close_ms));
+        }
+    }
+
+    pub(crate) fn close_auction(&mut self, now_ms: u64, order_digest: Digest) {
+        self.book.set_duty(&order_digest, Duty::Proposing, None);
+        self.coordinator.enqueue_auction(now_ms, order_digest);
+    }
+}

@@ -1,0 +1,228 @@
+//! The state of a member, and the dispatch of its inputs to the roles.
+
+use std::sync::Arc;
+
+use rand::{SeedableRng, rngs::ChaCha12Rng};
+use vireo_crypto::{Digest, Secret, SigningKey};
+use vireo_market::Market;
+use vireo_protocol::{
+    Genesis,
+    wire::{Channel, Envelope},
+};
+use vireo_prover::DefenceResult;
+use vireo_runtime::{Core, Input, Priority};
+
+use crate::{
+    StartError,
+    batch::{BatchEntry, VerifiedBatch, verify_batch},
+    book::{Book, Duty},
+    committee::{Committee, MemberIndex},
+    coordinator::Coordinator,
+    disputes::Disputes,
+    peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage},
+    signer::Signer,
+    store::Store,
+};
+
+pub(crate) type Effects = vireo_runtime::Effects<Completion>;
+
+/// The result of a job or a log sync of a [`DecisionCore`].
+pub struct Completion(pub(crate) CompletionKind);
+
+pub(crate) enum CompletionKind {
+    Verified { coordinator: MemberIndex, batch_id: u64, batch: VerifiedBatch },
+    Synced { root: Digest },
+    Defended(DefenceResult),
+}
+
+/// One member of a decision committee.
+pub struct DecisionCore {
+    pub(crate) committee: Arc<Committee>,
+    pub(crate) rng: ChaCha12Rng,
+    pub(crate) book: Book,
+    pub(crate) store: Store,
+    pub(crate) coordinator: Coordinator,
+    pub(crate) signer: Signer,
+    pub(crate) disputes: Disputes,
+    /// No certified batch is sent again before this time.
+    pub(crate) next_resend_ms: u64,
+}
+
+impl DecisionCore {
+    /// `seed` must be fresh at every start, and `entries` are those of the member's log, oldest first.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        market: Arc<Market>,
+        signing_key: SigningKey,
+        seed: &Secret,
+        entries: impl IntoIterator<Item = Vec<u8>>,
+    ) -> Result<Self, StartError> {
+        let committee = Arc::new(Committee::new(genesis, market, signing_key)?);
+        let mut rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/decision", &()).expose_bytes());
+        let mut core = Self {
+            book: Book::new(committee.market.quote_timeout_ms),
+            store: Store::new(committee.genesis.parameters.clone()),
+            coordinator: Coordinator::new(&committee, &mut rng),
+            signer: Signer::default(),
+            disputes: Disputes::new(&committee, seed),
+            next_resend_ms: 0,
+            committee,
+            rng,
+        };
+        core.recover_log(entries)?;
+        Ok(core)
+    }
+
+    /// Returns the number of auctions in memory.
+    pub fn get_auction_count(&self) -> usize {
+        self.book.get_auction_count()
+    }
+
+    /// Returns the number of signed trades in memory.
+    pub fn get_trade_count(&self) -> usize {
+        self.store.get_trade_count()
+    }
+
+    pub(crate) fn spawn_verification(
+        &mut self,
+        coordinator: MemberIndex,
+        batch_id: u64,
+        entries: Vec<BatchEntry>,
+        effects: &mut Effects,
+    ) {
+        let (committee, mut rng) = (self.committee.clone(), ChaCha12Rng::from_rng(&mut self.rng));
+        effects.spawn_job(Priority::Normal, move || {
+            let batch = verify_batch(&committee, entries, &mut rng);
+            Completion(CompletionKind::Verified { coordinator, batch_id, batch })
+        });
+    }
+
+    fn handle_envelope(&mut self, now_ms: u64, envelope: &Envelope, effects: &mut Effects) {
+        match envelope.channel {
+            Channel::ToVenue => {
+                if let Ok(message) = envelope.decode() {
+                    self.handle_gateway_message(now_ms, envelope.peer, message, effects);
+                }
+            }
+            Channel::DecisionPeer => {
+                if let Some(sender) = self.committee.find_peer(&envelope.peer)
+                    && let Ok(message) = envelope.decode()
+                {
+                    self.handle_peer_message(now_ms, sender, message, envelope.payload.len(), effects);
+                }
+            }
+            Channel::LedgerResponse => self.handle_ledger_message(now_ms, envelope, effects),
+            _ => {}
+        }
+    }
+
+    fn handle_peer_message(
+        &mut self,
+        now_ms: u64,
+        sender: MemberIndex,
+        message: PeerMessage,
+        byte_count: usize,
+        effects: &mut Effects,
+    ) {
+        let item_count = match &message {
+            PeerMessage::Proposal { auctions, .. } => auctions.len(),
+            PeerMessage::Refusal { objections, .. } => objections.len(),
+            PeerMessage::Certificate { order_digests, .. }
+            | PeerMessage::Inquiry { order_digests }
+            | PeerMessage::Pending { order_digests } => order_digests.len(),
+            _ => 0,
+        };
+        if item_count > MAX_AUCTIONS_PER_BATCH {
+            return;
+        }
+        match message {
+            PeerMessage::Proposal { batch_id, auctions } => {
+                self.handle_proposal(now_ms, sender, batch_id, auctions, byte_count, effects);
+            }
+            PeerMessage::Endorsement { batch_id, signature } => {
+                self.handle_endorsement(now_ms, sender, batch_id, signature, effects);
+            }
+            PeerMessage::Refusal { batch_id, objections } => {
+                self.handle_refusal(now_ms, sender, batch_id, objections, effects);
+            }
+            PeerMessage::Certificate { certificate, order_digests } => {
+                self.handle_certificate(now_ms, certificate, effects);
+                self.handle_conclusion_hints(now_ms, sender, &order_digests);
+            }
+            PeerMessage::Inquiry { order_digests } => self.handle_inquiry(sender, order_digests, effects),
+            PeerMessage::Pending { order_digests } => {
+                order_digests.iter().for_each(|order_digest| self.postpone_takeover(order_digest));
+            }
+            PeerMessage::FetchCertificate { root } => self.handle_certificate_fetch(sender, root, effects),
+            PeerMessage::RootSignature { root, signature } => {
+                self.handle_root_signature(now_ms, sender, root, signature, effects);
+            }
+        }
+    }
+
+    fn handle_completion(&mut self, now_ms: u64, completion: CompletionKind, effects: &mut Effects) {
+        match completion {
+            CompletionKind::Verified { coordinator, batch_id, batch } => {
+                if coordinator == self.committee.own_index {
+                    self.propose_batch(now_ms, batch_id, batch, effects);
+                } else {
+                    self.handle_verified_proposal(now_ms, coordinator, batch_id, batch, effects);
+                }
+            }
+            CompletionKind::Synced { root } => self.handle_synced_batch(now_ms, root, effects),
+            CompletionKind::Defended(result) => self.disputes.submit_evidence(now_ms, result, effects),
+        }
+    }
+
+    fn handle_auction_timers(&mut self, now_ms: u64, effects: &mut Effects) {
+        let mut inquiries = Vec::new();
+        while let Some((order_digest, duty)) = self.book.pop_due_timer(now_ms) {
+            match duty {
+                Duty::Collecting => self.close_auction(now_ms, order_digest),
+                Duty::Watching => inquiries.push(order_digest),
+                Duty::Inquiring => self.take_over(now_ms, order_digest),
+                Duty::Idle | Duty::Proposing => {}
+            }
+        }
+        self.send_inquiries(now_ms, &inquiries, effects);
+    }
+}
+
+impl Core for DecisionCore {
+    type Completion = Completion;
+
+    fn handle_input(&mut self, now_ms: u64, input: Input<Completion>, effects: &mut Effects) {
+        match input {
+            Input::Message(envelope) => self.handle_envelope(now_ms, &envelope, effects),
+            Input::Connected(_) => {}
+            Input::Disconnected(peer) => match self.committee.find_peer(&peer) {
+                Some(member) => self.coordinator.handle_disconnect(now_ms, member),
+                None => self.disputes.handle_disconnect(now_ms, &peer),
+            },
+            Input::Completed(Completion(completion)) => self.handle_completion(now_ms, completion, effects),
+        }
+    }
+
+    fn advance(&mut self, now_ms: u64, effects: &mut Effects) {
+        self.book.remove_expired(now_ms);
+        self.store.remove_old_auctions(now_ms);
+        self.handle_auction_timers(now_ms, effects);
+        self.advance_signer(now_ms, effects);
+        self.advance_coordinator(now_ms, effects);
+        self.advance_disputes(now_ms, effects);
+    }
+
+    fn get_next_deadline_ms(&self) -> Option<u64> {
+        let deadlines = [
+            self.book.get_next_timer_ms(),
+            self.signer.get_next_deadline_ms(),
+            self.coordinator.get_next_deadline_ms(),
+            self.disputes.get_next_deadline_ms(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.disputes.has_ledger_time()
+    }
+}

@@ -1,0 +1,180 @@
+//! Reports certified outcomes to the instruction quorum and to gateways.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{
+    Auction, Response,
+    messages::{CertifiedBatch, MatchNotice, ToMember},
+};
+use vireo_protocol::{DecisionCertificate, ProvedDecision, wire::Outbox};
+
+use crate::{
+    DecisionCore,
+    batch::{TradeRecord, VerifiedAuction, build_decision_tree},
+    committee::Committee,
+    machine::Effects,
+    takeover::CROSSING_MS,
+};
+
+/// The least time between two batches that one member sends again. Gateways repeat their escalations.
+const RESEND_INTERVAL_MS: u64 = 100;
+
+/// Collects what each gateway is told of one batch, so that it gets one message of each kind.
+#[derive(Default)]
+struct Notices {
+    matches: BTreeMap<PublicKey, Vec<MatchNotice>>,
+    losses: BTreeMap<PublicKey, Vec<(Digest, PublicKey)>>,
+}
+
+impl Notices {
+    /// Adds the notices of the trades that `is_selected` accepts. `trades` are all those of the batch.
+    fn new(
+        committee: &Committee,
+        trades: &[TradeRecord],
+        is_selected: impl Fn(&TradeRecord) -> bool,
+    ) -> Self {
+        let (mut notices, tree) = (Self::default(), build_decision_tree(trades));
+        for (index, trade) in trades.iter().enumerate().filter(|(_, trade)| is_selected(trade)) {
+            let decision = ProvedDecision { decision: trade.decision.clone(), path: tree.create_path(index) };
+            let mut notice = MatchNotice {
+                order_digest: trade.order_digest,
+                decision,
+                quotes: vec![trade.winner.clone()],
+            };
+            let client_gateway = committee.find_gateway(&trade.client);
+            if let Some(gateway) = committee.find_gateway(&trade.winner.dealer)
+                && Some(gateway) != client_gateway
+            {
+                notices.matches.entry(gateway).or_default().push(notice.clone());
+            }
+            if let Some(gateway) = client_gateway {
+                notice.quotes.extend_from_slice(&trade.losers);
+                notices.matches.entry(gateway).or_default().push(notice);
+            }
+            trade
+                .losers
+                .iter()
+                .for_each(|loser| notices.add_loss(committee, trade.order_digest, loser.dealer));
+        }
+        notices
+    }
+
+    fn add_loss(&mut self, committee: &Committee, order_digest: Digest, dealer: PublicKey) {
+        if let Some(gateway) = committee.find_gateway(&dealer) {
+            self.losses.entry(gateway).or_default().push((order_digest, dealer));
+        }
+    }
+
+    fn send(self, certificate: &DecisionCertificate, outbox: &mut Outbox) {
+        for (gateway, notices) in self.matches {
+            outbox.send(gateway, &ToMember::Matched { certificate: certificate.clone(), notices });
+        }
+        for (gateway, quotes) in self.losses {
+            outbox.send(gateway, &ToMember::Lost { quotes });
+        }
+    }
+}
+
+impl DecisionCore {
+    pub(crate) fn send_to_client(&self, order_digest: &Digest, message: &ToMember, effects: &mut Effects) {
+        if let Some(tracked) = self.book.get(order_digest)
+            && let Some(gateway) =
+                self.committee.find_gateway(&tracked.entry.auction.order.get_authorization().client)
+        {
+            effects.outbox.send(gateway, message);
+        }
+    }
+
+    /// Reports a batch of `auctions` that this member has just certified as its coordinator.
+    pub(crate) fn announce_batch(
+        &self,
+        certificate: &DecisionCertificate,
+        auctions: &[VerifiedAuction],
+        effects: &mut Effects,
+    ) {
+        let trades = self.store.get(&certificate.root).map_or(&[][..], |batch| &batch.trades);
+        let matched = auctions.iter().filter(|verified| verified.verdict.is_none());
+        self.send_certified_batch(certificate, trades, matched.map(|verified| &*verified.auction), effects);
+        let mut notices = Notices::new(&self.committee, trades, |_| true);
+        for unmatched in auctions.iter().filter(|verified| verified.verdict.is_some()) {
+            for quote in unmatched.auction.responses.iter().filter_map(Response::as_quote) {
+                notices.add_loss(&self.committee, unmatched.order_digest, quote.authorization.body.dealer);
+            }
+        }
+        notices.send(certificate, &mut effects.outbox);
+    }
+
+    /// Answers an order that is already certified, whose gateway lacks the notice or sees nothing on the ledger.
+    ///
+    /// Returns `false` if this member cannot deliver the batch to the instruction quorum, so that the order has to
+    /// be certified again.
+    pub(crate) fn repeat_certified_outcome(
+        &mut self,
+        now_ms: u64,
+        gateway: PublicKey,
+        order_digest: Digest,
+        effects: &mut Effects,
+    ) -> bool {
+        let Some(root) = self.store.find_resendable_root(order_digest) else {
+            self.send_decisions(gateway, [order_digest].into(), effects);
+            return false;
+        };
+        let batch = self.store.get(&root).expect("the root was just found");
+        let certificate = batch.certificate.as_ref().expect("a resendable batch is certified");
+        if now_ms < batch.announced_ms + CROSSING_MS {
+            return true;
+        }
+        if now_ms < self.next_resend_ms {
+            self.send_decisions(gateway, [order_digest].into(), effects);
+            return true;
+        }
+        self.send_certified_batch(
+            certificate,
+            &batch.trades,
+            batch.auctions.iter().map(|auction| &**auction),
+            effects,
+        );
+        Notices::new(&self.committee, &batch.trades, |_| true).send(certificate, &mut effects.outbox);
+        self.next_resend_ms = now_ms + RESEND_INTERVAL_MS;
+        self.store.get_mut(&root).expect("the root was just found").announced_ms = now_ms;
+        true
+    }
+
+    /// Sends `gateway` the certified decisions whose order digest or trade digest is among `keys`, and in which it
+    /// hosts the client or the winner.
+    pub(crate) fn send_decisions(&self, gateway: PublicKey, keys: BTreeSet<Digest>, effects: &mut Effects) {
+        let certified = keys.iter().flat_map(|key| self.store.list_certified(*key));
+        let batches: BTreeMap<_, _> =
+            certified.map(|(batch, certificate)| (certificate.root, (batch, certificate))).collect();
+        let is_selected = |trade: &TradeRecord| {
+            keys.contains(&trade.order_digest) || keys.contains(&trade.decision.trade_digest)
+        };
+        for (batch, certificate) in batches.into_values() {
+            if let Some(notices) =
+                Notices::new(&self.committee, &batch.trades, is_selected).matches.remove(&gateway)
+            {
+                effects
+                    .outbox
+                    .send(gateway, &ToMember::Matched { certificate: certificate.clone(), notices });
+            }
+        }
+    }
+
+    fn send_certified_batch<'a>(
+        &self,
+        certificate: &DecisionCertificate,
+        trades: &[TradeRecord],
+        auctions: impl Iterator<Item = &'a Auction>,
+        effects: &mut Effects,
+    ) {
+        if !trades.is_empty() {
+            let batch = CertifiedBatch {
+                certificate: certificate.clone(),
+                decisions: trades.iter().map(|trade| trade.decision.clone()).collect(),
+                auctions: auctions.cloned().collect(),
+            };
+            effects.outbox.broadcast(self.committee.get_venue().instruction_nodes, &batch);
+        }
+    }
+}

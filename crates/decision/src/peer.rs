@@ -1,0 +1,51 @@
+//! Messages between the members of one decision committee.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Digest, Signature};
+use vireo_market::{Auction, Response};
+use vireo_protocol::{
+    DecisionCertificate,
+    wire::{Channel, Message},
+};
+
+/// Also bounds every list of digests or objections in a [`PeerMessage`].
+pub const MAX_AUCTIONS_PER_BATCH: usize = 256;
+
+/// Why a member does not sign one auction of a proposal.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Objection {
+    /// The member's own timer is still running. It keeps the proposal, and reviews it again at the timeout.
+    Early,
+    /// The auction omits these valid responses, which the member received in time.
+    Omitted(Vec<Response>),
+    /// The member holds a certificate for the order.
+    Decided,
+    /// The auction fails verification, or its order has expired or expires too late.
+    Invalid,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    /// Closed auctions. The decisions of those that match, in order, are the leaves of the root to sign.
+    Proposal { batch_id: u64, auctions: Vec<Arc<Auction>> },
+    /// The signature over the root that the sender has derived from a proposal and synced.
+    Endorsement { batch_id: u64, signature: Signature },
+    /// Objections by order digest. The sender would sign the rest of the proposal.
+    Refusal { batch_id: u64, objections: Vec<(Digest, Objection)> },
+    /// `order_digests` are the orders that the batch concludes. Only its signers can check them.
+    Certificate { certificate: DecisionCertificate, order_digests: Vec<Digest> },
+    /// Asks for existing certificates before the sender takes these orders over.
+    Inquiry { order_digests: Vec<Digest> },
+    /// Answers an inquiry: the sender is coordinating these orders.
+    Pending { order_digests: Vec<Digest> },
+    /// Asks for the certificate of a root that the sender has signed.
+    FetchCertificate { root: Digest },
+    /// Answers [`Self::FetchCertificate`] from a signer that lacks the certificate too.
+    RootSignature { root: Digest, signature: Signature },
+}
+
+impl Message for PeerMessage {
+    const CHANNEL: Channel = Channel::DecisionPeer;
+}

@@ -1,0 +1,200 @@
+//! The batches that a member has signed, in memory and as log entries.
+
+use std::{
+    borrow::Cow,
+    collections::{BTreeSet, HashMap, VecDeque},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::Digest;
+use vireo_market::Auction;
+use vireo_protocol::{DecisionCertificate, Parameters, limits::VENUE_COMMITTEE_SIZE};
+
+use crate::{
+    batch::TradeRecord,
+    book::count_bytes,
+    committee::{MemberIndex, Signatures},
+};
+
+/// Bounds what a coordinator that withholds certificates can make a member store.
+const MAX_UNCERTIFIED_TRADES_PER_COORDINATOR: usize = 32_768;
+/// Bounds the encoded auctions that are kept for sending a certified batch again.
+const MAX_RESENDABLE_BYTES: usize = 32 << 20;
+
+/// The discriminant is the format version: a changed layout takes a new one.
+#[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub(crate) enum LogEntry<'a> {
+    Batch {
+        coordinator: MemberIndex,
+        trades: Arc<[TradeRecord]>,
+    } = 1,
+    Certificate(Cow<'a, DecisionCertificate>) = 2,
+    /// No challenge before this sequence of the dispute stream is still open.
+    DisputeCursor(u64) = 3,
+}
+
+pub(crate) struct SignedBatch {
+    pub coordinator: MemberIndex,
+    pub trades: Arc<[TradeRecord]>,
+    /// The auction behind each trade. Empty for an old or recovered batch.
+    pub auctions: Vec<Arc<Auction>>,
+    pub certificate: Option<Arc<DecisionCertificate>>,
+    /// When this member obtained the certificate, or last sent the batch again.
+    pub announced_ms: u64,
+    /// The proposals to endorse once the batch is on disk, as (coordinator, batch id). `None` from then on.
+    pub sync_waiters: Option<BTreeSet<(MemberIndex, u64)>>,
+    /// Signatures for assembling a certificate that no member holds.
+    pub signatures: Signatures,
+}
+
+impl SignedBatch {
+    /// Returns the ledger time from which no trade of the batch can be executed.
+    pub fn get_expiry_ms(&self) -> u64 {
+        self.trades.iter().map(|trade| trade.expiry_ms).max().unwrap_or(0)
+    }
+
+    /// Returns the ledger time after which no claim of the batch can be open.
+    pub fn get_retention_ms(&self, parameters: &Parameters) -> u64 {
+        self.get_expiry_ms().saturating_add(parameters.challenge_window_ms + parameters.response_window_ms)
+    }
+}
+
+fn list_keys(trades: &[TradeRecord]) -> impl Iterator<Item = Digest> {
+    trades.iter().flat_map(|trade| [trade.order_digest, trade.decision.trade_digest])
+}
+
+pub(crate) struct Store {
+    parameters: Parameters,
+    batches: HashMap<Digest, SignedBatch>,
+    /// (key, root), where each trade has two keys: its order digest and its trade digest.
+    index: BTreeSet<(Digest, Digest)>,
+    /// (ledger time after which the batch leaves memory, root)
+    expiries: BTreeSet<(u64, Digest)>,
+    /// (local time at which the auctions are dropped, root, encoded bytes), oldest first.
+    resendable: VecDeque<(u64, Digest, usize)>,
+    resendable_byte_count: usize,
+    uncertified_counts: [usize; VENUE_COMMITTEE_SIZE],
+}
+
+impl Store {
+    pub fn new(parameters: Parameters) -> Self {
+        Self {
+            parameters,
+            batches: HashMap::new(),
+            index: BTreeSet::new(),
+            expiries: BTreeSet::new(),
+            resendable: VecDeque::new(),
+            resendable_byte_count: 0,
+            uncertified_counts: Default::default(),
+        }
+    }
+
+    pub fn get_trade_count(&self) -> usize {
+        self.index.len() / 2
+    }
+
+    pub fn get(&self, root: &Digest) -> Option<&SignedBatch> {
+        self.batches.get(root)
+    }
+
+    pub fn get_mut(&mut self, root: &Digest) -> Option<&mut SignedBatch> {
+        self.batches.get_mut(root)
+    }
+
+    pub fn has_capacity(&self, coordinator: MemberIndex) -> bool {
+        self.uncertified_counts[usize::from(coordinator)] < MAX_UNCERTIFIED_TRADES_PER_COORDINATOR
+    }
+
+    /// Returns the certified batches that hold a trade with the order digest or trade digest `key`, each with its certificate.
+    pub fn list_certified(&self, key: Digest) -> impl Iterator<Item = (&SignedBatch, &DecisionCertificate)> {
+        let roots = self.index.range((key, Digest([0; 32]))..=(key, Digest([u8::MAX; 32])));
+        let batches = roots.map(|(_, root)| &self.batches[root]);
+        batches.filter_map(|batch| Some((batch, batch.certificate.as_deref()?)))
+    }
+
+    /// Returns the root of a certified batch with the order's trade that this member can send again.
+    pub fn find_resendable_root(&self, order_digest: Digest) -> Option<Digest> {
+        let mut batches = self.list_certified(order_digest);
+        batches.find(|(batch, _)| !batch.auctions.is_empty()).map(|(_, certificate)| certificate.root)
+    }
+
+    /// Adds a batch that is not in the store, as if it were on disk.
+    pub fn insert(
+        &mut self,
+        root: Digest,
+        coordinator: MemberIndex,
+        trades: Arc<[TradeRecord]>,
+    ) -> &mut SignedBatch {
+        self.index.extend(list_keys(&trades).map(|key| (key, root)));
+        self.uncertified_counts[usize::from(coordinator)] += trades.len();
+        let batch = SignedBatch {
+            coordinator,
+            trades,
+            auctions: Vec::new(),
+            certificate: None,
+            announced_ms: 0,
+            sync_waiters: None,
+            signatures: Signatures::new(),
+        };
+        self.expiries.insert((batch.get_retention_ms(&self.parameters), root));
+        self.batches.entry(root).or_insert(batch)
+    }
+
+    /// Keeps the batch's auctions until the local time `expiry_ms`.
+    pub fn keep_auctions(&mut self, root: Digest, auctions: Vec<Arc<Auction>>, expiry_ms: u64) {
+        if let Some(batch) = self.batches.get_mut(&root).filter(|batch| batch.auctions.is_empty()) {
+            let byte_count = count_bytes(&auctions);
+            batch.auctions = auctions;
+            self.resendable.push_back((expiry_ms, root, byte_count));
+            self.resendable_byte_count += byte_count;
+        }
+    }
+
+    /// Attaches a valid certificate. Returns its batch, unless that is unknown or already certified.
+    pub fn set_certificate(
+        &mut self,
+        now_ms: u64,
+        certificate: Arc<DecisionCertificate>,
+    ) -> Option<&SignedBatch> {
+        let root = certificate.root;
+        let batch = self.batches.get_mut(&root).filter(|batch| batch.certificate.is_none())?;
+        (batch.certificate, batch.announced_ms) = (Some(certificate), now_ms);
+        batch.signatures.clear();
+        self.uncertified_counts[usize::from(batch.coordinator)] -= batch.trades.len();
+        // The defender takes the witnesses, so the batch is needed only while a gateway may challenge.
+        self.expiries.remove(&(batch.get_retention_ms(&self.parameters), root));
+        self.expiries
+            .insert((batch.get_expiry_ms().saturating_add(self.parameters.challenge_window_ms), root));
+        Some(batch)
+    }
+
+    pub fn remove_old_auctions(&mut self, now_ms: u64) {
+        while let Some(&(expiry_ms, root, byte_count)) = self.resendable.front()
+            && (expiry_ms <= now_ms || self.resendable_byte_count > MAX_RESENDABLE_BYTES)
+        {
+            self.resendable.pop_front();
+            self.resendable_byte_count -= byte_count;
+            if let Some(batch) = self.batches.get_mut(&root) {
+                batch.auctions = Vec::new();
+            }
+        }
+    }
+
+    pub fn remove_expired(&mut self, ledger_time_ms: u64) {
+        while let Some(&(expiry_ms, root)) = self.expiries.first()
+            && expiry_ms < ledger_time_ms
+        {
+            self.expiries.pop_first();
+            let batch = self.batches.remove(&root).expect("every expiry has a batch");
+            if batch.certificate.is_none() {
+                self.uncertified_counts[usize::from(batch.coordinator)] -= batch.trades.len();
+            }
+            for key in list_keys(&batch.trades) {
+                self.index.remove(&(key, root));
+            }
+        }
+    }
+}
