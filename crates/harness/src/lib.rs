@@ -1,1 +1,3 @@
 //! Local networks, replay, fault injection and history checking.
+
+pub mod network;

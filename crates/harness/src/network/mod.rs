@@ -1,0 +1,27 @@
+//! A whole network as processes on this machine, listening on loopback.
+//!
+//! [`create_network`] writes a network's directory, and [`Network::start`] runs it:
+//!
+//! ```text
+//! genesis.json, market.json, addresses.json
+//! endpoints.json     where each node listens and which gateway hosts each member
+//! keys/              API keys, operator keys and the keys of the venues' bond accounts
+//! nodes/<name>/      config.toml, node.key, data/, node.log, and members.json or key_share.json
+//! ```
+
+mod create;
+mod endpoints;
+mod handle;
+mod key_generation;
+mod layout;
+mod ports;
+mod probe;
+mod process;
+mod spec;
+
+pub use create::create_network;
+pub use endpoints::{Endpoints, MemberEndpoint, NodeEndpoint};
+pub use handle::{Network, NodeUsage};
+pub use layout::Layout;
+pub use process::exit_with_parent;
+pub use spec::{NetworkSpec, Profile};

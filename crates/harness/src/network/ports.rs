@@ -1,0 +1,128 @@
+//! Loopback ports that neither another network nor an outgoing connection takes.
+//!
+//! A network reserves an aligned block of ports outside the kernel's ephemeral range. The reservation is a socket
+//! bound to the block's first port, which every node inherits as its standard input. It therefore lasts exactly as
+//! long as any of the network's processes, and covers the ports of nodes that are down.
+
+use std::{
+    fs, io,
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    os::fd::OwnedFd,
+    process::Stdio,
+};
+
+use anyhow::{Context, Result};
+use rand::seq::SliceRandom;
+use rayon::prelude::*;
+use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
+use vireo_runtime::{Addresses, NodeConfig, Role, read_json, read_toml, write_json, write_toml};
+
+use super::{Endpoints, Layout, NodeEndpoint, layout::ADDRESSES_FILE};
+
+/// The reservation, the consensus ports, and then one port for each node.
+const BLOCK_PORT_COUNT: u16 = 320;
+const FIRST_PORT: u16 = 32 * BLOCK_PORT_COUNT;
+const EPHEMERAL_RANGE_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+
+pub(super) struct PortBlock {
+    first_port: u16,
+    reservation: TcpListener,
+}
+
+impl PortBlock {
+    /// Reserves a free block at random. It overlaps the ephemeral range only if no other block is free.
+    pub(super) fn reserve_any() -> Result<Self> {
+        let (first_ephemeral_port, last_ephemeral_port) =
+            read_ephemeral_range().with_context(|| format!("cannot read {EPHEMERAL_RANGE_FILE}"))?;
+        let mut first_ports: Vec<_> =
+            (FIRST_PORT..=u16::MAX - BLOCK_PORT_COUNT).step_by(BLOCK_PORT_COUNT.into()).collect();
+        first_ports.shuffle(&mut rand::rng());
+        first_ports.sort_by_key(|&port| port <= last_ephemeral_port && port + BLOCK_PORT_COUNT > first_ephemeral_port);
+        let block = first_ports.into_iter().find_map(|first_port| Self::reserve(first_port).ok());
+        block.with_context(|| format!("no block of {BLOCK_PORT_COUNT} loopback ports is free"))
+    }
+
+    /// Reserves the block of a stopped network again. If it is taken, moves the network to another block.
+    pub(super) fn reserve_for_network(layout: &Layout) -> Result<Self> {
+        let mut endpoints: Endpoints = read_json(layout.get_endpoints_file())?;
+        let first_node = endpoints.nodes.first().context("the network has no node")?;
+        let port = first_node.address.parse::<SocketAddr>().context("the network is not local")?.port();
+        let block = Self::reserve(port - port % BLOCK_PORT_COUNT).or_else(|_| Self::reserve_any())?;
+        // Each file is compared separately, which also completes a move that was interrupted.
+        endpoints.nodes.par_iter().enumerate().try_for_each(|(index, node)| {
+            let path = layout.get_config_file(&node.name);
+            let stored_config: NodeConfig = read_toml(&path)?;
+            let config = NodeConfig {
+                listen_address: block.get_rpc_address(index),
+                consensus_listen_address: block.get_consensus_address(index, node.role),
+                ..stored_config.clone()
+            };
+            if config == stored_config { Ok(()) } else { write_toml(&path, &config) }
+        })?;
+        let (path, addresses) = (layout.resolve_path(ADDRESSES_FILE), block.create_addresses(&endpoints.nodes));
+        if read_json::<Addresses>(&path)? != addresses {
+            write_json(&path, &addresses)?;
+        }
+        if endpoints.create_address_book() != addresses.rpc {
+            endpoints.nodes.iter_mut().for_each(|node| node.address = addresses.rpc[&node.key].clone());
+            write_json(layout.get_endpoints_file(), &endpoints)?;
+        }
+        Ok(block)
+    }
+
+    fn reserve(first_port: u16) -> io::Result<Self> {
+        let bind_port = |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, first_port.saturating_add(offset)));
+        let reservation = bind_port(0)?;
+        (1..BLOCK_PORT_COUNT).try_for_each(|offset| bind_port(offset).map(drop))?;
+        Ok(Self { first_port, reservation })
+    }
+
+    /// Returns a standard input that keeps the block reserved.
+    pub(super) fn share_reservation(&self) -> io::Result<Stdio> {
+        Ok(OwnedFd::from(self.reservation.try_clone()?).into())
+    }
+
+    pub(super) fn get_rpc_address(&self, node_index: usize) -> SocketAddr {
+        self.get_address(1 + SETTLEMENT_NODE_COUNT + node_index)
+    }
+
+    /// The settlement nodes come first in every profile.
+    pub(super) fn get_consensus_address(&self, node_index: usize, role: Role) -> Option<SocketAddr> {
+        (role == Role::Settlement).then(|| self.get_address(1 + node_index))
+    }
+
+    fn get_address(&self, offset: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.first_port.saturating_add(offset as u16)).into()
+    }
+
+    pub(super) fn create_addresses(&self, nodes: &[NodeEndpoint]) -> Addresses {
+        let mut addresses = Addresses::default();
+        for (index, node) in nodes.iter().enumerate() {
+            addresses.rpc.insert(node.key, self.get_rpc_address(index).to_string());
+            let consensus_address = self.get_consensus_address(index, node.role);
+            addresses.consensus.extend(consensus_address.map(|address| (node.key, address.to_string())));
+        }
+        addresses
+    }
+}
+
+fn read_ephemeral_range() -> Result<(u16, u16)> {
+    let text = fs::read_to_string(EPHEMERAL_RANGE_FILE)?;
+    let (first, last) = text.trim().split_once('\t').context("expected two ports")?;
+    Ok((first.parse()?, last.parse()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_a_block_reserved_while_a_shared_reservation_exists() {
+        let block = PortBlock::reserve_any().unwrap();
+        let (first_port, shared_reservation) = (block.first_port, block.share_reservation().unwrap());
+        drop(block);
+        assert!(PortBlock::reserve(first_port).is_err());
+        assert_ne!(PortBlock::reserve_any().unwrap().first_port, first_port);
+        drop(shared_reservation);
+    }
+}
