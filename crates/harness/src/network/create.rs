@@ -14,8 +14,8 @@ use vireo_market::{MARKET_VERSION, Market, MarketSpec, Member, MemberId};
 use vireo_protocol::{GENESIS_VERSION, Genesis, GenesisSpec, OpeningBond, Venue};
 use vireo_prover::AccountKeys;
 use vireo_runtime::{
-    NodeConfig, Role, create_private_directory, lock_directory, raise_open_file_limit, write_json, write_key_file,
-    write_secret_json, write_toml,
+    NodeConfig, Role, create_private_directory, lock_directory, raise_open_file_limit, write_json,
+    write_key_file, write_secret_json, write_toml,
 };
 
 use super::{
@@ -23,7 +23,8 @@ use super::{
     endpoints::ENDPOINTS_VERSION,
     key_generation::generate_group_keys,
     layout::{
-        ADDRESSES_FILE, DATA_DIRECTORY, ENDPOINTS_FILE, GENESIS_FILE, KEYS_DIRECTORY, MARKET_FILE, NODES_DIRECTORY,
+        ADDRESSES_FILE, DATA_DIRECTORY, ENDPOINTS_FILE, GENESIS_FILE, KEYS_DIRECTORY, MARKET_FILE,
+        NODES_DIRECTORY,
     },
     ports::PortBlock,
     spec::NodeId,
@@ -116,7 +117,12 @@ impl<'a> NetworkBuilder<'a> {
             let secret = generate_secret();
             (id, NodeSecrets { key: derive_public_key(&secret), secret, operator_secret: generate_secret() })
         };
-        Self { layout, spec, ports, nodes: spec.profile.list_nodes().into_iter().map(generate_node).collect() }
+        Self {
+            layout,
+            spec,
+            ports,
+            nodes: spec.profile.list_nodes().into_iter().map(generate_node).collect(),
+        }
     }
 
     fn list_keys<const N: usize>(&self, get_id: impl Fn(usize) -> NodeId) -> [PublicKey; N] {
@@ -132,7 +138,8 @@ impl<'a> NetworkBuilder<'a> {
 
     fn create_node_directory(&self, id: NodeId) -> Result<PathBuf> {
         let directory = self.layout.get_node_directory(&id.to_string());
-        create_private_directory(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        create_private_directory(&directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
         Ok(directory)
     }
 
@@ -147,7 +154,8 @@ impl<'a> NetworkBuilder<'a> {
 
         // A member's id is arbitrary text, so its key file is named by index.
         let create_member = |(index, (id, role)): (usize, &(MemberId, _))| {
-            let (gateway, seed, api_secret) = (&self.nodes[&gateways[index]], generate_secret(), generate_secret());
+            let (gateway, seed, api_secret) =
+                (&self.nodes[&gateways[index]], generate_secret(), generate_secret());
             let api_key_file = self.write_key(&format!("member-{index}"), &api_secret)?;
             let address = AccountKeys::from_seed(&seed).address;
             let api_keys = [&api_secret, &gateway.operator_secret].map(derive_public_key).into();
@@ -155,19 +163,30 @@ impl<'a> NetworkBuilder<'a> {
                 HostedMember { id: id.clone(), seed, api_keys },
                 (
                     Member { id: id.clone(), role: *role, address, gateway: gateway.key },
-                    MemberEndpoint { id: id.clone(), role: *role, gateway: gateways[index].to_string(), api_key_file },
+                    MemberEndpoint {
+                        id: id.clone(),
+                        role: *role,
+                        gateway: gateways[index].to_string(),
+                        api_key_file,
+                    },
                 ),
             ))
         };
         let (hosted_members, listings): (Vec<_>, _) =
             self.spec.members.par_iter().enumerate().map(create_member).collect::<Result<_>>()?;
 
-        self.nodes.par_iter().filter(|(id, _)| id.get_role() == Role::Gateway).try_for_each(|(id, node)| {
-            let members = std::iter::zip(&gateways, &hosted_members).filter(|(gateway, _)| *gateway == id);
-            let members = members.map(|(_, member)| member.clone()).collect();
-            let members_file = MembersFile::new(members, vec![derive_public_key(&node.operator_secret)]);
-            anyhow::Ok(write_secret_json(self.create_node_directory(*id)?.join(MEMBERS_FILE), &members_file)?)
-        })?;
+        self.nodes.par_iter().filter(|(id, _)| id.get_role() == Role::Gateway).try_for_each(
+            |(id, node)| {
+                let members =
+                    std::iter::zip(&gateways, &hosted_members).filter(|(gateway, _)| *gateway == id);
+                let members = members.map(|(_, member)| member.clone()).collect();
+                let members_file = MembersFile::new(members, vec![derive_public_key(&node.operator_secret)]);
+                anyhow::Ok(write_secret_json(
+                    self.create_node_directory(*id)?.join(MEMBERS_FILE),
+                    &members_file,
+                )?)
+            },
+        )?;
         Ok(listings)
     }
 
@@ -205,13 +224,20 @@ impl<'a> NetworkBuilder<'a> {
             listen_address: self.ports.get_rpc_address(index),
             worker_thread_count: id.get_worker_thread_count(),
             consensus_listen_address: self.ports.get_consensus_address(index, role),
-            market_file: (role != Role::Settlement).then(|| get_shared_path(MARKET_FILE)),
+            market_file: (!matches!(role, Role::Settlement | Role::Instruction))
+                .then(|| get_shared_path(MARKET_FILE)),
             key_share_file: (role == Role::Instruction).then(|| KEY_SHARE_FILE.into()),
             members_file: (role == Role::Gateway).then(|| MEMBERS_FILE.into()),
             operator_key: has_operator_key.then(|| derive_public_key(&node.operator_secret)),
         };
         write_toml(self.layout.get_config_file(&name), &config)?;
-        Ok(NodeEndpoint { name, role, key: node.key, address: config.listen_address.to_string(), operator_key_file })
+        Ok(NodeEndpoint {
+            name,
+            role,
+            key: node.key,
+            address: config.listen_address.to_string(),
+            operator_key_file,
+        })
     }
 
     fn write_genesis(&self, group_keys: Vec<PublicKey>, nodes: &[NodeEndpoint]) -> Result<()> {
@@ -228,7 +254,8 @@ impl<'a> NetworkBuilder<'a> {
         let venues: Vec<_> = group_keys.into_iter().enumerate().map(create_venue).collect::<Result<_>>()?;
         let venue_bonds = venues.iter().map(|venue| (venue.bond_account, self.spec.compute_venue_bond()));
         let challengers = nodes.iter().filter(|node| matches!(node.role, Role::Gateway | Role::Challenger));
-        let bonds = venue_bonds.chain(challengers.map(|node| (node.key, self.spec.compute_challenger_bond())));
+        let bonds =
+            venue_bonds.chain(challengers.map(|node| (node.key, self.spec.compute_challenger_bond())));
         let issuer_key = self.nodes[&NodeId::Issuer].key;
         let genesis = Genesis::try_from(GenesisSpec {
             version: GENESIS_VERSION,

@@ -57,10 +57,17 @@ impl Endpoints {
         let path = layout.get_endpoints_file();
         let mut endpoints: Self = read_json(&path)?;
         let version = endpoints.version;
-        ensure!(version == ENDPOINTS_VERSION, "{} has version {version}, expected {ENDPOINTS_VERSION}", path.display());
+        ensure!(
+            version == ENDPOINTS_VERSION,
+            "{} has version {version}, expected {ENDPOINTS_VERSION}",
+            path.display()
+        );
         endpoints.get_node(&endpoints.issuer).with_context(|| format!("{} is invalid", path.display()))?;
-        let operator_key_files = endpoints.nodes.iter_mut().filter_map(|node| node.operator_key_file.as_mut());
-        for key_file in operator_key_files.chain(endpoints.members.iter_mut().map(|member| &mut member.api_key_file)) {
+        let operator_key_files =
+            endpoints.nodes.iter_mut().filter_map(|node| node.operator_key_file.as_mut());
+        for key_file in
+            operator_key_files.chain(endpoints.members.iter_mut().map(|member| &mut member.api_key_file))
+        {
             *key_file = layout.resolve_path(&key_file);
         }
         Ok(endpoints)
@@ -79,6 +86,9 @@ impl Endpoints {
     }
 
     pub(super) fn get_node_index(&self, name: &str) -> Result<usize> {
-        self.nodes.iter().position(|node| node.name == name).with_context(|| format!("no node is named {name:?}"))
+        self.nodes
+            .iter()
+            .position(|node| node.name == name)
+            .with_context(|| format!("no node is named {name:?}"))
     }
 }

@@ -15,7 +15,7 @@ use vireo_protocol::Genesis;
 use vireo_runtime::{Role, Status, lock_directory, raise_open_file_limit, read_json};
 
 use super::{
-    Endpoints, Layout, NodeEndpoint,
+    Endpoints, Layout, NetworkSpec, NodeEndpoint,
     create::remove_incomplete_marker,
     layout::{GENESIS_FILE, MARKET_FILE},
     ports::PortBlock,
@@ -59,7 +59,8 @@ impl NodeState {
     fn update_usage(&mut self) {
         if let Some(process) = &self.process {
             self.current_cpu_time = process.read_cpu_time().unwrap_or(self.current_cpu_time);
-            self.peak_memory_bytes = self.peak_memory_bytes.max(process.read_peak_memory_bytes().unwrap_or(0));
+            self.peak_memory_bytes =
+                self.peak_memory_bytes.max(process.read_peak_memory_bytes().unwrap_or(0));
         }
     }
 
@@ -110,7 +111,14 @@ impl Network {
         let mut processes = Process::find_nodes(&layout)?;
         let nodes = endpoints.nodes.iter().map(|node| processes.remove(&layout.get_config_file(&node.name)));
         let nodes = nodes.map(|process| Mutex::new(NodeState { process, ..NodeState::default() })).collect();
-        Ok(Self { layout, endpoints, executable: std::env::current_exe()?, is_owner: false, nodes, ports: None })
+        Ok(Self {
+            layout,
+            endpoints,
+            executable: std::env::current_exe()?,
+            is_owner: false,
+            nodes,
+            ports: None,
+        })
     }
 
     async fn launch(directory: &Path, executable: &Path, is_owner: bool) -> Result<Self> {
@@ -153,6 +161,15 @@ impl Network {
 
     pub fn load_market(&self) -> Result<Arc<Market>> {
         Ok(Arc::new(read_json(self.layout.resolve_path(MARKET_FILE))?))
+    }
+
+    /// Fails if this network lacks a member, an instrument or a currency of `spec`, or has other settings.
+    pub fn check_spec(&self, spec: &NetworkSpec) -> Result<()> {
+        let (genesis, market) = (self.load_genesis()?, self.load_market()?);
+        let result = spec.check_network(&genesis, &market);
+        result.with_context(|| {
+            format!("the network in {} does not fit the workload", self.layout.get_directory().display())
+        })
     }
 
     /// Waits until every node that runs on this machine reports that it is ready. Fails as soon as one exits.

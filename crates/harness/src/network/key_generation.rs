@@ -33,13 +33,19 @@ pub(super) async fn generate_group_keys(
         for index in 0..VENUE_COMMITTEE_SIZE {
             let name = NodeId::Instruction(venue, index).to_string();
             let mut command = create_command(executable, "generate-key-share", layout, &name, true)?;
-            command.args(["--participants", &participants]).stdin(ports.share_reservation()?).stdout(Stdio::piped());
+            command
+                .args(["--participants", &participants])
+                .stdin(ports.share_reservation()?)
+                .stdout(Stdio::piped());
             members.push((name, Process::spawn(command)?));
         }
     }
     let deadline = Instant::now() + KEY_GENERATION_TIMEOUT;
     while let Some(name) = find_running_member(layout, &members)? {
-        ensure!(Instant::now() < deadline, "{name} has not generated its key share in {KEY_GENERATION_TIMEOUT:?}");
+        ensure!(
+            Instant::now() < deadline,
+            "{name} has not generated its key share in {KEY_GENERATION_TIMEOUT:?}"
+        );
         tokio::time::sleep(EXIT_POLL_INTERVAL).await;
     }
     members.chunks_mut(VENUE_COMMITTEE_SIZE).map(read_agreed_key).collect()
@@ -61,7 +67,11 @@ fn find_running_member<'a>(layout: &Layout, members: &'a [(String, Process)]) ->
 fn read_agreed_key(members: &mut [(String, Process)]) -> Result<PublicKey> {
     let mut agreed_key = None;
     for (name, process) in members {
-        let key = process.read_output()?.trim().parse().with_context(|| format!("{name} has printed no group key"))?;
+        let key = process
+            .read_output()?
+            .trim()
+            .parse()
+            .with_context(|| format!("{name} has printed no group key"))?;
         let expected_key = *agreed_key.get_or_insert(key);
         ensure!(key == expected_key, "{name} has generated group key {key}, but its peers {expected_key}");
     }

@@ -25,7 +25,10 @@ impl Layout {
     /// Resolves the existing `directory` to its canonical path, by which its processes are recognized.
     pub fn new(directory: &Path) -> Result<Self> {
         let canonical_directory = fs::canonicalize(directory);
-        Ok(Self { directory: canonical_directory.with_context(|| format!("cannot access {}", directory.display()))? })
+        Ok(Self {
+            directory: canonical_directory
+                .with_context(|| format!("cannot access {}", directory.display()))?,
+        })
     }
 
     /// Returns whether `directory` holds a completely created network.

@@ -37,7 +37,9 @@ impl PortBlock {
         let mut first_ports: Vec<_> =
             (FIRST_PORT..=u16::MAX - BLOCK_PORT_COUNT).step_by(BLOCK_PORT_COUNT.into()).collect();
         first_ports.shuffle(&mut rand::rng());
-        first_ports.sort_by_key(|&port| port <= last_ephemeral_port && port + BLOCK_PORT_COUNT > first_ephemeral_port);
+        first_ports.sort_by_key(|&port| {
+            port <= last_ephemeral_port && port + BLOCK_PORT_COUNT > first_ephemeral_port
+        });
         let block = first_ports.into_iter().find_map(|first_port| Self::reserve(first_port).ok());
         block.with_context(|| format!("no block of {BLOCK_PORT_COUNT} loopback ports is free"))
     }
@@ -59,7 +61,8 @@ impl PortBlock {
             };
             if config == stored_config { Ok(()) } else { write_toml(&path, &config) }
         })?;
-        let (path, addresses) = (layout.resolve_path(ADDRESSES_FILE), block.create_addresses(&endpoints.nodes));
+        let (path, addresses) =
+            (layout.resolve_path(ADDRESSES_FILE), block.create_addresses(&endpoints.nodes));
         if read_json::<Addresses>(&path)? != addresses {
             write_json(&path, &addresses)?;
         }

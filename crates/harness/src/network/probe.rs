@@ -21,7 +21,8 @@ pub(super) struct StatusProbe {
 impl StatusProbe {
     pub(super) async fn start(addresses: AddressBook) -> Result<Self> {
         let signing_key = SigningKey::from_secret(&Secret::generate(&mut rand::rng()));
-        let (endpoint, events) = Endpoint::start(EndpointConfig { addresses, ..EndpointConfig::new(signing_key) }).await?;
+        let (endpoint, events) =
+            Endpoint::start(EndpointConfig { addresses, ..EndpointConfig::new(signing_key) }).await?;
         Ok(Self { endpoint, events, statuses: HashMap::new() })
     }
 

@@ -8,7 +8,10 @@ use std::{
     io::{self, Read, Seek, SeekFrom},
     os::{
         fd::OwnedFd,
-        unix::{fs::OpenOptionsExt, process::{CommandExt, ExitStatusExt}},
+        unix::{
+            fs::OpenOptionsExt,
+            process::{CommandExt, ExitStatusExt},
+        },
     },
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus},
@@ -21,7 +24,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, retry_on_intr},
-    process::{Pid, PidfdFlags, Signal, getppid, pidfd_open, pidfd_send_signal, set_parent_process_death_signal},
+    process::{
+        Pid, PidfdFlags, Signal, getppid, pidfd_open, pidfd_send_signal, set_parent_process_death_signal,
+    },
 };
 
 use super::Layout;
@@ -63,7 +68,9 @@ fn spawn_on_permanent_thread(command: Command) -> Result<Child> {
     type Request = (Command, mpsc::Sender<io::Result<Child>>);
     static SPAWNER: LazyLock<mpsc::Sender<Request>> = LazyLock::new(|| {
         let (sender, receiver) = mpsc::channel::<Request>();
-        thread::spawn(move || receiver.iter().for_each(|(mut command, reply)| drop(reply.send(command.spawn()))));
+        thread::spawn(move || {
+            receiver.iter().for_each(|(mut command, reply)| drop(reply.send(command.spawn())))
+        });
         sender
     });
     let program = PathBuf::from(command.get_program());

@@ -2,10 +2,11 @@
 
 use std::{fmt, num::NonZero, thread::available_parallelism};
 
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use vireo_market::{Asset, Currency, Date, Instrument, MemberId, MemberRole};
+use vireo_market::{Asset, Currency, Date, Instrument, Market, MemberId, MemberRole};
 use vireo_protocol::{
-    Parameters,
+    Genesis, Parameters,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
 };
 use vireo_runtime::Role;
@@ -142,10 +143,6 @@ impl NetworkSpec {
     /// Takes the members, instruments and settings of `workload`.
     pub fn from_workload(profile: Profile, workload: &Workload) -> Self {
         let scenario = &workload.scenario;
-        let convert_member = |member: &vireo_workload::Member| match member.role {
-            vireo_workload::Role::Dealer => (member.id.clone(), MemberRole::Dealer),
-            vireo_workload::Role::Client => (member.id.clone(), MemberRole::Client),
-        };
         let mut currencies = Vec::new();
         for holding in &workload.holdings {
             if let Asset::Currency(currency) = holding.asset
@@ -161,13 +158,44 @@ impl NetworkSpec {
                 response_window_ms: scenario.response_window_ms,
                 ..Parameters::default()
             },
-            members: workload.members.iter().map(convert_member).collect(),
+            members: workload.members.iter().map(|member| (member.id.clone(), member.role)).collect(),
             instruments: workload.instruments.clone(),
             currencies,
             settlement_date: scenario.settlement_date,
             quote_timeout_ms: scenario.quote_timeout_ms,
             venue_bond_claims: scenario.venue_bond_claims,
         }
+    }
+
+    pub(super) fn check_network(&self, genesis: &Genesis, market: &Market) -> Result<()> {
+        let (actual, expected) = (&genesis.parameters, &self.parameters);
+        for (setting, actual, expected) in [
+            ("challenge_window_ms", actual.challenge_window_ms, expected.challenge_window_ms),
+            ("response_window_ms", actual.response_window_ms, expected.response_window_ms),
+            ("quote_timeout_ms", market.quote_timeout_ms, self.quote_timeout_ms),
+        ] {
+            ensure!(actual == expected, "its {setting} is {actual}, expected {expected}");
+        }
+        let (actual, expected) = (market.settlement_date, self.settlement_date);
+        ensure!(actual == expected, "its settlement_date is {actual}, expected {expected}");
+        for (id, role) in &self.members {
+            let actual_role = market.get_member(id).map(|member| member.role);
+            ensure!(actual_role == Some(*role), "member {id} is absent or has another role");
+        }
+        for instrument in &self.instruments {
+            let id = &instrument.id;
+            ensure!(
+                market.get_instrument(id) == Some(instrument),
+                "instrument {id} is absent or has other terms"
+            );
+        }
+        for &currency in &self.currencies {
+            ensure!(
+                market.get_asset_id(&Asset::Currency(currency)).is_some(),
+                "currency {currency} is absent"
+            );
+        }
+        Ok(())
     }
 
     pub(super) fn compute_venue_bond(&self) -> u64 {

@@ -1,0 +1,149 @@
+//! `vireo network`: a network that keeps running on this machine between commands.
+
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::Instant,
+};
+
+use anyhow::{Result, bail, ensure};
+use vireo_harness::network::{Layout, Network, NetworkSpec, Profile, create_network};
+use vireo_runtime::{lock_directory, wait_for_termination};
+use vireo_workload::{GeneratorOptions, Workload, generate_workload};
+
+#[derive(clap::Subcommand)]
+pub enum NetworkCommand {
+    /// Create a network or resume the stored one, and return once every node is ready
+    Up(UpArguments),
+    /// Show each node's state. The exit status is 0 only if every node is ready
+    Status(DirectoryArgument),
+    /// Stop every node, and keep the network's data
+    Down(DirectoryArgument),
+}
+
+#[derive(clap::Args)]
+pub struct DirectoryArgument {
+    /// The directory that holds the network's keys, configuration and data
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct UpArguments {
+    #[command(flatten)]
+    location: DirectoryArgument,
+    /// The size of a new network [default: small]
+    #[arg(long)]
+    profile: Option<Profile>,
+    /// Take members, instruments and settings from this workload [default: a small synthetic market]
+    #[arg(long, value_name = "DIR")]
+    workload: Option<PathBuf>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run_command(command: NetworkCommand) -> Result<ExitCode> {
+    match command {
+        NetworkCommand::Up(arguments) => tokio::select! {
+            biased;
+            () = wait_for_termination()? => bail!("interrupted, and stopped the processes started so far"),
+            result = start_network(&arguments) => result?,
+        },
+        NetworkCommand::Status(location) => return print_status(&location.directory).await,
+        NetworkCommand::Down(location) => stop_network(&location.directory)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn start_network(arguments: &UpArguments) -> Result<()> {
+    let started_at = Instant::now();
+    let (directory, executable) = (&arguments.location.directory, std::env::current_exe()?);
+    let workload = arguments.workload.as_deref().map(Workload::load).transpose()?;
+    let is_stored = Layout::has_network(directory);
+    if is_stored {
+        check_stored_network(directory, arguments.profile, workload.as_ref())?;
+    } else {
+        let workload = workload.map_or_else(generate_default_market, Ok)?;
+        let spec = NetworkSpec::from_workload(arguments.profile.unwrap_or_default(), &workload);
+        create_network(directory, &spec, &executable).await?;
+    }
+    let network = Network::start_detached(directory, &executable).await?;
+    let endpoints = network.get_endpoints();
+    println!(
+        "{} the {} network: {} processes ready in {:.1} s\nEndpoints: {}",
+        if is_stored { "Resumed" } else { "Created" },
+        endpoints.profile,
+        endpoints.nodes.len(),
+        started_at.elapsed().as_secs_f64(),
+        network.get_layout().get_endpoints_file().display(),
+    );
+    Ok(())
+}
+
+fn generate_default_market() -> Result<Workload> {
+    let options = GeneratorOptions {
+        rate: 1,
+        seconds: 1,
+        dealers: 4,
+        clients: 8,
+        instruments: 20,
+        ..Default::default()
+    };
+    Ok(generate_workload(&options)?)
+}
+
+/// Refuses options that the stored network contradicts, since resuming cannot apply them.
+fn check_stored_network(
+    directory: &Path,
+    profile: Option<Profile>,
+    workload: Option<&Workload>,
+) -> Result<()> {
+    let network = Network::attach(directory)?;
+    let stored_profile = network.get_endpoints().profile;
+    let profile = profile.unwrap_or(stored_profile);
+    ensure!(
+        profile == stored_profile,
+        "{} holds a network of profile {stored_profile}, but --profile is {profile}",
+        directory.display()
+    );
+    workload.map_or(Ok(()), |workload| network.check_spec(&NetworkSpec::from_workload(profile, workload)))
+}
+
+async fn print_status(directory: &Path) -> Result<ExitCode> {
+    let network = Network::attach(directory)?;
+    let (nodes, statuses) = (&network.get_endpoints().nodes, network.request_statuses().await?);
+    let mut output = io::stdout().lock();
+    let mut print_row = |[name, state, process_id, address, height, cpu, memory]: [&str; 7]| {
+        writeln!(
+            output,
+            "{name:<18} {state:<12} {process_id:>8}  {address:<21} {height:>9} {cpu:>8} {memory:>9}"
+        )
+    };
+    print_row(["NODE", "STATE", "PID", "ADDRESS", "HEIGHT", "CPU_S", "PEAK_MIB"])?;
+    for ((node, status), usage) in nodes.iter().zip(&statuses).zip(network.measure_usage()) {
+        let state = match (usage.process_id, status) {
+            (None, _) => "stopped",
+            (Some(_), None) => "unresponsive",
+            (Some(_), Some(status)) if status.is_ready => "ready",
+            (Some(_), Some(_)) => "catching-up",
+        };
+        let [process_id, height, cpu, memory] = [
+            usage.process_id.map(|id| id.to_string()),
+            status.and_then(|status| status.height).map(|height| height.to_string()),
+            usage.process_id.map(|_| format!("{:.2}", usage.cpu_time.as_secs_f64())),
+            usage.process_id.map(|_| (usage.peak_memory_bytes >> 20).to_string()),
+        ]
+        .map(|cell| cell.unwrap_or("-".into()));
+        print_row([&node.name, state, &process_id, &node.address, &height, &cpu, &memory])?;
+    }
+    let ready_count = statuses.iter().flatten().filter(|status| status.is_ready).count();
+    writeln!(output, "{ready_count} of {} nodes are ready", nodes.len())?;
+    Ok(if ready_count == nodes.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn stop_network(directory: &Path) -> Result<()> {
+    ensure!(Layout::has_network(directory), "{} holds no network", directory.display());
+    let _lock = lock_directory(directory)?;
+    println!("Stopped {} processes", Network::attach(directory)?.stop()?);
+    Ok(())
+}

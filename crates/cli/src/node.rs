@@ -1,0 +1,65 @@
+//! The subcommands that run as one node.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use vireo_crypto::{PublicKey, SigningKey};
+use vireo_harness::network::exit_with_parent;
+use vireo_instruction::{KeyGenerationConfig, run_key_generation};
+use vireo_runtime::{NodeConfig, Role, initialize_node_process};
+
+const KEY_GENERATION_TIMEOUT: Duration = Duration::from_secs(100);
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Exit when the parent process, which has this id, dies
+    #[arg(long, hide = true)]
+    parent_id: Option<i32>,
+}
+
+#[derive(clap::Args)]
+pub struct KeyGenerationArguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// The node keys of the quorum, in genesis order
+    #[arg(long, value_delimiter = ',', required = true)]
+    participants: Vec<PublicKey>,
+}
+
+impl NodeArguments {
+    fn initialize_process(&self) -> Result<NodeConfig> {
+        self.parent_id.map_or(Ok(()), exit_with_parent)?;
+        initialize_node_process()?;
+        Ok(NodeConfig::load(&self.config)?)
+    }
+}
+
+pub fn run_node(arguments: &NodeArguments) -> Result<()> {
+    let config = arguments.initialize_process()?;
+    match config.role {
+        Role::Issuer => vireo_issuer::run_issuer_node(&config),
+        role => bail!("this build cannot run role {role}"),
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn generate_key_share(arguments: &KeyGenerationArguments) -> Result<()> {
+    let config = arguments.node.initialize_process()?;
+    let participants = arguments.participants.as_slice();
+    let group_key = run_key_generation(KeyGenerationConfig {
+        signing_key: SigningKey::from_secret(&config.load_secret()?),
+        listen_address: config.listen_address,
+        members: participants
+            .try_into()
+            .with_context(|| format!("expected 7 participants, got {}", participants.len()))?,
+        addresses: config.load_addresses()?.rpc,
+        key_share_file: config.key_share_file.context("the configuration has no key_share_file")?,
+        timeout: KEY_GENERATION_TIMEOUT,
+    })
+    .await?;
+    println!("{group_key}");
+    Ok(())
+}
