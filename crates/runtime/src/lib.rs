@@ -8,6 +8,7 @@ mod log;
 mod log_thread;
 mod machine;
 mod process;
+pub mod simulation;
 mod status;
 mod workers;
 

@@ -1,0 +1,179 @@
+//! A core behind real sockets, worker threads and a log.
+
+#[allow(dead_code)]
+mod common;
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use common::{SquareStore, Store, Stored};
+use tokio::{sync::mpsc::Receiver, time::timeout};
+use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_protocol::{
+    GENESIS_VERSION, GenesisSpec, Parameters, Venue,
+    wire::{Envelope, Message},
+};
+use vireo_runtime::{
+    Addresses, Core, Effects, Input, NodeConfig, Status, StatusRequest, read_secret_json, run_node,
+    run_node_with_services, write_json, write_key_file, write_secret_json,
+};
+use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const CONFIG: &str = r#"
+name = "store"
+role = "issuer"
+key_file = "node.key"
+data_directory = "data"
+genesis_file = "genesis.json"
+addresses_file = "addresses.json"
+listen_address = "127.0.0.1:0"
+worker_thread_count = 2
+"#;
+
+fn list_keys<const N: usize>(first_byte: u8) -> [PublicKey; N] {
+    std::array::from_fn(|index| PublicKey([first_byte + index as u8; 32]))
+}
+
+fn create_node(directory: &Path) -> NodeConfig {
+    let key = PublicKey([99; 32]);
+    let venue = Venue {
+        decision_nodes: list_keys(20),
+        instruction_nodes: list_keys(30),
+        instruction_key: key,
+        bond_account: key,
+    };
+    let genesis = GenesisSpec {
+        version: GENESIS_VERSION,
+        parameters: Parameters::default(),
+        settlement_nodes: list_keys(0),
+        venues: vec![venue],
+        issuers: vec![key],
+        bond_issuer: key,
+        opening_bonds: Vec::new(),
+    };
+    write_json(directory.join("genesis.json"), &genesis).unwrap();
+    write_json(directory.join("addresses.json"), &Addresses::default()).unwrap();
+    write_key_file(directory.join("node.key"), &Secret::from_bytes([1; 32])).unwrap();
+    fs::write(directory.join("config.toml"), CONFIG).unwrap();
+    NodeConfig::load(directory.join("config.toml")).unwrap()
+}
+
+/// Runs the node until `run_client` returns, and returns the error that ended it.
+fn run_store(config: &NodeConfig, run_client: impl AsyncFnOnce(Endpoint)) -> String {
+    let run_services = async |endpoint| -> Result<()> {
+        timeout(TEST_TIMEOUT, run_client(endpoint)).await?;
+        bail!("client finished")
+    };
+    let result =
+        run_node_with_services(config, [], |context| Ok(SquareStore::new(context.entries)), run_services);
+    format!("{:#}", result.unwrap_err())
+}
+
+async fn receive_message<M: Message>(events: &mut Receiver<TransportEvent>) -> M {
+    loop {
+        if let TransportEvent::Message(envelope) = events.recv().await.unwrap() {
+            return envelope.decode().unwrap();
+        }
+    }
+}
+
+#[test]
+fn serve_a_remote_peer_and_recover_its_entries_for_a_local_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_node(directory.path());
+    let outcome = run_store(&config, async |node| {
+        let node_key = node.get_public_key();
+        let mut client_config = EndpointConfig::new(SigningKey::from_secret(&Secret::from_bytes([2; 32])));
+        client_config.addresses.insert(node_key, node.get_listen_address().unwrap().to_string());
+        client_config.max_queue_age = TEST_TIMEOUT;
+        let (client, mut events) = Endpoint::start(client_config).await.unwrap();
+        loop {
+            client.send(Envelope::new(node_key, &StatusRequest));
+            if receive_message::<Status>(&mut events).await.is_ready {
+                break;
+            }
+        }
+        (0..10).for_each(|_| client.send(Envelope::new(node_key, &Store(3))));
+        for entry_count in 1..=10 {
+            assert_eq!(receive_message::<Stored>(&mut events).await, Stored { square: 9, entry_count });
+        }
+    });
+    assert_eq!(outcome, "client finished");
+
+    let outcome = run_store(&config, async |node| {
+        let local_peer = node.connect_local_peer(PublicKey([7; 32])).await;
+        local_peer.send(&Store(4)).await;
+        assert_eq!(local_peer.receive().await[0].decode(), Ok(Stored { square: 16, entry_count: 11 }));
+    });
+    assert_eq!(outcome, "client finished");
+}
+
+#[test]
+fn stop_when_the_core_panics() {
+    let directory = tempfile::tempdir().unwrap();
+    struct PanickingCore;
+    impl Core for PanickingCore {
+        type Completion = ();
+        fn handle_input(&mut self, _: u64, _: Input<()>, _: &mut Effects<()>) {}
+        fn advance(&mut self, _: u64, _: &mut Effects<()>) {
+            panic!("broken invariant");
+        }
+        fn get_next_deadline_ms(&self) -> Option<u64> {
+            None
+        }
+        fn is_ready(&self) -> bool {
+            false
+        }
+    }
+    let error = run_node(&create_node(directory.path()), [], |_| Ok(PanickingCore)).unwrap_err();
+    assert_eq!(error.to_string(), "the core has panicked");
+}
+
+#[test]
+fn refuse_a_data_directory_that_is_in_use() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_node(directory.path());
+    let _lock = config.lock_data_directory().unwrap();
+    assert!(run_store(&config, async |_| {}).ends_with("data is in use by another process"));
+}
+
+#[test]
+fn refuse_a_key_file_that_others_can_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_node(directory.path());
+    fs::set_permissions(&config.key_file, Permissions::from_mode(0o640)).unwrap();
+    assert!(
+        run_store(&config, async |_| {}).ends_with("node.key holds secrets and has mode 0640, expected 0600")
+    );
+}
+
+#[test]
+fn omit_the_content_of_a_secret_file_from_errors() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("secret.json");
+    write_secret_json(&path, &"hunter2").unwrap();
+    let message = read_secret_json::<u64>(&path).unwrap_err().to_string();
+    assert!(message.contains("line 1, column 9") && !message.contains("hunter2"), "{message}");
+}
+
+#[test]
+fn refuse_a_configuration_that_contradicts_its_role() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("config.toml");
+    for (content, expected) in [
+        (CONFIG.replace("issuer", "settlement") + "market_file = 'm'", "must not have a market_file"),
+        (CONFIG.replace("issuer", "gateway"), "role gateway requires members_file"),
+        (CONFIG.replace("= 2", "= 0"), "worker_thread_count must be from 1 to 1024, got 0"),
+        (CONFIG.to_owned() + "port = 1", "unknown field `port`"),
+    ] {
+        fs::write(&path, content).unwrap();
+        let message = NodeConfig::load(&path).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}

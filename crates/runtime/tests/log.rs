@@ -1,0 +1,118 @@
+//! Recovery of the log from torn and damaged files.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use vireo_runtime::{Log, LogError, LogOptions, LogPosition};
+
+fn list_segments(directory: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(directory).unwrap().map(|file| file.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn open_log(directory: &Path, options: LogOptions) -> Result<(Log, Vec<Vec<u8>>), LogError> {
+    let mut entries = Vec::new();
+    let log = Log::open_with(directory, options, |entry| {
+        entries.push(entry.bytes);
+        Ok::<_, LogError>(())
+    })?;
+    Ok((log, entries))
+}
+
+fn recover_entries(directory: &Path) -> Result<Vec<Vec<u8>>, LogError> {
+    Log::open(directory).map(|(_, entries)| entries.collect())
+}
+
+/// Writes and syncs each of `groups`, and returns the path and content of the only segment.
+fn write_groups(directory: &Path, groups: &[&[&[u8]]]) -> (PathBuf, Vec<u8>, Vec<LogPosition>) {
+    let (mut log, _) = Log::open(directory).unwrap();
+    let mut positions = Vec::new();
+    for group in groups {
+        positions.extend(group.iter().map(|entry| log.append(entry, 0).unwrap()));
+        log.sync().unwrap();
+    }
+    let path = list_segments(directory).remove(0);
+    let content = fs::read(&path).unwrap();
+    (path, content, positions)
+}
+
+fn flip_byte(content: &[u8], offset: usize) -> Vec<u8> {
+    let mut content = content.to_vec();
+    content[offset] ^= 0x40;
+    content
+}
+
+const SMALL_SEGMENTS: LogOptions = LogOptions { segment_bytes: 100, first_recovered_position: None };
+
+#[test]
+fn read_recover_and_prune_across_segments() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut log, _) = open_log(directory.path(), SMALL_SEGMENTS).unwrap();
+    // Each entry fills a segment. Entry 1 has the highest retention key.
+    let positions =
+        [(0, 0), (1, 9), (2, 2), (3, 3), (4, 0)].map(|(byte, key)| log.append(&[byte; 90], key).unwrap());
+    assert!(positions.is_sorted());
+    log.sync().unwrap();
+    log.prune(3).unwrap();
+    let reader = log.get_reader();
+    let first_bytes = positions.map(|position| reader.read(position).unwrap().map(|entry| entry[0]));
+    assert_eq!(first_bytes, [None, Some(1), None, Some(3), Some(4)]);
+    drop(log);
+
+    assert_eq!(recover_entries(directory.path()).unwrap(), [[1; 90], [3; 90], [4; 90]]);
+    let options = LogOptions { first_recovered_position: Some(positions[3]), ..SMALL_SEGMENTS };
+    let (mut log, entries) = open_log(directory.path(), options).unwrap();
+    assert_eq!(entries, [[3; 90], [4; 90]]);
+    log.prune(u64::MAX).unwrap();
+    assert_eq!(log.get_reader().read(positions[1]).unwrap(), Some(vec![1; 90]));
+}
+
+#[test]
+fn cut_a_tail_that_is_torn_at_any_byte_and_append_after_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, content, positions) = write_groups(directory.path(), &[&[b"first", b""], &[b"second"]]);
+    for length in positions[2].offset as usize..content.len() {
+        fs::write(&path, &content[..length]).unwrap();
+        write_groups(directory.path(), &[&[b"third"]]);
+        assert_eq!(recover_entries(directory.path()).unwrap(), [&b"first"[..], b"", b"third"]);
+    }
+}
+
+#[test]
+fn cut_a_last_group_whose_writes_reached_the_disk_out_of_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, mut content, positions) =
+        write_groups(directory.path(), &[&[b"first"], &[b"second", b"third"]]);
+    content[positions[1].offset as usize..positions[2].offset as usize].fill(0);
+    fs::write(&path, content).unwrap();
+    // An entry of the same length must not revive the record after it.
+    write_groups(directory.path(), &[&[b"SECOND"]]);
+    assert_eq!(recover_entries(directory.path()).unwrap(), [&b"first"[..], b"SECOND"]);
+}
+
+#[test]
+fn refuse_damage_to_any_byte_before_the_last_group() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, content, positions) = write_groups(directory.path(), &[&[b"first", b"second"], &[b"third"]]);
+    for offset in 0..positions[2].offset as usize {
+        fs::write(&path, flip_byte(&content, offset)).unwrap();
+        let error = recover_entries(directory.path()).unwrap_err();
+        assert!(matches!(error, LogError::Corrupt { .. } | LogError::UnsupportedVersion { .. }), "{error}");
+    }
+}
+
+#[test]
+fn refuse_damage_at_the_end_of_a_full_segment() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut log, _) = open_log(directory.path(), SMALL_SEGMENTS).unwrap();
+    let positions = [0, 1].map(|byte| log.append(&[byte; 90], 0).unwrap());
+    log.sync().unwrap();
+    let path = list_segments(directory.path()).remove(0);
+    let content = fs::read(&path).unwrap();
+    fs::write(&path, flip_byte(&content, content.len() - 1)).unwrap();
+    assert!(matches!(log.get_reader().read(positions[0]), Err(LogError::Corrupt { .. })));
+    assert!(matches!(recover_entries(directory.path()), Err(LogError::Corrupt { .. })));
+}
