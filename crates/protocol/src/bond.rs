@@ -1,11 +1,14 @@
 //! Bond accounts: the public collateral behind claims and challenges.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, hash};
 
 use crate::{NetworkId, Nullifier};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct BondBalance {
     pub available: u64,
     pub locked: u64,

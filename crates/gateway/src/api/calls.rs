@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
 use vireo_market::{Asset, InstrumentId, MemberId};
 use vireo_protocol::{
@@ -17,7 +18,7 @@ pub const MAX_ID_BYTES: usize = 128;
 pub const MAX_CALLS_PER_MESSAGE: usize = 256;
 pub const MAX_RECEIPTS_PER_CALL: u32 = 1024;
 
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct NewOrderLine {
     pub instrument: InstrumentId,
     pub side: Side,
@@ -27,7 +28,7 @@ pub struct NewOrderLine {
 
 impl_redacted_debug!(NewOrderLine);
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct NewOrder {
     /// Unique for the member. One id gives at most one trade.
     pub order_id: String,
@@ -91,7 +92,7 @@ pub struct OrderReport {
     pub receipt: Option<Arc<Receipt>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct BondReport {
     pub position: LedgerPosition,
     pub balance: BondBalance,

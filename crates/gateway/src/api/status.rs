@@ -1,12 +1,15 @@
 //! The state of orders, quotes, trades and balances, as a member sees it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, impl_redacted_debug};
 use vireo_market::{Asset, InstrumentId, MemberId};
 use vireo_protocol::{Header, Mode, Nullifier, Party, Side, VenueId};
 
 /// The block in which something happened.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct LedgerPosition {
     pub height: u64,
     pub ledger_time_ms: u64,
@@ -18,7 +21,7 @@ impl From<&Header> for LedgerPosition {
     }
 }
 
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct TradeLine {
     pub instrument: InstrumentId,
     /// The client's side.
@@ -31,7 +34,8 @@ pub struct TradeLine {
     pub cash: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum TradeStage {
     /// The claim is on the ledger, and settles at its challenge deadline unless it is challenged.
     Pending,
@@ -47,7 +51,7 @@ pub enum TradeStage {
 }
 
 /// A trade that is on the ledger.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct TradeStatus {
     /// The order's nullifier, which also names the claim.
     pub nullifier: Nullifier,
@@ -74,14 +78,15 @@ impl TradeStatus {
     }
 }
 
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct DealerPrices {
     pub dealer: MemberId,
     pub prices: Vec<u64>,
 }
 
 /// Why an order has no trade.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Failure {
     /// No quote was within every limit.
     NoTrade,
@@ -93,7 +98,8 @@ pub enum Failure {
     Duplicate,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum OrderState {
     /// The order is durable, and is waiting for notes or for its auction.
     Open,
@@ -110,7 +116,7 @@ pub enum OrderState {
     Traded(TradeStatus),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct OrderStatus {
     pub order_id: String,
     pub nullifier: Nullifier,
@@ -127,7 +133,7 @@ impl OrderStatus {
     }
 }
 
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct RequestedLine {
     pub instrument: InstrumentId,
     /// The client's side.
@@ -137,7 +143,7 @@ pub struct RequestedLine {
 }
 
 /// A verified request for quote. Each attempt at an order is a request of its own with the same `nullifier`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct QuoteRequest {
     pub request_id: Digest,
     pub nullifier: Nullifier,
@@ -146,7 +152,8 @@ pub struct QuoteRequest {
     pub lines: Vec<RequestedLine>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum DeclineReason {
     /// The dealer called [`super::Call::Decline`].
     Dealer,
@@ -156,7 +163,8 @@ pub enum DeclineReason {
     Reserved,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum QuoteState {
     /// The holdings suffice, and the quote is sent as soon as enough notes are free.
     Waiting,
@@ -171,7 +179,7 @@ pub enum QuoteState {
     Expired,
 }
 
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct AssetBalance {
     pub asset: Asset,
     /// In notes that nothing holds.
@@ -185,7 +193,7 @@ pub struct AssetBalance {
     pub note_count: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Balances {
     /// The certified state shows that the balances omit no event up to this block.
     pub complete: LedgerPosition,
