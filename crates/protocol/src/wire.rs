@@ -24,6 +24,8 @@ pub enum Channel {
     GatewayResponse = 11,
     IssuerRequest = 12,
     IssuerResponse = 13,
+    ChallengerRequest = 14,
+    ChallengerResponse = 15,
 }
 
 /// A type that travels on exactly one channel.
