@@ -215,6 +215,7 @@ impl<'a> NetworkBuilder<'a> {
             .transpose()?;
         let get_shared_path = |file_name| Path::new("../..").join(file_name);
         let config = NodeConfig {
+            archive_byte_budget: None,
             name: name.clone(),
             role,
             key_file: KEY_FILE.into(),
