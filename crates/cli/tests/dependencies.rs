@@ -17,14 +17,16 @@ const CONFIDENTIAL_CRATES: [&str; 8] = [
 ];
 
 fn load_packages() -> Vec<Value> {
-    let output = Command::new(env!("CARGO")).args(["metadata", "--format-version=1", "--no-deps"]).output().unwrap();
+    let output =
+        Command::new(env!("CARGO")).args(["metadata", "--format-version=1", "--no-deps"]).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     serde_json::from_slice::<Value>(&output.stdout).unwrap()["packages"].as_array().unwrap().clone()
 }
 
 /// Lists the local crates outside [`CONFIDENTIAL_CRATES`] that `name` links under any feature or target.
 fn list_plaintext_dependencies<'a>(packages: &'a [Value], name: &str) -> BTreeSet<&'a str> {
-    let package = packages.iter().find(|package| package["name"] == name).expect("the crate is in the workspace");
+    let package =
+        packages.iter().find(|package| package["name"] == name).expect("the crate is in the workspace");
     let dependencies = package["dependencies"].as_array().unwrap().iter();
     dependencies
         .filter(|dependency| dependency["path"].is_string() && dependency["kind"] != "dev")
