@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The least time between two batches that one member sends again. Gateways repeat their escalations.
-const RESEND_INTERVAL_MS: u64 = 100;
+const RESEND_INTERVAL_MS: u64 = 200;
 
 /// Collects what each gateway is told of one batch, so that it gets one message of each kind.
 #[derive(Default)]

@@ -1,0 +1,131 @@
+//! Invalid input and overload.
+
+use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
+use vireo_decision::peer::PeerMessage;
+use vireo_market::{
+    Auction, Quote, Response,
+    messages::{OrderRefusal, ToVenue},
+};
+use vireo_protocol::wire::Envelope;
+use vireo_prover::testing::derive_test_key;
+
+use crate::fixture::*;
+
+fn get_quote_mut<'a>(auction: &'a mut Auction, dealer: &str) -> &'a mut Quote {
+    let index = auction.order.terms.dealers.binary_search(&derive_test_key(dealer)).unwrap();
+    let Response::Quote(quote) = &mut auction.responses[index] else { panic!("{dealer} has declined") };
+    quote
+}
+
+#[test]
+fn refuse_invalid_orders_without_delaying_their_batch() {
+    let mut fixture = Fixture::new(1);
+    let mut invalid_auctions: Vec<_> = (0..2).map(|_| fixture.create_auction()).collect();
+    invalid_auctions[0].order.request.authorization.signature.0[0] ^= 1;
+    invalid_auctions[1].order.terms.limits[0] += 1;
+    for expiry_ms in [1, u64::MAX] {
+        fixture.network.expiry_ms = expiry_ms;
+        invalid_auctions.push(fixture.network.create_bond_auction(&expiry_ms.to_string()));
+    }
+    let invalid_digests: Vec<_> =
+        invalid_auctions.iter().map(|auction| fixture.submit_order(auction, PROMPT_DEALERS)).collect();
+    let valid_digests: Vec<_> = (0..5).map(|_| fixture.submit_bond_order(PROMPT_DEALERS)).collect();
+    fixture.wait_for_outcomes(150);
+
+    for order_digest in invalid_digests {
+        assert!(matches!(fixture.orders[&order_digest].refusal, Some(OrderRefusal::Invalid { .. })));
+    }
+    valid_digests.into_iter().for_each(|order_digest| fixture.assert_best_quote_won(order_digest));
+}
+
+#[test]
+fn treat_a_dealer_with_an_invalid_quote_as_silent() {
+    let mut fixture = Fixture::new(2);
+    let mut auctions: Vec<_> = (0..2).map(|_| fixture.create_auction()).collect();
+    get_quote_mut(&mut auctions[0], "dealer-1").authorization.signature.0[0] ^= 1;
+    get_quote_mut(&mut auctions[1], "dealer-1").terms.prices[0] -= 1;
+    let order_digests: Vec<_> =
+        auctions.iter().map(|auction| fixture.submit_order(auction, PROMPT_DEALERS)).collect();
+    let valid_digest = fixture.submit_bond_order(PROMPT_DEALERS);
+    fixture.wait_for_outcomes(1_150);
+
+    for (order_digest, auction) in order_digests.into_iter().zip(&auctions) {
+        fixture.assert_decided_as(order_digest, &omit_response(auction, "dealer-1"));
+    }
+    assert!(fixture.orders[&valid_digest].latency_ms < Some(150));
+}
+
+#[test]
+fn ignore_orders_and_responses_from_another_gateway() {
+    let mut fixture = Fixture::new(3);
+    let (auction, stranger) = (fixture.create_auction(), get_gateway_key("client-1"));
+    fixture.send(
+        stranger,
+        0,
+        &ToVenue::Order { order: auction.order.clone(), age_ms: 0, is_escalated: false },
+    );
+    fixture.run_for(20);
+    assert_eq!(fixture.simulation.get_core(fixture.members[0]).get_auction_count(), 0);
+
+    let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
+    fixture.run_for(10);
+    let mut forged_quote = get_quote_mut(&mut auction.clone(), "dealer-1").clone();
+    forged_quote.authorization.signature.0[0] ^= 1;
+    for sender in [stranger, get_gateway_key("dealer-0"), get_member_key(6)] {
+        fixture.send(
+            sender,
+            0,
+            &ToVenue::Response { order_digest, response: Response::Quote(forged_quote.clone()) },
+        );
+    }
+    fixture.wait_for_outcomes(100);
+    fixture.assert_best_quote_won(order_digest);
+}
+
+#[test]
+fn survive_corrupted_messages() {
+    let mut fixture = Fixture::new(4);
+    let (mut rng, faulty_keys) = (ChaCha12Rng::seed_from_u64(4), [get_member_key(0), get_member_key(2)]);
+    fixture.set_tamper(move |sender, envelope| {
+        if faulty_keys.contains(sender) {
+            if envelope.decode::<PeerMessage>().is_err() {
+                return envelope.decode::<vireo_protocol::rpc::LedgerRequest>().is_ok();
+            }
+            let mut payload = envelope.payload.to_vec();
+            let index = rng.random_range(..payload.len());
+            payload[index] ^= 1 << rng.random_range(0..8);
+            *envelope = Envelope { payload: payload.into(), ..envelope.clone() };
+        }
+        true
+    });
+    for _ in 0..40 {
+        fixture.submit_bond_order(PROMPT_DEALERS);
+        fixture.run_for(40);
+    }
+    fixture.wait_for_outcomes(2_000);
+
+    fixture.orders.keys().for_each(|order_digest| fixture.assert_best_quote_won(*order_digest));
+}
+
+#[test]
+fn refuse_promptly_under_overload_without_a_takeover() {
+    let mut fixture = Fixture::new(5);
+    fixture.simulation.conditions.job_delay_ms = 300..=400;
+    for _ in 0..150 {
+        fixture.submit_bond_order(PROMPT_DEALERS);
+        fixture.run_for(20);
+    }
+    fixture.wait_for_outcomes(3_000);
+
+    let (refused, admitted): (Vec<_>, Vec<_>) =
+        fixture.orders.iter().partition(|(_, order)| order.refusal.is_some());
+    assert!(!refused.is_empty() && !admitted.is_empty());
+    for (_, order) in refused {
+        assert!(matches!(order.refusal, Some(OrderRefusal::Busy { .. })) && order.latency_ms < Some(10));
+    }
+    admitted.iter().for_each(|(order_digest, _)| fixture.assert_best_quote_won(**order_digest));
+    let is_takeover = |(sender, _, message): &&(_, _, _)| {
+        matches!(message, PeerMessage::Proposal { .. }) && *sender != get_member_key(0)
+    };
+    assert_eq!(fixture.list_peer_messages().iter().filter(is_takeover).count(), 0);
+}

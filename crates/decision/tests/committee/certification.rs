@@ -1,0 +1,155 @@
+//! Auctions without faults.
+
+use std::collections::BTreeSet;
+
+use vireo_crypto::PublicKey;
+use vireo_decision::peer::PeerMessage;
+use vireo_market::{Unmatched, messages::ToVenue};
+use vireo_protocol::{Side, limits::MAX_PROVED_VALUES};
+use vireo_prover::{
+    create_decline, derive_trade,
+    testing::{BOND_ID, FX_ID, derive_test_key, derive_test_keys},
+};
+
+use crate::fixture::*;
+
+fn derive_dealer_keys<const N: usize>(indexes: [usize; N]) -> [PublicKey; N] {
+    indexes.map(|index| derive_test_key(&format!("dealer-{index}")))
+}
+
+#[test]
+fn certify_the_best_quote_and_tell_each_party_only_its_part() {
+    let mut fixture = Fixture::new(1);
+    let order_digest = fixture.submit_bond_order(PROMPT_DEALERS);
+    fixture.wait_for_outcomes(100);
+
+    fixture.assert_best_quote_won(order_digest);
+    let order = &fixture.orders[&order_digest];
+    let list_dealers = |notice: &Option<vireo_market::messages::MatchNotice>| {
+        notice.as_ref().unwrap().quotes.iter().map(|quote| quote.dealer).collect::<Vec<_>>()
+    };
+    assert_eq!(list_dealers(&order.notice), derive_dealer_keys([1, 0, 2]));
+    assert_eq!(list_dealers(&order.winner_notice), derive_dealer_keys([1]));
+    assert_eq!(BTreeSet::from_iter(order.lost_dealers.clone()), derive_dealer_keys([0, 2]).into());
+    assert_eq!(fixture.count_peer_messages(|message| matches!(message, PeerMessage::Proposal { .. })), 4);
+}
+
+#[test]
+fn sync_a_batch_on_five_disks_before_it_is_certified() {
+    let mut fixture = Fixture::new(2);
+    fixture.simulation.conditions.sync_delay_ms = 30..=30;
+    fixture.submit_bond_order(PROMPT_DEALERS);
+    fixture.run_until(200, |fixture| !fixture.certified_batches.is_empty());
+
+    let has_entry =
+        |member: &usize| fixture.simulation.list_synced_entries(get_member_key(*member)).len() > 0;
+    assert_eq!((0..7).filter(has_entry).count(), 5);
+}
+
+#[test]
+fn batch_a_steady_flow_of_orders() {
+    let mut fixture = Fixture::new(3);
+    for _ in 0..100 {
+        fixture.submit_bond_order(PROMPT_DEALERS);
+        fixture.run_for(4);
+    }
+    fixture.wait_for_outcomes(150);
+
+    fixture.orders.keys().for_each(|order_digest| fixture.assert_best_quote_won(*order_digest));
+    assert!(fixture.certified_batches.len() <= 10, "{} batches", fixture.certified_batches.len());
+    assert_eq!(fixture.certified_batches.iter().map(|batch| batch.decisions.len()).sum::<usize>(), 100);
+}
+
+#[test]
+fn split_large_packages_into_batches_that_the_ledger_accepts() {
+    let mut fixture = Fixture::new(4);
+    let line = fixture.network.create_line(FX_ID, Side::Buy, "1000", None);
+    for _ in 0..15 {
+        let order_id = fixture.prepare_order();
+        let draft = fixture.network.create_order_draft(&order_id, vec![line.clone(); 128], 1);
+        let auction = fixture.network.create_auction(draft, &[&["1.08"; 128]]);
+        fixture.submit_order(&auction, &[10]);
+    }
+    fixture.wait_for_outcomes(200);
+
+    for batch in &fixture.certified_batches {
+        let trades = batch.auctions.iter().map(|auction| derive_trade(auction).unwrap().trade);
+        assert!(trades.map(|trade| trade.count_proved_values()).sum::<usize>() <= MAX_PROVED_VALUES);
+    }
+    fixture.orders.keys().for_each(|order_digest| fixture.assert_best_quote_won(*order_digest));
+}
+
+#[test]
+fn send_five_verdicts_when_no_quote_is_within_the_limit() {
+    let mut fixture = Fixture::new(5);
+    let order_id = fixture.prepare_order();
+    let line = fixture.network.create_line(BOND_ID, Side::Buy, "1000000", Some("99"));
+    let draft = fixture.network.create_order_draft(&order_id, vec![line], 1);
+    let auction = fixture.network.create_auction(draft, &[&["99.5"]]);
+    let order_digest = fixture.submit_order(&auction, &[10]);
+    fixture.wait_for_outcomes(100);
+
+    let order = &fixture.orders[&order_digest];
+    assert_eq!(order.verdicts.values().cloned().collect::<Vec<_>>(), vec![Unmatched::NoTrade; 5]);
+    assert_eq!(order.lost_dealers, derive_dealer_keys([0]));
+    assert!(fixture.certified_batches.is_empty());
+}
+
+#[test]
+fn close_at_once_when_a_dealer_declines() {
+    let mut fixture = Fixture::new(6);
+    let mut auction = fixture.create_auction();
+    let order_digest = fixture.script_dealers(&auction, PROMPT_DEALERS);
+    let decline = create_decline(&derive_test_keys("dealer-1"), &order_digest);
+    let index = auction.order.terms.dealers.binary_search(decline.get_dealer()).unwrap();
+    auction.responses[index] = decline;
+    fixture.submit_order(&auction, PROMPT_DEALERS);
+    fixture.wait_for_outcomes(100);
+
+    fixture.assert_decided_as(order_digest, &omit_response(&auction, "dealer-1"));
+}
+
+#[test]
+fn wait_for_slow_dealers_without_a_takeover() {
+    let mut fixture = Fixture::new(7);
+    let slow_digests: Vec<_> = (0..40)
+        .map(|index| {
+            fixture.run_for(7);
+            fixture.submit_bond_order(&[10, 400 + 14 * index, 20])
+        })
+        .collect();
+    let late_digest = fixture.submit_bond_order(&[10, 1_050, 20]);
+    fixture.wait_for_outcomes(1_100);
+    fixture.run_for(2_000);
+
+    slow_digests.into_iter().for_each(|order_digest| fixture.assert_best_quote_won(order_digest));
+    let late_order = &fixture.orders[&late_digest];
+    fixture.assert_decided_as(late_digest, &omit_response(&late_order.auction, "dealer-1"));
+    assert!(late_order.latency_ms >= Some(1_000));
+    assert!(late_order.lost_dealers.contains(&derive_test_key("dealer-1")));
+    let is_takeover = |(sender, _, message): &(_, _, _)| {
+        matches!(message, PeerMessage::Proposal { .. }) && *sender != get_member_key(0)
+    };
+    assert!(!fixture.list_peer_messages().iter().any(is_takeover));
+    let proposal_count =
+        fixture.count_peer_messages(|message| matches!(message, PeerMessage::Proposal { .. }));
+    assert_eq!(proposal_count, 4 * fixture.certified_batches.len());
+}
+
+#[test]
+fn serve_a_decision_only_to_the_gateways_of_its_parties() {
+    let mut fixture = Fixture::new(8);
+    let order_digest = fixture.submit_bond_order(PROMPT_DEALERS);
+    fixture.wait_for_outcomes(100);
+    let order = &fixture.orders[&order_digest];
+    let nullifier =
+        order.auction.order.get_authorization().compute_nullifier(fixture.network.genesis.get_network_id());
+    let fetch =
+        ToVenue::FetchDecisions { claims: vec![(nullifier, derive_decision(&order.auction).trade_digest)] };
+
+    for (name, expected_count) in [("client-0", 5), ("dealer-1", 5), ("dealer-0", 0), ("client-1", 0)] {
+        (0..7).for_each(|member| fixture.send(get_gateway_key(name), member, &fetch));
+        fixture.simulation.run_for(20);
+        assert_eq!(fixture.simulation.take_messages(get_gateway_key(name)).len(), expected_count, "{name}");
+    }
+}

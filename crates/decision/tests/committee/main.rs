@@ -1,0 +1,7 @@
+//! Runs one decision committee in the simulator, between scripted gateways and an in-memory ledger.
+
+mod admission;
+mod certification;
+mod defence;
+mod faults;
+mod fixture;
