@@ -2,11 +2,14 @@
 
 mod network;
 mod node;
+mod replay;
+mod workload;
 
 use std::{process::ExitCode, sync::LazyLock};
 
 use clap::{Parser, Subcommand};
-use vireo_workload::InputError;
+use vireo_harness::replay::InvalidReplay;
+use vireo_workload::{GeneratorError, InputError};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -31,6 +34,11 @@ enum Command {
     /// Start, inspect or stop a network on this machine
     #[command(subcommand)]
     Network(network::NetworkCommand),
+    /// Drive a network from a workload directory, and write what the clients observed
+    Replay(replay::ReplayArguments),
+    /// Create workload directories
+    #[command(subcommand)]
+    Workload(workload::WorkloadCommand),
     /// Run one node until SIGTERM
     Node(node::NodeArguments),
     /// Take part in an instruction quorum's key generation, and print the group key
@@ -41,6 +49,8 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Arguments::parse().command {
         Command::Network(command) => network::run_command(command),
+        Command::Replay(arguments) => replay::run_replay(arguments).map(|()| ExitCode::SUCCESS),
+        Command::Workload(command) => workload::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Node(arguments) => node::run_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::GenerateKeyShare(arguments) => {
             node::generate_key_share(&arguments).map(|()| ExitCode::SUCCESS)
@@ -48,6 +58,8 @@ fn main() -> ExitCode {
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        if error.is::<InputError>() { INVALID_INPUT_STATUS.into() } else { ExitCode::FAILURE }
+        let is_invalid_input =
+            error.is::<InputError>() || error.is::<InvalidReplay>() || error.is::<GeneratorError>();
+        if is_invalid_input { INVALID_INPUT_STATUS.into() } else { ExitCode::FAILURE }
     })
 }

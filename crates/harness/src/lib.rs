@@ -1,6 +1,9 @@
 //! Local networks, replay, fault injection and history checking.
 
+mod background_file;
 pub mod challenger;
+pub mod history;
 pub mod network;
+pub mod replay;
 
 pub use challenger::run_challenger_node;

@@ -24,4 +24,5 @@ pub use endpoints::{Endpoints, MemberEndpoint, NodeEndpoint};
 pub use handle::{Network, NodeUsage};
 pub use layout::Layout;
 pub use process::exit_with_parent;
+pub(crate) use process::{read_cpu_time, read_peak_memory_bytes};
 pub use spec::{NetworkSpec, Profile};

@@ -175,16 +175,24 @@ impl Process {
         Ok(io::read_to_string(output.context("standard output is not piped")?)?)
     }
 
-    /// Returns the user and system time of all threads.
     pub(super) fn read_cpu_time(&self) -> Option<Duration> {
-        let stat = self.proc_entry.stat().ok()?;
-        Some(Duration::from_millis((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second()))
+        read_cpu_time(&self.proc_entry)
     }
 
-    /// Returns the peak resident set size, which the kernel reports only until the process exits.
     pub(super) fn read_peak_memory_bytes(&self) -> Option<u64> {
-        Some(self.proc_entry.status().ok()?.vmhwm? * 1024)
+        read_peak_memory_bytes(&self.proc_entry)
     }
+}
+
+/// Returns the user and system time of all threads.
+pub(crate) fn read_cpu_time(proc_entry: &procfs::process::Process) -> Option<Duration> {
+    let stat = proc_entry.stat().ok()?;
+    Some(Duration::from_millis((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second()))
+}
+
+/// Returns the peak resident set size, which the kernel reports only until the process exits.
+pub(crate) fn read_peak_memory_bytes(proc_entry: &procfs::process::Process) -> Option<u64> {
+    Some(proc_entry.status().ok()?.vmhwm? * 1024)
 }
 
 impl Drop for Process {

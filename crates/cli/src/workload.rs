@@ -1,0 +1,37 @@
+//! `vireo workload`: creates workload directories.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use anyhow::Result;
+use vireo_workload::{GeneratorOptions, generate_workload};
+
+#[derive(clap::Subcommand)]
+pub enum WorkloadCommand {
+    /// Write a seeded synthetic workload with Zipf skew, in which every order is funded and can settle
+    Generate {
+        /// Created if it is missing. Workload files in it are replaced
+        #[arg(value_name = "OUTPUT_DIR")]
+        output_directory: PathBuf,
+        #[command(flatten)]
+        options: GeneratorOptions,
+    },
+}
+
+pub fn run_command(command: WorkloadCommand) -> Result<()> {
+    let WorkloadCommand::Generate { output_directory, options } = command;
+    let workload = generate_workload(&options)?;
+    workload.write(&output_directory)?;
+    writeln!(
+        io::stdout(),
+        "Wrote {} orders, {} members, {} instruments and {} holdings to {}",
+        workload.orders.len(),
+        workload.members.len(),
+        workload.instruments.len(),
+        workload.holdings.len(),
+        output_directory.display()
+    )?;
+    Ok(())
+}

@@ -1,0 +1,283 @@
+//! `vireo replay` and `vireo workload generate`, run as a user runs them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ffi::OsStr,
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Output},
+    sync::{Mutex, MutexGuard, PoisonError},
+};
+
+use tempfile::TempDir;
+use vireo_harness::{
+    history::{HistoryRecord, read_history},
+    replay::Summary,
+};
+
+const SCENARIO: &str = "settlement_date = 2027-01-29\nchallenge_window_ms = 3000\nresponse_window_ms = 30000\n\
+                        quote_timeout_ms = 4000\n";
+
+/// One order for each way in which an order can end.
+const WORKLOAD_FILES: [(&str, &str); 6] = [
+    ("scenario.toml", SCENARIO),
+    ("members.csv", "member_id,role\nD1,dealer\nD2,dealer\nEMPTY,dealer\nC1,client\nC2,client\n"),
+    (
+        "instruments.csv",
+        "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date\n\
+         NOTE,bond,USD,,4,2,30/360-US,2020-05-15,2030-05-15\n\
+         USDJPY,fx,JPY,USD,,,,,\n",
+    ),
+    (
+        "holdings.csv",
+        "member_id,asset,amount\nC1,USD,5000000\nC2,USD,10\nD1,NOTE,9000000\nD2,NOTE,9000000\nD2,JPY,900000\n",
+    ),
+    (
+        "orders.csv",
+        "order_id,line,time_ms,client_id,instrument_id,side,quantity,limit_price,mode,path_count\n\
+         best,1,0,C1,NOTE,buy,900000,100,optimistic,1\n\
+         package,1,1000,C1,NOTE,buy,90000,,proven,2\n\
+         package,2,1000,C1,USDJPY,sell,100.50,,proven,2\n\
+         limit,1,2000,C1,NOTE,buy,1000,99,optimistic,1\n\
+         unfunded,1,2000,C2,USDJPY,sell,1000,,optimistic,1\n\
+         unquoted,1,2000,C1,NOTE,buy,1000,,optimistic,1\n\
+         timeout,1,3000,C1,NOTE,buy,9000,,proven,1\n",
+    ),
+    (
+        "quotes.csv",
+        "order_id,line,dealer_id,price,delay_ms\n\
+         best,1,D1,99-16+,20\nbest,1,D2,99.75,0\nbest,1,EMPTY,90,0\n\
+         package,1,D2,100,0\npackage,2,D2,153.125,0\n\
+         limit,1,D1,99.5,0\n\
+         unfunded,1,D2,150,0\n\
+         timeout,1,D1,98,60000\ntimeout,1,D2,101,0\n",
+    ),
+];
+
+/// The first six columns of `trades.csv`. The note has accrued 74 days at 4% under 30/360.
+const EXPECTED_TRADES: &str = "order_id,line,status,dealer_id,price,cash_amount\n\
+                               best,1,settled,D1,99.515625,903040.63\n\
+                               package,1,settled,D2,100,90740.00\n\
+                               package,2,settled,D2,153.125,15389\n\
+                               limit,1,no_trade,,,\n\
+                               unfunded,1,unfunded,,,\n\
+                               unquoted,1,no_trade,,,\n\
+                               timeout,1,settled,D2,101,9164.00\n";
+
+const EXPECTED_BALANCES: [&str; 10] = [
+    "C1,JPY,15389",
+    "C1,NOTE,999000.00",
+    "C1,USD,3996954.87",
+    "C2,USD,10.00",
+    "D1,NOTE,8100000.00",
+    "D1,USD,903040.63",
+    "D2,JPY,884611",
+    "D2,NOTE,8901000.00",
+    "D2,USD,100004.50",
+    "member_id,asset,amount",
+];
+
+/// Holds a workload in `workload`, and whatever a test runs on it.
+struct TestDirectory(TempDir);
+
+impl TestDirectory {
+    fn with_workload() -> Self {
+        let directory = Self(tempfile::tempdir().unwrap());
+        fs::create_dir(directory.get_path("workload")).unwrap();
+        for (file_name, text) in WORKLOAD_FILES {
+            fs::write(directory.get_path("workload").join(file_name), text).unwrap();
+        }
+        directory
+    }
+
+    fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.0.path().join(relative_path)
+    }
+
+    fn read_file(&self, relative_path: &str) -> String {
+        fs::read_to_string(self.get_path(relative_path)).unwrap()
+    }
+
+    fn edit_file(&self, relative_path: &str, old: &str, new: &str) {
+        fs::write(self.get_path(relative_path), self.read_file(relative_path).replacen(old, new, 1)).unwrap();
+    }
+
+    fn run_vireo(&self, arguments: &str) -> Output {
+        Command::new(env!("CARGO_BIN_EXE_vireo"))
+            .args(arguments.split(' '))
+            .current_dir(&self.0)
+            .output()
+            .unwrap()
+    }
+
+    fn run_python(&self, script: impl AsRef<OsStr>, arguments: &str) -> Output {
+        Command::new("python3").arg(script).args(arguments.split(' ')).current_dir(&self.0).output().unwrap()
+    }
+
+    fn check_results(&self, output_directory: &str) {
+        let trades = self.read_file(&format!("{output_directory}/trades.csv"));
+        let trades = trades.lines().map(|line| line.split(',').take(6).collect::<Vec<_>>().join(",") + "\n");
+        assert_eq!(trades.collect::<String>(), EXPECTED_TRADES);
+        let balances = self.read_file(&format!("{output_directory}/balances.csv"));
+        assert_eq!(balances.lines().collect::<BTreeSet<_>>(), EXPECTED_BALANCES.into());
+    }
+}
+
+/// Stops a network that outlives its command, also after a failed assertion.
+struct NetworkGuard<'a>(&'a TestDirectory);
+
+impl Drop for NetworkGuard<'_> {
+    fn drop(&mut self) {
+        self.0.run_vireo("network down --directory network");
+    }
+}
+
+/// Keeps two networks from competing for the cores of a small machine.
+fn lock_machine() -> MutexGuard<'static, ()> {
+    static MACHINE: Mutex<()> = Mutex::new(());
+    MACHINE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[track_caller]
+fn assert_success(output: Output) {
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{}\n{stdout}\n{stderr}", output.status);
+}
+
+#[track_caller]
+fn assert_invalid_input(output: Output, expected_message: &str) {
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(2) && stderr.contains(expected_message),
+        "{}\n{stderr}",
+        output.status
+    );
+}
+
+/// Checks that the history is complete, and that each receipt verifies against a header recorded once before it.
+fn check_history(path: &Path, expected_settled_count: usize) {
+    let entries: Vec<_> = read_history(path).unwrap().map(Result::unwrap).collect();
+    assert!(entries.is_sorted_by_key(|entry| entry.time_us));
+    assert_eq!(entries.last().unwrap().record, HistoryRecord::End);
+    let HistoryRecord::Start { genesis, .. } = &entries[0].record else { panic!("expected a start record") };
+    let (mut headers, mut settled_order_ids) = (BTreeMap::new(), BTreeSet::new());
+    for entry in &entries {
+        match &entry.record {
+            HistoryRecord::Certificate { height, certificate } => {
+                certificate.0.verify(genesis, &mut rand::rng()).unwrap();
+                assert_eq!(headers.insert(*height, certificate.0.header), None);
+            }
+            HistoryRecord::OrderStatus { status, receipt: Some(receipt), .. } => {
+                receipt.proved.0.check_inclusion(&headers[&receipt.height]).unwrap();
+                settled_order_ids.extend(status.is_final().then_some(&status.order_id));
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(settled_order_ids.len(), expected_settled_count);
+}
+
+#[test]
+fn replay_the_sample_workload_past_the_independent_checker() {
+    let tools_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/tools");
+    if !tools_directory.exists() {
+        assert!(std::env::var_os("CI").is_none(), "{} is missing", tools_directory.display());
+        eprintln!("skipped: {} is missing", tools_directory.display());
+        return;
+    }
+    let (_lock, directory) = (lock_machine(), TestDirectory(tempfile::tempdir().unwrap()));
+    let arguments = "workload --rate 2 --seconds 20 --dealers 5 --clients 8 --proven-fraction 0.2";
+    assert_success(directory.run_python(tools_directory.join("make_sample_workload.py"), arguments));
+    assert_success(directory.run_vireo("replay workload --output output"));
+    let arguments = "workload output --max-miss-share 0.001";
+    assert_success(directory.run_python(tools_directory.join("check_replay.py"), arguments));
+
+    let summary: Summary = serde_json::from_str(&directory.read_file("output/summary.json")).unwrap();
+    assert_eq!((summary.settled_count, summary.process_count, summary.best_quote_share), (40, 49, Some(1.0)));
+    assert!(summary.cpu_ms_per_trade["settlement"] > 0.0 && summary.peak_memory_bytes["gateway"] > 0);
+    check_history(&directory.get_path("output/history.jsonl"), 40);
+    assert!(directory.get_path("output/nodes/decision-1-6").is_dir());
+    let status = directory.run_vireo("network status --directory output");
+    assert!(String::from_utf8_lossy(&status.stdout).contains("\n0 of 49 nodes are ready"));
+}
+
+#[test]
+fn settle_once_when_replayed_twice_on_a_running_network() {
+    let (_lock, directory) = (lock_machine(), TestDirectory::with_workload());
+    let _network = NetworkGuard(&directory);
+    assert_success(directory.run_vireo("network up --directory network --workload workload"));
+
+    assert_success(directory.run_vireo("replay workload --output first --network network"));
+    directory.check_results("first");
+    check_history(&directory.get_path("first/history.jsonl"), 3);
+
+    assert_success(directory.run_vireo("replay workload --output second --network network --speed 100"));
+    directory.check_results("second");
+
+    directory.edit_file("workload/instruments.csv", ",4,2,", ",5,2,");
+    let output = directory.run_vireo("replay workload --output third --network network");
+    assert_invalid_input(output, "instrument NOTE");
+}
+
+#[test]
+fn refuse_a_malformed_workload_before_creating_anything() {
+    for (file_name, old, new, expected_message) in [
+        ("orders.csv", "900000", "9e5", "orders.csv, line 2, column 7 (quantity): "),
+        ("orders.csv", "side", "direction", "orders.csv, line 1, column side: "),
+        ("quotes.csv", "limit,1,D1", "limit,1,D7", "quotes.csv, line 7, column 3 (dealer_id): "),
+        ("holdings.csv", "900000\n", "0.5\n", "holdings.csv, line 6, column 3 (amount): "),
+        (
+            "instruments.csv",
+            "2030-05-15",
+            "2030-02-30",
+            "instruments.csv, line 2, column 9 (maturity_date): ",
+        ),
+        ("members.csv", "C2,client", "C2,", "members.csv, line 6, column 2 (role): "),
+        ("scenario.toml", "= 4000", "= -1", "scenario.toml, line 4, column 20: "),
+        (
+            "scenario.toml",
+            "4000",
+            "4000\n[[false_claims]]\nat_ms = 0\nvenue = 2\ncount = 1",
+            "line 7, column 9",
+        ),
+        (
+            "scenario.toml",
+            "4000",
+            "4000\n[[false_claims]]\nat_ms = 0\nvenue = 1\ncount = 1",
+            "does not support",
+        ),
+    ] {
+        let directory = TestDirectory::with_workload();
+        directory.edit_file(&format!("workload/{file_name}"), old, new);
+        assert_invalid_input(directory.run_vireo("replay workload --output output"), expected_message);
+        assert!(!directory.get_path("output").exists());
+    }
+}
+
+#[test]
+fn refuse_invalid_arguments() {
+    let directory = TestDirectory::with_workload();
+    fs::create_dir(directory.get_path("earlier")).unwrap();
+    fs::write(directory.get_path("earlier/trades.csv"), "earlier results").unwrap();
+    for (arguments, expected_message) in [
+        ("replay absent --output output", "cannot read the file"),
+        ("replay workload --output output --speed 0", "speed must be"),
+        ("replay workload --output output --speed NaN", "speed must be"),
+        ("replay workload --output output --network workload", "holds no network"),
+        ("replay workload --output workload/orders.csv", "not a directory"),
+        ("replay workload --output earlier", "exists already"),
+        ("workload generate output --rate 0", "rate must be"),
+    ] {
+        assert_invalid_input(directory.run_vireo(arguments), expected_message);
+        assert!(!directory.get_path("output").exists());
+    }
+    assert_eq!(directory.read_file("earlier/trades.csv"), "earlier results");
+}
+
+#[test]
+fn generate_a_workload_that_loads() {
+    let directory = TestDirectory(tempfile::tempdir().unwrap());
+    assert_success(directory.run_vireo("workload generate generated --rate 50 --seconds 2 --instruments 30"));
+    let workload = vireo_workload::Workload::load(&directory.get_path("generated")).unwrap();
+    assert_eq!((workload.orders.len(), workload.instruments.len(), workload.members.len()), (100, 30, 3040));
+}

@@ -1,0 +1,104 @@
+//! Drives a network from a workload through the members' API, and writes what the clients observed.
+//!
+//! A replay acts as every client and as every dealer's pricing engine. It is open loop: each order is sent at its
+//! time whatever became of earlier ones, and every latency counts from that time.
+
+mod accounts;
+mod funding;
+mod outcome;
+mod plan;
+mod receipts;
+mod session;
+mod statistics;
+mod summary;
+mod trades_file;
+mod trading;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+pub use plan::{InvalidReplay, NetworkChoice, ReplayOptions, ReplayPlan};
+pub use statistics::Percentiles;
+pub use summary::Summary;
+
+use self::{session::Session, summary::Usage, trading::Trader};
+use crate::network::{Network, NetworkSpec, create_network};
+
+pub const TRADES_FILE_NAME: &str = "trades.csv";
+pub const BALANCES_FILE_NAME: &str = "balances.csv";
+pub const SUMMARY_FILE_NAME: &str = "summary.json";
+
+/// What a replay is doing. Funding reports each deposit, and trading reports four times a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    StartingNetwork,
+    Funding { deposited_count: usize, note_count: usize },
+    Trading { sent_count: usize, final_count: usize, order_count: usize },
+    ReadingBalances,
+}
+
+impl ReplayPlan {
+    /// Runs the replay and writes its output files. `executable` is the program that runs the nodes.
+    ///
+    /// A network that the replay starts is stopped before this returns, and also if the future is dropped.
+    pub async fn run(
+        &self,
+        executable: &Path,
+        report_progress: &dyn Fn(Progress),
+    ) -> anyhow::Result<Summary> {
+        let output_directory = &self.options.output_directory;
+        std::fs::create_dir_all(output_directory)
+            .with_context(|| format!("cannot create {}", output_directory.display()))?;
+        match self.options.network {
+            NetworkChoice::Running(ref directory) => {
+                self.run_on(&Network::attach(directory)?, report_progress).await
+            }
+            NetworkChoice::New { profile, proof_scheme } => {
+                report_progress(Progress::StartingNetwork);
+                let mut spec = NetworkSpec::from_workload(profile, &self.workload);
+                spec.parameters.proof_scheme = proof_scheme;
+                create_network(output_directory, &spec, executable).await?;
+                let network = Network::start(output_directory, executable).await?;
+                let result = match (self.run_on(&network, report_progress).await, network.check_processes()) {
+                    (Err(error), Err(exit)) => Err(error.context(exit)),
+                    (Ok(summary), Err(exit)) => {
+                        tracing::warn!("{exit}");
+                        Ok(summary)
+                    }
+                    (result, Ok(())) => result,
+                };
+                network.stop()?;
+                result
+            }
+        }
+    }
+
+    async fn run_on(&self, network: &Network, report_progress: &dyn Fn(Progress)) -> anyhow::Result<Summary> {
+        let (session, event_streams) = Session::connect(self, network, report_progress).await?;
+        let funded_height = session.deposit_holdings().await?;
+        // A gateway answers once it has every deposit, so this read also waits until the wallets can trade.
+        session.read_balances(funded_height).await?;
+        let bond_total_start = session.read_bond_total(funded_height).await?;
+        let start_usage = Usage::measure(network);
+
+        // This is replay time zero. A scenario's faults, floods and false claims belong here, as futures joined
+        // with the trader's and timed by `clock`. `ReplayPlan::load` refuses a scenario that has any.
+        let clock = session.start_clock()?;
+        let (statistics, traded_height) = Trader::new(&session, clock)?.run(event_streams).await?;
+
+        let usage = Usage::measure(network).subtract_cpu_time(&start_usage);
+        report_progress(Progress::ReadingBalances);
+        let final_height = traded_height.max(funded_height);
+        let unreadable_note_count = session.write_balances(final_height).await?;
+        let bond_totals = (bond_total_start, session.read_bond_total(final_height).await?);
+        session.history.finish().context("cannot write the history")?;
+        let process_count = network.get_endpoints().nodes.len();
+        let summary = Summary::new(statistics, &usage, process_count, bond_totals, unreadable_note_count);
+        vireo_runtime::write_json(self.get_output_path(SUMMARY_FILE_NAME), &summary)?;
+        Ok(summary)
+    }
+
+    fn get_output_path(&self, file_name: &str) -> PathBuf {
+        self.options.output_directory.join(file_name)
+    }
+}

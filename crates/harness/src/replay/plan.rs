@@ -1,0 +1,116 @@
+//! Validates a replay's input before any process starts.
+
+use std::{
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+};
+
+use vireo_crypto::ProofScheme;
+use vireo_workload::{InputError, Scenario, Workload};
+
+use super::{BALANCES_FILE_NAME, SUMMARY_FILE_NAME, TRADES_FILE_NAME};
+use crate::{
+    history::HISTORY_FILE_NAME,
+    network::{Layout, Network, NetworkSpec, Profile},
+};
+
+const SPEED_RANGE: RangeInclusive<f64> = 0.001..=1_000_000.0;
+
+#[derive(Clone, Debug)]
+pub struct ReplayOptions {
+    pub output_directory: PathBuf,
+    pub network: NetworkChoice,
+    /// Divides the times of orders, but no window, timeout or quote delay.
+    pub speed: f64,
+}
+
+#[derive(Clone, Debug)]
+pub enum NetworkChoice {
+    /// A local network that lives in the output directory, and runs only during the replay.
+    New { profile: Profile, proof_scheme: ProofScheme },
+    /// The running network that this directory describes.
+    Running(PathBuf),
+}
+
+/// Input with which a replay cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum InvalidReplay {
+    #[error(transparent)]
+    Workload(#[from] InputError),
+    #[error("speed must be from {min} to {max}, got {0}", min = SPEED_RANGE.start(), max = SPEED_RANGE.end())]
+    Speed(f64),
+    #[error("scenario.toml has [[{0}]], which replay does not support")]
+    UnsupportedScenario(&'static str),
+    #[error("the output directory {} is not a directory", .0.display())]
+    OutputNotDirectory(PathBuf),
+    #[error("{} exists already; remove the earlier run or choose another output directory", .0.display())]
+    OutputExists(PathBuf),
+    #[error("{} holds a network already; remove it or choose another output directory", .0.display())]
+    OutputHasNetwork(PathBuf),
+    #[error(transparent)]
+    Network(anyhow::Error),
+}
+
+/// A workload and options that are known to fit each other.
+pub struct ReplayPlan {
+    pub(super) workload: Workload,
+    pub(super) options: ReplayOptions,
+}
+
+impl ReplayPlan {
+    /// Reads the workload in `workload_directory` and checks it against `options`. It starts and writes nothing.
+    pub fn load(workload_directory: &Path, options: ReplayOptions) -> Result<Self, InvalidReplay> {
+        if !SPEED_RANGE.contains(&options.speed) {
+            return Err(InvalidReplay::Speed(options.speed));
+        }
+        let workload = match &options.network {
+            NetworkChoice::New { profile, .. } => {
+                Workload::load_for_venues(workload_directory, profile.get_venue_count())?
+            }
+            NetworkChoice::Running(directory) => {
+                let network = Network::attach(directory).map_err(InvalidReplay::Network)?;
+                let profile = network.get_endpoints().profile;
+                let workload = Workload::load_for_venues(workload_directory, profile.get_venue_count())?;
+                network
+                    .check_spec(&NetworkSpec::from_workload(profile, &workload))
+                    .map_err(InvalidReplay::Network)?;
+                workload
+            }
+        };
+        check_scenario_supported(&workload.scenario)?;
+        check_output_unused(&options)?;
+        Ok(Self { workload, options })
+    }
+
+    pub fn get_workload(&self) -> &Workload {
+        &self.workload
+    }
+}
+
+fn check_scenario_supported(scenario: &Scenario) -> Result<(), InvalidReplay> {
+    let entry_counts = [
+        ("faults", scenario.faults.len()),
+        ("challenge_floods", scenario.challenge_floods.len()),
+        ("false_claims", scenario.false_claims.len()),
+    ];
+    match entry_counts.into_iter().find(|(_, count)| *count > 0) {
+        Some((name, _)) => Err(InvalidReplay::UnsupportedScenario(name)),
+        None => Ok(()),
+    }
+}
+
+/// Refuses to overwrite the results or the ledger of an earlier run.
+fn check_output_unused(options: &ReplayOptions) -> Result<(), InvalidReplay> {
+    let directory = &options.output_directory;
+    if directory.exists() && !directory.is_dir() {
+        return Err(InvalidReplay::OutputNotDirectory(directory.clone()));
+    }
+    if matches!(options.network, NetworkChoice::New { .. }) && Layout::has_network(directory) {
+        return Err(InvalidReplay::OutputHasNetwork(directory.clone()));
+    }
+    let names = [HISTORY_FILE_NAME, TRADES_FILE_NAME, BALANCES_FILE_NAME, SUMMARY_FILE_NAME];
+    match names.into_iter().map(|name| directory.join(name)).find(|path| path.exists()) {
+        Some(path) => Err(InvalidReplay::OutputExists(path)),
+        None => Ok(()),
+    }
+}

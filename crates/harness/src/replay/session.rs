@@ -1,0 +1,157 @@
+//! A replay's connections, clock and history.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use vireo_crypto::SigningKey;
+use vireo_gateway::api::{ApiError, ClientConfig, ErrorCode, EventStream, GatewayClient};
+use vireo_market::{Market, MemberId, MemberRole};
+use vireo_protocol::Genesis;
+use vireo_runtime::read_key_file;
+use vireo_workload::Workload;
+
+use super::{Progress, ReplayPlan};
+use crate::{
+    history::{HISTORY_FILE_NAME, HISTORY_VERSION, HistoryRecord, HistoryWriter},
+    network::{Network, NodeEndpoint},
+};
+
+/// Each retry of a call waits twice as long as the last, up to this power of two times the gateway's hint.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+/// What every phase of a replay shares.
+pub(super) struct Session<'a> {
+    pub plan: &'a ReplayPlan,
+    pub workload: &'a Workload,
+    pub network: &'a Network,
+    pub genesis: Arc<Genesis>,
+    pub market: Arc<Market>,
+    pub history: HistoryWriter,
+    pub report_progress: &'a dyn Fn(Progress),
+    /// The client of each member's gateway, by member index. Members of one gateway share a connection.
+    pub gateways: Vec<GatewayClient>,
+    pub member_indexes: HashMap<MemberId, u32>,
+}
+
+/// A gateway's name and its events.
+pub(super) type NamedEventStream = (String, EventStream);
+
+impl<'a> Session<'a> {
+    /// Connects to each gateway that hosts a member of the workload, and starts the history.
+    pub async fn connect(
+        plan: &'a ReplayPlan,
+        network: &'a Network,
+        report_progress: &'a dyn Fn(Progress),
+    ) -> anyhow::Result<(Self, Vec<NamedEventStream>)> {
+        let (workload, genesis, market) = (&plan.workload, network.load_genesis()?, network.load_market()?);
+        let listed_members = (workload.members.iter())
+            .map(|member| {
+                market.get_member(&member.id).with_context(|| format!("unknown member {}", member.id))
+            })
+            .collect::<anyhow::Result<Vec<_>>>()?;
+        let (mut clients, mut event_streams) = (HashMap::new(), Vec::new());
+        for node in &network.get_endpoints().nodes {
+            let mut hosted_members =
+                listed_members.iter().filter(|member| member.gateway == node.key).peekable();
+            if hosted_members.peek().is_some() {
+                let config = ClientConfig::new(read_operator_key(node)?, node.key, node.address.clone());
+                let client = GatewayClient::start(config).await?;
+                // A dealer's receipts are those of its clients, so one copy is enough.
+                let with_receipts = hosted_members.any(|member| member.role == MemberRole::Client);
+                event_streams.push((node.name.clone(), client.subscribe_events(with_receipts)));
+                clients.insert(node.key, client);
+            }
+        }
+        let gateways = (listed_members.iter())
+            .map(|member| {
+                let client = clients.get(&member.gateway).cloned();
+                client.with_context(|| format!("the gateway of member {} has no endpoint", member.id))
+            })
+            .collect::<anyhow::Result<_>>()?;
+
+        let history_path = plan.get_output_path(HISTORY_FILE_NAME);
+        let history = HistoryWriter::create(&history_path)
+            .with_context(|| format!("cannot create {}", history_path.display()))?;
+        history.append_record(HistoryRecord::Start {
+            version: HISTORY_VERSION,
+            genesis: Box::new(Genesis::clone(&genesis)),
+            accounts: listed_members
+                .iter()
+                .map(|member| (member.id.clone(), member.address.account))
+                .collect(),
+        })?;
+        let member_indexes = workload.members.iter().map(|member| member.id.clone()).zip(0..).collect();
+        let session = Self {
+            plan,
+            workload,
+            network,
+            genesis,
+            market,
+            history,
+            report_progress,
+            gateways,
+            member_indexes,
+        };
+        Ok((session, event_streams))
+    }
+
+    /// Makes the current time replay time zero.
+    pub fn start_clock(&self) -> anyhow::Result<ReplayClock> {
+        let speed = self.plan.options.speed;
+        Ok(ReplayClock { zero_us: self.history.append_record(HistoryRecord::TimeZero { speed })?, speed })
+    }
+
+    /// Returns once the history's clock has reached `time_us`.
+    pub async fn wait_until(&self, time_us: u64) {
+        if time_us > self.history.get_time_us() {
+            tokio::time::sleep_until(self.history.get_instant(time_us).into()).await;
+        }
+    }
+}
+
+/// Converts between the workload's times, replay times and the history's clock.
+#[derive(Clone, Copy)]
+pub(super) struct ReplayClock {
+    zero_us: u64,
+    speed: f64,
+}
+
+impl ReplayClock {
+    /// Returns the time on the history's clock at which a workload's `time_ms` or `at_ms` is due.
+    pub fn compute_due_us(self, workload_time_ms: u64) -> u64 {
+        self.zero_us + (workload_time_ms as f64 * 1000.0 / self.speed).ceil() as u64
+    }
+
+    /// Returns the milliseconds from replay time zero to `time_us` on the history's clock.
+    pub fn compute_replay_ms(self, time_us: u64) -> f64 {
+        time_us.saturating_sub(self.zero_us) as f64 / 1000.0
+    }
+}
+
+pub(super) fn read_operator_key(node: &NodeEndpoint) -> anyhow::Result<SigningKey> {
+    let path =
+        node.operator_key_file.as_ref().with_context(|| format!("{} has no operator key", node.name))?;
+    Ok(SigningKey::from_secret(&read_key_file(path)?))
+}
+
+/// Returns how long to wait before repeating a call that has been repeated `retry_count` times, or `None` if
+/// `error` is not worth a retry.
+pub(super) fn compute_retry_delay(error: &ApiError, retry_count: u32) -> Option<Duration> {
+    let hint_ms = error.retry_after_ms.filter(|_| error.code == ErrorCode::Overloaded)?;
+    Some(Duration::from_millis(u64::from(hint_ms.max(1)) << retry_count.min(MAX_BACKOFF_EXPONENT)))
+}
+
+/// Repeats `call` while the gateway is overloaded, at most `max_retry_count` times.
+pub(super) async fn retry_call<T, F: Future<Output = Result<T, ApiError>>>(
+    max_retry_count: u32,
+    call: impl Fn() -> F,
+) -> Result<T, ApiError> {
+    for retry_count in 0..max_retry_count {
+        let result = call().await;
+        match result.as_ref().err().and_then(|error| compute_retry_delay(error, retry_count)) {
+            Some(delay) => tokio::time::sleep(delay).await,
+            None => return result,
+        }
+    }
+    call().await
+}

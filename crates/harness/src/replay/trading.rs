@@ -1,0 +1,346 @@
+//! The trading phase: sends each order at its time, quotes for the dealers, and follows orders until they are final.
+//!
+//! One task owns all the state. Calls are futures in one set, so those that start together share a message.
+
+use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
+
+use anyhow::{Context, bail};
+use futures_util::{
+    FutureExt, StreamExt,
+    future::LocalBoxFuture,
+    stream::{self, FuturesUnordered},
+};
+use tokio::time::MissedTickBehavior;
+use vireo_gateway::api::{
+    ApiError, ErrorCode, EventKind, Failure, MemberEvent, NewOrder, NewOrderLine, OrderReport, OrderState,
+    QuoteRequest, StreamItem, TradeStatus,
+};
+use vireo_market::MemberId;
+use vireo_protocol::Nullifier;
+use vireo_workload::{Order, Workload};
+
+use super::{
+    Progress, TRADES_FILE_NAME,
+    outcome::{Outcome, Timeline},
+    receipts::{ReceiptVerifier, check_final_receipt},
+    session::{NamedEventStream, ReplayClock, Session, compute_retry_delay, retry_call},
+    statistics::Statistics,
+    trades_file::TradesFile,
+};
+use crate::history::HistoryRecord;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// The replay fails if no open order changes for this long beyond the windows and the quote timeout.
+const STALL_MARGIN_MS: u64 = 180_000;
+/// Later retries would arrive after a typical auction has closed.
+const MAX_QUOTE_RETRIES: u32 = 2;
+/// Orders that are due at once are sent in groups of this size, between which responses are handled.
+const MAX_ORDERS_PER_STEP: usize = 256;
+
+/// An order that has been sent and is not final.
+struct OpenOrder {
+    order_index: usize,
+    timeline: Timeline,
+}
+
+enum Completion {
+    Submitted { order_index: usize, retry_count: u32, result: Result<OrderReport, ApiError> },
+    RetryDue { order_index: usize, retry_count: u32 },
+    Quoted(HistoryRecord),
+}
+
+pub(super) struct Trader<'a> {
+    session: &'a Session<'a>,
+    workload: &'a Workload,
+    clock: ReplayClock,
+    /// The number of orders sent, which is also the index of the next one.
+    sent_count: usize,
+    open_orders: HashMap<Arc<str>, OpenOrder>,
+    calls: FuturesUnordered<LocalBoxFuture<'a, Completion>>,
+    verifier: ReceiptVerifier,
+    trades_file: TradesFile<'a>,
+    statistics: Statistics,
+    /// When an order was last sent for the first time, or last had a status.
+    last_activity_us: u64,
+}
+
+impl<'a> Trader<'a> {
+    pub fn new(session: &'a Session<'a>, clock: ReplayClock) -> anyhow::Result<Self> {
+        Ok(Self {
+            session,
+            workload: session.workload,
+            clock,
+            sent_count: 0,
+            open_orders: HashMap::new(),
+            calls: FuturesUnordered::new(),
+            verifier: ReceiptVerifier::default(),
+            trades_file: TradesFile::create(
+                &session.plan.get_output_path(TRADES_FILE_NAME),
+                session.workload,
+            )?,
+            statistics: Statistics::default(),
+            last_activity_us: 0,
+        })
+    }
+
+    /// Trades until every order is final, and returns the statistics and the height of the latest receipt.
+    pub async fn run(mut self, event_streams: Vec<NamedEventStream>) -> anyhow::Result<(Statistics, u64)> {
+        let result = self.follow_orders(event_streams).await;
+        result.and(self.trades_file.finish().with_context(|| format!("cannot write {TRADES_FILE_NAME}")))?;
+        Ok((self.statistics, self.verifier.get_max_height()))
+    }
+
+    async fn follow_orders(&mut self, event_streams: Vec<NamedEventStream>) -> anyhow::Result<()> {
+        let (gateway_names, event_streams): (Vec<_>, Vec<_>) = event_streams.into_iter().unzip();
+        let mut items = stream::select_all(event_streams.into_iter().enumerate().map(|(index, events)| {
+            stream::unfold(events, move |mut events| async move {
+                Some(((index, events.receive_item().await), events))
+            })
+            .boxed_local()
+        }));
+        let session = self.session;
+        let mut order_timer = pin!(session.wait_until(0));
+        let mut progress_timer = tokio::time::interval(PROGRESS_INTERVAL);
+        progress_timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        while self.get_next_due_us().is_some() || !self.open_orders.is_empty() {
+            tokio::select! {
+                () = &mut order_timer, if self.get_next_due_us().is_some() => {
+                    self.send_due_orders()?;
+                    order_timer.set(session.wait_until(self.get_next_due_us().unwrap_or(0)));
+                }
+                Some(completion) = self.calls.next() => self.handle_completion(completion)?,
+                Some((index, item)) = items.next() => self.handle_item(&gateway_names[index], item)?,
+                _ = progress_timer.tick() => self.check_progress()?,
+            }
+        }
+        self.check_progress()
+    }
+
+    fn get_next_due_us(&self) -> Option<u64> {
+        self.workload.orders.get(self.sent_count).map(|order| self.clock.compute_due_us(order.time_ms))
+    }
+
+    fn check_progress(&self) -> anyhow::Result<()> {
+        let (sent_count, open_count) = (self.sent_count, self.open_orders.len());
+        let (final_count, order_count) = (sent_count - open_count, self.workload.orders.len());
+        (self.session.report_progress)(Progress::Trading { sent_count, final_count, order_count });
+        let scenario = &self.workload.scenario;
+        let timeout_ms = scenario.quote_timeout_ms
+            + scenario.challenge_window_ms
+            + scenario.response_window_ms
+            + STALL_MARGIN_MS;
+        if self.session.history.get_time_us() - self.last_activity_us > timeout_ms * 1000
+            && let Some(order_id) = self.open_orders.keys().min()
+        {
+            bail!(
+                "{open_count} orders, such as {order_id:?}, are not final, and none has changed for {timeout_ms} ms"
+            );
+        }
+        Ok(())
+    }
+
+    fn send_due_orders(&mut self) -> anyhow::Result<()> {
+        for _ in 0..MAX_ORDERS_PER_STEP {
+            let now_us = self.session.history.get_time_us();
+            let Some(due_us) = self.get_next_due_us().filter(|&due_us| due_us <= now_us) else { break };
+            let (order_index, order) = (self.sent_count, &self.workload.orders[self.sent_count]);
+            let (due_ms, sent_ms) =
+                (self.clock.compute_replay_ms(due_us), self.clock.compute_replay_ms(now_us));
+            let timeline = Timeline { due_ms, sent_ms, ..Timeline::default() };
+            self.open_orders.insert(order.id.clone(), OpenOrder { order_index, timeline });
+            self.sent_count += 1;
+            self.last_activity_us = now_us;
+            if order.iter_quotes().len() == 0 {
+                // A request for quote must name a dealer, so there is nothing to send.
+                self.finish_order(&order.id, None, Err(Failure::NoTrade))?;
+            } else {
+                self.submit_order(order_index, 0)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn submit_order(&mut self, order_index: usize, retry_count: u32) -> anyhow::Result<()> {
+        let order = &self.workload.orders[order_index];
+        let member = self.workload.get_member(order.client_index).id.clone();
+        let new_order = create_new_order(self.workload, order);
+        let record = HistoryRecord::OrderSent { member: member.clone(), order: new_order.clone() };
+        self.session.history.append_record(record)?;
+        let call = self.session.gateways[order.client_index as usize].submit_order(member, new_order);
+        self.calls.push(
+            call.map(move |result| Completion::Submitted { order_index, retry_count, result }).boxed_local(),
+        );
+        Ok(())
+    }
+
+    fn handle_completion(&mut self, completion: Completion) -> anyhow::Result<()> {
+        match completion {
+            Completion::Submitted { order_index, result: Ok(report), .. } => {
+                let client = self.workload.get_member(self.workload.orders[order_index].client_index);
+                self.handle_report(client.id.clone(), report, true)
+            }
+            Completion::Submitted { order_index, retry_count, result: Err(error) } => {
+                self.handle_submit_error(order_index, retry_count, error)
+            }
+            Completion::RetryDue { order_index, retry_count } => self.submit_order(order_index, retry_count),
+            Completion::Quoted(record) => Ok(self.session.history.append_record(record).map(drop)?),
+        }
+    }
+
+    fn handle_submit_error(
+        &mut self,
+        order_index: usize,
+        retry_count: u32,
+        error: ApiError,
+    ) -> anyhow::Result<()> {
+        let order = &self.workload.orders[order_index];
+        self.session.history.append_record(HistoryRecord::OrderError {
+            member: self.workload.get_member(order.client_index).id.clone(),
+            order_id: order.id.to_string(),
+            error: error.clone(),
+        })?;
+        if let Some(delay) = compute_retry_delay(&error, retry_count) {
+            self.statistics.overloaded_reply_count += 1;
+            let completion = Completion::RetryDue { order_index, retry_count: retry_count + 1 };
+            self.calls.push(tokio::time::sleep(delay).map(|()| completion).boxed_local());
+            return Ok(());
+        }
+        match error.code {
+            ErrorCode::InsufficientFunds => self.finish_order(&order.id, None, Err(Failure::Unfunded)),
+            ErrorCode::InvalidArgument | ErrorCode::Refused => {
+                tracing::warn!(order_id = ?order.id, %error, "the gateway refused an order");
+                self.finish_order(&order.id, None, Err(Failure::Refused))
+            }
+            _ => Err(error).with_context(|| format!("cannot submit order {:?}", order.id)),
+        }
+    }
+
+    fn handle_item(&mut self, gateway: &str, item: Result<StreamItem, ApiError>) -> anyhow::Result<()> {
+        let record = match item.with_context(|| format!("cannot read the events of {gateway}"))? {
+            StreamItem::Reset => HistoryRecord::StreamReset { gateway: gateway.to_owned() },
+            StreamItem::Event(MemberEvent { member, kind, receipt }) => match kind {
+                EventKind::Order(status) => {
+                    return self.handle_report(member, OrderReport { status, receipt }, false);
+                }
+                EventKind::Request(request) => {
+                    self.answer_request(member, request);
+                    return Ok(());
+                }
+                EventKind::Trade(status) if status.is_final() => HistoryRecord::Trade { member, status },
+                EventKind::Trade(_) | EventKind::Quote { .. } | EventKind::Payment { .. } => return Ok(()),
+            },
+        };
+        Ok(self.session.history.append_record(record).map(drop)?)
+    }
+
+    /// Quotes after the dealer's think time, or declines at once if the workload has no quote for the request.
+    fn answer_request(&mut self, member: MemberId, request: QuoteRequest) {
+        let session = self.session;
+        let Some(&dealer_index) = session.member_indexes.get(&member) else { return };
+        let QuoteRequest { request_id, nullifier, client, reference: order_id, .. } = request;
+        let quote = (self.find_open_order(&client, &order_id))
+            .and_then(|open_order| session.workload.orders[open_order.order_index].find_quote(dealer_index));
+        let requested_us = session.history.get_time_us();
+        let answer = async move {
+            session.wait_until(requested_us + quote.map_or(0, |quote| quote.get_delay_ms() * 1000)).await;
+            let (gateway, sent_us) =
+                (&session.gateways[dealer_index as usize], session.history.get_time_us());
+            let prices: Option<Vec<u64>> = quote.map(|quote| quote.iter_prices().collect());
+            let result = match &prices {
+                Some(prices) => {
+                    let submit_quote = || gateway.submit_quote(member.clone(), request_id, prices.clone());
+                    retry_call(MAX_QUOTE_RETRIES, submit_quote).await
+                }
+                None => gateway.decline_request(member.clone(), request_id).await,
+            };
+            HistoryRecord::Quote {
+                requested_us,
+                sent_us,
+                member,
+                request_id,
+                nullifier,
+                order_id,
+                prices,
+                result,
+            }
+        };
+        self.calls.push(answer.map(Completion::Quoted).boxed_local());
+    }
+
+    /// Order ids are unique only for one client, and a running network may have other clients.
+    fn find_open_order(&mut self, client: &MemberId, order_id: &str) -> Option<&mut OpenOrder> {
+        let workload = self.workload;
+        (self.open_orders.get_mut(order_id)).filter(|open_order| {
+            workload.get_member(workload.orders[open_order.order_index].client_index).id == *client
+        })
+    }
+
+    /// Records a status before it checks anything, so that the history holds the evidence of a failed check.
+    fn handle_report(&mut self, member: MemberId, report: OrderReport, is_reply: bool) -> anyhow::Result<()> {
+        let Session { history, genesis, market, .. } = self.session;
+        let (status, receipt) = (report.status, report.receipt.as_deref());
+        let now_us = history.append_record(HistoryRecord::OrderStatus {
+            member: member.clone(),
+            is_reply,
+            status: status.clone(),
+            receipt: receipt.map(|receipt| self.verifier.record_receipt(receipt, history)).transpose()?,
+        })?;
+        let describe_failure = || format!("order {:?} of {member} has an invalid receipt", status.order_id);
+        if let Some(receipt) = receipt {
+            self.verifier.verify_receipt(receipt, genesis).with_context(describe_failure)?;
+        }
+        let now_ms = self.clock.compute_replay_ms(now_us);
+        let Some(open_order) = self.find_open_order(&member, &status.order_id) else { return Ok(()) };
+        open_order.timeline.record_state(&status.state, now_ms);
+        self.last_activity_us = now_us;
+        let result = match status.state {
+            OrderState::Failed { failure, is_final: true } => Err(failure),
+            OrderState::Traded(trade) if trade.is_final() => {
+                let client = market.get_member(&member).context("the client is not in the market file")?;
+                check_final_receipt(&trade, receipt, client.address.account, market)
+                    .with_context(describe_failure)?;
+                Ok(Box::new(trade))
+            }
+            _ => return Ok(()),
+        };
+        self.finish_order(&status.order_id, Some(status.nullifier), result)
+    }
+
+    fn finish_order(
+        &mut self,
+        order_id: &str,
+        nullifier: Option<Nullifier>,
+        result: Result<Box<TradeStatus>, Failure>,
+    ) -> anyhow::Result<()> {
+        let Some(OpenOrder { order_index, timeline }) = self.open_orders.remove(order_id) else {
+            return Ok(());
+        };
+        let final_ms = self.clock.compute_replay_ms(self.session.history.get_time_us());
+        let outcome = Outcome { timeline, final_ms, nullifier, result };
+        self.statistics.add_outcome(self.workload, &self.workload.orders[order_index], &outcome);
+        self.trades_file
+            .add_outcome(order_index, outcome)
+            .with_context(|| format!("cannot write {TRADES_FILE_NAME}"))
+    }
+}
+
+/// The order's id is also its reference, by which a dealer's pricing engine finds its quote.
+fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
+    let lines = order.lines.iter().map(|line| NewOrderLine {
+        instrument: workload.get_instrument(line.instrument_index).id.clone(),
+        side: line.side,
+        quantity: line.quantity,
+        limit_price: line.limit_price,
+    });
+    NewOrder {
+        order_id: order.id.to_string(),
+        reference: order.id.to_string(),
+        lines: lines.collect(),
+        dealers: order
+            .iter_quotes()
+            .map(|quote| workload.get_member(quote.get_dealer_index()).id.clone())
+            .collect(),
+        mode: order.mode,
+        path_count: order.path_count,
+    }
+}
