@@ -1,0 +1,73 @@
+//! The four classes of submission, each with its own share of the queue, the memory and every block.
+
+use vireo_protocol::{Submission, limits::MAX_SUBMISSION_BYTES};
+
+const MIB: usize = 1 << 20;
+
+/// The order of the variants is the order of verification, and of execution within a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Evidence,
+    Challenges,
+    Instructions,
+    /// Payments and bond operations.
+    Operations,
+}
+
+impl Lane {
+    pub const ALL: [Self; 4] = [Self::Evidence, Self::Challenges, Self::Instructions, Self::Operations];
+
+    /// The most submissions of one lane in a block.
+    pub const MAX_BLOCK_COUNT: usize = 512;
+    /// The most bytes of one lane in a block. Every valid submission fits.
+    pub const MAX_BLOCK_BYTES: usize = MAX_SUBMISSION_BYTES;
+
+    pub fn from_submission(submission: &Submission) -> Self {
+        match submission {
+            Submission::Evidence(_) => Self::Evidence,
+            Submission::Challenges(_) => Self::Challenges,
+            Submission::Instructions(_) => Self::Instructions,
+            Submission::Payment(_) | Submission::Bond(_) => Self::Operations,
+        }
+    }
+
+    pub fn is_dispute(self) -> bool {
+        self <= Self::Challenges
+    }
+
+    /// Returns the unverified bytes at which the lane refuses an unknown client. See [`super::Admission`].
+    pub(super) fn get_queue_limit(self) -> usize {
+        match self {
+            Self::Evidence => 16 * MIB,
+            Self::Challenges | Self::Operations => 4 * MIB,
+            Self::Instructions => 8 * MIB,
+        }
+    }
+
+    /// Returns the bytes, from admission to certification, at which the lane refuses an unknown client.
+    pub(super) fn get_memory_limit(self) -> usize {
+        4 * self.get_queue_limit()
+    }
+}
+
+/// What a block has used of each lane's share.
+#[derive(Default)]
+pub(super) struct BlockUsage {
+    counts: [usize; Lane::ALL.len()],
+    byte_counts: [usize; Lane::ALL.len()],
+}
+
+impl BlockUsage {
+    /// Counts a submission of `byte_count` bytes, or returns false if it exceeds the share of `lane`.
+    pub fn try_add(&mut self, lane: Lane, byte_count: usize) -> bool {
+        let index = lane as usize;
+        if self.counts[index] == Lane::MAX_BLOCK_COUNT
+            || self.byte_counts[index] + byte_count > Lane::MAX_BLOCK_BYTES
+        {
+            return false;
+        }
+        self.counts[index] += 1;
+        self.byte_counts[index] += byte_count;
+        true
+    }
+}

@@ -1,0 +1,177 @@
+//! The queue of unverified submissions: quotas for each source, and the pacing of verification rounds.
+
+use std::collections::{BTreeMap, HashMap};
+
+use vireo_crypto::{Digest, PublicKey};
+use vireo_protocol::{Submission, limits::MAX_SUBMISSION_BYTES};
+
+use super::{Lane, Rank};
+
+/// The least time between two rounds. A longer interval shares a proof batch's fixed cost among more proofs.
+pub(super) const ROUND_INTERVAL_MS: u64 = 40;
+/// The bytes at which a lane's share of a round is closed. It bounds how long one round occupies a worker.
+const MAX_ROUND_BYTES: usize = 1 << 20;
+const MAX_QUEUED_BYTES_PER_SOURCE: usize = MAX_SUBMISSION_BYTES;
+/// How long a source is refused after an invalid submission, which costs a bisection of its round.
+pub(super) const PENALTY_MS: u64 = 1_000;
+
+/// Submissions that one worker verifies as a batch.
+pub struct Round {
+    /// Whether the round holds disputes, and therefore runs on the worker reserved for them.
+    pub is_dispute: bool,
+    pub items: Vec<RoundItem>,
+}
+
+pub struct RoundItem {
+    pub digest: Digest,
+    pub submission: Submission,
+    /// Whether a finalized block names the submission, which shows that 11 nodes verified it.
+    pub is_finalized: bool,
+}
+
+struct Queued {
+    item: RoundItem,
+    source: PublicKey,
+    charged_bytes: usize,
+}
+
+/// The workers of either the dispute lanes or the other lanes.
+struct WorkerGroup {
+    idle_count: usize,
+    next_round_at_ms: u64,
+    queued: BTreeMap<Rank, Queued>,
+    /// Submissions that a block names. They skip the queue and the round interval.
+    urgent: BTreeMap<Rank, Queued>,
+}
+
+impl WorkerGroup {
+    fn new(worker_count: usize) -> Self {
+        Self {
+            idle_count: worker_count,
+            next_round_at_ms: 0,
+            queued: BTreeMap::new(),
+            urgent: BTreeMap::new(),
+        }
+    }
+
+    fn get_next_round_at_ms(&self) -> Option<u64> {
+        if self.idle_count == 0 {
+            None
+        } else if !self.urgent.is_empty() {
+            Some(0)
+        } else {
+            (!self.queued.is_empty()).then_some(self.next_round_at_ms)
+        }
+    }
+}
+
+pub(super) struct Queue {
+    /// Indexed by [`Lane::is_dispute`].
+    groups: [WorkerGroup; 2],
+    lane_bytes: [usize; Lane::ALL.len()],
+    source_bytes: HashMap<PublicKey, usize>,
+    penalized_until_ms: HashMap<PublicKey, u64>,
+}
+
+impl Queue {
+    /// Creates a queue for `worker_count` general workers and one worker reserved for disputes.
+    pub fn new(worker_count: usize) -> Self {
+        Self {
+            groups: [WorkerGroup::new(worker_count), WorkerGroup::new(1)],
+            lane_bytes: Default::default(),
+            source_bytes: HashMap::new(),
+            penalized_until_ms: HashMap::new(),
+        }
+    }
+
+    fn get_group(&mut self, lane: Lane) -> &mut WorkerGroup {
+        &mut self.groups[usize::from(lane.is_dispute())]
+    }
+
+    pub fn get_lane_bytes(&self, lane: Lane) -> usize {
+        self.lane_bytes[lane as usize]
+    }
+
+    pub fn is_source_throttled(&self, now_ms: u64, source: &PublicKey) -> bool {
+        self.source_bytes.get(source).is_some_and(|&bytes| bytes >= MAX_QUEUED_BYTES_PER_SOURCE)
+            || self.penalized_until_ms.get(source).is_some_and(|&until_ms| now_ms < until_ms)
+    }
+
+    pub fn penalize_source(&mut self, now_ms: u64, source: PublicKey) {
+        self.penalized_until_ms.retain(|_, until_ms| now_ms < *until_ms);
+        self.penalized_until_ms.insert(source, now_ms + PENALTY_MS);
+    }
+
+    pub fn push(&mut self, rank: Rank, item: RoundItem, source: PublicKey, charged_bytes: usize) {
+        self.lane_bytes[rank.lane as usize] += charged_bytes;
+        *self.source_bytes.entry(source).or_default() += charged_bytes;
+        self.get_group(rank.lane).queued.insert(rank, Queued { item, source, charged_bytes });
+    }
+
+    /// Moves the submission at `rank`, if it is still queued, into the next round.
+    pub fn promote(&mut self, rank: Rank, is_finalized: bool) {
+        let group = self.get_group(rank.lane);
+        if let Some(mut queued) = group.queued.remove(&rank).or_else(|| group.urgent.remove(&rank)) {
+            queued.item.is_finalized |= is_finalized;
+            group.urgent.insert(rank, queued);
+        }
+    }
+
+    pub fn remove(&mut self, rank: Rank) {
+        let group = self.get_group(rank.lane);
+        if let Some(queued) = group.queued.remove(&rank).or_else(|| group.urgent.remove(&rank)) {
+            self.release_quota(rank.lane, &queued);
+        }
+    }
+
+    fn release_quota(&mut self, lane: Lane, queued: &Queued) {
+        self.lane_bytes[lane as usize] -= queued.charged_bytes;
+        let source_bytes = self.source_bytes.get_mut(&queued.source).expect("a queued source is charged");
+        *source_bytes -= queued.charged_bytes;
+        if *source_bytes == 0 {
+            self.source_bytes.remove(&queued.source);
+        }
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.groups.iter().filter_map(WorkerGroup::get_next_round_at_ms).min()
+    }
+
+    /// Returns a round if one is due and a worker is idle. [`Queue::finish_round`] frees the worker.
+    pub fn take_round(&mut self, now_ms: u64) -> Option<Round> {
+        let is_due = |group: &WorkerGroup| group.get_next_round_at_ms().is_some_and(|at_ms| at_ms <= now_ms);
+        let group_index = self.groups.iter().rposition(is_due)?;
+        let group = &mut self.groups[group_index];
+        let mut taken = Vec::new();
+        take_first_entries(&mut group.urgent, Rank::get_lowest(Lane::Evidence), &mut taken);
+        // Each lane fills its own share of the round, so that a backlog in one cannot starve the other.
+        for lane in Lane::ALL.into_iter().filter(|lane| usize::from(lane.is_dispute()) == group_index) {
+            take_first_entries(&mut group.queued, Rank::get_lowest(lane), &mut taken);
+        }
+        let mut items = Vec::new();
+        for (rank, queued) in taken {
+            self.release_quota(rank.lane, &queued);
+            items.push(queued.item);
+        }
+        let group = &mut self.groups[group_index];
+        group.idle_count -= 1;
+        // A backlog gains nothing from waiting.
+        group.next_round_at_ms = if group.queued.is_empty() { now_ms + ROUND_INTERVAL_MS } else { now_ms };
+        Some(Round { is_dispute: group_index == 1, items })
+    }
+
+    pub fn finish_round(&mut self, is_dispute: bool) {
+        self.groups[usize::from(is_dispute)].idle_count += 1;
+    }
+}
+
+/// Moves entries from `start` on into `taken`, until they reach `MAX_ROUND_BYTES`.
+fn take_first_entries(entries: &mut BTreeMap<Rank, Queued>, start: Rank, taken: &mut Vec<(Rank, Queued)>) {
+    let mut byte_count = 0;
+    while byte_count < MAX_ROUND_BYTES
+        && let Some((&rank, queued)) = entries.range(start..).next()
+    {
+        byte_count += queued.charged_bytes;
+        taken.extend(entries.remove_entry(&rank));
+    }
+}

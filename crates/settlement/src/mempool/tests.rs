@@ -1,0 +1,233 @@
+use vireo_ledger::derive_submission;
+
+use super::{
+    fetcher::{FETCH_DELAY_MS, FETCH_RETRY_MS, FETCH_TIMEOUT_MS, MAX_MISSING_PER_PEER},
+    queue::{PENALTY_MS, ROUND_INTERVAL_MS},
+    *,
+};
+use crate::test_support::{create_candidate, create_digest, create_genesis};
+
+const CLIENT: Source = Source::KnownClient(PublicKey([1; 32]));
+const PEER: Source = Source::Peer(PublicKey([2; 32]));
+const BUSY: SubmitStatus = SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS };
+const MIB: usize = 1 << 20;
+
+fn create_mempool() -> Mempool {
+    Mempool::new(0, 1, 0)
+}
+
+/// Returns a candidate with the given rank and size. The mempool never decodes `encoded`.
+fn create_ranked(index: u64, lane: Lane, deadline_ms: u64, byte_count: usize) -> Candidate {
+    let encoded = EncodedSubmission(vec![0; byte_count].into());
+    Candidate { lane, deadline_ms, encoded, ..create_candidate(index) }
+}
+
+fn list_statuses(mempool: &mut Mempool) -> Vec<SubmitStatus> {
+    mempool.take_replies().into_iter().map(|(_, _, status)| status).collect()
+}
+
+/// Runs the rounds that are due at `now_ms`, and returns the digests that they verified, in order.
+fn run_rounds(mempool: &mut Mempool, now_ms: u64) -> Vec<Digest> {
+    let mut digests = Vec::new();
+    while let Some(round) = mempool.take_round(now_ms) {
+        let derive = |item: &RoundItem| {
+            (item.digest, Ok(derive_submission(&create_genesis(), &item.submission).unwrap()))
+        };
+        let records =
+            mempool.finish_round(now_ms, round.is_dispute, round.items.iter().map(derive).collect());
+        digests.extend(records.iter().map(|record| record.digest));
+    }
+    digests
+}
+
+/// Admits, verifies and syncs `candidate`, and has `peer_count` peers announce it.
+fn store_candidate(mempool: &mut Mempool, candidate: Candidate, peer_count: usize) -> Digest {
+    let (digest, now_ms) = (candidate.digest, mempool.next_sequence * ROUND_INTERVAL_MS);
+    mempool.admit(now_ms, CLIENT, candidate);
+    let verified = run_rounds(mempool, now_ms);
+    assert_eq!(mempool.mark_synced(now_ms, verified), [digest]);
+    (1..=peer_count).for_each(|peer| mempool.add_holder(now_ms, digest, peer));
+    digest
+}
+
+#[test]
+fn acknowledge_serve_and_vote_only_after_verification_and_sync() {
+    let mut mempool = create_mempool();
+    let digest = create_candidate(0).digest;
+    mempool.admit(0, CLIENT, create_candidate(0));
+    (1..16).for_each(|peer| mempool.add_holder(0, digest, peer));
+    assert!(mempool.get_encoded(&digest).is_none());
+
+    let verified = run_rounds(&mut mempool, 0);
+    assert!(list_statuses(&mut mempool).is_empty());
+    assert_eq!(mempool.check_availability(&[digest]), Availability::Pending);
+    assert!(mempool.select_submissions(&HashSet::new()).is_empty());
+
+    mempool.mark_synced(0, verified);
+    assert_eq!(list_statuses(&mut mempool), [SubmitStatus::Stored]);
+    assert_eq!(mempool.check_availability(&[digest]), Availability::Stored);
+    assert_eq!(mempool.select_submissions(&HashSet::new()), [digest]);
+}
+
+#[test]
+fn propose_only_with_eleven_holders_and_outside_every_ancestor() {
+    let mut mempool = create_mempool();
+    let digests = [(0, 9), (1, 10), (2, 10), (3, 10)]
+        .map(|(index, peer_count)| store_candidate(&mut mempool, create_candidate(index), peer_count));
+    mempool.mark_finalized(0, 1, &digests[1..2]);
+    mempool.add_holder(0, digests[1], 15);
+    assert_eq!(mempool.select_submissions(&HashSet::from([digests[2]])), [digests[3]]);
+}
+
+#[test]
+fn reserve_block_capacity_for_disputes_in_deadline_order() {
+    let mut mempool = create_mempool();
+    let ranks = [
+        (Lane::Instructions, 0),
+        (Lane::Instructions, 0),
+        (Lane::Instructions, 0),
+        (Lane::Evidence, 30),
+        (Lane::Challenges, 5),
+        (Lane::Evidence, 20),
+        (Lane::Evidence, 10),
+    ];
+    let digests: Vec<Digest> = ((0..).zip(ranks))
+        .map(|(index, (lane, deadline_ms))| {
+            store_candidate(&mut mempool, create_ranked(index, lane, deadline_ms, 3 * MIB), 10)
+        })
+        .collect();
+    let selected = mempool.select_submissions(&HashSet::new());
+    assert_eq!(selected, [6, 5, 4, 0, 1].map(|index| digests[index]));
+    assert_eq!(mempool.check_availability(&selected), Availability::Stored);
+    assert_eq!(mempool.check_availability(&digests), Availability::OverCapacity);
+}
+
+#[test]
+fn batch_submissions_into_paced_rounds() {
+    let mut mempool = create_mempool();
+    mempool.admit(0, CLIENT, create_candidate(0));
+    assert_eq!(run_rounds(&mut mempool, 0).len(), 1);
+    (1..4).for_each(|index| mempool.admit(index, CLIENT, create_candidate(index)));
+    assert!(mempool.take_round(ROUND_INTERVAL_MS - 1).is_none());
+    assert_eq!(mempool.get_next_deadline_ms(), Some(ROUND_INTERVAL_MS));
+    assert_eq!(mempool.take_round(ROUND_INTERVAL_MS).unwrap().items.len(), 3);
+}
+
+#[test]
+fn verify_disputes_while_every_general_worker_is_busy() {
+    let mut mempool = create_mempool();
+    (0..3).for_each(|index| mempool.admit(0, CLIENT, create_ranked(index, Lane::Instructions, 0, MIB)));
+    assert!(!mempool.take_round(0).unwrap().is_dispute);
+    assert!(mempool.take_round(0).is_none());
+    mempool.admit(0, CLIENT, create_ranked(9, Lane::Evidence, 0, 100));
+    assert!(mempool.take_round(0).unwrap().is_dispute);
+}
+
+#[test]
+fn refuse_overload_in_the_order_of_admission_classes() {
+    let mut mempool = create_mempool();
+    let mut indexes = 0..;
+    let mut count_admitted = |create_source: fn(PublicKey) -> Source, is_announced: bool| {
+        let is_admitted = |index: &u64| {
+            let candidate = create_ranked(*index, Lane::Operations, 0, MIB);
+            if is_announced {
+                mempool.add_holder(0, candidate.digest, 1);
+            }
+            mempool.admit(0, create_source(PublicKey(create_digest(*index).0)), candidate);
+            list_statuses(&mut mempool) != [BUSY]
+        };
+        indexes.by_ref().take_while(is_admitted).count()
+    };
+    assert_eq!(count_admitted(Source::Client, false), 4);
+    assert_eq!(count_admitted(Source::KnownClient, false), 4);
+    assert_eq!(count_admitted(Source::Client, true), 8);
+
+    let finalized = create_ranked(1_000, Lane::Operations, 0, MIB);
+    let digest = finalized.digest;
+    mempool.mark_finalized(0, 1, &[digest]);
+    mempool.admit(0, PEER, finalized);
+    let first_item = &mempool.take_round(0).unwrap().items[0];
+    assert_eq!((first_item.digest, first_item.is_finalized), (digest, true));
+}
+
+#[test]
+fn throttle_the_source_of_an_invalid_submission() {
+    let mut mempool = create_mempool();
+    mempool.admit(0, CLIENT, create_candidate(0));
+    let digest = mempool.take_round(0).unwrap().items[0].digest;
+    assert!(mempool.finish_round(0, false, vec![(digest, Err("invalid proof".into()))]).is_empty());
+    mempool.admit(PENALTY_MS - 1, CLIENT, create_candidate(1));
+    mempool.admit(PENALTY_MS, CLIENT, create_candidate(1));
+    assert_eq!(list_statuses(&mut mempool), [SubmitStatus::Invalid { reason: "invalid proof".into() }, BUSY]);
+    assert_eq!(mempool.entries.len(), 1);
+}
+
+#[test]
+fn ignore_a_hint_once_a_peer_has_announced_the_submission() {
+    let mut mempool = create_mempool();
+    let create_refused = || Candidate { refusal: Some(BUSY), ..create_candidate(0) };
+    mempool.admit(0, CLIENT, create_refused());
+    assert_eq!(list_statuses(&mut mempool), [BUSY]);
+    mempool.add_holder(0, create_refused().digest, 1);
+    mempool.admit(0, CLIENT, create_refused());
+    assert_eq!(run_rounds(&mut mempool, 0).len(), 1);
+}
+
+#[test]
+fn fetch_an_announced_submission_from_each_holder_in_turn() {
+    let mut mempool = create_mempool();
+    let digest = create_digest(0);
+    [3, 7].into_iter().for_each(|peer| mempool.add_holder(0, digest, peer));
+    assert!(mempool.take_requests(FETCH_DELAY_MS - 1).is_empty());
+    for (retry_index, peer) in (0..).zip([3, 7, 3]) {
+        let requests = mempool.take_requests(FETCH_DELAY_MS + retry_index * FETCH_RETRY_MS);
+        assert_eq!(requests, BTreeMap::from([(peer, vec![digest])]));
+    }
+    assert!(mempool.take_requests(FETCH_TIMEOUT_MS).is_empty());
+    assert_eq!(mempool.get_next_deadline_ms(), None);
+}
+
+#[test]
+fn fetch_a_finalized_submission_until_its_height_is_certified() {
+    let mut mempool = create_mempool();
+    mempool.mark_finalized(0, 1, &[create_digest(0)]);
+    assert_eq!(mempool.take_requests(0).len(), 1);
+    assert_eq!(mempool.take_requests(10 * FETCH_TIMEOUT_MS).len(), 1);
+    mempool.set_certified_height(1);
+    assert!(mempool.take_requests(20 * FETCH_TIMEOUT_MS).is_empty());
+}
+
+#[test]
+fn bound_what_one_peer_announces_or_pushes() {
+    let mut mempool = create_mempool();
+    (0..2 * MAX_MISSING_PER_PEER as u64).for_each(|index| mempool.add_holder(0, create_digest(index), 1));
+    mempool.add_holder(0, create_digest(u64::MAX), 2);
+    let requests = mempool.take_requests(FETCH_DELAY_MS);
+    assert_eq!((requests[&1].len(), requests[&2].len()), (MAX_MISSING_PER_PEER, 1));
+
+    mempool.admit(0, PEER, create_candidate(0));
+    assert!(mempool.entries.is_empty());
+}
+
+#[test]
+fn keep_a_submission_until_it_is_certified_or_expires() {
+    let mut mempool = create_mempool();
+    let [finalized, proposed, unnamed] =
+        [0, 1, 2].map(|index| store_candidate(&mut mempool, create_candidate(index), 10));
+    let height = TIME_TO_LIVE_BLOCKS + 1;
+    mempool.mark_finalized(0, height, &[finalized]);
+    mempool.require_submissions(0, &[proposed], Requirement::Proposed { height, leader: 1 });
+    mempool.set_certified_height(TIME_TO_LIVE_BLOCKS);
+    assert_eq!(
+        [finalized, proposed, unnamed].map(|digest| mempool.get_encoded(&digest).is_some()),
+        [true, true, false]
+    );
+    assert_eq!(mempool.get_lowest_sequence(), 0);
+
+    mempool.set_certified_height(height);
+    assert_eq!((mempool.get_lowest_sequence(), mempool.lane_bytes), (3, [0; 4]));
+    mempool.take_replies();
+    mempool.admit(0, CLIENT, create_candidate(0));
+    assert_eq!(list_statuses(&mut mempool), [SubmitStatus::Stored]);
+    assert!(mempool.entries.is_empty());
+}

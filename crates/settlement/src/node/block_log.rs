@@ -1,0 +1,65 @@
+//! The log of recent consensus blocks, and of the peers' latest votes.
+
+use std::{path::Path, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_protocol::wire::encode;
+use vireo_runtime::{Log, LogOptions};
+
+use super::vote_registry::{EncodedVotes, VoteRegistry};
+use crate::{Block, BlockLogCommand, Input};
+
+const SEGMENT_BYTES: u32 = 1 << 20;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Entry {
+    Block(Arc<Block>),
+    /// Shares each sync, so that peers can show a node its lost votes even after all 16 have restarted.
+    Votes(EncodedVotes),
+}
+
+pub(super) struct BlockLog {
+    log: Log,
+}
+
+impl BlockLog {
+    /// Opens the log, and returns it with its blocks and the latest votes.
+    pub fn open(directory: &Path) -> anyhow::Result<(Self, Vec<Arc<Block>>, EncodedVotes)> {
+        let (mut blocks, mut latest_votes) = (Vec::new(), EncodedVotes::default());
+        let options = LogOptions { segment_bytes: SEGMENT_BYTES, ..LogOptions::default() };
+        let log = Log::open_with(directory, options, |entry| {
+            match borsh::from_slice(&entry.bytes)? {
+                Entry::Block(block) => blocks.push(block),
+                Entry::Votes(votes) => latest_votes = votes,
+            }
+            anyhow::Ok(())
+        })?;
+        Ok((Self { log }, blocks, latest_votes))
+    }
+
+    pub fn create_handler(
+        mut self,
+        vote_registry: VoteRegistry,
+    ) -> impl FnMut(Vec<BlockLogCommand>) -> anyhow::Result<Option<Input>> {
+        move |commands| {
+            let mut digests = Vec::new();
+            for command in commands {
+                match command {
+                    BlockLogCommand::Append { digest, block } => {
+                        let height = block.height;
+                        self.log.append(&encode(&Entry::Block(block)), height)?;
+                        digests.push(digest);
+                    }
+                    BlockLogCommand::Prune { below_height } => self.log.prune(below_height)?,
+                }
+            }
+            if digests.is_empty() {
+                return Ok(None);
+            }
+            // The last entry is in the active segment, which is never pruned.
+            self.log.append(&encode(&Entry::Votes(vote_registry.encode_votes())), 0)?;
+            self.log.sync()?;
+            Ok(Some(Input::BlocksSynced(digests)))
+        }
+    }
+}

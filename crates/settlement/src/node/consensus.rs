@@ -1,0 +1,315 @@
+//! The Simplex engine, its peer-to-peer network and their settings.
+
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    num::{NonZeroU16, NonZeroU32, NonZeroUsize},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context as _, anyhow, bail};
+use commonware_actor::Feedback;
+use commonware_codec::DecodeExt as _;
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, Relay, Reporter, Viewable as _,
+    simplex::{
+        self, Engine, Floor, ForwardPolicy, Plan, SkipBudget, SkipPolicy,
+        elector::RoundRobin,
+        types::{self, Activity},
+    },
+    types::{Epoch, ViewDelta},
+};
+use commonware_cryptography::{ChaCha20Poly1305, Sha256, ed25519};
+use commonware_p2p::{Address, AddressableManager as _, authenticated::lookup};
+use commonware_parallel::Sequential;
+use commonware_runtime::{Handle, Quota, Supervisor as _, buffer::paged::CacheRef};
+use commonware_stream::{
+    cups::{self, Cups},
+    sake::{self, Sake},
+};
+use commonware_utils::{
+    NZDuration, NZU16, NZU32, NZUsize,
+    ordered::{Map, Set},
+};
+use tokio::sync::oneshot;
+use vireo_crypto::{Digest, PublicKey, SigningKey};
+use vireo_protocol::{Genesis, limits::SETTLEMENT_NODE_COUNT};
+use vireo_transport::AddressBook;
+
+use super::{
+    driver::{Event, EventSender, Responder},
+    vote_registry::VoteRegistry,
+};
+use crate::{IDLE_BLOCK_INTERVAL_MS, Input, NodeIndex, compute_genesis_digest};
+
+pub(super) type Context = commonware_runtime::tokio::Context;
+pub(super) type Scheme = simplex::scheme::ed25519::Scheme;
+pub(super) type BlockDigest = commonware_cryptography::blake3::Digest;
+pub(super) type Vote = types::Vote<Scheme, BlockDigest>;
+pub(super) type Certificate = types::Certificate<Scheme, BlockDigest>;
+pub(super) type Finalization = types::Finalization<Scheme, BlockDigest>;
+
+pub(super) const JOURNAL_PARTITION: &str = "simplex";
+pub(super) const JOURNAL_BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
+/// With its 12-byte checksum, a page fills 4 KiB.
+const JOURNAL_PAGE_BYTES: NonZeroU16 = NZU16!(4084);
+const JOURNAL_CACHE_PAGES: NonZeroUsize = NZUsize!(64);
+
+/// An idle leader proposes only after the idle interval, so the timeout must exceed it.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(IDLE_BLOCK_INTERVAL_MS + 250);
+const CERTIFICATION_TIMEOUT: Duration = Duration::from_millis(1_100);
+/// A leader that has been silent for this long is skipped at once. Two leader timeouts exceed it, so any number of
+/// adjacent failed leaders cost two of them at most.
+const SKIP_TIMEOUT: Duration = Duration::from_millis(1_200);
+const NULLIFY_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const CERTIFICATE_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+const CERTIFICATE_FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
+const RETAINED_VIEW_COUNT: u64 = 32;
+
+/// The socket timeout closes the links of a paused node, which would otherwise replay stale votes on resuming.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+const SOCKET_TIMEOUT: Duration = Duration::from_secs(3);
+const DIAL_INTERVAL: Duration = Duration::from_millis(20);
+const CONNECTION_COOLDOWN: Duration = Duration::from_millis(250);
+const PEER_BAN_DURATION: Duration = Duration::from_secs(5);
+const HANDSHAKES_PER_SECOND: NonZeroU32 = NZU32!(256);
+const MESSAGES_PER_SECOND: NonZeroU32 = NZU32!(256);
+const MAILBOX_CAPACITY: NonZeroUsize = NZUsize!(1024);
+/// The network carries only votes and certificates, the largest of which has about 1.1 KiB.
+const MAX_MESSAGE_BYTES: u32 = 4096;
+const RUNTIME_THREAD_COUNT: usize = 2;
+
+pub(super) fn create_runtime_config(storage_directory: &Path) -> commonware_runtime::tokio::Config {
+    commonware_runtime::tokio::Config::new()
+        .with_worker_threads(RUNTIME_THREAD_COUNT)
+        .with_storage_directory(storage_directory)
+        .with_connect_timeout(SOCKET_TIMEOUT)
+        .with_read_write_timeout(SOCKET_TIMEOUT)
+}
+
+pub(super) fn create_page_cache() -> CacheRef {
+    CacheRef::new(JOURNAL_PAGE_BYTES, JOURNAL_CACHE_PAGES)
+}
+
+/// The 16 settlement nodes in Simplex's types, with this node's signing key.
+pub(super) struct Committee {
+    namespace: Vec<u8>,
+    genesis_digest: Digest,
+    private_key: ed25519::PrivateKey,
+    /// In genesis order. Simplex numbers its participants in key order.
+    members: Vec<(PublicKey, ed25519::PublicKey)>,
+    pub scheme: Scheme,
+}
+
+impl Committee {
+    pub fn new(genesis: &Genesis, signing_key: &SigningKey) -> anyhow::Result<Self> {
+        let namespace = [b"vireo/simplex/", &genesis.get_network_id().0[..]].concat();
+        let private_key = ed25519::PrivateKey::decode(signing_key.expose_seed().to_vec())?;
+        let convert_key = |key: &PublicKey| {
+            let converted = ed25519::PublicKey::decode(key.0.to_vec());
+            anyhow::Ok((
+                *key,
+                converted.with_context(|| format!("settlement node key {key} is not an Ed25519 key"))?,
+            ))
+        };
+        let members = genesis.settlement_nodes.iter().map(convert_key).collect::<anyhow::Result<Vec<_>>>()?;
+        let participants = Set::from_iter_dedup(members.iter().map(|(_, key)| key.clone()));
+        let scheme = Scheme::signer(&namespace, participants, private_key.clone())
+            .context("the node's key is not among the genesis file's settlement_nodes")?;
+        let genesis_digest = compute_genesis_digest(genesis.get_network_id());
+        Ok(Self { namespace, genesis_digest, private_key, members, scheme })
+    }
+
+    pub fn find_index(&self, key: &ed25519::PublicKey) -> Option<NodeIndex> {
+        self.members.iter().position(|(_, member)| member == key)
+    }
+
+    fn resolve_addresses(&self, addresses: &AddressBook) -> anyhow::Result<Map<ed25519::PublicKey, Address>> {
+        let resolve_member = |(key, member): &(PublicKey, ed25519::PublicKey)| {
+            let address = addresses
+                .get(key)
+                .with_context(|| format!("settlement node {key} has no consensus address"))?;
+            let socket_address = (address.to_socket_addrs().ok().and_then(|mut resolved| resolved.next()))
+                .with_context(|| format!("cannot resolve consensus address {address}"))?;
+            anyhow::Ok((member.clone(), Address::from(socket_address)))
+        };
+        Ok(Map::from_iter_dedup(self.members.iter().map(resolve_member).collect::<anyhow::Result<Vec<_>>>()?))
+    }
+}
+
+type Channel = (lookup::Sender<ed25519::PublicKey, Context>, lookup::Receiver<ed25519::PublicKey>);
+
+/// A running network whose engine has not started. It connects while the node is held back.
+pub(super) struct ConsensusNetwork {
+    task: Handle<()>,
+    oracle: lookup::Oracle<ed25519::PublicKey>,
+    channels: [Channel; 3],
+}
+
+impl ConsensusNetwork {
+    pub fn start(
+        context: Context,
+        committee: &Committee,
+        listen_address: SocketAddr,
+        addresses: &AddressBook,
+    ) -> anyhow::Result<Self> {
+        let handshake = Sake {
+            signer: committee.private_key.clone(),
+            synchrony_bound: Duration::from_secs(5),
+            max_handshake_age: Duration::from_secs(10),
+            version: sake::Version::V1,
+        };
+        let defaults = lookup::Config::local(
+            Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+            &committee.namespace,
+            listen_address,
+            NZUsize!(SETTLEMENT_NODE_COUNT),
+            MAX_MESSAGE_BYTES,
+            MAILBOX_CAPACITY,
+        );
+        let config = lookup::Config {
+            handshake_timeout: SOCKET_TIMEOUT,
+            dial_timeout: SOCKET_TIMEOUT,
+            dial_frequency: DIAL_INTERVAL,
+            ping_frequency: PING_INTERVAL,
+            peer_connection_cooldown: CONNECTION_COOLDOWN,
+            allowed_handshake_rate_per_ip: Quota::per_second(HANDSHAKES_PER_SECOND),
+            allowed_handshake_rate_per_subnet: Quota::per_second(HANDSHAKES_PER_SECOND),
+            tracked_peer_sets: NZUsize!(1),
+            block_duration: PEER_BAN_DURATION,
+            ..defaults
+        };
+        let (mut network, mut oracle) = lookup::Network::new(context, config);
+        oracle.track(0, committee.resolve_addresses(addresses)?);
+        let channels =
+            [0, 1, 2].map(|channel| network.register(channel, Quota::per_second(MESSAGES_PER_SECOND)));
+        Ok(Self { task: network.start(), oracle, channels })
+    }
+
+    /// Runs Simplex from the highest finalization in `vote_registry`. Returns only on a failure.
+    pub async fn run_engine(
+        self,
+        context: Context,
+        committee: &Arc<Committee>,
+        vote_registry: VoteRegistry,
+        events: EventSender,
+    ) -> anyhow::Result<()> {
+        let genesis_floor = Floor::Genesis(committee.genesis_digest.0.into());
+        let floor = vote_registry.get_highest_finalization().map_or(genesis_floor, Floor::Finalized);
+        let application = Application { committee: committee.clone(), vote_registry, events };
+        let config = simplex::Config {
+            scheme: committee.scheme.clone(),
+            elector: RoundRobin::<Sha256>::default(),
+            blocker: self.oracle,
+            automaton: application.clone(),
+            relay: application.clone(),
+            reporter: application,
+            track_historical_votes: false,
+            strategy: Sequential,
+            partition: JOURNAL_PARTITION.into(),
+            mailbox_size: MAILBOX_CAPACITY,
+            epoch: Epoch::zero(),
+            floor,
+            replay_buffer: JOURNAL_BUFFER_BYTES,
+            write_buffer: JOURNAL_BUFFER_BYTES,
+            page_cache: create_page_cache(),
+            leader_timeout: LEADER_TIMEOUT,
+            certification_timeout: CERTIFICATION_TIMEOUT,
+            timeout_retry: NULLIFY_RETRY_INTERVAL,
+            view_retention: ViewDelta::new(RETAINED_VIEW_COUNT),
+            skip: SkipPolicy::Enabled { timeout: SKIP_TIMEOUT, budget: SkipBudget::Participants },
+            fetch_timeout: NZDuration!(CERTIFICATE_FETCH_TIMEOUT),
+            fetch_retry_delay: CERTIFICATE_FETCH_RETRY_DELAY,
+            forward: ForwardPolicy::Disabled,
+        };
+        let [votes, certificates, resolver] = self.channels;
+        let engine = Engine::new(context.child("simplex"), config).start(votes, certificates, resolver);
+        tokio::select! {
+            result = engine => bail!("Simplex has stopped: {result:?}"),
+            result = self.task => Err(anyhow!("the consensus network has stopped: {result:?}")),
+        }
+    }
+}
+
+/// Forwards Simplex's requests and reports to the replica.
+#[derive(Clone)]
+struct Application {
+    committee: Arc<Committee>,
+    vote_registry: VoteRegistry,
+    events: EventSender,
+}
+
+impl Application {
+    fn send_event(&self, event: Event) -> Feedback {
+        self.events.send(event).map_or(Feedback::Closed, |()| Feedback::Ok)
+    }
+}
+
+impl Automaton for Application {
+    type Context = types::Context<BlockDigest, ed25519::PublicKey>;
+    type Digest = BlockDigest;
+
+    async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<BlockDigest> {
+        let (sender, receiver) = oneshot::channel();
+        let view = context.view().get();
+        let input = Input::Propose { view, parent: Digest(context.parent.1.0) };
+        self.send_event(Event::Request { view, input, responder: Responder::Proposal(sender) });
+        receiver
+    }
+
+    async fn verify(&mut self, context: Self::Context, payload: BlockDigest) -> oneshot::Receiver<bool> {
+        let (sender, receiver) = oneshot::channel();
+        let view = context.view().get();
+        let leader = self.committee.find_index(&context.leader).expect("Simplex elects a committee member");
+        let input =
+            Input::Validate { view, leader, parent: Digest(context.parent.1.0), digest: Digest(payload.0) };
+        self.send_event(Event::Request { view, input, responder: Responder::Verdict(sender) });
+        receiver
+    }
+}
+
+/// Every notarized block certifies, because its voters synced it and its submissions first.
+impl CertifiableAutomaton for Application {}
+
+impl Relay for Application {
+    type Digest = BlockDigest;
+    type PublicKey = ed25519::PublicKey;
+    type Plan = Plan<ed25519::PublicKey>;
+
+    /// The replica has sent the block already, while it was syncing it.
+    fn broadcast(&mut self, _: BlockDigest, _: Self::Plan) -> Feedback {
+        Feedback::Ok
+    }
+}
+
+impl Reporter for Application {
+    type Activity = Activity<Scheme, BlockDigest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let registry = &self.vote_registry;
+        match activity {
+            Activity::Notarize(vote) => registry.add_vote(Vote::Notarize(vote)),
+            Activity::Nullify(vote) => registry.add_vote(Vote::Nullify(vote)),
+            Activity::Finalize(vote) => registry.add_vote(Vote::Finalize(vote)),
+            Activity::Notarization(notarization) => {
+                registry.add_certificate(Certificate::Notarization(notarization))
+            }
+            Activity::Nullification(nullification) => {
+                registry.add_certificate(Certificate::Nullification(nullification))
+            }
+            Activity::Finalization(finalization) => {
+                let (view, digest) = (finalization.view().get(), Digest(finalization.proposal.payload.0));
+                registry.add_certificate(Certificate::Finalization(finalization));
+                return self.send_event(Event::Input(Input::Finalized { view, digest }));
+            }
+            Activity::Certification(_) => {}
+            Activity::ConflictingNotarize(_)
+            | Activity::ConflictingFinalize(_)
+            | Activity::NullifyFinalize(_) => {
+                tracing::error!(view = activity.view().get(), ?activity, "a peer has sent conflicting votes");
+            }
+        }
+        Feedback::Ok
+    }
+}

@@ -1,0 +1,130 @@
+//! The event loop that feeds the replica and carries out its commands.
+
+use std::{
+    sync::{Arc, mpsc as std_mpsc},
+    time::Duration,
+};
+
+use anyhow::{Context as _, anyhow};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+use vireo_crypto::Digest;
+use vireo_runtime::WallClock;
+
+use super::{Shared, consensus::BlockDigest};
+use crate::{BlockLogCommand, Command, Effects, Input, Now, Replica, StoreCommand, SubmissionLogCommand};
+
+/// The most network inputs between two calls of [`Replica::advance`].
+const MAX_INPUTS_PER_BURST: usize = 64;
+
+/// Where the replica's answer to a request of Simplex goes.
+pub(super) enum Responder {
+    Proposal(oneshot::Sender<BlockDigest>),
+    Verdict(oneshot::Sender<bool>),
+}
+
+impl Responder {
+    /// A send fails only if Simplex has left the view. Dropping a proposal's responder makes Simplex skip the view.
+    fn send_vote(self, digest: Option<Digest>) {
+        match (self, digest) {
+            (Self::Proposal(sender), Some(digest)) => _ = sender.send(digest.0.into()),
+            (Self::Proposal(_), None) => {}
+            (Self::Verdict(sender), _) => _ = sender.send(digest.is_some()),
+        }
+    }
+}
+
+/// Events from Simplex and from this node's own threads, which produce a bounded number for each command.
+pub(super) enum Event {
+    Input(Input),
+    Request { view: u64, input: Input, responder: Responder },
+    Failed(anyhow::Error),
+}
+
+pub(super) type EventSender = mpsc::UnboundedSender<Event>;
+
+pub(super) struct Driver {
+    pub replica: Replica,
+    pub shared: Arc<Shared>,
+    pub wall_clock: Arc<dyn WallClock>,
+    pub store: std_mpsc::Sender<StoreCommand>,
+    pub block_log: std_mpsc::Sender<BlockLogCommand>,
+    pub submission_log: std_mpsc::Sender<SubmissionLogCommand>,
+}
+
+impl Driver {
+    /// Returns only on a failure.
+    pub async fn run(
+        mut self,
+        mut events: mpsc::UnboundedReceiver<Event>,
+        mut network_inputs: mpsc::Receiver<Input>,
+    ) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        let mut jobs = JoinSet::new();
+        let mut pending_request = None;
+        let mut burst = Vec::new();
+        loop {
+            let now = Now {
+                monotonic_ms: started_at.elapsed().as_millis() as u64,
+                wall_time_ms: self.wall_clock.get_unix_time_ms(),
+            };
+            let mut effects = Effects::default();
+            for event in burst.drain(..) {
+                let input = match event {
+                    Event::Input(input) => input,
+                    Event::Request { view, input, responder } => {
+                        pending_request = Some((view, responder));
+                        input
+                    }
+                    Event::Failed(error) => return Err(error),
+                };
+                self.replica.handle_input(now, input, &mut effects);
+            }
+            self.replica.advance(now, &mut effects);
+            self.apply_effects(effects, &mut jobs, &mut pending_request);
+
+            let deadline = started_at + Duration::from_millis(self.replica.get_next_deadline_ms());
+            tokio::select! {
+                event = events.recv() => burst.push(event.ok_or_else(|| anyhow!("the event channel closed"))?),
+                Some(input) = network_inputs.recv() => burst.push(Event::Input(input)),
+                Some(input) = jobs.join_next() => burst.push(Event::Input(input.context("a worker failed")?)),
+                () = sleep_until(deadline) => {}
+            }
+            let queued_inputs =
+                std::iter::from_fn(|| network_inputs.try_recv().ok()).take(MAX_INPUTS_PER_BURST);
+            burst.extend(queued_inputs.map(Event::Input));
+            burst.extend(std::iter::from_fn(|| events.try_recv().ok()));
+        }
+    }
+
+    /// A send fails only if its thread has failed, which [`Event::Failed`] reports.
+    fn apply_effects(
+        &self,
+        effects: Effects,
+        jobs: &mut JoinSet<Input>,
+        pending_request: &mut Option<(u64, Responder)>,
+    ) {
+        for envelope in effects.outbox.envelopes {
+            self.shared.endpoint.send(envelope);
+        }
+        for command in effects.commands {
+            match command {
+                Command::Conclude { view, digest } => {
+                    if let Some((_, responder)) = pending_request.take_if(|request| request.0 == view) {
+                        responder.send_vote(digest);
+                    }
+                }
+                Command::Run(job) => {
+                    let genesis = self.shared.genesis.clone();
+                    jobs.spawn_blocking(move || job.run(&genesis, &mut rand::rng()));
+                }
+                Command::Store(command) => drop(self.store.send(command)),
+                Command::SubmissionLog(command) => drop(self.submission_log.send(command)),
+                Command::BlockLog(command) => drop(self.block_log.send(command)),
+            }
+        }
+    }
+}

@@ -1,0 +1,299 @@
+//! Connects a [`crate::Replica`] to Simplex, the sockets and the disk.
+//!
+//! The replica runs on the calling thread. Everything that can block has a thread of its own: the store, the two
+//! logs, the parsing of submissions, and the reads of clients and of lagging peers.
+
+mod block_log;
+mod consensus;
+mod driver;
+mod ingress;
+mod reads;
+mod router;
+mod startup;
+mod store_writer;
+mod submission_log;
+mod vote_registry;
+
+use std::{
+    collections::HashSet,
+    net::SocketAddr,
+    sync::{Arc, OnceLock, mpsc as std_mpsc},
+    thread::{self, Scope},
+};
+
+use anyhow::Context as _;
+use commonware_runtime::{Runner as _, Supervisor as _, tokio::Runner};
+use tokio::sync::mpsc;
+use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_protocol::Genesis;
+use vireo_runtime::{Addresses, NodeConfig, WallClock, wait_for_termination};
+use vireo_store::{Store, StoreReader};
+use vireo_transport::{Endpoint, EndpointConfig};
+
+use self::{
+    block_log::BlockLog,
+    consensus::{Committee, ConsensusNetwork},
+    driver::{Driver, Event, EventSender},
+    ingress::Ingress,
+    reads::ReadService,
+    router::Router,
+    submission_log::SubmissionLog,
+    vote_registry::VoteRegistry,
+};
+use crate::{NodeIndex, RecoveredState, Replica, ReplicaConfig, ReplicaRecovery};
+
+const DEFAULT_ARCHIVE_BYTE_BUDGET: u64 = 512 << 20;
+/// The parsed submissions and peer messages that may wait for the replica. Their senders then block.
+const NETWORK_INPUT_CAPACITY: usize = 256;
+const VOTE_REPORT_CAPACITY: usize = 64;
+
+/// Runs a settlement node until SIGTERM or SIGINT. `wall_clock` stamps and checks blocks.
+pub fn run_settlement_node(config: &NodeConfig, wall_clock: Arc<dyn WallClock>) -> anyhow::Result<()> {
+    run_settlement_node_until(config, wall_clock, async {
+        wait_for_termination()?.await;
+        Ok(())
+    })
+}
+
+/// Runs a settlement node on the calling thread, which must be outside any async runtime, until `shutdown`
+/// completes. Every thread, socket and file of the node is released on return.
+pub fn run_settlement_node_until(
+    config: &NodeConfig,
+    wall_clock: Arc<dyn WallClock>,
+    shutdown: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let _directory_lock = config.lock_data_directory()?;
+    let node = Node::open(config)?;
+    let runner = Runner::new(consensus::create_runtime_config(&config.data_directory.join("consensus")));
+    thread::scope(|scope| {
+        runner.start(|context| async move {
+            tokio::select! {
+                result = shutdown => result,
+                result = node.run(context, scope, wall_clock) => result,
+            }
+        })
+    })
+}
+
+/// What the tasks and threads of a running node share.
+struct Shared {
+    genesis: Arc<Genesis>,
+    own_index: NodeIndex,
+    endpoint: Endpoint,
+    store_reader: StoreReader,
+    vote_registry: VoteRegistry,
+    /// Set once the node has caught up after its start. Until then it refuses clients.
+    serving: OnceLock<()>,
+    /// Set once Simplex runs.
+    voting: OnceLock<()>,
+}
+
+impl Shared {
+    fn get_certified_height(&self) -> u64 {
+        self.store_reader.get_certificate().map_or(0, |certificate| certificate.header.height)
+    }
+
+    fn is_serving(&self) -> bool {
+        self.serving.get().is_some()
+    }
+
+    fn is_voting(&self) -> bool {
+        self.voting.get().is_some()
+    }
+}
+
+/// A node that has recovered its disk and has not opened a socket yet.
+struct Node {
+    genesis: Arc<Genesis>,
+    signing_key: SigningKey,
+    own_index: NodeIndex,
+    committee: Arc<Committee>,
+    addresses: Addresses,
+    listen_address: SocketAddr,
+    consensus_listen_address: SocketAddr,
+    replica: Replica,
+    store: Store,
+    store_reader: StoreReader,
+    block_log: BlockLog,
+    submission_log: SubmissionLog,
+    vote_registry: VoteRegistry,
+}
+
+impl Node {
+    fn open(config: &NodeConfig) -> anyhow::Result<Self> {
+        let genesis = config.load_genesis()?;
+        let signing_key = SigningKey::from_secret(&config.load_secret()?);
+        let own_key = signing_key.get_public_key();
+        let own_index = (genesis.settlement_nodes.iter().position(|key| *key == own_key))
+            .with_context(|| format!("key {own_key} is not among the genesis file's settlement_nodes"))?;
+        let committee = Arc::new(Committee::new(&genesis, &signing_key)?);
+
+        let directory = &config.data_directory;
+        let (store, store_reader) = Store::open(directory.join("ledger"), genesis.clone())?;
+        let (block_log, blocks, peer_votes) = BlockLog::open(&directory.join("blocks"))?;
+        let recovered = RecoveredState {
+            certified_header: store_reader.get_certificate().map(|certificate| certificate.header),
+            uncertified_headers: store.list_uncertified_headers(),
+            blocks,
+        };
+        let replica_config = ReplicaConfig {
+            genesis: genesis.clone(),
+            signing_key: signing_key.clone(),
+            own_index,
+            worker_count: config.worker_thread_count,
+            seed: Secret::generate(&mut rand::rng()),
+        };
+        let mut recovery = ReplicaRecovery::new(replica_config, recovered);
+        let archive_byte_budget = config.archive_byte_budget.unwrap_or(DEFAULT_ARCHIVE_BYTE_BUDGET);
+        let submission_log = SubmissionLog::open(directory, own_index, archive_byte_budget, |record| {
+            recovery.restore_submission(record)
+        })?;
+        Ok(Self {
+            vote_registry: VoteRegistry::new(committee.clone(), peer_votes)?,
+            genesis,
+            signing_key,
+            own_index,
+            committee,
+            addresses: config.load_addresses()?,
+            listen_address: config.listen_address,
+            consensus_listen_address: (config.consensus_listen_address)
+                .context("role settlement requires consensus_listen_address")?,
+            replica: recovery.finish(),
+            store,
+            store_reader,
+            block_log,
+            submission_log,
+        })
+    }
+
+    /// Returns only on a failure.
+    async fn run<'scope>(
+        self,
+        context: consensus::Context,
+        scope: &'scope Scope<'scope, '_>,
+        wall_clock: Arc<dyn WallClock>,
+    ) -> anyhow::Result<()> {
+        let journal = startup::read_journal(&context, &self.committee, &self.vote_registry).await?;
+        let network = ConsensusNetwork::start(
+            context.child("network"),
+            &self.committee,
+            self.consensus_listen_address,
+            &self.addresses.consensus,
+        )?;
+        let known_keys = list_known_keys(&self.genesis, &self.addresses);
+        let (endpoint, transport_events) = Endpoint::start(EndpointConfig {
+            listen_address: Some(self.listen_address),
+            addresses: self.addresses.rpc,
+            trusted_peers: known_keys.clone(),
+            ..EndpointConfig::new(self.signing_key)
+        })
+        .await?;
+        let shared = Arc::new(Shared {
+            genesis: self.genesis,
+            own_index: self.own_index,
+            endpoint,
+            store_reader: self.store_reader,
+            vote_registry: self.vote_registry,
+            serving: OnceLock::new(),
+            voting: OnceLock::new(),
+        });
+
+        let (events, event_receiver) = mpsc::unbounded_channel();
+        let (network_inputs, network_input_receiver) = mpsc::channel(NETWORK_INPUT_CAPACITY);
+        let (vote_reports, vote_report_receiver) = mpsc::channel(VOTE_REPORT_CAPACITY);
+        let threads = Threads { scope, events: events.clone() };
+        let record_reads = ReadService::start(&threads, "record-reads", shared.clone())?;
+        let block_reads = ReadService::start(&threads, "block-reads", shared.clone())?;
+        let read_services = [record_reads.clone(), block_reads.clone()];
+        let vote_registry = shared.vote_registry.clone();
+        let driver = Driver {
+            replica: self.replica,
+            shared: shared.clone(),
+            wall_clock,
+            store: threads.spawn_writer("store", store_writer::create_handler(self.store, read_services))?,
+            block_log: threads.spawn_writer("block-log", self.block_log.create_handler(vote_registry))?,
+            submission_log: threads.spawn_writer("submission-log", self.submission_log.create_handler())?,
+        };
+        let router = Router {
+            shared: shared.clone(),
+            known_keys,
+            ingress: Ingress::start(&threads, shared.clone(), network_inputs.clone())?,
+            record_reads,
+            block_reads,
+            network_inputs,
+            vote_reports,
+        };
+        let router_task = tokio::spawn(router.run(transport_events));
+        let run_consensus = async {
+            startup::wait_for_permission(&shared, journal, vote_report_receiver).await;
+            shared.voting.get_or_init(|| ());
+            network.run_engine(context, &self.committee, shared.vote_registry.clone(), events).await
+        };
+        tokio::select! {
+            result = driver.run(event_receiver, network_input_receiver) => result,
+            result = run_consensus => result,
+            result = router_task => result.context("the router failed")?,
+        }
+    }
+}
+
+/// Returns the keys that get the large quotas: those of the genesis file and of the address book.
+fn list_known_keys(genesis: &Genesis, addresses: &Addresses) -> HashSet<PublicKey> {
+    let venue_nodes =
+        genesis.venues.iter().flat_map(|venue| venue.decision_nodes.iter().chain(&venue.instruction_nodes));
+    let agents = genesis.issuers.iter().chain([&genesis.bond_issuer]);
+    genesis
+        .settlement_nodes
+        .iter()
+        .chain(venue_nodes)
+        .chain(agents)
+        .chain(addresses.rpc.keys())
+        .copied()
+        .collect()
+}
+
+/// Starts the threads of a node. Each ends when its channel closes, and an error in any of them stops the node.
+struct Threads<'scope, 'env> {
+    scope: &'scope Scope<'scope, 'env>,
+    events: EventSender,
+}
+
+impl<'scope> Threads<'scope, '_> {
+    fn spawn(
+        &self,
+        name: &'static str,
+        run: impl FnOnce() -> anyhow::Result<()> + Send + 'scope,
+    ) -> anyhow::Result<()> {
+        let events = self.events.clone();
+        thread::Builder::new().name(name.into()).spawn_scoped(self.scope, move || {
+            if let Err(error) = run() {
+                // The driver is gone only if the node is already stopping.
+                let _ = events.send(Event::Failed(error.context(format!("thread {name} failed"))));
+            }
+        })?;
+        Ok(())
+    }
+
+    /// Starts a thread that passes all queued commands to `handle_commands` at once, so that they share one sync.
+    /// The replica's own limits bound the queue.
+    fn spawn_writer<C: Send + 'scope>(
+        &self,
+        name: &'static str,
+        mut handle_commands: impl FnMut(Vec<C>) -> anyhow::Result<Option<crate::Input>> + Send + 'scope,
+    ) -> anyhow::Result<std_mpsc::Sender<C>> {
+        let (sender, receiver) = std_mpsc::channel();
+        let events = self.events.clone();
+        self.spawn(name, move || {
+            while let Ok(first_command) = receiver.recv() {
+                let commands = std::iter::once(first_command).chain(receiver.try_iter()).collect();
+                if let Some(input) = handle_commands(commands)?
+                    && events.send(Event::Input(input)).is_err()
+                {
+                    break;
+                }
+            }
+            Ok(())
+        })?;
+        Ok(sender)
+    }
+}

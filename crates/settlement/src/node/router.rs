@@ -1,0 +1,113 @@
+//! Decodes inbound messages and passes each to its handler. Only committee members reach the replica directly.
+
+use std::{collections::HashSet, sync::Arc};
+
+use anyhow::bail;
+use tokio::sync::mpsc;
+use vireo_crypto::{Digest, PublicKey};
+use vireo_protocol::{
+    rpc::{LedgerRequest, LedgerResponse, Query, ReadResult},
+    wire::{Channel, DecodeError, Envelope},
+};
+use vireo_runtime::{Status, StatusRequest};
+use vireo_transport::TransportEvent;
+
+use super::{
+    Shared,
+    ingress::Ingress,
+    reads::{Read, ReadService},
+};
+use crate::{Input, NodeIndex, PeerMessage, Source, VoteReport};
+
+pub(super) struct Router {
+    pub shared: Arc<Shared>,
+    pub known_keys: HashSet<PublicKey>,
+    pub ingress: Ingress,
+    pub record_reads: ReadService,
+    /// Reads of whole blocks are large, so they have a thread of their own and do not delay receipts.
+    pub block_reads: ReadService,
+    pub network_inputs: mpsc::Sender<Input>,
+    pub vote_reports: mpsc::Sender<(NodeIndex, Digest, VoteReport)>,
+}
+
+impl Router {
+    /// Returns only on a failure.
+    pub async fn run(self, mut events: mpsc::Receiver<TransportEvent>) -> anyhow::Result<()> {
+        while let Some(event) = events.recv().await {
+            let TransportEvent::Message(envelope) = event else { continue };
+            match self.route_message(&envelope) {
+                // The send fails only if the node is stopping.
+                Ok(Some(input)) => drop(self.network_inputs.send(input).await),
+                Ok(None) => {}
+                Err(error) => tracing::debug!(peer = %envelope.peer, %error, "dropping a message"),
+            }
+        }
+        bail!("the transport has stopped")
+    }
+
+    /// Handles `envelope`, or returns it as an input for the replica.
+    fn route_message(&self, envelope: &Envelope) -> Result<Option<Input>, DecodeError> {
+        let shared = &self.shared;
+        let peer = (shared.genesis.settlement_nodes.iter().position(|key| *key == envelope.peer))
+            .filter(|&index| index != shared.own_index);
+        match (envelope.channel, peer) {
+            (Channel::Status, _) => {
+                envelope.decode::<StatusRequest>()?;
+                let status =
+                    Status { is_ready: shared.is_voting(), height: Some(shared.get_certified_height()) };
+                shared.endpoint.send(Envelope::new(envelope.peer, &status));
+            }
+            (Channel::LedgerRequest, _) => {
+                self.route_request(envelope.peer, peer.is_some(), envelope.decode()?)
+            }
+            (Channel::LedgerResponse, Some(peer)) => {
+                if let LedgerResponse::Read { request_id, result } = envelope.decode()? {
+                    let blocks = if let ReadResult::Blocks(blocks) = result { blocks } else { Vec::new() };
+                    return Ok(Some(Input::CatchUpResponse { peer, request_id, blocks }));
+                }
+            }
+            (Channel::SettlementPeer, Some(peer)) => match envelope.decode()? {
+                PeerMessage::Replica(message) => return Ok(Some(Input::Message { peer, message })),
+                PeerMessage::Submission(encoded) => self.ingress.submit(Source::Peer(envelope.peer), encoded),
+                PeerMessage::GetVoteReport { nonce } => {
+                    let report = shared.vote_registry.create_report(
+                        peer,
+                        shared.is_voting(),
+                        shared.get_certified_height(),
+                    );
+                    shared
+                        .endpoint
+                        .send(Envelope::new(envelope.peer, &PeerMessage::VoteReport { nonce, report }));
+                }
+                // The channel is closed once the node votes, and until then a dropped report is requested again.
+                PeerMessage::VoteReport { nonce, report } => {
+                    drop(self.vote_reports.try_send((peer, nonce, report)))
+                }
+            },
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn route_request(&self, sender: PublicKey, is_committee_member: bool, request: LedgerRequest) {
+        let is_known = self.known_keys.contains(&sender);
+        match request {
+            LedgerRequest::Submit(encoded) => {
+                self.ingress.submit(
+                    if is_known { Source::KnownClient(sender) } else { Source::Client(sender) },
+                    encoded,
+                );
+            }
+            LedgerRequest::Read(request) => {
+                let read = Read { reader: sender, is_known_reader: is_known, request };
+                if !self.shared.is_serving() && !is_committee_member {
+                    read.send_result(&self.shared, ReadResult::Unavailable);
+                } else if matches!(read.request.query, Query::Blocks { .. }) {
+                    self.block_reads.submit(read);
+                } else {
+                    self.record_reads.submit(read);
+                }
+            }
+        }
+    }
+}

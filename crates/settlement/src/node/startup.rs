@@ -1,0 +1,116 @@
+//! Holds a starting node back until it may serve and vote. [`crate::hold_back`] has the rules and their argument.
+
+use std::time::Duration;
+
+use anyhow::Context as _;
+use commonware_consensus::{Viewable as _, simplex::types::Artifact};
+use commonware_cryptography::certificate::Verifier as _;
+use commonware_runtime::{ReadOptions, Supervisor as _};
+use commonware_storage::journal::segmented::variable::{Config, Journal};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, MissedTickBehavior},
+};
+use vireo_crypto::Digest;
+use vireo_protocol::wire::Envelope;
+
+use super::{
+    Shared,
+    consensus::{
+        BlockDigest, Certificate, Committee, Context, JOURNAL_BUFFER_BYTES, JOURNAL_PARTITION, Scheme, Vote,
+        create_page_cache,
+    },
+    vote_registry::{VoteRegistry, identify_vote},
+};
+use crate::{
+    NodeIndex, PeerMessage, VoteReport,
+    hold_back::{HoldBack, JournalSummary, Permission},
+    node_set::NodeSet,
+};
+
+const REPORT_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Reads Simplex's journal without starting Simplex, and adds its certificates to `vote_registry`.
+///
+/// Simplex syncs each vote there before it sends it, so the journal of an intact disk holds every vote that a peer
+/// can show.
+pub(super) async fn read_journal(
+    context: &Context,
+    committee: &Committee,
+    vote_registry: &VoteRegistry,
+) -> anyhow::Result<JournalSummary> {
+    let config = Config {
+        partition: JOURNAL_PARTITION.into(),
+        compression: None,
+        codec_config: committee.scheme.certificate_codec_config(),
+        page_cache: create_page_cache(),
+        write_buffer: JOURNAL_BUFFER_BYTES,
+    };
+    let journal = Journal::<_, Artifact<Scheme, BlockDigest>>::init(context.child("startup"), config).await;
+    let journal = journal.context("cannot open the consensus journal")?;
+    let mut replay = journal.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::DONT_CACHE).await?;
+    let mut summary = JournalSummary::default();
+    let mut add_vote = |vote| _ = summary.votes.insert(identify_vote(&vote));
+    while let Some(item) = replay.next().await {
+        match item.context("cannot replay the consensus journal")?.3 {
+            Artifact::Notarize(vote) => add_vote(Vote::Notarize(vote)),
+            Artifact::Nullify(vote) => add_vote(Vote::Nullify(vote)),
+            Artifact::Finalize(vote) => add_vote(Vote::Finalize(vote)),
+            Artifact::Notarization(certificate) => {
+                vote_registry.add_certificate(Certificate::Notarization(certificate))
+            }
+            Artifact::Nullification(certificate) => {
+                vote_registry.add_certificate(Certificate::Nullification(certificate))
+            }
+            Artifact::Finalization(certificate) => {
+                vote_registry.add_certificate(Certificate::Finalization(certificate))
+            }
+            Artifact::Certification(..) => {}
+        }
+    }
+    replay.finish()?.sync_all().await?;
+    summary.finalized_view =
+        vote_registry.get_highest_finalization().map_or(0, |finalization| finalization.view().get());
+    Ok(summary)
+}
+
+/// Lets the node serve once it has caught up, and returns once it may vote.
+pub(super) async fn wait_for_permission(
+    shared: &Shared,
+    journal: JournalSummary,
+    mut reports: mpsc::Receiver<(NodeIndex, Digest, VoteReport)>,
+) {
+    let nonce = Digest(rand::random());
+    let started_at = Instant::now();
+    let get_now_ms = || started_at.elapsed().as_millis() as u64;
+    let mut hold_back = HoldBack::new(journal);
+    let mut request_timer = tokio::time::interval(REPORT_REQUEST_INTERVAL);
+    request_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            _ = request_timer.tick() => {
+                for peer in NodeSet::from_peers_of(shared.own_index).iter_after(shared.own_index) {
+                    let key = shared.genesis.settlement_nodes[peer];
+                    shared.endpoint.send(Envelope::new(key, &PeerMessage::GetVoteReport { nonce }));
+                }
+            }
+            Some((peer, report_nonce, report)) = reports.recv() => {
+                let had_lost_vote = hold_back.has_lost_vote();
+                if report_nonce == nonce {
+                    hold_back.add_report(get_now_ms(), peer, shared.vote_registry.verify_report(shared.own_index, report));
+                }
+                if hold_back.has_lost_vote() && !had_lost_vote {
+                    tracing::warn!(peer, "the disk lacks a vote of this node; abstaining from every view that it could have reached");
+                }
+            }
+        }
+        let certified_height = shared.get_certified_height();
+        let permission = hold_back.get_permission(get_now_ms(), certified_height);
+        if permission != Permission::None {
+            shared.serving.get_or_init(|| tracing::info!(certified_height, "caught up; serving clients"));
+        }
+        if permission == Permission::Vote {
+            return tracing::info!(certified_height, elapsed_ms = get_now_ms(), "joining consensus");
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The thread that executes blocks and logs certificates.
+
+use vireo_ledger::BlockInput;
+use vireo_store::Store;
+
+use super::reads::ReadService;
+use crate::{Input, StoreCommand};
+
+pub(super) fn create_handler(
+    mut store: Store,
+    read_services: [ReadService; 2],
+) -> impl FnMut(Vec<StoreCommand>) -> anyhow::Result<Option<Input>> {
+    move |commands| {
+        let (mut executed, mut certified) = (Vec::new(), Vec::new());
+        for command in commands {
+            match command {
+                StoreCommand::Execute { block_digest, wall_time_ms, submissions } => {
+                    executed.push(store.execute_block(BlockInput {
+                        block_digest,
+                        wall_time_ms,
+                        submissions: &submissions,
+                    })?);
+                }
+                StoreCommand::AddCertificate(certificate) => {
+                    certified.push(certificate.header);
+                    store.add_certificate(certificate)?;
+                }
+                StoreCommand::Apply(block) => {
+                    certified.push(block.certificate.header);
+                    store.apply_block(&block)?;
+                }
+            }
+        }
+        store.sync()?;
+        if !certified.is_empty() {
+            read_services.iter().for_each(ReadService::notify_certified);
+        }
+        Ok(Some(Input::StoreSynced { executed, certified }))
+    }
+}

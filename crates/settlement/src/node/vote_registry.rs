@@ -1,0 +1,149 @@
+//! The highest certificates and each node's latest vote: what a starting peer needs to decide when it may vote.
+
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use commonware_codec::{Decode as _, DecodeExt as _, Encode as _};
+use commonware_consensus::{Epochable as _, Viewable, simplex::types::Attributable as _, types::Epoch};
+use commonware_cryptography::certificate::{Scheme as _, Verifier as _};
+use commonware_parallel::Sequential;
+use commonware_utils::ordered::Quorum as _;
+use parking_lot::Mutex;
+use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
+
+use super::consensus::{BlockDigest, Certificate, Committee, Finalization, Vote};
+use crate::{
+    NodeIndex, VoteReport,
+    hold_back::{VerifiedReport, VoteKind},
+};
+
+/// Each node's latest vote in Simplex's encoding, in genesis order.
+pub(super) type EncodedVotes = [Option<Vec<u8>>; SETTLEMENT_NODE_COUNT];
+
+pub(super) fn identify_vote(vote: &Vote) -> (u64, VoteKind) {
+    let kind = match vote {
+        Vote::Notarize(_) => VoteKind::Notarize,
+        Vote::Nullify(_) => VoteKind::Nullify,
+        Vote::Finalize(_) => VoteKind::Finalize,
+    };
+    (vote.view().get(), kind)
+}
+
+fn keep_latest<T: Viewable>(latest: &mut Option<T>, candidate: T) {
+    if latest.as_ref().is_none_or(|latest| latest.view() <= candidate.view()) {
+        *latest = Some(candidate);
+    }
+}
+
+#[derive(Default)]
+struct State {
+    /// Simplex reports a vote once it has matched the signer with the sender. Only the signer verifies it.
+    votes: [Option<Vote>; SETTLEMENT_NODE_COUNT],
+    certificate: Option<Certificate>,
+    finalization: Option<Finalization>,
+}
+
+#[derive(Clone)]
+pub(super) struct VoteRegistry {
+    committee: Arc<Committee>,
+    state: Arc<Mutex<State>>,
+}
+
+impl VoteRegistry {
+    pub fn new(committee: Arc<Committee>, logged_votes: EncodedVotes) -> anyhow::Result<Self> {
+        let registry = Self { committee, state: Arc::default() };
+        for bytes in logged_votes.into_iter().flatten() {
+            registry.add_vote(Vote::decode(bytes).context("the block log holds an undecodable vote")?);
+        }
+        Ok(registry)
+    }
+
+    fn find_signer(&self, vote: &Vote) -> Option<NodeIndex> {
+        let participant = match vote {
+            Vote::Notarize(vote) => vote.signer(),
+            Vote::Nullify(vote) => vote.signer(),
+            Vote::Finalize(vote) => vote.signer(),
+        };
+        self.committee.find_index(self.committee.scheme.participants().key(participant)?)
+    }
+
+    pub fn add_vote(&self, vote: Vote) {
+        if let Some(signer) = self.find_signer(&vote) {
+            keep_latest(&mut self.state.lock().votes[signer], vote);
+        }
+    }
+
+    /// Records a certificate that has been verified.
+    pub fn add_certificate(&self, certificate: Certificate) {
+        let mut state = self.state.lock();
+        if let Certificate::Finalization(finalization) = &certificate {
+            keep_latest(&mut state.finalization, finalization.clone());
+        }
+        keep_latest(&mut state.certificate, certificate);
+    }
+
+    pub fn get_highest_finalization(&self) -> Option<Finalization> {
+        self.state.lock().finalization.clone()
+    }
+
+    pub fn encode_votes(&self) -> EncodedVotes {
+        self.state.lock().votes.each_ref().map(|vote| vote.as_ref().map(|vote| vote.encode().into()))
+    }
+
+    pub fn create_report(&self, requester: NodeIndex, is_voting: bool, certified_height: u64) -> VoteReport {
+        let state = self.state.lock();
+        VoteReport {
+            is_voting,
+            certified_height,
+            highest_certificate: state.certificate.as_ref().map(|certificate| certificate.encode().into()),
+            highest_finalization: (state.finalization.clone())
+                .map(|finalization| Certificate::Finalization(finalization).encode().into()),
+            requester_vote: state.votes[requester].as_ref().map(|vote| vote.encode().into()),
+        }
+    }
+
+    /// Verifies a peer's report to node `own_index`, and records its certificates. An invalid part counts as absent,
+    /// as the peer could have omitted it.
+    pub fn verify_report(&self, own_index: NodeIndex, report: VoteReport) -> VerifiedReport {
+        for bytes in [report.highest_finalization, report.highest_certificate].into_iter().flatten() {
+            self.add_reported_certificate(bytes);
+        }
+        let own_vote = report.requester_vote.and_then(|bytes| Vote::decode(bytes).ok());
+        let own_vote =
+            own_vote.filter(|vote| self.find_signer(vote) == Some(own_index) && self.verify_vote(vote));
+        let state = self.state.lock();
+        VerifiedReport {
+            is_voting: report.is_voting,
+            certified_height: report.certified_height,
+            certificate_view: state.certificate.as_ref().map_or(0, |certificate| certificate.view().get()),
+            finalized_view: state.finalization.as_ref().map_or(0, |finalization| finalization.view().get()),
+            own_vote: own_vote.as_ref().map(identify_vote),
+        }
+    }
+
+    fn add_reported_certificate(&self, bytes: Vec<u8>) {
+        let scheme = &self.committee.scheme;
+        let Ok(certificate) = Certificate::decode_cfg(bytes, &scheme.certificate_codec_config()) else {
+            return;
+        };
+        let known_view = match (&certificate, &*self.state.lock()) {
+            (Certificate::Finalization(_), state) => state.finalization.as_ref().map(Viewable::view),
+            (_, state) => state.certificate.as_ref().map(Viewable::view),
+        };
+        if Some(certificate.view()) > known_view
+            && certificate.epoch() == Epoch::zero()
+            && certificate.verify(&mut rand::rng(), scheme, &Sequential)
+        {
+            self.add_certificate(certificate);
+        }
+    }
+
+    fn verify_vote(&self, vote: &Vote) -> bool {
+        let (rng, scheme) = (&mut rand::rng(), &self.committee.scheme);
+        match vote {
+            Vote::Notarize(vote) => vote.verify(rng, scheme, &Sequential),
+            Vote::Nullify(vote) => vote.verify::<_, BlockDigest>(rng, scheme, &Sequential),
+            Vote::Finalize(vote) => vote.verify(rng, scheme, &Sequential),
+        }
+    }
+}

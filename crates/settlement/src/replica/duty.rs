@@ -1,0 +1,205 @@
+//! The two requests of consensus: to propose a block, and to vote for one.
+//!
+//! Either concludes with a vote only when the block and every submission that it names are synced here. So a
+//! notarized block is durable on 6 correct nodes, and Simplex's certification step has nothing to check.
+
+use std::{collections::HashSet, sync::Arc};
+
+use vireo_crypto::Digest;
+
+use super::{Command, Effects, Now, Replica};
+use crate::{
+    Block, NodeIndex, ReplicaMessage,
+    chain::{Ancestry, MAX_UNCERTIFIED_BLOCKS},
+    mempool::{Availability, Requirement},
+};
+
+/// The least time between a block and a child that has submissions.
+pub const BLOCK_INTERVAL_MS: u64 = 100;
+/// The time between a block and an empty child, which keeps ledger time moving.
+pub const IDLE_BLOCK_INTERVAL_MS: u64 = 500;
+/// The most that a block's wall time may differ from a voter's clock. With the idle interval it adds up to the
+/// default `max_time_step_ms`, so a skewed leader's block makes the ledger lose no time.
+pub const MAX_CLOCK_SKEW_MS: u64 = 500;
+
+pub(super) struct Duty {
+    pub view: u64,
+    pub step: Step,
+}
+
+pub(super) enum Step {
+    ResolveParent { parent: Digest },
+    AwaitInterval { parent: Digest, ancestry: Ancestry, deadline_ms: u64 },
+    CheckProposal { leader: NodeIndex, parent: Digest, digest: Digest },
+    AwaitSync { digest: Digest, block: Arc<Block> },
+    Refuse(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error("the block's view, parent or height does not match the proposal")]
+    WrongPosition,
+    #[error("wall_time_ms {wall_time_ms} is outside {min_ms}..={max_ms}")]
+    WallTimeOutOfRange { wall_time_ms: u64, min_ms: u64, max_ms: u64 },
+    #[error("submission {0} is named twice, or by an ancestor")]
+    RepeatedSubmission(Digest),
+    #[error("submission {0} is invalid")]
+    InvalidSubmission(Digest),
+    #[error("the block exceeds the capacity of a lane")]
+    OverCapacity,
+    #[error(
+        "height {height} is more than {MAX_UNCERTIFIED_BLOCKS} above certified_height {certified_height}"
+    )]
+    TooFarAhead { height: u64, certified_height: u64 },
+}
+
+/// Checks that `wall_time_ms` is after the parent's and close to the voter's clock. The smallest step is never too
+/// late, so that the chain continues if all clocks step back.
+fn check_wall_time(wall_time_ms: u64, parent_wall_time_ms: u64, clock_ms: u64) -> Result<(), Refusal> {
+    let min_ms = (parent_wall_time_ms + 1).max(clock_ms.saturating_sub(MAX_CLOCK_SKEW_MS));
+    let max_ms = (parent_wall_time_ms + 1).max(clock_ms.saturating_add(MAX_CLOCK_SKEW_MS));
+    if (min_ms..=max_ms).contains(&wall_time_ms) {
+        Ok(())
+    } else {
+        Err(Refusal::WallTimeOutOfRange { wall_time_ms, min_ms, max_ms })
+    }
+}
+
+impl Duty {
+    pub fn get_deadline_ms(&self) -> Option<u64> {
+        match self.step {
+            Step::AwaitInterval { deadline_ms, .. } => Some(deadline_ms),
+            _ => None,
+        }
+    }
+
+    pub fn handle_invalid_submission(&mut self, digest: Digest) {
+        if matches!(&self.step, Step::AwaitSync { block, .. } if block.submissions.contains(&digest)) {
+            self.step = Step::Refuse(Refusal::InvalidSubmission(digest));
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn set_duty(&mut self, duty: Option<Duty>) {
+        self.chain.clear_duty();
+        self.duty = duty;
+    }
+
+    /// Takes the current duty through every step that is possible now.
+    pub(super) fn advance_duty(&mut self, now: Now, effects: &mut Effects) {
+        let Some(Duty { view, mut step }) = self.duty.take() else { return };
+        let vote = loop {
+            let next_step = match &mut step {
+                Step::ResolveParent { parent } => self.resolve_parent(now, *parent),
+                Step::AwaitInterval { parent, ancestry, deadline_ms } => {
+                    self.select_submissions(now, ancestry, deadline_ms).map(|submissions| {
+                        let height = ancestry.parent_height + 1;
+                        let wall_time_ms = now.wall_time_ms.max(ancestry.parent_wall_time_ms + 1);
+                        let block =
+                            Arc::new(Block { view, parent: *parent, height, wall_time_ms, submissions });
+                        self.broadcast(ReplicaMessage::Proposal(block.clone()), effects);
+                        self.accept_block(now, self.own_index, block)
+                    })
+                }
+                Step::CheckProposal { leader, parent, digest } => {
+                    self.resolve_proposal(now, view, *leader, *parent, digest)
+                }
+                Step::AwaitSync { digest, block } => {
+                    match self.mempool.check_availability(&block.submissions) {
+                        Availability::Stored
+                            if self.chain.get_block(digest).is_some_and(|known| known.is_synced) =>
+                        {
+                            break Some(*digest);
+                        }
+                        Availability::Stored | Availability::Pending => None,
+                        Availability::OverCapacity => Some(Step::Refuse(Refusal::OverCapacity)),
+                    }
+                }
+                Step::Refuse(refusal) => {
+                    tracing::warn!(view, %refusal, "refusing to vote for a block");
+                    break None;
+                }
+            };
+            match next_step {
+                Some(next_step) => step = next_step,
+                None => {
+                    self.duty = Some(Duty { view, step });
+                    return;
+                }
+            }
+        };
+        effects.commands.push(Command::Conclude { view, digest: vote });
+    }
+
+    fn check_lag(&self, ancestry: &Ancestry) -> Result<(), Refusal> {
+        let (height, certified_height) = (ancestry.parent_height + 1, self.certified_height);
+        if height > certified_height + MAX_UNCERTIFIED_BLOCKS {
+            return Err(Refusal::TooFarAhead { height, certified_height });
+        }
+        Ok(())
+    }
+
+    fn resolve_parent(&mut self, now: Now, parent: Digest) -> Option<Step> {
+        let ancestry = self.chain.resolve_ancestry(now.monotonic_ms, parent)?;
+        Some(match self.check_lag(&ancestry) {
+            Ok(()) => Step::AwaitInterval { parent, ancestry, deadline_ms: 0 },
+            Err(refusal) => Step::Refuse(refusal),
+        })
+    }
+
+    /// Returns the content of the next block if it is due, and otherwise sets `deadline_ms`.
+    fn select_submissions(
+        &self,
+        now: Now,
+        ancestry: &Ancestry,
+        deadline_ms: &mut u64,
+    ) -> Option<Vec<Digest>> {
+        *deadline_ms = ancestry.parent_added_at_ms + BLOCK_INTERVAL_MS;
+        if now.monotonic_ms < *deadline_ms {
+            return None;
+        }
+        *deadline_ms = ancestry.parent_added_at_ms + IDLE_BLOCK_INTERVAL_MS;
+        let submissions = self.mempool.select_submissions(&ancestry.submissions);
+        (!submissions.is_empty() || now.monotonic_ms >= *deadline_ms).then_some(submissions)
+    }
+
+    fn resolve_proposal(
+        &mut self,
+        now: Now,
+        view: u64,
+        leader: NodeIndex,
+        parent: Digest,
+        digest: &Digest,
+    ) -> Option<Step> {
+        let ancestry = self.chain.resolve_ancestry(now.monotonic_ms, parent)?;
+        let block = self.chain.find_block(digest)?;
+        if (block.view, block.parent, block.height) != (view, parent, ancestry.parent_height + 1) {
+            return Some(Step::Refuse(Refusal::WrongPosition));
+        }
+        Some(match self.check_content(now, &block, &ancestry) {
+            Ok(()) => self.accept_block(now, leader, block),
+            Err(refusal) => Step::Refuse(refusal),
+        })
+    }
+
+    fn check_content(&self, now: Now, block: &Block, ancestry: &Ancestry) -> Result<(), Refusal> {
+        self.check_lag(ancestry)?;
+        check_wall_time(block.wall_time_ms, ancestry.parent_wall_time_ms, now.wall_time_ms)?;
+        let mut seen_digests = HashSet::with_capacity(block.submissions.len());
+        let repeated = block.submissions.iter().find(|&digest| {
+            !seen_digests.insert(digest)
+                || ancestry.submissions.contains(digest)
+                || self.mempool.is_finalized(digest)
+        });
+        repeated.map_or(Ok(()), |digest| Err(Refusal::RepeatedSubmission(*digest)))
+    }
+
+    fn accept_block(&mut self, now: Now, leader: NodeIndex, block: Arc<Block>) -> Step {
+        let digest = block.compute_digest(self.genesis.get_network_id());
+        let requirement = Requirement::Proposed { height: block.height, leader };
+        self.mempool.require_submissions(now.monotonic_ms, &block.submissions, requirement);
+        self.chain.add_block(now.monotonic_ms, digest, block.clone());
+        Step::AwaitSync { digest, block }
+    }
+}

@@ -1,0 +1,211 @@
+//! The synchronous core of a settlement node: everything between Simplex, the sockets and the disk.
+//!
+//! Each block passes through a pipeline whose stages overlap: consensus finalizes it, the store executes and syncs
+//! it, the nodes exchange signatures of its header, and the store syncs the certificate and then serves it.
+
+mod duty;
+mod io;
+mod peers;
+mod recovery;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use rand::rngs::ChaCha12Rng;
+use vireo_protocol::{
+    CertifiedBlock, Genesis, Header,
+    limits::SETTLEMENT_NODE_COUNT,
+    rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest},
+};
+
+use self::duty::{Duty, Step};
+pub use self::{
+    duty::{BLOCK_INTERVAL_MS, IDLE_BLOCK_INTERVAL_MS, MAX_CLOCK_SKEW_MS},
+    io::{BlockLogCommand, Command, Effects, Input, Job, Now, StoreCommand, SubmissionLogCommand},
+    recovery::{RecoveredState, ReplicaConfig, ReplicaRecovery},
+};
+use crate::{
+    NodeIndex,
+    catch_up::CatchUp,
+    certification::Certifier,
+    chain::{Chain, RETAINED_BLOCK_COUNT},
+    mempool::Mempool,
+};
+
+/// [`ReplicaRecovery`] creates one.
+pub struct Replica {
+    genesis: Arc<Genesis>,
+    own_index: NodeIndex,
+    rng: ChaCha12Rng,
+    mempool: Mempool,
+    chain: Chain,
+    certifier: Certifier,
+    catch_up: CatchUp,
+    duty: Option<Duty>,
+    /// The last height whose certificate the store has synced.
+    certified_height: u64,
+    /// The last height that the store has been told to execute or apply.
+    scheduled_height: u64,
+    /// The last heights of the two latest catch-up responses. The next request waits until the older is synced.
+    catch_up_heights: [u64; 2],
+    block_request_at_ms: Option<u64>,
+    last_block_source: NodeIndex,
+    retransmit_at_ms: u64,
+    served_bytes: [usize; SETTLEMENT_NODE_COUNT],
+}
+
+impl Replica {
+    pub fn handle_input(&mut self, now: Now, input: Input, effects: &mut Effects) {
+        let now_ms = now.monotonic_ms;
+        match input {
+            Input::Submission { source, candidate } => self.mempool.admit(now_ms, source, candidate),
+            Input::Message { peer, message } => self.handle_message(now_ms, peer, message, effects),
+            Input::CatchUpResponse { peer, request_id, blocks } => {
+                if let Some(request) = self.catch_up.accept_response(peer, request_id) {
+                    let job = Job::VerifyBlocks { first_height: request.first_height, blocks };
+                    effects.commands.push(Command::Run(job));
+                }
+            }
+            Input::Propose { view, parent } => {
+                self.set_duty(Some(Duty { view, step: Step::ResolveParent { parent } }))
+            }
+            Input::Validate { view, leader, parent, digest } => {
+                self.set_duty(Some(Duty { view, step: Step::CheckProposal { leader, parent, digest } }));
+            }
+            Input::Finalized { view, digest } => {
+                if self.duty.as_ref().is_some_and(|duty| duty.view <= view) {
+                    self.set_duty(None);
+                }
+                self.chain.finalize_view(now_ms, view, digest);
+            }
+            Input::RoundVerified { is_dispute, results } => {
+                if let Some(duty) = &mut self.duty {
+                    let invalid = results.iter().filter(|(_, result)| result.is_err());
+                    invalid.for_each(|(digest, _)| duty.handle_invalid_submission(*digest));
+                }
+                let records = self.mempool.finish_round(now_ms, is_dispute, results);
+                if !records.is_empty() {
+                    effects.commands.push(Command::SubmissionLog(SubmissionLogCommand::Append(records)));
+                }
+            }
+            Input::BlocksVerified(blocks) => self.apply_certified_blocks(blocks, effects),
+            Input::SubmissionsSynced(digests) => {
+                let digests = self.mempool.mark_synced(now_ms, digests);
+                self.announce_submissions(&digests, effects);
+            }
+            Input::BlocksSynced(digests) => digests.iter().for_each(|digest| self.chain.mark_synced(digest)),
+            Input::StoreSynced { executed, certified } => {
+                self.record_certified(now_ms, &certified, effects);
+                let signatures: Vec<_> =
+                    executed.into_iter().filter_map(|header| self.certifier.sign_header(header)).collect();
+                if !signatures.is_empty() {
+                    self.broadcast_progress(signatures, effects);
+                }
+            }
+        }
+        self.apply_chain_changes(now_ms, effects);
+    }
+
+    /// Runs at start, after each burst of inputs, and when [`Replica::get_next_deadline_ms`] passes.
+    pub fn advance(&mut self, now: Now, effects: &mut Effects) {
+        let now_ms = now.monotonic_ms;
+        self.advance_duty(now, effects);
+        self.apply_chain_changes(now_ms, effects);
+        while let Some(certificate) = self.certifier.take_certificate(&mut self.rng) {
+            effects.commands.push(Command::Store(StoreCommand::AddCertificate(certificate)));
+        }
+        self.schedule_execution(effects);
+        while let Some(round) = self.mempool.take_round(now_ms) {
+            effects.commands.push(Command::Run(Job::VerifyRound(round)));
+        }
+        self.request_submissions(now_ms, effects);
+        self.request_blocks(now_ms, effects);
+        self.request_certified_blocks(now_ms, effects);
+        self.retransmit_state(now_ms, effects);
+        for (client, digest, status) in self.mempool.take_replies() {
+            effects.outbox.send(client, &LedgerResponse::Submitted { digest, status });
+        }
+    }
+
+    pub fn get_next_deadline_ms(&self) -> u64 {
+        let deadlines = [
+            self.duty.as_ref().and_then(Duty::get_deadline_ms),
+            self.mempool.get_next_deadline_ms(),
+            self.block_request_at_ms,
+            self.catch_up.get_next_deadline_ms().filter(|_| !self.is_catch_up_backlogged()),
+        ];
+        deadlines.into_iter().flatten().fold(self.retransmit_at_ms, u64::min)
+    }
+
+    fn apply_chain_changes(&mut self, now_ms: u64, effects: &mut Effects) {
+        let changes = self.chain.take_changes();
+        for (digest, block) in changes.added {
+            effects.commands.push(Command::BlockLog(BlockLogCommand::Append { digest, block }));
+        }
+        for block in changes.finalized.into_iter().filter(|block| !block.submissions.is_empty()) {
+            self.mempool.mark_finalized(now_ms, block.height, &block.submissions);
+            effects.commands.push(Command::SubmissionLog(SubmissionLogCommand::ArchiveBlock(block)));
+        }
+    }
+
+    fn schedule_execution(&mut self, effects: &mut Effects) {
+        while let Some((block_digest, block)) = self.chain.get_finalized_block(self.scheduled_height + 1)
+            && let Some(submissions) = self.mempool.list_verified(&block.submissions)
+        {
+            self.scheduled_height = block.height;
+            let command =
+                StoreCommand::Execute { block_digest, wall_time_ms: block.wall_time_ms, submissions };
+            effects.commands.push(Command::Store(command));
+        }
+    }
+
+    /// Releases what only uncertified heights need.
+    fn record_certified(&mut self, now_ms: u64, headers: &[Header], effects: &mut Effects) {
+        let Some(last_header) = headers.last() else { return };
+        self.certified_height = last_header.height;
+        self.mempool.set_certified_height(self.certified_height);
+        for header in headers {
+            self.chain.finalize_height(now_ms, header.height, header.block_digest);
+            if let Some((_, block)) = self.chain.get_finalized_block(header.height) {
+                self.mempool.drop_certified(&block.submissions);
+            }
+        }
+        self.apply_chain_changes(now_ms, effects);
+        for block in self.chain.set_certified_height(self.certified_height) {
+            self.mempool.forget_finalized(block.height, &block.submissions);
+        }
+        let below_sequence = self.mempool.get_lowest_sequence();
+        let below_height = self.certified_height.saturating_sub(RETAINED_BLOCK_COUNT);
+        effects.commands.push(Command::SubmissionLog(SubmissionLogCommand::Prune { below_sequence }));
+        effects.commands.push(Command::BlockLog(BlockLogCommand::Prune { below_height }));
+    }
+
+    fn is_catch_up_backlogged(&self) -> bool {
+        self.certified_height < self.catch_up_heights[0]
+    }
+
+    fn request_certified_blocks(&mut self, now_ms: u64, effects: &mut Effects) {
+        if !self.is_catch_up_backlogged()
+            && let Some(request) = self.catch_up.take_request(now_ms, self.certifier.get_certified_height())
+        {
+            let query = Query::Blocks { first_height: request.first_height };
+            let read = ReadRequest { request_id: request.request_id, min_height: 0, max_wait_ms: 0, query };
+            effects.outbox.send(self.genesis.settlement_nodes[request.peer], &LedgerRequest::Read(read));
+        }
+    }
+
+    fn apply_certified_blocks(&mut self, blocks: Vec<CertifiedBlock>, effects: &mut Effects) {
+        self.catch_up.finish_request(!blocks.is_empty());
+        for block in blocks {
+            let height = block.certificate.header.height;
+            if height <= self.certifier.get_certified_height() {
+                continue;
+            }
+            self.certifier.skip_to(height);
+            self.scheduled_height = self.scheduled_height.max(height);
+            effects.commands.push(Command::Store(StoreCommand::Apply(block)));
+        }
+        self.catch_up_heights = [self.catch_up_heights[1], self.certifier.get_certified_height()];
+    }
+}

@@ -1,0 +1,345 @@
+use vireo_crypto::{Digest, PublicKey, Secret};
+use vireo_protocol::wire::Envelope;
+
+use super::*;
+use crate::{
+    Block, Candidate, PeerMessage, ReplicaMessage, Source, SubmissionRecord, chain::MAX_UNCERTIFIED_BLOCKS,
+    compute_genesis_digest, mempool::TIME_TO_LIVE_BLOCKS, parse_submission, test_support::*,
+};
+
+const START_WALL_TIME_MS: u64 = 1_000_000;
+const LEADER: NodeIndex = 1;
+
+/// Node 0, whose jobs complete at once and whose logs sync only on request.
+struct Fixture {
+    replica: Replica,
+    now_ms: u64,
+    unsynced_blocks: Vec<Digest>,
+    unsynced_submissions: Vec<Digest>,
+    conclusions: Vec<Option<Digest>>,
+    store_commands: Vec<StoreCommand>,
+    sent: Vec<Envelope>,
+}
+
+fn create_recovery(recovered: RecoveredState) -> ReplicaRecovery {
+    let (genesis, signing_key, seed) = (create_genesis(), create_node_key(0), Secret::from_bytes([0; 32]));
+    ReplicaRecovery::new(
+        ReplicaConfig { genesis, signing_key, own_index: 0, worker_count: 1, seed },
+        recovered,
+    )
+}
+
+fn compute_digest(block: &Block) -> Digest {
+    block.compute_digest(create_genesis().get_network_id())
+}
+
+fn create_first_block(submissions: Vec<Digest>) -> Block {
+    let parent = compute_genesis_digest(create_genesis().get_network_id());
+    Block { view: 1, parent, height: 1, wall_time_ms: START_WALL_TIME_MS, submissions }
+}
+
+fn create_child(parent: &Block, submissions: Vec<Digest>) -> Block {
+    let (view, height, wall_time_ms) = (parent.view + 1, parent.height + 1, parent.wall_time_ms + 1);
+    Block { view, parent: compute_digest(parent), height, wall_time_ms, submissions }
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self::from_recovery(create_recovery(RecoveredState::default()))
+    }
+
+    fn from_recovery(recovery: ReplicaRecovery) -> Self {
+        Self {
+            replica: recovery.finish(),
+            now_ms: 0,
+            unsynced_blocks: Vec::new(),
+            unsynced_submissions: Vec::new(),
+            conclusions: Vec::new(),
+            store_commands: Vec::new(),
+            sent: Vec::new(),
+        }
+    }
+
+    fn handle_inputs(&mut self, inputs: impl IntoIterator<Item = Input>) {
+        let now = Now { monotonic_ms: self.now_ms, wall_time_ms: START_WALL_TIME_MS + self.now_ms };
+        let mut effects = Effects::default();
+        inputs.into_iter().for_each(|input| self.replica.handle_input(now, input, &mut effects));
+        self.replica.advance(now, &mut effects);
+        assert!(self.replica.get_next_deadline_ms() > self.now_ms, "a due deadline would spin the driver");
+        self.sent.extend(effects.outbox.envelopes);
+        let mut completions = Vec::new();
+        for command in effects.commands {
+            match command {
+                Command::Conclude { digest, .. } => self.conclusions.push(digest),
+                Command::Run(job) => completions.push(job.run(&create_genesis(), &mut create_rng())),
+                Command::Store(command) => self.store_commands.push(command),
+                Command::BlockLog(BlockLogCommand::Append { digest, .. }) => {
+                    self.unsynced_blocks.push(digest)
+                }
+                Command::SubmissionLog(SubmissionLogCommand::Append(records)) => {
+                    self.unsynced_submissions.extend(records.iter().map(|record| record.digest));
+                }
+                Command::BlockLog(_) | Command::SubmissionLog(_) => {}
+            }
+        }
+        if !completions.is_empty() {
+            self.handle_inputs(completions);
+        }
+    }
+
+    fn advance_to(&mut self, now_ms: u64) {
+        self.now_ms = now_ms;
+        self.handle_inputs([]);
+    }
+
+    fn sync_blocks(&mut self) {
+        let digests = std::mem::take(&mut self.unsynced_blocks);
+        self.handle_inputs([Input::BlocksSynced(digests)]);
+    }
+
+    fn sync_submissions(&mut self) {
+        let digests = std::mem::take(&mut self.unsynced_submissions);
+        self.handle_inputs([Input::SubmissionsSynced(digests)]);
+    }
+
+    fn submit(&mut self, candidate: Candidate) {
+        self.handle_inputs([Input::Submission { source: Source::Client(PublicKey([1; 32])), candidate }]);
+    }
+
+    fn receive_message(&mut self, peer: NodeIndex, message: ReplicaMessage) {
+        self.handle_inputs([Input::Message { peer, message }]);
+    }
+
+    /// Delivers `block` and asks for a vote, as the proposal of `view` on top of `parent`.
+    fn request_vote(&mut self, view: u64, parent: Digest, block: &Block) {
+        self.receive_message(LEADER, ReplicaMessage::Proposal(Arc::new(block.clone())));
+        self.handle_inputs([Input::Validate { view, leader: LEADER, parent, digest: compute_digest(block) }]);
+    }
+
+    fn validate_block(&mut self, block: &Block) {
+        self.request_vote(block.view, block.parent, block);
+    }
+
+    /// Returns and clears the messages sent to node `peer`.
+    fn take_messages(&mut self, peer: NodeIndex) -> Vec<ReplicaMessage> {
+        let envelopes =
+            self.sent.drain(..).filter(|envelope| envelope.peer == create_genesis().settlement_nodes[peer]);
+        let decode = |envelope: Envelope| match envelope.decode() {
+            Ok(PeerMessage::Replica(message)) => Some(message),
+            _ => None,
+        };
+        envelopes.filter_map(decode).collect()
+    }
+
+    fn take_proposal(&mut self) -> Option<Arc<Block>> {
+        self.take_messages(LEADER).into_iter().find_map(|message| match message {
+            ReplicaMessage::Proposal(block) => Some(block),
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn vote_only_after_syncing_the_block_and_its_submissions() {
+    let digest = create_candidate(0).digest;
+    let block = create_first_block(vec![digest]);
+    let sync_orders: [[fn(&mut Fixture); 2]; 2] = [
+        [Fixture::sync_blocks, Fixture::sync_submissions],
+        [Fixture::sync_submissions, Fixture::sync_blocks],
+    ];
+    for sync_steps in sync_orders {
+        let mut fixture = Fixture::new();
+        fixture.validate_block(&block);
+        assert!(fixture.take_messages(LEADER).contains(&ReplicaMessage::GetSubmissions(vec![digest])));
+        fixture.submit(create_candidate(0));
+        for sync in sync_steps {
+            assert!(fixture.conclusions.is_empty());
+            sync(&mut fixture);
+        }
+        assert_eq!(fixture.conclusions, [Some(compute_digest(&block))]);
+    }
+}
+
+#[test]
+fn refuse_a_block_with_an_invalid_submission() {
+    let forged =
+        parse_submission(&create_genesis(), &TestHints::default(), &sign_top_up(0, ACCOUNT_INDEX)).unwrap();
+    let mut fixture = Fixture::new();
+    fixture.validate_block(&create_first_block(vec![forged.digest]));
+    fixture.submit(forged);
+    assert_eq!(fixture.conclusions, [None]);
+}
+
+#[test]
+fn refuse_a_child_that_breaks_a_rule() {
+    let parent = create_first_block(vec![create_digest(0)]);
+    let child = create_child(&parent, Vec::new());
+    let invalid_children = [
+        (0, Block { view: 3, ..child.clone() }),
+        (0, Block { height: 3, ..child.clone() }),
+        (0, Block { parent: parent.parent, ..child.clone() }),
+        (0, Block { wall_time_ms: parent.wall_time_ms, ..child.clone() }),
+        (0, Block { wall_time_ms: START_WALL_TIME_MS + MAX_CLOCK_SKEW_MS + 1, ..child.clone() }),
+        (MAX_CLOCK_SKEW_MS + 2, child.clone()),
+        (0, Block { submissions: vec![create_digest(0)], ..child.clone() }),
+        (0, Block { submissions: vec![create_digest(1); 2], ..child.clone() }),
+    ];
+    for is_parent_finalized in [false, true] {
+        for (now_ms, block) in invalid_children.iter().chain([&(MAX_CLOCK_SKEW_MS + 1, child.clone())]) {
+            let mut fixture = Fixture::new();
+            fixture.validate_block(&parent);
+            fixture.handle_inputs(
+                is_parent_finalized.then_some(Input::Finalized { view: 1, digest: child.parent }),
+            );
+            fixture.advance_to(*now_ms);
+            fixture.request_vote(2, child.parent, block);
+            fixture.sync_blocks();
+            let is_valid = *now_ms == MAX_CLOCK_SKEW_MS + 1;
+            assert_eq!(fixture.conclusions, [is_valid.then_some(compute_digest(block))], "{block:?}");
+        }
+    }
+}
+
+#[test]
+fn fetch_a_proposed_block_that_its_leader_withheld() {
+    let block = create_first_block(Vec::new());
+    let digest = compute_digest(&block);
+    let mut fixture = Fixture::new();
+    fixture.handle_inputs([Input::Validate { view: 1, leader: LEADER, parent: block.parent, digest }]);
+    fixture.advance_to(fixture.replica.get_next_deadline_ms());
+    assert!(fixture.take_messages(2).contains(&ReplicaMessage::GetBlocks(vec![digest])));
+    fixture.receive_message(2, ReplicaMessage::Blocks(vec![Arc::new(block)]));
+    fixture.sync_blocks();
+    assert_eq!(fixture.conclusions, [Some(digest)]);
+}
+
+#[test]
+fn pace_proposals_by_load() {
+    for (holder_count, interval_ms) in [(10, BLOCK_INTERVAL_MS), (9, IDLE_BLOCK_INTERVAL_MS)] {
+        let (parent, digest) = (create_first_block(Vec::new()), create_candidate(0).digest);
+        let mut fixture = Fixture::new();
+        fixture.validate_block(&parent);
+        fixture.submit(create_candidate(0));
+        fixture.sync_submissions();
+        (1..=holder_count)
+            .for_each(|peer| fixture.receive_message(peer, ReplicaMessage::Announce(vec![digest])));
+        fixture.handle_inputs([Input::Propose { view: 2, parent: compute_digest(&parent) }]);
+        fixture.advance_to(interval_ms - 1);
+        assert_eq!(fixture.take_proposal(), None);
+        assert_eq!(fixture.replica.get_next_deadline_ms(), interval_ms);
+
+        fixture.advance_to(interval_ms);
+        let submissions = if holder_count == 10 { vec![digest] } else { Vec::new() };
+        let expected =
+            Block { wall_time_ms: START_WALL_TIME_MS + interval_ms, ..create_child(&parent, submissions) };
+        assert_eq!(fixture.take_proposal().as_deref(), Some(&expected));
+        assert!(fixture.conclusions.is_empty());
+        fixture.sync_blocks();
+        assert_eq!(fixture.conclusions, [Some(compute_digest(&expected))]);
+    }
+}
+
+#[test]
+fn decline_to_extend_a_chain_far_above_the_certified_height() {
+    let (_, blocks) = create_blocks(MAX_UNCERTIFIED_BLOCKS);
+    let parent = blocks.last().unwrap().0;
+    let blocks = blocks.into_iter().map(|(_, block)| block).collect();
+    let mut fixture =
+        Fixture::from_recovery(create_recovery(RecoveredState { blocks, ..RecoveredState::default() }));
+    fixture.handle_inputs([Input::Propose { view: MAX_UNCERTIFIED_BLOCKS + 1, parent }]);
+    assert_eq!(fixture.conclusions, [None]);
+}
+
+#[test]
+fn execute_finalized_blocks_in_order_once_their_submissions_are_stored() {
+    let first = create_first_block(vec![create_candidate(0).digest]);
+    let second = create_child(&first, Vec::new());
+    let mut fixture = Fixture::new();
+    fixture.validate_block(&first);
+    fixture.validate_block(&second);
+    fixture.handle_inputs([Input::Finalized { view: 2, digest: compute_digest(&second) }]);
+    fixture.submit(create_candidate(0));
+    assert!(fixture.store_commands.is_empty());
+
+    fixture.sync_submissions();
+    let executed = fixture.store_commands.iter().map(|command| match command {
+        StoreCommand::Execute { block_digest, submissions, .. } => (*block_digest, submissions.len()),
+        _ => panic!("nothing is certified"),
+    });
+    assert_eq!(executed.collect::<Vec<_>>(), [(compute_digest(&first), 1), (compute_digest(&second), 0)]);
+}
+
+#[test]
+fn repeat_signatures_and_announcements_after_a_restart() {
+    let [certified, executed, voted, recent, expired] = [0, 1, 2, 3, 4].map(create_candidate);
+    let height = TIME_TO_LIVE_BLOCKS;
+    let first = Block { height, ..create_first_block(vec![certified.digest]) };
+    let second = create_child(&first, vec![executed.digest]);
+    let third = create_child(&second, vec![voted.digest]);
+    let create_header = |block: &Block| Header {
+        height: block.height,
+        block_digest: compute_digest(block),
+        ..Header::default()
+    };
+    let mut recovery = create_recovery(RecoveredState {
+        certified_header: Some(create_header(&first)),
+        uncertified_headers: vec![create_header(&second)],
+        blocks: [&first, &second, &third].map(|block| Arc::new(block.clone())).to_vec(),
+    });
+    let admissions = [(&certified, 1), (&executed, 0), (&voted, 0), (&recent, 1), (&expired, 0)];
+    for (sequence, (candidate, admission_height)) in (0..).zip(admissions) {
+        let (digest, encoded) = (candidate.digest, candidate.encoded.clone());
+        recovery
+            .restore_submission(SubmissionRecord {
+                digest,
+                sequence,
+                admission_height,
+                deadline_ms: 0,
+                encoded,
+            })
+            .unwrap();
+    }
+    let mut fixture = Fixture::from_recovery(recovery);
+    let is_served =
+        admissions.map(|(candidate, _)| fixture.replica.mempool.get_encoded(&candidate.digest).is_some());
+    assert_eq!(is_served, [false, true, true, true, false]);
+
+    fixture.advance_to(1_000);
+    let signature =
+        create_node_key(0).sign(&create_header(&second).compute_digest(create_genesis().get_network_id()));
+    let expected_messages = [
+        ReplicaMessage::Announce(vec![voted.digest, recent.digest]),
+        ReplicaMessage::Progress { certified_height: height, signatures: vec![(height + 1, signature)] },
+    ];
+    assert_eq!(fixture.take_messages(LEADER), expected_messages);
+    assert!(fixture.store_commands.is_empty());
+}
+
+#[test]
+fn apply_only_the_valid_consecutive_prefix_of_a_catch_up_response() {
+    let create_certified_block = |height, signer_offset: u8| {
+        let record_root = vireo_protocol::build_record_tree(&[]).get_root();
+        let header = Header { height, record_root, ..Header::default() };
+        let digest = header.compute_digest(create_genesis().get_network_id());
+        let signatures =
+            (0..11).map(|index| (index, create_node_key((index + signer_offset).into()).sign(&digest)));
+        let certificate = vireo_protocol::CertifiedHeader { header, signatures: signatures.collect() };
+        CertifiedBlock { certificate, records: Vec::new() }
+    };
+    for invalid_block in [create_certified_block(3, 1), create_certified_block(4, 0)] {
+        let mut fixture = Fixture::new();
+        for peer in 1..=6 {
+            fixture.receive_message(
+                peer,
+                ReplicaMessage::Progress { certified_height: 100, signatures: Vec::new() },
+            );
+        }
+        let blocks = vec![create_certified_block(1, 0), create_certified_block(2, 0), invalid_block];
+        fixture.handle_inputs([Input::CatchUpResponse { peer: 1, request_id: 0, blocks }]);
+        let heights = fixture.store_commands.iter().map(|command| match command {
+            StoreCommand::Apply(block) => block.certificate.header.height,
+            _ => panic!("nothing is finalized"),
+        });
+        assert_eq!(heights.collect::<Vec<_>>(), [1, 2]);
+    }
+}

@@ -1,0 +1,66 @@
+//! Fixtures for the unit tests. The integration tests use `fixtures` too.
+
+#[path = "../tests/committee/fixtures.rs"]
+mod fixtures;
+
+use std::sync::Arc;
+
+use rand::{SeedableRng, rngs::ChaCha12Rng};
+use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_ledger::ClaimSummary;
+use vireo_protocol::{BondBalance, Nullifier};
+
+pub use self::fixtures::*;
+use crate::{Block, Candidate, LedgerHints, compute_genesis_digest, parse_submission};
+
+pub fn create_rng() -> ChaCha12Rng {
+    ChaCha12Rng::seed_from_u64(0)
+}
+
+pub fn create_digest(index: u64) -> Digest {
+    hash("test/digest", &index)
+}
+
+/// Returns the genesis digest and a chain of blocks, each of which names `create_digest(height)`.
+pub fn create_blocks(block_count: u64) -> (Digest, Vec<(Digest, Arc<Block>)>) {
+    let network_id = *create_genesis().get_network_id();
+    let genesis_digest = compute_genesis_digest(&network_id);
+    let blocks = (1..=block_count).scan(genesis_digest, |parent, height| {
+        let block = Block {
+            view: height,
+            parent: *parent,
+            height,
+            wall_time_ms: 0,
+            submissions: vec![create_digest(height)],
+        };
+        *parent = block.compute_digest(&network_id);
+        Some((*parent, Arc::new(block)))
+    });
+    (genesis_digest, blocks.collect())
+}
+
+pub fn create_candidate(index: u64) -> Candidate {
+    parse_submission(&create_genesis(), &TestHints::default(), &create_top_up(index)).unwrap()
+}
+
+#[derive(Default)]
+pub struct TestHints {
+    pub ledger_time_ms: u64,
+    /// Indexed by the first byte of the nullifier.
+    pub claims: Vec<ClaimSummary>,
+    pub available_bond: u64,
+}
+
+impl LedgerHints for TestHints {
+    fn get_ledger_time_ms(&self) -> u64 {
+        self.ledger_time_ms
+    }
+
+    fn get_claim(&self, nullifier: &Nullifier) -> Option<ClaimSummary> {
+        self.claims.get(usize::from(nullifier.0[0])).copied()
+    }
+
+    fn get_bond(&self, _: &PublicKey) -> BondBalance {
+        BondBalance { available: self.available_bond, locked: 0 }
+    }
+}

@@ -1,0 +1,64 @@
+//! A genesis file with derived keys, and submissions that need no proof.
+
+use std::sync::{Arc, LazyLock};
+
+use vireo_crypto::{Secret, SigningKey, hash};
+use vireo_protocol::{
+    BondChange, BondOperation, EncodedSubmission, GENESIS_VERSION, Genesis, GenesisSpec, Parameters, Signed,
+    Submission, Venue,
+};
+
+pub const EXPIRY_MS: u64 = 3_600_000;
+const BOND_ISSUER_INDEX: usize = 50;
+/// The key of the account that [`create_top_up`] credits.
+pub const ACCOUNT_INDEX: usize = 51;
+
+/// The settlement nodes have the indexes 0 to 15.
+pub fn create_node_secret(index: usize) -> Secret {
+    Secret::from_bytes(hash("test/node", &(index as u64)).0)
+}
+
+pub fn create_node_key(index: usize) -> SigningKey {
+    SigningKey::from_secret(&create_node_secret(index))
+}
+
+pub fn create_genesis() -> Arc<Genesis> {
+    static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
+        let get_key = |index| create_node_key(index).get_public_key();
+        let venue = Venue {
+            decision_nodes: std::array::from_fn(|index| get_key(20 + index)),
+            instruction_nodes: std::array::from_fn(|index| get_key(30 + index)),
+            instruction_key: get_key(40),
+            bond_account: get_key(41),
+        };
+        let spec = GenesisSpec {
+            version: GENESIS_VERSION,
+            parameters: Parameters::default(),
+            settlement_nodes: std::array::from_fn(get_key),
+            venues: vec![venue],
+            issuers: vec![get_key(42)],
+            bond_issuer: get_key(BOND_ISSUER_INDEX),
+            opening_bonds: Vec::new(),
+        };
+        Arc::new(spec.try_into().unwrap())
+    });
+    GENESIS.clone()
+}
+
+/// Returns a top-up of 1 unit, signed by the key with `signer_index`.
+pub fn sign_top_up(operation_index: u64, signer_index: usize) -> EncodedSubmission {
+    let body = BondOperation {
+        account: create_node_key(ACCOUNT_INDEX).get_public_key(),
+        change: BondChange::TopUp(1),
+        operation_tag: hash("test/operation", &operation_index),
+        expiry_ms: EXPIRY_MS,
+    };
+    let signature =
+        create_node_key(signer_index).sign(&body.compute_digest(create_genesis().get_network_id()));
+    EncodedSubmission::new(&Submission::Bond(Signed { body, signature }))
+}
+
+/// Returns a valid top-up of 1 unit.
+pub fn create_top_up(operation_index: u64) -> EncodedSubmission {
+    sign_top_up(operation_index, BOND_ISSUER_INDEX)
+}

@@ -1,0 +1,377 @@
+//! Sixteen nodes in this process, each with its own threads, sockets and directory, and a client of all of them.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Mutex, MutexGuard};
+use tempfile::TempDir;
+use tokio::{
+    runtime::Runtime,
+    sync::{mpsc, oneshot},
+};
+use tracing_subscriber::EnvFilter;
+use vireo_protocol::{
+    CertifiedBlock, EncodedSubmission, Genesis, Header, StateKey, StateValue,
+    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus},
+    wire::{Envelope, Message},
+};
+use vireo_runtime::{
+    Addresses, NodeConfig, Status, StatusRequest, SystemClock, WallClock, raise_open_file_limit, write_json,
+    write_key_file,
+};
+use vireo_settlement::run_settlement_node_until;
+use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
+
+use crate::fixtures::{ACCOUNT_INDEX, create_genesis, create_node_key, create_node_secret, create_top_up};
+
+pub const ALL_NODES: Range<usize> = 0..SETTLEMENT_NODE_COUNT;
+/// Only a failing test waits this long.
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const CLIENT_KEY_INDEX: usize = 60;
+/// Below the ephemeral range, so that no outbound connection takes the port of a stopped node.
+const PORT_RANGE: Range<u16> = 12_000..16_000;
+const PORTS_PER_NETWORK: usize = 1 + 2 * SETTLEMENT_NODE_COUNT;
+
+/// One network runs at a time, so that the tests pass on 2 cores.
+static NETWORK_LOCK: Mutex<()> = Mutex::new(());
+
+#[derive(Default)]
+struct SkewedClock(AtomicI64);
+
+impl WallClock for SkewedClock {
+    fn get_unix_time_ms(&self) -> u64 {
+        SystemClock.get_unix_time_ms().saturating_add_signed(self.0.load(Ordering::Relaxed))
+    }
+}
+
+struct Node {
+    config: NodeConfig,
+    clock: Arc<SkewedClock>,
+    /// Dropping the sender stops the node.
+    running: Option<(oneshot::Sender<()>, JoinHandle<anyhow::Result<()>>)>,
+}
+
+pub struct Network {
+    genesis: Arc<Genesis>,
+    nodes: Vec<Node>,
+    endpoint: Endpoint,
+    events: mpsc::Receiver<TransportEvent>,
+    runtime: Runtime,
+    next_request_id: u64,
+    top_up_count: u64,
+    directory: TempDir,
+    _port_reservation: TcpListener,
+    _lock: MutexGuard<'static, ()>,
+}
+
+fn get_address(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        if entry.file_type().unwrap().is_dir() {
+            copy_directory(&entry.path(), &destination.join(entry.file_name()));
+        } else {
+            fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+        }
+    }
+}
+
+impl Network {
+    /// Starts all 16 nodes, and waits until they vote.
+    pub fn start() -> Self {
+        let lock = NETWORK_LOCK.lock();
+        let _ = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_env("VIREO_LOG")).try_init();
+        raise_open_file_limit().unwrap();
+        let mut first_ports = PORT_RANGE.step_by(PORTS_PER_NETWORK);
+        let port_reservation =
+            first_ports.find_map(|port| TcpListener::bind(get_address(port)).ok()).unwrap();
+        let first_port = port_reservation.local_addr().unwrap().port() + 1;
+        let (directory, genesis) = (tempfile::tempdir().unwrap(), create_genesis());
+        let mut addresses = Addresses::default();
+        let nodes = ALL_NODES.map(|index| {
+            let [rpc_address, consensus_address] = [0, 1].map(|offset| get_address(first_port + 2 * index as u16 + offset));
+            addresses.rpc.insert(genesis.settlement_nodes[index], rpc_address.to_string());
+            addresses.consensus.insert(genesis.settlement_nodes[index], consensus_address.to_string());
+            let config_file = directory.path().join(format!("{index}.toml"));
+            let config_text = format!(
+                "name = 'node-{index}'\nrole = 'settlement'\nkey_file = '{index}.key'\ndata_directory = '{index}'\n\
+                 genesis_file = 'genesis.json'\naddresses_file = 'addresses.json'\nworker_thread_count = 1\n\
+                 listen_address = '{rpc_address}'\nconsensus_listen_address = '{consensus_address}'\n"
+            );
+            fs::write(&config_file, config_text).unwrap();
+            let config = NodeConfig::load(config_file).unwrap();
+            write_key_file(&config.key_file, &create_node_secret(index)).unwrap();
+            Node { config, clock: Arc::default(), running: None }
+        });
+        let nodes = nodes.collect();
+        write_json(directory.path().join("genesis.json"), &*genesis).unwrap();
+        write_json(directory.path().join("addresses.json"), &addresses).unwrap();
+
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let config = EndpointConfig {
+            addresses: addresses.rpc,
+            ..EndpointConfig::new(create_node_key(CLIENT_KEY_INDEX))
+        };
+        let (endpoint, events) = runtime.block_on(Endpoint::start(config)).unwrap();
+        let mut network = Self {
+            genesis,
+            nodes,
+            endpoint,
+            events,
+            runtime,
+            next_request_id: 0,
+            top_up_count: 0,
+            directory,
+            _port_reservation: port_reservation,
+            _lock: lock,
+        };
+        network.start_nodes(ALL_NODES);
+        network.wait_until_ready(ALL_NODES);
+        network
+    }
+
+    pub fn start_nodes(&mut self, indexes: Range<usize>) {
+        for node in &mut self.nodes[indexes] {
+            let (config, clock) = (node.config.clone(), node.clock.clone());
+            let (stop_sender, stop_receiver) = oneshot::channel();
+            let shutdown = async { stop_receiver.await.or(Ok(())) };
+            node.running = Some((
+                stop_sender,
+                thread::spawn(move || run_settlement_node_until(&config, clock, shutdown)),
+            ));
+        }
+    }
+
+    /// Stops the nodes at once, wherever they are in the protocol. A node writes nothing on its way out.
+    pub fn stop_nodes(&mut self, indexes: Range<usize>) {
+        let running = self.nodes[indexes].iter_mut().filter_map(|node| node.running.take());
+        for handle in running.map(|(_, handle)| handle).collect::<Vec<_>>() {
+            let result = handle.join();
+            if !thread::panicking() {
+                result.unwrap().unwrap();
+            }
+        }
+    }
+
+    fn get_backup_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(format!("{index}.backup"))
+    }
+
+    pub fn wipe_disk(&self, index: usize) {
+        fs::remove_dir_all(&self.nodes[index].config.data_directory).unwrap();
+    }
+
+    pub fn back_up_disk(&self, index: usize) {
+        copy_directory(&self.nodes[index].config.data_directory, &self.get_backup_directory(index));
+    }
+
+    pub fn roll_back_disk(&self, index: usize) {
+        self.wipe_disk(index);
+        fs::rename(self.get_backup_directory(index), &self.nodes[index].config.data_directory).unwrap();
+    }
+
+    pub fn skew_clock(&self, index: usize, skew_ms: i64) {
+        self.nodes[index].clock.0.store(skew_ms, Ordering::Relaxed);
+    }
+
+    fn list_running_nodes(&self) -> Vec<usize> {
+        ALL_NODES.filter(|&index| self.nodes[index].running.is_some()).collect()
+    }
+
+    /// Calls `attempt` until it returns a value.
+    #[track_caller]
+    pub fn retry_until<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Option<T>) -> T {
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        loop {
+            if let Some(value) = attempt(self) {
+                return value;
+            }
+            for node in &mut self.nodes {
+                if let Some((_, handle)) = node.running.take_if(|(_, handle)| handle.is_finished()) {
+                    panic!("{} has stopped: {:?}", node.config.name, handle.join());
+                }
+            }
+            assert!(Instant::now() < deadline, "the condition does not hold within {TEST_TIMEOUT:?}");
+            thread::sleep(RETRY_INTERVAL);
+        }
+    }
+
+    pub fn send_message(&self, index: usize, message: &impl Message) {
+        self.endpoint.send(Envelope::new(self.genesis.settlement_nodes[index], message));
+    }
+
+    /// Passes each message of type `M` and its sender's index to `select`, until that returns a value.
+    fn receive_response<M: Message, T>(
+        &mut self,
+        mut select: impl FnMut(usize, M) -> Option<T>,
+    ) -> Option<T> {
+        let receive = async {
+            loop {
+                if let TransportEvent::Message(envelope) = self.events.recv().await?
+                    && let Some(index) =
+                        self.genesis.settlement_nodes.iter().position(|key| *key == envelope.peer)
+                    && let Some(value) = envelope.decode().ok().and_then(|message| select(index, message))
+                {
+                    return Some(value);
+                }
+            }
+        };
+        self.runtime.block_on(async { tokio::time::timeout(RESPONSE_TIMEOUT, receive).await.ok()? })
+    }
+
+    pub fn get_status(&mut self, index: usize) -> Status {
+        self.retry_until(|network| {
+            while network.events.try_recv().is_ok() {}
+            network.send_message(index, &StatusRequest);
+            network.receive_response(|sender, status| (sender == index).then_some(status))
+        })
+    }
+
+    pub fn get_height(&mut self, index: usize) -> u64 {
+        self.get_status(index).height.unwrap()
+    }
+
+    pub fn wait_until_ready(&mut self, indexes: Range<usize>) {
+        for index in indexes {
+            self.retry_until(|network| network.get_status(index).is_ready.then_some(()));
+        }
+    }
+
+    /// Waits until node `index` has certified `block_count` further blocks.
+    pub fn wait_for_blocks(&mut self, index: usize, block_count: u64) {
+        let height = self.get_height(index) + block_count;
+        self.retry_until(|network| (network.get_height(index) >= height).then_some(()));
+    }
+
+    pub fn read(&mut self, index: usize, min_height: u64, max_wait_ms: u32, query: &Query) -> ReadResult {
+        self.retry_until(|network| {
+            network.next_request_id += 1;
+            let expected_id = network.next_request_id;
+            let request =
+                ReadRequest { request_id: expected_id, min_height, max_wait_ms, query: query.clone() };
+            network.send_message(index, &LedgerRequest::Read(request));
+            network.receive_response(|_, response| match response {
+                LedgerResponse::Read { request_id, result } if request_id == expected_id => Some(result),
+                _ => None,
+            })
+        })
+    }
+
+    /// Returns the answer of node `index` to `submission`, retrying while it is busy.
+    pub fn submit_to_node(&mut self, index: usize, submission: &EncodedSubmission) -> SubmitStatus {
+        let expected = (index, submission.compute_digest());
+        self.retry_until(|network| {
+            network.send_message(index, &LedgerRequest::Submit(submission.clone()));
+            let status = network.receive_response(|sender, response| match response {
+                LedgerResponse::Submitted { digest, status } if (sender, digest) == expected => Some(status),
+                _ => None,
+            });
+            status.filter(|status| !matches!(status, SubmitStatus::Busy { .. }))
+        })
+    }
+
+    pub fn create_top_up(&mut self) -> EncodedSubmission {
+        self.top_up_count += 1;
+        create_top_up(self.top_up_count)
+    }
+
+    /// Sends `count` new top-ups to the running nodes, until 11 of them (or all, if fewer run) have stored each.
+    pub fn submit_top_ups(&mut self, count: usize) {
+        let submissions: Vec<_> = (0..count).map(|_| self.create_top_up()).collect();
+        let digests: Vec<_> = submissions.iter().map(EncodedSubmission::compute_digest).collect();
+        let running_nodes = self.list_running_nodes();
+        let required_count = running_nodes.len().min(SETTLEMENT_QUORUM);
+        let mut holders = vec![BTreeSet::new(); count];
+        self.retry_until(|network| {
+            for (submission, holders) in submissions.iter().zip(&holders) {
+                for &index in running_nodes.iter().filter(|index| !holders.contains(*index)) {
+                    network.send_message(index, &LedgerRequest::Submit(submission.clone()));
+                }
+            }
+            network.receive_response(|sender, response| {
+                let LedgerResponse::Submitted { digest, status: SubmitStatus::Stored } = response else {
+                    return None;
+                };
+                holders[digests.iter().position(|expected| *expected == digest)?].insert(sender);
+                holders.iter().all(|holders| holders.len() >= required_count).then_some(())
+            })
+        });
+    }
+
+    /// Returns the verified balance that the top-ups have credited, or `None` if node `index` is unavailable.
+    pub fn read_balance(&mut self, index: usize) -> Option<u64> {
+        let key = StateKey::Bond(create_node_key(ACCOUNT_INDEX).get_public_key());
+        let ReadResult::State(state) = self.read(index, 0, 0, &Query::State { keys: vec![key] }) else {
+            return None;
+        };
+        state.certificate.verify(&self.genesis, &mut rand::rng()).unwrap();
+        match state.proofs[0].verify(key, state.certificate.header.state_root).unwrap() {
+            Some(StateValue::Bond(balance)) => Some(balance.available),
+            _ => Some(0),
+        }
+    }
+
+    /// Returns the verified blocks of node `index` from height 1 to `last_height`.
+    fn read_blocks(&mut self, index: usize, last_height: u64) -> Vec<CertifiedBlock> {
+        let mut blocks = Vec::new();
+        self.retry_until(|network| {
+            let query = Query::Blocks { first_height: blocks.len() as u64 + 1 };
+            if let ReadResult::Blocks(next_blocks) = network.read(index, 0, 500, &query) {
+                blocks.extend(next_blocks);
+            }
+            (blocks.len() as u64 >= last_height).then_some(())
+        });
+        blocks.truncate(last_height as usize);
+        blocks.iter().for_each(|block| block.verify(&self.genesis, &mut rand::rng()).unwrap());
+        blocks
+    }
+
+    /// Waits until every running node has applied every top-up. Then checks that all of them serve the same gapless
+    /// certified history, with one record for each top-up, and returns its headers.
+    pub fn check_convergence(&mut self) -> Vec<Header> {
+        let running_nodes = self.list_running_nodes();
+        let expected_balance = self.top_up_count;
+        for &index in &running_nodes {
+            let balance = self.retry_until(|network| {
+                network.read_balance(index).filter(|&balance| balance >= expected_balance)
+            });
+            assert_eq!(balance, expected_balance);
+        }
+        let last_height = self.get_height(running_nodes[0]);
+        let mut histories = running_nodes.iter().map(|&index| {
+            let blocks = self.read_blocks(index, last_height);
+            assert_eq!(blocks.iter().map(|block| block.records.len() as u64).sum::<u64>(), expected_balance);
+            blocks.iter().map(|block| block.certificate.header).collect::<Vec<_>>()
+        });
+        let headers = histories.next().unwrap();
+        histories.for_each(|other_headers| assert_eq!(other_headers, headers));
+        for pair in headers.windows(2) {
+            assert_eq!(pair[1].parent, pair[0].compute_digest(self.genesis.get_network_id()));
+        }
+        headers
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.stop_nodes(ALL_NODES);
+    }
+}
