@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use vireo_market::{Date, Instrument, MemberRole};
+use vireo_market::{Date, DecimalError, Instrument, MAX_AMOUNT, MemberRole, compute_principal};
 
 use crate::{
     InputError, Order, OrderLine,
@@ -194,15 +194,28 @@ impl OrderLoader<'_> {
                 format_args!("order {:?} has no such line in {ORDERS_FILE}", order.id),
             )
         })?;
-        let instrument: &Instrument = &self.reference_data.instruments[line.instrument_index as usize];
+        let instrument = &self.reference_data.instruments[line.instrument_index as usize];
         let dealer_index = self.reference_data.resolve_member(row, DEALER_ID, MemberRole::Dealer)?;
         let price = row.parse_number(PRICE, |text| instrument.parse_price(text))?;
-        instrument.compute_cash(line.quantity, price, self.settlement_date).map_err(|error| {
+        check_cash_limit(instrument, line.quantity, price, self.settlement_date).map_err(|error| {
             row.create_value_error(PRICE, format_args!("cannot compute the cash amount: {error}"))
         })?;
         let delay_ms = row.parse_integer(DELAY_MS, 0..=MAX_TIME_MS)? as u32;
         Ok((line_index, LineQuote { dealer_index, delay_ms, price }))
     }
+}
+
+fn check_cash_limit(
+    instrument: &Instrument,
+    quantity: u64,
+    price: u64,
+    date: Date,
+) -> Result<(), DecimalError> {
+    // Accrued interest is less than twice the quantity, so only huge trades need the coupon schedule.
+    if compute_principal(quantity, price)?.saturating_add(2 * quantity) > MAX_AMOUNT {
+        instrument.compute_cash(quantity, price, date)?;
+    }
+    Ok(())
 }
 
 fn parse_line_index(row: &Row<'_>) -> Result<usize, InputError> {

@@ -184,6 +184,13 @@ fn locate_every_error() {
 }
 
 #[test]
+fn refuse_a_quote_whose_accrued_interest_takes_its_cash_past_the_limit() {
+    assert!(load_edited("orders.csv", "1000000.00", "91000000000000000").is_ok());
+    let error = load_edited("orders.csv", "1000000.00", "92200000000000000").unwrap_err();
+    assert!(error.to_string().contains("quotes.csv, line 2, column 4 (price): "), "{error}");
+}
+
+#[test]
 fn name_a_missing_column_or_file() {
     let error = load_edited("orders.csv", "limit_price", "limit").unwrap_err();
     assert!(error.to_string().contains("orders.csv, line 1, column limit_price: "), "{error}");

@@ -154,6 +154,14 @@ impl Table {
     }
 }
 
+/// Removes surrounding whitespace. Most cells have none, and are recognized without decoding a character.
+fn trim_cell(cell: &str) -> &str {
+    match (cell.as_bytes().first(), cell.as_bytes().last()) {
+        (Some(first), Some(last)) if first.is_ascii_graphic() && last.is_ascii_graphic() => cell,
+        _ => cell.trim(),
+    }
+}
+
 /// The non-empty records of a text, from a byte offset.
 struct Records<'a> {
     text: &'a str,
@@ -187,7 +195,7 @@ impl<'a> Records<'a> {
             if !has_record.expect("a flexible reader cannot fail on UTF-8 in memory") {
                 return None;
             }
-            if self.record.iter().any(|cell| !cell.trim().is_empty()) {
+            if self.record.iter().any(|cell| !trim_cell(cell).is_empty()) {
                 return Some((RowPosition(offset), &self.record));
             }
         }

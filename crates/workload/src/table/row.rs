@@ -10,6 +10,7 @@ use super::{
     Column, ColumnKind, Table,
     date::parse_date,
     number::{DecimalMark, normalize_number},
+    trim_cell,
 };
 use crate::{InputError, error::quote_text};
 
@@ -64,11 +65,8 @@ impl<'a> Row<'a> {
 
     /// Returns the cell without surrounding whitespace. It is empty if the table or the row lacks the column.
     pub fn get_cell(&self, column: Column) -> &'a str {
-        self.table
-            .header
-            .find_field_index(column)
-            .and_then(|index| self.record.get(index))
-            .map_or("", str::trim)
+        let field_index = self.table.header.find_field_index(column);
+        field_index.and_then(|index| self.record.get(index)).map_or("", trim_cell)
     }
 
     pub fn create_error(&self, column: Column, message: impl Display) -> InputError {
