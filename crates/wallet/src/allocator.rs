@@ -1,0 +1,227 @@
+//! Reserves an account's notes for concurrent orders, quotes and payments.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vireo_protocol::{AssetId, limits::MAX_INPUT_NOTES};
+
+use crate::{
+    GroupId, NoteChange,
+    pool::{HELD_WEIGHT, NotePool, PoolOutcome, SPENDING_WEIGHT, Waiter},
+};
+
+/// A request that needs more inputs of one asset waits for a merge, which only the ledger has to verify.
+const MAX_INPUTS_PER_ASSET: usize = 64;
+
+/// What a request needs of one asset.
+#[derive(Clone, Copy)]
+pub struct Need {
+    pub asset: AssetId,
+    /// The request is insufficient if the account holds less.
+    pub minimum: u64,
+    /// The amount to reserve, or all that the account holds if that is less.
+    pub amount: u64,
+}
+
+impl Need {
+    pub fn new(asset: AssetId, amount: u64) -> Self {
+        Self { asset, minimum: amount, amount }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortfall {
+    /// The account holds too little.
+    Insufficient,
+    /// The account holds enough, but other holders are about to spend it.
+    Reserved,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub enum Allocation<H> {
+    /// `inputs` cover every need of `holder`, until [`Allocator::release`].
+    Granted { holder: H, inputs: Vec<GroupId> },
+    /// The request has ended, because the account holds less than one of its minimums.
+    Insufficient { holder: H },
+    /// The caller must pay `inputs` to the account itself as `amounts`, then call [`Allocator::finish_split`].
+    Split { asset: AssetId, inputs: Vec<GroupId>, amounts: Vec<u64> },
+}
+
+struct Reservation {
+    ticket: u64,
+    /// Each need with its inputs, which are empty while it waits.
+    parts: Vec<(Need, Vec<GroupId>)>,
+    has_won: bool,
+}
+
+impl Reservation {
+    fn list_inputs(&self) -> Vec<GroupId> {
+        self.parts.iter().flat_map(|(_, inputs)| inputs).copied().collect()
+    }
+}
+
+fn get_max_input_count(asset_count: usize) -> usize {
+    (MAX_INPUT_NOTES / asset_count.max(1)).clamp(2, MAX_INPUTS_PER_ASSET)
+}
+
+/// `H` names a holder, which has at most one request or reservation at a time.
+pub struct Allocator<H> {
+    pools: BTreeMap<AssetId, NotePool<H>>,
+    reservations: BTreeMap<H, Reservation>,
+    next_ticket: u64,
+    /// The pools whose waiters may be servable, each with the time at which to try.
+    due_pools: BTreeSet<(u64, AssetId)>,
+}
+
+impl<H> Default for Allocator<H> {
+    fn default() -> Self {
+        Self { pools: BTreeMap::new(), reservations: BTreeMap::new(), next_ticket: 0, due_pools: BTreeSet::new() }
+    }
+}
+
+impl<H: Copy + Ord> Allocator<H> {
+    pub fn apply_change(&mut self, change: NoteChange) {
+        match change {
+            NoteChange::Added { asset, group, amount } => self.update_pool(asset, |pool| pool.notes.insert(group, amount)),
+            NoteChange::Removed { asset, group } => self.update_pool(asset, |pool| pool.notes.remove(group)),
+        }
+    }
+
+    /// Returns each asset with its free amount, its reserved amount and its number of notes.
+    pub fn list_balances(&self) -> impl Iterator<Item = (AssetId, u128, u128, usize)> {
+        self.pools.iter().map(|(asset, NotePool { notes, .. })| {
+            (*asset, notes.get_free_total(), notes.get_total() - notes.get_free_total(), notes.get_count())
+        })
+    }
+
+    /// Returns the total of the account's notes of `asset`, free or reserved.
+    pub fn get_total(&self, asset: &AssetId) -> u128 {
+        self.pools.get(asset).map_or(0, |pool| pool.notes.get_total())
+    }
+
+    /// Queues a request, which [`Allocator::advance`] answers, in place of any reservation of `holder`.
+    ///
+    /// `needs` must be non-empty, with distinct assets.
+    pub fn request(&mut self, now_ms: u64, holder: H, needs: &[Need]) -> Result<(), Shortfall> {
+        self.release(holder);
+        // An authorization needs an input of each asset that it delivers, even for an amount of zero.
+        let needs = needs.iter().map(|need| {
+            let minimum = need.minimum.max(1);
+            Need { minimum, amount: need.amount.max(minimum), ..*need }
+        });
+        if needs.clone().any(|need| self.get_total(&need.asset) < need.minimum.into()) {
+            return Err(Shortfall::Insufficient);
+        }
+        let (ticket, asset_count) = (self.next_ticket, needs.len());
+        self.next_ticket += 1;
+        for Need { asset, minimum, amount } in needs.clone() {
+            let (max_input_count, may_overtake) = (get_max_input_count(asset_count), asset_count == 1);
+            let waiter = Waiter { holder, minimum, amount, max_input_count, may_overtake, since_ms: now_ms };
+            self.update_pool(asset, |pool| pool.add_waiter(ticket, waiter));
+        }
+        let parts = needs.map(|need| (need, Vec::new())).collect();
+        self.reservations.insert(holder, Reservation { ticket, parts, has_won: false });
+        Ok(())
+    }
+
+    /// Ends the wait of `holder` by granting it notes that others may hold too.
+    ///
+    /// The ledger spends a note once, so if two of its holders both win, it refuses one and that order is retried.
+    pub fn share_notes(&mut self, holder: H) -> Result<Vec<GroupId>, Shortfall> {
+        let reservation = self.reservations.get_mut(&holder).ok_or(Shortfall::Insufficient)?;
+        let (ticket, max_input_count) = (reservation.ticket, MAX_INPUT_NOTES / reservation.parts.len().max(1));
+        let mut result = Ok(());
+        for (need, inputs) in reservation.parts.iter_mut().filter(|(_, inputs)| inputs.is_empty()) {
+            let pool = self.pools.entry(need.asset).or_default();
+            pool.remove_waiter(ticket);
+            self.due_pools.insert((0, need.asset));
+            let amount = pool.cap_amount(need.amount);
+            if amount < need.minimum {
+                result = Err(Shortfall::Insufficient);
+                break;
+            }
+            let is_affordable = pool.won_total + u128::from(amount) <= pool.notes.get_total();
+            match is_affordable.then(|| pool.notes.hold_shared(amount, max_input_count)).flatten() {
+                Some(groups) => *inputs = groups,
+                None => result = Err(Shortfall::Reserved),
+            }
+        }
+        let inputs = result.map(|()| reservation.list_inputs());
+        if inputs.is_err() {
+            self.release(holder);
+        }
+        inputs
+    }
+
+    /// Records that `holder` is about to spend its notes, so that others avoid sharing them.
+    pub fn record_win(&mut self, holder: H) {
+        let Some(reservation) = self.reservations.get_mut(&holder).filter(|reservation| !reservation.has_won)
+        else {
+            return;
+        };
+        reservation.has_won = true;
+        for (need, inputs) in &reservation.parts {
+            let pool = self.pools.entry(need.asset).or_default();
+            pool.won_total += u128::from(need.amount);
+            pool.notes.hold(inputs, SPENDING_WEIGHT);
+        }
+    }
+
+    /// Ends the request or the reservation of `holder`, if it has one.
+    pub fn release(&mut self, holder: H) {
+        let Some(Reservation { ticket, parts, has_won }) = self.reservations.remove(&holder) else { return };
+        for (need, inputs) in parts {
+            self.update_pool(need.asset, |pool| {
+                pool.remove_waiter(ticket);
+                pool.notes.release(&inputs, HELD_WEIGHT + if has_won { SPENDING_WEIGHT } else { 0 });
+                pool.won_total -= if has_won { need.amount.into() } else { 0 };
+            });
+        }
+    }
+
+    /// Ends the split of `asset`, whether the ledger has applied it or not.
+    pub fn finish_split(&mut self, asset: AssetId) {
+        self.update_pool(asset, NotePool::finish_split);
+    }
+
+    /// Serves the requests that the changes since the last call allow.
+    pub fn advance(&mut self, now_ms: u64) -> Vec<Allocation<H>> {
+        let (mut allocations, mut outcomes) = (Vec::new(), Vec::new());
+        while let Some(&(_, asset)) = self.due_pools.first().filter(|(due_ms, _)| *due_ms <= now_ms) {
+            self.due_pools.pop_first();
+            let due_ms = self.pools.entry(asset).or_default().serve_waiters(now_ms, &mut outcomes);
+            self.due_pools.extend(due_ms.map(|due_ms| (due_ms, asset)));
+            for outcome in outcomes.drain(..) {
+                allocations.extend(self.apply_outcome(asset, outcome));
+            }
+        }
+        allocations
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.due_pools.first().map(|(due_ms, _)| *due_ms)
+    }
+
+    fn update_pool(&mut self, asset: AssetId, update: impl FnOnce(&mut NotePool<H>)) {
+        let pool = self.pools.entry(asset).or_default();
+        update(pool);
+        if pool.has_waiters() {
+            self.due_pools.insert((0, asset));
+        }
+    }
+
+    fn apply_outcome(&mut self, asset: AssetId, outcome: PoolOutcome<H>) -> Option<Allocation<H>> {
+        match outcome {
+            PoolOutcome::Granted(holder, groups) => {
+                let reservation = self.reservations.get_mut(&holder)?;
+                reservation.parts.iter_mut().find(|(need, _)| need.asset == asset)?.1 = groups;
+                let is_complete = reservation.parts.iter().all(|(_, inputs)| !inputs.is_empty());
+                is_complete.then(|| Allocation::Granted { holder, inputs: reservation.list_inputs() })
+            }
+            PoolOutcome::Insufficient(holder) => {
+                self.release(holder);
+                Some(Allocation::Insufficient { holder })
+            }
+            PoolOutcome::Split { inputs, amounts } => Some(Allocation::Split { asset, inputs, amounts }),
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The amounts of a pool's notes, indexed for best-fit selection.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use crate::GroupId;
+
+/// The contention that a holder adds to a note that it may yet release.
+pub(crate) const HELD_WEIGHT: u32 = 1;
+/// The contention that a holder adds to a note that it is about to spend.
+pub(crate) const SPENDING_WEIGHT: u32 = 4;
+
+#[derive(Clone, Copy)]
+struct Slot {
+    amount: u64,
+    /// The total weight of the note's holders. A free note has none.
+    contention: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct NoteSet {
+    slots: BTreeMap<GroupId, Slot>,
+    free_notes: BTreeSet<(u64, GroupId)>,
+    total: u128,
+    free_total: u128,
+}
+
+impl NoteSet {
+    pub fn get_total(&self) -> u128 {
+        self.total
+    }
+
+    pub fn get_free_total(&self) -> u128 {
+        self.free_total
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn get_free_count(&self) -> usize {
+        self.free_notes.len()
+    }
+
+    pub fn get_held_count(&self) -> usize {
+        self.slots.len() - self.free_notes.len()
+    }
+
+    /// Returns the amount of the free note, if there is exactly one.
+    pub fn get_only_free_amount(&self) -> Option<u64> {
+        self.free_notes.first().filter(|_| self.free_notes.len() == 1).map(|(amount, _)| *amount)
+    }
+
+    /// Returns the amounts and ids of the free notes, largest first.
+    pub fn list_free_notes(&self) -> impl Iterator<Item = (u64, GroupId)> {
+        self.free_notes.iter().rev().copied()
+    }
+
+    pub fn sum_amounts(&self, groups: &[GroupId]) -> u128 {
+        groups.iter().filter_map(|group| self.slots.get(group)).map(|slot| u128::from(slot.amount)).sum()
+    }
+
+    pub fn insert(&mut self, group: GroupId, amount: u64) {
+        self.slots.insert(group, Slot { amount, contention: 0 });
+        self.free_notes.insert((amount, group));
+        self.total += u128::from(amount);
+        self.free_total += u128::from(amount);
+    }
+
+    pub fn remove(&mut self, group: GroupId) {
+        self.hold(&[group], HELD_WEIGHT);
+        self.total -= self.slots.remove(&group).map_or(0, |slot| slot.amount.into());
+    }
+
+    /// Adds `weight` to the contention of each of `groups` that is unspent.
+    pub fn hold(&mut self, groups: &[GroupId], weight: u32) {
+        for &group in groups {
+            let Some(slot) = self.slots.get_mut(&group) else { continue };
+            if slot.contention == 0 {
+                self.free_notes.remove(&(slot.amount, group));
+                self.free_total -= u128::from(slot.amount);
+            }
+            slot.contention += weight;
+        }
+    }
+
+    /// Reverses [`NoteSet::hold`].
+    pub fn release(&mut self, groups: &[GroupId], weight: u32) {
+        for &group in groups {
+            let Some(slot) = self.slots.get_mut(&group) else { continue };
+            slot.contention -= weight;
+            if slot.contention == 0 {
+                self.free_notes.insert((slot.amount, group));
+                self.free_total += u128::from(slot.amount);
+            }
+        }
+    }
+
+    /// Holds the fewest free notes that cover `amount`: the largest ones, then the smallest that covers the rest.
+    pub fn hold_best_fit(&mut self, amount: u64, max_input_count: usize) -> Option<Vec<GroupId>> {
+        if self.free_total < amount.into() {
+            return None;
+        }
+        let (mut inputs, mut remaining_amount) = (Vec::new(), amount);
+        for (note_amount, group) in self.free_notes.iter().rev().take(max_input_count) {
+            if *note_amount >= remaining_amount {
+                // The notes taken so far sort after this one, so the best fit is none of them.
+                inputs.extend(self.free_notes.range((remaining_amount, 0)..).next().map(|(_, group)| *group));
+                self.hold(&inputs, HELD_WEIGHT);
+                return Some(inputs);
+            }
+            inputs.push(*group);
+            remaining_amount -= note_amount;
+        }
+        None
+    }
+
+    /// Holds the smallest free note and appends it to `inputs`, if it is at most `max_amount` and the total of
+    /// `inputs` stays below 2^64.
+    pub fn hold_smallest(&mut self, max_amount: u64, inputs: &mut Vec<GroupId>) {
+        if let Some(&(amount, group)) = self.free_notes.first()
+            && amount <= max_amount
+            && self.sum_amounts(inputs) + u128::from(amount) <= u64::MAX.into()
+        {
+            self.hold(&[group], HELD_WEIGHT);
+            inputs.push(group);
+        }
+    }
+
+    /// Holds notes that cover `amount` although others may hold them too, preferring the least contended.
+    pub fn hold_shared(&mut self, amount: u64, max_input_count: usize) -> Option<Vec<GroupId>> {
+        if let Some(inputs) = self.hold_best_fit(amount, max_input_count) {
+            return Some(inputs);
+        }
+        let sufficient_notes = self.slots.iter().filter(|(_, slot)| slot.amount >= amount);
+        let inputs = match sufficient_notes.min_by_key(|(_, slot)| (slot.contention, slot.amount)) {
+            Some((group, _)) => vec![*group],
+            None => {
+                let mut notes: Vec<_> = self.slots.iter().map(|(group, slot)| (slot.amount, *group)).collect();
+                notes.sort_unstable_by_key(|note| Reverse(*note));
+                let mut total = 0;
+                let last_index = notes.iter().take(max_input_count).position(|(note_amount, _)| {
+                    total += u128::from(*note_amount);
+                    total >= amount.into()
+                })?;
+                notes[..=last_index].iter().map(|(_, group)| *group).collect()
+            }
+        };
+        self.hold(&inputs, HELD_WEIGHT);
+        Some(inputs)
+    }
+}

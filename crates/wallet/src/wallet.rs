@@ -1,0 +1,273 @@
+//! The unspent notes and the escrows of one account.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Opening, PublicKey, impl_redacted_debug};
+use vireo_protocol::{
+    AssetId, Event, InputNote, Note, Nullifier, PaymentEffects, TradeEffects, list_input_nullifiers,
+    list_leg_notes,
+};
+use vireo_prover::Funding;
+
+use crate::{OpenedEvent, opening::find_party};
+
+/// Identifies a group of notes within one wallet.
+pub type GroupId = u64;
+
+/// Notes of one asset that can only be spent together, because only their total's opening is known.
+///
+/// A group has one note, except after a false claim with an invalid memo: its change and its refund then form a
+/// group that opens as the claim's inputs did.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct NoteGroup {
+    notes: Vec<InputNote>,
+    total: Opening,
+}
+
+impl NoteGroup {
+    fn new(note: Note, opening: Opening) -> Self {
+        Self { notes: vec![note.body], total: opening }
+    }
+
+    fn get_asset(&self) -> AssetId {
+        self.notes[0].asset
+    }
+
+    fn get_amount(&self) -> u64 {
+        self.total.get_amount().unwrap_or(0)
+    }
+}
+
+/// The notes that one outcome of a claim gives the account.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Outcome {
+    groups: Vec<NoteGroup>,
+    unreadable_note_count: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Escrow {
+    settlement: Outcome,
+    rejection: Outcome,
+}
+
+/// What pending claims hold of one asset.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct EscrowTotals {
+    /// What the account receives if they all settle.
+    pub incoming: u128,
+    /// What the account gets back if they are all rejected.
+    pub outgoing: u128,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum NoteChange {
+    Added { asset: AssetId, group: GroupId, amount: u64 },
+    Removed { asset: AssetId, group: GroupId },
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wallet {
+    account: PublicKey,
+    event_count: u64,
+    next_group_id: GroupId,
+    groups: BTreeMap<GroupId, NoteGroup>,
+    group_ids: BTreeMap<Nullifier, GroupId>,
+    escrows: BTreeMap<Nullifier, Escrow>,
+    unreadable_note_count: u64,
+}
+
+impl_redacted_debug!(EscrowTotals);
+impl_redacted_debug!(NoteChange);
+impl_redacted_debug!(Wallet);
+
+impl Wallet {
+    pub fn new(account: PublicKey) -> Self {
+        Self {
+            account,
+            event_count: 0,
+            next_group_id: 0,
+            groups: BTreeMap::new(),
+            group_ids: BTreeMap::new(),
+            escrows: BTreeMap::new(),
+            unreadable_note_count: 0,
+        }
+    }
+
+    /// Returns the number of applied events, which is the sequence of the next one in the account's stream.
+    pub fn get_event_count(&self) -> u64 {
+        self.event_count
+    }
+
+    /// Returns the number of notes that the account has received without a valid opening.
+    pub fn get_unreadable_note_count(&self) -> u64 {
+        self.unreadable_note_count
+    }
+
+    /// Returns the changes that turn an empty wallet's notes into this one's.
+    pub fn list_notes(&self) -> impl Iterator<Item = NoteChange> {
+        self.groups.iter().map(|(&group, notes)| NoteChange::Added {
+            asset: notes.get_asset(),
+            group,
+            amount: notes.get_amount(),
+        })
+    }
+
+    /// Returns the spendable total of each asset.
+    pub fn sum_notes(&self) -> BTreeMap<AssetId, u128> {
+        let mut totals = BTreeMap::new();
+        for group in self.groups.values() {
+            *totals.entry(group.get_asset()).or_default() += u128::from(group.get_amount());
+        }
+        totals
+    }
+
+    pub fn sum_escrows(&self) -> BTreeMap<AssetId, EscrowTotals> {
+        let mut totals = BTreeMap::<_, EscrowTotals>::new();
+        for escrow in self.escrows.values() {
+            for group in &escrow.settlement.groups {
+                totals.entry(group.get_asset()).or_default().incoming += u128::from(group.get_amount());
+            }
+            for group in &escrow.rejection.groups {
+                totals.entry(group.get_asset()).or_default().outgoing += u128::from(group.get_amount());
+            }
+        }
+        totals
+    }
+
+    /// Returns the inputs that spend `groups`, or `None` if one of them is already spent.
+    pub fn create_funding(&self, groups: &[GroupId]) -> Option<Funding> {
+        let mut funding = Funding::default();
+        for group in groups {
+            let group = self.groups.get(group)?;
+            funding.add_notes(&group.notes, group.total);
+        }
+        Some(funding)
+    }
+
+    /// Applies the next event of the account's stream, which was opened with the account's keys.
+    pub fn apply_event(&mut self, opened: &OpenedEvent) -> Vec<NoteChange> {
+        self.event_count += 1;
+        let mut changes = Vec::new();
+        let outcome = match opened.event {
+            Event::TradeSettled(effects) => {
+                self.apply_trade(effects, opened, &mut changes).map(|escrow| escrow.settlement)
+            }
+            Event::ClaimAccepted { effects, .. } => {
+                let escrow = self.apply_trade(effects, opened, &mut changes);
+                self.escrows.extend(escrow.map(|escrow| (effects.reference.nullifier, escrow)));
+                None
+            }
+            Event::ClaimSettled { reference, .. } => {
+                self.escrows.remove(&reference.nullifier).map(|escrow| escrow.settlement)
+            }
+            Event::ClaimRejected { reference, .. } => {
+                self.escrows.remove(&reference.nullifier).map(|escrow| escrow.rejection)
+            }
+            Event::PaymentApplied(effects) => Some(self.apply_payment(effects, opened, &mut changes)),
+            _ => None,
+        };
+        if let Some(outcome) = outcome {
+            self.unreadable_note_count += outcome.unreadable_note_count;
+            outcome.groups.into_iter().for_each(|group| self.add_group(group, &mut changes));
+        }
+        changes
+    }
+
+    fn add_group(&mut self, notes: NoteGroup, changes: &mut Vec<NoteChange>) {
+        let group = self.next_group_id;
+        self.next_group_id += 1;
+        changes.push(NoteChange::Added { asset: notes.get_asset(), group, amount: notes.get_amount() });
+        self.group_ids.extend(list_input_nullifiers(self.account, &notes.notes).map(|note| (note, group)));
+        self.groups.insert(group, notes);
+    }
+
+    /// Removes `spent_notes`, and returns their total for each asset unless they are not whole known groups.
+    fn spend_notes(
+        &mut self,
+        spent_notes: &[Nullifier],
+        changes: &mut Vec<NoteChange>,
+    ) -> Option<BTreeMap<AssetId, Opening>> {
+        let (mut totals, mut removed_count, mut known_count) = (BTreeMap::new(), 0, 0);
+        let group_ids: Vec<_> = spent_notes.iter().filter_map(|note| self.group_ids.remove(note)).collect();
+        for group in group_ids {
+            known_count += 1;
+            let Some(notes) = self.groups.remove(&group) else { continue };
+            if notes.notes.len() > 1 {
+                list_input_nullifiers(self.account, &notes.notes).for_each(|note| _ = self.group_ids.remove(&note));
+            }
+            removed_count += notes.notes.len();
+            *totals.entry(notes.get_asset()).or_default() += notes.total;
+            changes.push(NoteChange::Removed { asset: notes.get_asset(), group });
+        }
+        self.unreadable_note_count += (removed_count - known_count) as u64;
+        (removed_count == known_count && known_count == spent_notes.len()).then_some(totals)
+    }
+
+    /// Spends the inputs and adds the change, and returns what the legs become.
+    fn apply_trade(
+        &mut self,
+        effects: &TradeEffects,
+        opened: &OpenedEvent,
+        changes: &mut Vec<NoteChange>,
+    ) -> Option<Escrow> {
+        let party = find_party(&effects.reference, self.account)?;
+        let funding = self.spend_notes(&effects.get_party(party).spent_notes, changes).unwrap_or_default();
+        let list_legs = |payer| list_leg_notes(&effects.reference, &effects.lines, payer, party);
+        let [Some(openings)] = &opened.memos[..] else {
+            let refunds: Vec<_> = list_legs(party).map(|note| note.body).collect();
+            let note_count = (refunds.len() + effects.get_party(party).change.len()) as u64;
+            let create_group = |change: Note| {
+                let asset_refunds = refunds.iter().filter(|refund| refund.asset == change.body.asset);
+                let total = funding.get(&change.body.asset).filter(|total| total.get_amount().is_some())?;
+                Some(NoteGroup { notes: asset_refunds.copied().chain([change.body]).collect(), total: *total })
+            };
+            let groups: Vec<_> = effects.list_change_notes(party).filter_map(create_group).collect();
+            let grouped_count: u64 = groups.iter().map(|group| group.notes.len() as u64).sum();
+            return Some(Escrow {
+                settlement: Outcome { groups: Vec::new(), unreadable_note_count: note_count },
+                rejection: Outcome { groups, unreadable_note_count: note_count.saturating_sub(grouped_count) },
+            });
+        };
+        let open_legs = |payer| {
+            let lines = effects.lines.iter().zip(openings.chunks_exact(2));
+            let leg_openings = lines.map(|(line, pair)| line.assets.select_leg(payer, pair[0].1, pair[1].1).1);
+            let groups = list_legs(payer).zip(leg_openings).map(|(note, opening)| NoteGroup::new(note, opening));
+            Outcome { groups: groups.collect(), unreadable_note_count: 0 }
+        };
+        let escrow = Escrow { settlement: open_legs(party.get_counterparty()), rejection: open_legs(party) };
+        for change in effects.list_change_notes(party) {
+            let legs = escrow.rejection.groups.iter().filter(|leg| leg.get_asset() == change.body.asset);
+            match funding.get(&change.body.asset) {
+                Some(&total) => {
+                    self.add_group(NoteGroup::new(change, total - legs.map(|leg| leg.total).sum()), changes);
+                }
+                None => self.unreadable_note_count += 1,
+            }
+        }
+        Some(escrow)
+    }
+
+    fn apply_payment(
+        &mut self,
+        effects: &PaymentEffects,
+        opened: &OpenedEvent,
+        changes: &mut Vec<NoteChange>,
+    ) -> Outcome {
+        if effects.sender == self.account {
+            self.spend_notes(&effects.spent_notes, changes);
+        }
+        let mut outcome = Outcome::default();
+        let own_payouts = effects.list_payout_notes().filter(|(payout, _)| payout.owner == self.account);
+        for ((_, notes), memo) in own_payouts.zip(&opened.memos) {
+            match memo {
+                Some(openings) => outcome.groups.extend(
+                    notes.into_iter().zip(openings).map(|(note, (_, opening))| NoteGroup::new(note, *opening)),
+                ),
+                None => outcome.unreadable_note_count += notes.len() as u64,
+            }
+        }
+        outcome
+    }
+}
