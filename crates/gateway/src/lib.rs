@@ -1,3 +1,24 @@
-//! A member's own process: orders, quotes, claim watcher and APIs.
+//! A member's own process: keys, wallets, orders, quotes, the claim watcher and the member API.
+//!
+//! [`GatewayCore`] routes each input to one component, and the components share a `Context`. The ledger is the
+//! only authority on outcomes: what a venue reports steers retries and provisional statuses, and nothing else.
 
+mod accounts;
 pub mod api;
+mod context;
+mod dealers;
+mod event_buffer;
+mod finished;
+mod gateway;
+mod node;
+mod orders;
+mod payments;
+mod reads;
+mod storage;
+mod trades;
+mod venues;
+mod watcher;
+
+pub use context::Completion;
+pub use gateway::GatewayCore;
+pub use node::run_gateway_node;

@@ -74,14 +74,21 @@ pub struct Allocator<H> {
 
 impl<H> Default for Allocator<H> {
     fn default() -> Self {
-        Self { pools: BTreeMap::new(), reservations: BTreeMap::new(), next_ticket: 0, due_pools: BTreeSet::new() }
+        Self {
+            pools: BTreeMap::new(),
+            reservations: BTreeMap::new(),
+            next_ticket: 0,
+            due_pools: BTreeSet::new(),
+        }
     }
 }
 
 impl<H: Copy + Ord> Allocator<H> {
     pub fn apply_change(&mut self, change: NoteChange) {
         match change {
-            NoteChange::Added { asset, group, amount } => self.update_pool(asset, |pool| pool.notes.insert(group, amount)),
+            NoteChange::Added { asset, group, amount } => {
+                self.update_pool(asset, |pool| pool.notes.insert(group, amount))
+            }
             NoteChange::Removed { asset, group } => self.update_pool(asset, |pool| pool.notes.remove(group)),
         }
     }
@@ -128,7 +135,8 @@ impl<H: Copy + Ord> Allocator<H> {
     /// The ledger spends a note once, so if two of its holders both win, it refuses one and that order is retried.
     pub fn share_notes(&mut self, holder: H) -> Result<Vec<GroupId>, Shortfall> {
         let reservation = self.reservations.get_mut(&holder).ok_or(Shortfall::Insufficient)?;
-        let (ticket, max_input_count) = (reservation.ticket, MAX_INPUT_NOTES / reservation.parts.len().max(1));
+        let (ticket, max_input_count) =
+            (reservation.ticket, MAX_INPUT_NOTES / reservation.parts.len().max(1));
         let mut result = Ok(());
         for (need, inputs) in reservation.parts.iter_mut().filter(|(_, inputs)| inputs.is_empty()) {
             let pool = self.pools.entry(need.asset).or_default();

@@ -195,7 +195,8 @@ impl Wallet {
             known_count += 1;
             let Some(notes) = self.groups.remove(&group) else { continue };
             if notes.notes.len() > 1 {
-                list_input_nullifiers(self.account, &notes.notes).for_each(|note| _ = self.group_ids.remove(&note));
+                list_input_nullifiers(self.account, &notes.notes)
+                    .for_each(|note| _ = self.group_ids.remove(&note));
             }
             removed_count += notes.notes.len();
             *totals.entry(notes.get_asset()).or_default() += notes.total;
@@ -221,19 +222,27 @@ impl Wallet {
             let create_group = |change: Note| {
                 let asset_refunds = refunds.iter().filter(|refund| refund.asset == change.body.asset);
                 let total = funding.get(&change.body.asset).filter(|total| total.get_amount().is_some())?;
-                Some(NoteGroup { notes: asset_refunds.copied().chain([change.body]).collect(), total: *total })
+                Some(NoteGroup {
+                    notes: asset_refunds.copied().chain([change.body]).collect(),
+                    total: *total,
+                })
             };
             let groups: Vec<_> = effects.list_change_notes(party).filter_map(create_group).collect();
             let grouped_count: u64 = groups.iter().map(|group| group.notes.len() as u64).sum();
             return Some(Escrow {
                 settlement: Outcome { groups: Vec::new(), unreadable_note_count: note_count },
-                rejection: Outcome { groups, unreadable_note_count: note_count.saturating_sub(grouped_count) },
+                rejection: Outcome {
+                    groups,
+                    unreadable_note_count: note_count.saturating_sub(grouped_count),
+                },
             });
         };
         let open_legs = |payer| {
             let lines = effects.lines.iter().zip(openings.chunks_exact(2));
-            let leg_openings = lines.map(|(line, pair)| line.assets.select_leg(payer, pair[0].1, pair[1].1).1);
-            let groups = list_legs(payer).zip(leg_openings).map(|(note, opening)| NoteGroup::new(note, opening));
+            let leg_openings =
+                lines.map(|(line, pair)| line.assets.select_leg(payer, pair[0].1, pair[1].1).1);
+            let groups =
+                list_legs(payer).zip(leg_openings).map(|(note, opening)| NoteGroup::new(note, opening));
             Outcome { groups: groups.collect(), unreadable_note_count: 0 }
         };
         let escrow = Escrow { settlement: open_legs(party.get_counterparty()), rejection: open_legs(party) };
@@ -263,7 +272,10 @@ impl Wallet {
         for ((_, notes), memo) in own_payouts.zip(&opened.memos) {
             match memo {
                 Some(openings) => outcome.groups.extend(
-                    notes.into_iter().zip(openings).map(|(note, (_, opening))| NoteGroup::new(note, *opening)),
+                    notes
+                        .into_iter()
+                        .zip(openings)
+                        .map(|(note, (_, opening))| NoteGroup::new(note, *opening)),
                 ),
                 None => outcome.unreadable_note_count += notes.len() as u64,
             }

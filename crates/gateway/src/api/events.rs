@@ -81,7 +81,6 @@ pub struct EventBatch {
 }
 
 impl EventBatch {
-    #[allow(dead_code)]
     pub(crate) fn new(next_cursor: EventCursor, is_reset: bool) -> Self {
         Self { next_cursor, is_reset, certificates: BTreeMap::new(), events: Vec::new() }
     }
@@ -90,7 +89,6 @@ impl EventBatch {
         self.events.is_empty()
     }
 
-    #[allow(dead_code)]
     pub(crate) fn push_event(&mut self, event: &MemberEvent, poll: &EventPoll) {
         let record = event.receipt.as_ref().filter(|_| poll.with_receipts).map(|receipt| {
             let height = receipt.get_header().height;

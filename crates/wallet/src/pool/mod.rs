@@ -71,8 +71,11 @@ impl<H> Default for NotePool<H> {
 impl<H: Copy> NotePool<H> {
     pub fn add_waiter(&mut self, ticket: u64, waiter: Waiter<H>) {
         let amount = self.cap_amount(waiter.amount);
-        self.mean_amount =
-            if self.mean_amount == 0 { amount } else { self.mean_amount - self.mean_amount / 32 + amount / 32 };
+        self.mean_amount = if self.mean_amount == 0 {
+            amount
+        } else {
+            self.mean_amount - self.mean_amount / 32 + amount / 32
+        };
         self.waiters.insert(ticket, waiter);
     }
 
@@ -105,7 +108,8 @@ impl<H: Copy> NotePool<H> {
         self.grant_in_order(now_ms, outcomes);
         let half_life_count = (now_ms - self.peak_since_ms) / PEAK_HALF_LIFE_MS;
         self.peak_since_ms += half_life_count * PEAK_HALF_LIFE_MS;
-        self.peak_held_count = (self.peak_held_count >> half_life_count.min(31)).max(self.notes.get_held_count());
+        self.peak_held_count =
+            (self.peak_held_count >> half_life_count.min(31)).max(self.notes.get_held_count());
         self.split_for_demand(now_ms, outcomes);
         None
     }

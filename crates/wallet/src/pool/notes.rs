@@ -138,7 +138,8 @@ impl NoteSet {
         let inputs = match sufficient_notes.min_by_key(|(_, slot)| (slot.contention, slot.amount)) {
             Some((group, _)) => vec![*group],
             None => {
-                let mut notes: Vec<_> = self.slots.iter().map(|(group, slot)| (slot.amount, *group)).collect();
+                let mut notes: Vec<_> =
+                    self.slots.iter().map(|(group, slot)| (slot.amount, *group)).collect();
                 notes.sort_unstable_by_key(|note| Reverse(*note));
                 let mut total = 0;
                 let last_index = notes.iter().take(max_input_count).position(|(note_amount, _)| {

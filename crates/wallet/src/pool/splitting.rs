@@ -113,7 +113,10 @@ impl<H: Copy> NotePool<H> {
         let mut trial = Trial { grants: Vec::new(), unserved_amounts: Vec::new() };
         for (ticket, waiter) in waiters {
             let is_eligible = waiter.may_overtake || trial.unserved_amounts.is_empty();
-            match is_eligible.then(|| self.notes.hold_best_fit(waiter.amount, waiter.max_input_count)).flatten() {
+            match is_eligible
+                .then(|| self.notes.hold_best_fit(waiter.amount, waiter.max_input_count))
+                .flatten()
+            {
                 Some(groups) => trial.grants.push((*ticket, groups)),
                 None => trial.unserved_amounts.push(waiter.amount),
             }

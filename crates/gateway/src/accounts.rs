@@ -1,0 +1,174 @@
+//! The accounts that a gateway holds: one for each hosted member, and its own bond account.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    ops::{Index, IndexMut},
+};
+
+use anyhow::{Context, ensure};
+use vireo_crypto::{Digest, PublicKey, Secret};
+use vireo_market::{Market, MemberId};
+use vireo_protocol::Nullifier;
+use vireo_prover::{AccountKeys, Funding};
+use vireo_wallet::{Allocation, Allocator, GroupId, Wallet};
+
+use crate::{
+    api::{ApiError, ErrorCode, MEMBERS_FILE_VERSION, MembersFile},
+    trades::PendingTrade,
+};
+
+pub(crate) type AccountIndex = usize;
+
+/// The index of the gateway's own account, whose key is the node key.
+pub(crate) const BOND_ACCOUNT: AccountIndex = 0;
+
+/// What notes are reserved for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Holder {
+    Order(Nullifier),
+    /// By order digest.
+    Quote(Digest),
+    Payment(Nullifier),
+}
+
+pub(crate) struct Account {
+    /// `None` for the bond account.
+    pub member: Option<MemberId>,
+    pub keys: AccountKeys,
+    pub api_keys: Vec<PublicKey>,
+    pub wallet: Wallet,
+    pub pending_trades: BTreeMap<Nullifier, PendingTrade>,
+    allocator: Allocator<Holder>,
+}
+
+impl Account {
+    fn new(member: Option<MemberId>, seed: &Secret, api_keys: Vec<PublicKey>) -> Self {
+        let keys = AccountKeys::from_seed(seed);
+        let wallet = Wallet::new(keys.get_account());
+        Self {
+            member,
+            keys,
+            api_keys,
+            wallet,
+            pending_trades: BTreeMap::new(),
+            allocator: Allocator::default(),
+        }
+    }
+
+    pub fn get_allocator(&self) -> &Allocator<Holder> {
+        &self.allocator
+    }
+
+    /// Returns the inputs that spend `groups`, which the allocator has just selected.
+    pub fn create_funding(&self, groups: &[GroupId]) -> Funding {
+        self.wallet.create_funding(groups).expect("the allocator grants only unspent notes")
+    }
+}
+
+pub(crate) struct Accounts {
+    accounts: Vec<Account>,
+    indexes_by_key: HashMap<PublicKey, AccountIndex>,
+    indexes_by_member: HashMap<MemberId, AccountIndex>,
+    api_keys: HashSet<PublicKey>,
+    /// The accounts whose allocators have work, each with the time at which it is due.
+    due_allocators: BTreeSet<(u64, AccountIndex)>,
+}
+
+impl Accounts {
+    pub fn new(node_secret: &Secret, market: &Market, file: MembersFile) -> anyhow::Result<Self> {
+        ensure!(
+            file.version == MEMBERS_FILE_VERSION,
+            "members file version {} is not supported, expected {MEMBERS_FILE_VERSION}",
+            file.version
+        );
+        let api_keys = file.list_api_keys().collect();
+        let mut accounts = vec![Account::new(None, node_secret, file.operator_keys)];
+        let gateway = accounts[BOND_ACCOUNT].keys.get_account();
+        let mut indexes_by_member = HashMap::new();
+        for hosted in file.members {
+            let id = hosted.id;
+            let listed =
+                market.get_member(&id).with_context(|| format!("member {id} is not in the market file"))?;
+            let account = Account::new(Some(id.clone()), &hosted.seed, hosted.api_keys);
+            ensure!(
+                listed.address == account.keys.address,
+                "the seed of member {id} does not give its listed address"
+            );
+            ensure!(
+                listed.gateway == gateway,
+                "the market file lists member {id} at gateway {}",
+                listed.gateway
+            );
+            ensure!(listed.address.account != gateway, "member {id} has the gateway's node key");
+            ensure!(
+                indexes_by_member.insert(id.clone(), accounts.len()).is_none(),
+                "member {id} is hosted twice"
+            );
+            accounts.push(account);
+        }
+        let indexes_by_key = accounts.iter().map(|account| account.keys.get_account()).zip(0..).collect();
+        Ok(Self { accounts, indexes_by_key, indexes_by_member, api_keys, due_allocators: BTreeSet::new() })
+    }
+
+    pub fn iter(&self) -> std::slice::Iter<'_, Account> {
+        self.accounts.iter()
+    }
+
+    pub fn find_account(&self, key: &PublicKey) -> Option<AccountIndex> {
+        self.indexes_by_key.get(key).copied()
+    }
+
+    /// Returns the account of `member` if `caller` may act for it. The error does not tell whether it is hosted.
+    pub fn authorize_member(&self, caller: &PublicKey, member: &MemberId) -> Result<AccountIndex, ApiError> {
+        (self.indexes_by_member.get(member).copied())
+            .filter(|index| self.accounts[*index].api_keys.contains(caller))
+            .ok_or_else(|| {
+                ApiError::new(ErrorCode::Unauthorized, format!("key {caller} may not act for {member}"))
+            })
+    }
+
+    pub fn authorize_operator(&self, caller: &PublicKey) -> Result<(), ApiError> {
+        (self.accounts[BOND_ACCOUNT].api_keys.contains(caller).then_some(())).ok_or_else(|| {
+            ApiError::new(ErrorCode::Unauthorized, format!("key {caller} is not an operator key"))
+        })
+    }
+
+    pub fn authorize_reader(&self, caller: &PublicKey) -> Result<(), ApiError> {
+        (self.api_keys.contains(caller).then_some(()))
+            .ok_or_else(|| ApiError::new(ErrorCode::Unauthorized, format!("key {caller} is not an API key")))
+    }
+
+    /// Returns the allocator of an account for a change, which the next [`Accounts::poll_allocator`] follows up.
+    pub fn update_allocator(&mut self, index: AccountIndex) -> &mut Allocator<Holder> {
+        self.due_allocators.insert((0, index));
+        &mut self.accounts[index].allocator
+    }
+
+    /// Advances one allocator that is due, if there is one.
+    pub fn poll_allocator(&mut self, now_ms: u64) -> Option<(AccountIndex, Vec<Allocation<Holder>>)> {
+        let &(_, index) = self.due_allocators.first().filter(|(due_ms, _)| *due_ms <= now_ms)?;
+        self.due_allocators.pop_first();
+        let allocator = &mut self.accounts[index].allocator;
+        let allocations = allocator.advance(now_ms);
+        self.due_allocators.extend(allocator.get_next_deadline_ms().map(|due_ms| (due_ms, index)));
+        Some((index, allocations))
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.due_allocators.first().map(|(due_ms, _)| *due_ms)
+    }
+}
+
+impl Index<AccountIndex> for Accounts {
+    type Output = Account;
+
+    fn index(&self, index: AccountIndex) -> &Account {
+        &self.accounts[index]
+    }
+}
+
+impl IndexMut<AccountIndex> for Accounts {
+    fn index_mut(&mut self, index: AccountIndex) -> &mut Account {
+        &mut self.accounts[index]
+    }
+}

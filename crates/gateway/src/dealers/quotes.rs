@@ -1,0 +1,190 @@
+//! Funds and signs a dealer's answer to a request.
+
+use vireo_crypto::Digest;
+use vireo_market::Response;
+use vireo_protocol::Party;
+use vireo_prover::{create_decline, create_quote};
+use vireo_wallet::{GroupId, Need, Shortfall};
+
+use super::Dealers;
+use crate::{
+    accounts::{AccountIndex, Holder},
+    api::{ApiError, DeclineReason, ErrorCode, QuoteState, Reply},
+    context::{CallResult, Caller, Context, create_argument_error},
+};
+
+/// The share of the quote timeout, from the arrival of its request, for which a quote waits for notes of its own.
+const MAX_WAIT_PERCENT: u64 = 50;
+
+impl Dealers {
+    /// Starts to fund a quote, or declines if `prices` is `None`. A repeated call has no effect.
+    pub fn handle_call(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        dealer: AccountIndex,
+        digest: Digest,
+        prices: Option<Vec<u64>>,
+    ) -> CallResult {
+        self.answer_request(context, dealer, digest, prices)?;
+        self.callers.push((caller, digest, dealer));
+        Ok(None)
+    }
+
+    fn answer_request(
+        &mut self,
+        context: &mut Context,
+        dealer: AccountIndex,
+        digest: Digest,
+        prices: Option<Vec<u64>>,
+    ) -> Result<(), ApiError> {
+        let answer = (self.find_answer(&digest, dealer))
+            .ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("request_id {digest} is not open")))?;
+        if answer.state.is_some() {
+            return (answer.prices == prices.unwrap_or_default()).then_some(()).ok_or_else(|| {
+                ApiError::new(ErrorCode::Conflict, format!("request_id {digest} has another answer"))
+            });
+        }
+        let Some(prices) = prices else {
+            self.decline_request(context, &digest, dealer, DeclineReason::Dealer);
+            return Ok(());
+        };
+        let open = &self.requests[&digest];
+        let line_count = open.request.terms.lines.len();
+        if prices.len() != line_count || prices.contains(&0) {
+            return Err(create_argument_error(format!("prices must be {line_count} positive values")));
+        }
+        let cash = (open.request.compute_cash(&prices)).ok_or_else(|| {
+            create_argument_error("the total cash at these prices exceeds the largest amount")
+        })?;
+        let legs = open.request.sum_legs(Party::Dealer, &cash);
+        let needs: Vec<_> = legs.into_iter().map(|(asset, amount)| Need::new(asset, amount)).collect();
+        let (client, share_ms) =
+            (open.request.authorization.body.client, get_share_time_ms(context, open.received_ms));
+        // The ledger honours one attempt of an order at most, so this one takes over the notes of the others.
+        for other in self.digests[&open.nullifier].clone() {
+            if self.get_state(&other, dealer) != Some(QuoteState::Waiting) {
+                self.release_notes(context, &other, dealer);
+            }
+        }
+        let allocator = context.accounts.update_allocator(dealer);
+        let is_within_cap = self.exposures.add_needs(dealer, client, &needs, allocator);
+        let reservation = allocator.request(context.now_ms, Holder::Quote(digest), &needs);
+        let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
+        (answer.state, answer.prices, answer.needs) = (Some(QuoteState::Waiting), prices, needs);
+        if let Err(shortfall) = reservation {
+            self.handle_shortfall(context, &digest, dealer, shortfall);
+        } else if is_within_cap {
+            self.share_times.insert((share_ms, digest, dealer));
+        } else {
+            // Past its cap a client still gets a quote, but one that neither queues for notes nor holds them.
+            self.share_notes(context, &digest, dealer);
+            self.release_notes(context, &digest, dealer);
+        }
+        Ok(())
+    }
+
+    /// Replies to the calls of this burst of inputs, after the allocators have served what they can.
+    pub fn reply_to_callers(&mut self, context: &mut Context) {
+        for (caller, digest, dealer) in std::mem::take(&mut self.callers) {
+            let state = self.find_answer(&digest, dealer).and_then(|answer| {
+                answer.is_wait_reported |= answer.state == Some(QuoteState::Waiting);
+                answer.state
+            });
+            context.send_reply(caller, Ok(Reply::Quote(state.unwrap_or(QuoteState::Expired))));
+        }
+    }
+
+    /// Lets each quote that has waited too long share notes, so that fragmentation never costs it the auction.
+    pub fn share_overdue_notes(&mut self, context: &mut Context) {
+        while let Some(&(_, digest, dealer)) =
+            self.share_times.first().filter(|(due_ms, ..)| *due_ms <= context.now_ms)
+        {
+            self.share_times.pop_first();
+            if self.get_state(&digest, dealer) == Some(QuoteState::Waiting) {
+                self.share_notes(context, &digest, dealer);
+            }
+        }
+    }
+
+    /// Signs and sends the waiting quote, which spends `inputs`.
+    pub fn send_quote(
+        &mut self,
+        context: &mut Context,
+        digest: &Digest,
+        dealer: AccountIndex,
+        inputs: &[GroupId],
+    ) {
+        let Some(expiry_ms) = self.requests.get(digest).map(|open| open.expiry_ms) else { return };
+        let Some(prices) = self.find_answer(digest, dealer).map(|answer| answer.prices.clone()) else {
+            return;
+        };
+        let account = &context.accounts[dealer];
+        let quote = create_quote(
+            &account.keys,
+            digest,
+            prices,
+            account.create_funding(inputs),
+            expiry_ms,
+            &mut context.rng,
+        );
+        self.send_answer(context, digest, dealer, Response::Quote(quote), QuoteState::Sent);
+    }
+
+    pub fn handle_shortfall(
+        &mut self,
+        context: &mut Context,
+        digest: &Digest,
+        dealer: AccountIndex,
+        shortfall: Shortfall,
+    ) {
+        let reason = match shortfall {
+            Shortfall::Insufficient => DeclineReason::Insufficient,
+            Shortfall::Reserved => DeclineReason::Reserved,
+        };
+        self.release_notes(context, digest, dealer);
+        self.decline_request(context, digest, dealer, reason);
+    }
+
+    fn share_notes(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
+        match context.accounts.update_allocator(dealer).share_notes(Holder::Quote(*digest)) {
+            Ok(inputs) => self.send_quote(context, digest, dealer, &inputs),
+            Err(shortfall) => self.handle_shortfall(context, digest, dealer, shortfall),
+        }
+    }
+
+    fn decline_request(
+        &mut self,
+        context: &mut Context,
+        digest: &Digest,
+        dealer: AccountIndex,
+        reason: DeclineReason,
+    ) {
+        let response = create_decline(&context.accounts[dealer].keys, digest);
+        self.send_answer(context, digest, dealer, response, QuoteState::Declined(reason));
+    }
+
+    fn send_answer(
+        &mut self,
+        context: &mut Context,
+        digest: &Digest,
+        dealer: AccountIndex,
+        response: Response,
+        state: QuoteState,
+    ) {
+        let Some(open) = self.requests.get(digest) else { return };
+        self.share_times.remove(&(get_share_time_ms(context, open.received_ms), *digest, dealer));
+        let Some(answer) = self.find_answer(digest, dealer) else { return };
+        answer.response = Some(response);
+        answer.send_response(context, *digest, &answer.askers);
+        if answer.is_wait_reported {
+            self.report_state(context, digest, dealer, state);
+        } else {
+            answer.state = Some(state);
+        }
+    }
+}
+
+fn get_share_time_ms(context: &Context, received_ms: u64) -> u64 {
+    received_ms + context.market.quote_timeout_ms * MAX_WAIT_PERCENT / 100
+}

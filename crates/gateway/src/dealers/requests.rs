@@ -1,0 +1,137 @@
+//! Verifies incoming requests in batches, and passes each to its dealer once.
+
+use vireo_crypto::PublicKey;
+use vireo_market::{Request, VerificationError, Verifier};
+use vireo_protocol::VenueId;
+
+use super::{Answer, Ask, Dealers, OpenRequest};
+use crate::{
+    accounts::AccountIndex,
+    api::{EventKind, QuoteRequest, RequestedLine},
+    context::Context,
+};
+
+/// Past this count, requests are dropped and their auctions close without the dealer.
+const MAX_OPEN_REQUESTS: usize = 1 << 17;
+/// How much longer than this gateway's own orders a quote may live, since estimates of ledger time differ.
+const EXPIRY_TOLERANCE_MS: u64 = 3_000;
+
+fn verify_asks(context: &mut Context, asks: &[Ask]) -> Result<(), VerificationError> {
+    let mut verifier = Verifier::new(&context.genesis, &context.market);
+    for (index, ask) in asks.iter().enumerate() {
+        let is_repeated =
+            index > 0 && asks[index - 1].venue == ask.venue && asks[index - 1].request == ask.request;
+        if !is_repeated {
+            verifier.add_request(&ask.request, ask.venue)?;
+        }
+    }
+    verifier.verify(&mut context.rng)
+}
+
+/// Returns the valid ones of `asks`, which it finds by bisection.
+fn select_valid_asks(context: &mut Context, mut asks: Vec<Ask>) -> Vec<Ask> {
+    match verify_asks(context, &asks) {
+        Ok(()) => asks,
+        Err(error) if asks.len() == 1 => {
+            tracing::debug!(sender = %asks[0].sender, %error, "dropping an invalid request");
+            Vec::new()
+        }
+        Err(_) => {
+            let later_asks = asks.split_off(asks.len() / 2);
+            let mut valid_asks = select_valid_asks(context, asks);
+            valid_asks.append(&mut select_valid_asks(context, later_asks));
+            valid_asks
+        }
+    }
+}
+
+impl OpenRequest {
+    fn create_event(&self, context: &Context, request_id: vireo_crypto::Digest) -> EventKind {
+        let (authorization, terms) = (&self.request.authorization.body, &self.request.terms);
+        let client =
+            context.market.get_member_by_account(&authorization.client).expect("the request is verified");
+        let lines = authorization.lines.iter().zip(&terms.lines).map(|(signed, line)| RequestedLine {
+            instrument: line.instrument.clone(),
+            side: signed.assets.side,
+            quantity: line.quantity,
+            accrued: line.accrued,
+        });
+        EventKind::Request(QuoteRequest {
+            request_id,
+            nullifier: self.nullifier,
+            client: client.id.clone(),
+            reference: terms.reference.clone(),
+            lines: lines.collect(),
+        })
+    }
+}
+
+impl Dealers {
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        sender: PublicKey,
+        venue: VenueId,
+        dealer: AccountIndex,
+        request: Request,
+    ) {
+        let authorization = &request.authorization.body;
+        let is_live =
+            context.complete.is_some_and(|complete| complete.ledger_time_ms < authorization.expiry_ms);
+        let is_self_trade = authorization.client == context.accounts[dealer].keys.get_account();
+        if !is_live || is_self_trade || !authorization.venues.contains(&venue) {
+            return;
+        }
+        let digest = authorization.compute_digest(context.genesis.get_network_id());
+        let ask = Ask { sender, venue, dealer, digest, request };
+        if self.requests.contains_key(&digest) {
+            self.add_ask(context, ask);
+        } else if self.requests.len() + self.unverified_asks.len() < MAX_OPEN_REQUESTS {
+            self.unverified_asks.push(ask);
+        }
+    }
+
+    pub fn verify_requests(&mut self, context: &mut Context) {
+        if !self.unverified_asks.is_empty() {
+            let mut asks = std::mem::take(&mut self.unverified_asks);
+            asks.sort_by_key(|ask| (ask.digest, ask.venue));
+            select_valid_asks(context, asks).into_iter().for_each(|ask| self.add_ask(context, ask));
+        }
+    }
+
+    /// Adds an ask whose request is verified, or whose digest names one that is.
+    fn add_ask(&mut self, context: &mut Context, Ask { sender, venue, dealer, digest, request }: Ask) {
+        let open = self.requests.entry(digest).or_insert_with(|| {
+            let authorization = &request.authorization.body;
+            let max_expiry_ms =
+                context.estimate_ledger_time_ms() + context.get_order_lifetime_ms() + EXPIRY_TOLERANCE_MS;
+            let expiry_ms = authorization.expiry_ms.min(max_expiry_ms);
+            let nullifier = authorization.compute_nullifier(context.genesis.get_network_id());
+            self.digests.entry(nullifier).or_default().push(digest);
+            self.arrivals.push_back((context.now_ms, digest));
+            self.expiries.insert((expiry_ms, digest));
+            OpenRequest { request, nullifier, received_ms: context.now_ms, expiry_ms, answers: Vec::new() }
+        });
+        let Some(answer) = open.answers.iter_mut().find(|answer| answer.dealer == dealer) else {
+            open.answers.push(Answer {
+                dealer,
+                askers: vec![sender],
+                open_venues: vec![venue],
+                state: None,
+                is_wait_reported: false,
+                prices: Vec::new(),
+                needs: Vec::new(),
+                response: None,
+                has_traded: false,
+            });
+            return context.emit_event(dealer, open.create_event(context, digest), None);
+        };
+        if !answer.askers.contains(&sender) {
+            answer.askers.push(sender);
+        }
+        if !answer.open_venues.contains(&venue) {
+            answer.open_venues.push(venue);
+        }
+        answer.send_response(context, digest, &[sender]);
+    }
+}

@@ -1,0 +1,109 @@
+//! A compact index of finished orders and payments, which makes their calls idempotent.
+//!
+//! An entry points into its account's stream, from which the receipts are read again on demand. The ledger's
+//! nullifiers, not this index, are what limit an id to one trade or payment.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    io,
+    num::NonZeroU64,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::hash;
+use vireo_protocol::Nullifier;
+
+use crate::api::{ApiError, ErrorCode, Failure};
+
+/// Past this count the oldest entry is dropped, so the id of an order without a trade can be used again.
+const MAX_FINISHED_ENTRIES: usize = 1 << 20;
+
+/// A short hash of a call's arguments, which tells a repeated call from a reused id.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Fingerprint(NonZeroU64);
+
+impl Fingerprint {
+    pub fn new(arguments: &impl BorshSerialize) -> Self {
+        let digest = hash("vireo/call-fingerprint", arguments);
+        Self(NonZeroU64::MIN | u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])))
+    }
+
+    /// Fails if `original` is known and differs. `field` and `id` name the call in the error.
+    pub fn check_duplicate(self, original: Option<Self>, field: &str, id: &str) -> Result<(), ApiError> {
+        if original.is_none_or(|original| original == self) {
+            Ok(())
+        } else {
+            Err(ApiError::new(ErrorCode::Conflict, format!("{field} {id:?} is in use with other arguments")))
+        }
+    }
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Outcome {
+    Failed(Failure),
+    /// The stream sequences of the first and the final event, which are equal except for a claim.
+    Recorded {
+        first_sequence: u64,
+        final_sequence: u64,
+    },
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Finished {
+    /// `None` if the gateway knows the outcome only from the ledger.
+    pub fingerprint: Option<Fingerprint>,
+    pub outcome: Outcome,
+}
+
+type Key = [u8; 16];
+
+fn create_key(nullifier: &Nullifier) -> Key {
+    std::array::from_fn(|index| nullifier.0[index])
+}
+
+#[derive(Default)]
+pub(crate) struct FinishedIndex {
+    positions: HashMap<Key, u64>,
+    /// Oldest first. The front has position `dropped_count`.
+    entries: VecDeque<(Key, Finished)>,
+    dropped_count: u64,
+}
+
+impl FinishedIndex {
+    pub fn get(&self, nullifier: &Nullifier) -> Option<Finished> {
+        let position = self.positions.get(&create_key(nullifier))?;
+        Some(self.entries[(position - self.dropped_count) as usize].1)
+    }
+
+    /// Adds an entry, or replaces the outcome of an existing one.
+    pub fn insert(&mut self, nullifier: &Nullifier, finished: Finished) {
+        let key = create_key(nullifier);
+        if let Some(position) = self.positions.get(&key) {
+            let (_, entry) = &mut self.entries[(position - self.dropped_count) as usize];
+            *entry = Finished { fingerprint: finished.fingerprint.or(entry.fingerprint), ..finished };
+            return;
+        }
+        if self.entries.len() >= MAX_FINISHED_ENTRIES
+            && let Some((oldest_key, _)) = self.entries.pop_front()
+        {
+            self.positions.remove(&oldest_key);
+            self.dropped_count += 1;
+        }
+        self.positions.insert(key, self.dropped_count + self.entries.len() as u64);
+        self.entries.push_back((key, finished));
+    }
+}
+
+impl BorshSerialize for FinishedIndex {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.entries.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for FinishedIndex {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let entries = VecDeque::<(Key, Finished)>::deserialize_reader(reader)?;
+        let positions = entries.iter().map(|(key, _)| *key).zip(0..).collect();
+        Ok(Self { positions, entries, dropped_count: 0 })
+    }
+}

@@ -1,0 +1,92 @@
+//! Authorizes API calls and passes them to their components.
+
+use vireo_crypto::PublicKey;
+use vireo_protocol::check_count;
+
+use super::GatewayCore;
+use crate::{
+    accounts::{AccountIndex, Accounts, BOND_ACCOUNT},
+    api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, Reply},
+    context::{CallResult, Caller, create_argument_error},
+    reads::get_balances,
+};
+
+/// Returns the account that `call` acts for, which is the bond account unless it names a member.
+fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<AccountIndex, ApiError> {
+    match call {
+        Call::SubmitOrder { member, .. }
+        | Call::GetOrder { member, .. }
+        | Call::Quote { member, .. }
+        | Call::Decline { member, .. }
+        | Call::GetBalances { member, .. }
+        | Call::SubmitPayment { member, .. }
+        | Call::ListReceipts { member, .. } => accounts.authorize_member(key, member),
+        Call::Challenge { .. } | Call::WithdrawBond { .. } => {
+            accounts.authorize_operator(key).map(|()| BOND_ACCOUNT)
+        }
+        Call::GetBond { .. } | Call::GetVenue { .. } | Call::PollEvents(_) => {
+            accounts.authorize_reader(key).map(|()| BOND_ACCOUNT)
+        }
+    }
+}
+
+impl GatewayCore {
+    pub(super) fn handle_request(&mut self, key: PublicKey, GatewayRequest(calls): GatewayRequest) {
+        let size_check = check_count("calls in a message", calls.len(), 0, MAX_CALLS_PER_MESSAGE);
+        for (call_id, call) in calls.into_iter().take(MAX_CALLS_PER_MESSAGE) {
+            let caller = Caller { key, call_id };
+            match size_check {
+                Ok(()) => self.handle_call(caller, call),
+                Err(error) => self.context.send_reply(caller, Err(create_argument_error(error))),
+            }
+        }
+    }
+
+    pub(super) fn handle_call(&mut self, caller: Caller, call: Call) {
+        if let Some(result) = self.execute_call(caller, call).transpose() {
+            self.context.send_reply(caller, result);
+        }
+    }
+
+    fn execute_call(&mut self, caller: Caller, call: Call) -> CallResult {
+        let Self { context, orders, dealers, payments, watcher, reads } = self;
+        let account = authorize_call(&context.accounts, &caller.key, &call)?;
+        let complete = context
+            .complete
+            .ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the gateway is catching up"))?;
+        match call {
+            Call::GetBalances { min_height, .. }
+            | Call::GetBond { min_height, .. }
+            | Call::GetVenue { min_height, .. }
+                if min_height > complete.height =>
+            {
+                reads.defer_call(context, caller, call, min_height)
+            }
+            Call::SubmitOrder { order, .. } => orders.submit_order(context, reads, caller, account, order),
+            Call::GetOrder { order_id, .. } => orders.get_order(context, reads, caller, account, order_id),
+            Call::Quote { request_id, prices, .. } => {
+                dealers.handle_call(context, caller, account, request_id, Some(prices))
+            }
+            Call::Decline { request_id, .. } => {
+                dealers.handle_call(context, caller, account, request_id, None)
+            }
+            Call::GetBalances { .. } => Ok(Some(Reply::Balances(get_balances(context, account)))),
+            Call::SubmitPayment { payment, .. } => {
+                payments.submit_payment(context, reads, caller, account, payment)
+            }
+            Call::ListReceipts { first_sequence, max_count, .. } => {
+                reads.list_receipts(context, caller, account, first_sequence, max_count)
+            }
+            Call::Challenge { claims } => watcher.challenge_claims(context, caller, claims),
+            Call::WithdrawBond { operation_id, amount } => {
+                payments.withdraw_bond(context, reads, caller, &operation_id, amount)
+            }
+            Call::GetBond { account, .. } => reads.read_bond(context, caller, account),
+            Call::GetVenue { venue, .. } => reads.read_venue(context, caller, venue),
+            Call::PollEvents(poll) => {
+                context.events.add_poll(context.now_ms, caller, poll);
+                Ok(None)
+            }
+        }
+    }
+}

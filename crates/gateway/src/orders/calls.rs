@@ -1,0 +1,94 @@
+//! The API calls that submit and look up orders.
+
+use super::{Orders, compute_nullifier, terms::validate_order};
+use crate::{
+    accounts::AccountIndex,
+    api::{ApiError, ErrorCode, NewOrder, OrderReport, OrderState, OrderStatus, Reply},
+    context::{CallResult, Caller, Context, SyncAction, check_id},
+    finished::{Fingerprint, Outcome},
+    reads::Reads,
+    storage::{Change, StoredOrder},
+    trades::OrderIdentity,
+};
+
+impl Orders {
+    pub fn submit_order(
+        &mut self,
+        context: &mut Context,
+        reads: &mut Reads,
+        caller: Caller,
+        account: AccountIndex,
+        order: NewOrder,
+    ) -> CallResult {
+        check_id("order_id", &order.order_id)?;
+        let (order_id, fingerprint) = (order.order_id.clone(), Fingerprint::new(&order));
+        let nullifier = compute_nullifier(context, account, &order_id);
+        let original = if let Some(open) = self.orders.get(&nullifier) {
+            Some(Fingerprint::new(&open.stored.order))
+        } else if let Some(trade) = context.accounts[account].pending_trades.get_mut(&nullifier) {
+            Some(
+                trade
+                    .order
+                    .get_or_insert_with(|| OrderIdentity { order_id: order_id.clone(), fingerprint })
+                    .fingerprint,
+            )
+        } else if let Some(finished) = context.finished.get(&nullifier) {
+            finished.fingerprint
+        } else {
+            validate_order(&context.market, context.accounts[account].member.as_ref(), &order)?;
+            self.admission.check_capacity(context.now_ms, self.orders.len())?;
+            let client = context.accounts[account].keys.get_account();
+            let stored = StoredOrder { client, order, attempt_count: 0, max_expiry_ms: 0 };
+            context.log.append_change(Change::OrderAccepted(stored.clone()));
+            context.log.run_after_sync(SyncAction::ConfirmOrder(nullifier));
+            self.insert_order(context, account, nullifier, stored, false);
+            None
+        };
+        fingerprint.check_duplicate(original, "order_id", &order_id)?;
+        self.get_order(context, reads, caller, account, order_id)
+    }
+
+    pub fn get_order(
+        &self,
+        context: &mut Context,
+        reads: &mut Reads,
+        caller: Caller,
+        account: AccountIndex,
+        order_id: String,
+    ) -> CallResult {
+        check_id("order_id", &order_id)?;
+        let nullifier = compute_nullifier(context, account, &order_id);
+        let (state, is_synced) = if let Some(order) = self.orders.get(&nullifier) {
+            (order.state.clone(), order.is_synced)
+        } else if let Some(trade) = context.accounts[account].pending_trades.get(&nullifier) {
+            (OrderState::Traded(trade.status.clone()), true)
+        } else {
+            match context.finished.get(&nullifier).map(|finished| finished.outcome) {
+                Some(Outcome::Failed(failure)) => (OrderState::Failed { failure, is_final: true }, false),
+                Some(Outcome::Recorded { first_sequence, final_sequence }) => {
+                    return reads.read_trade(
+                        context,
+                        caller,
+                        account,
+                        order_id,
+                        first_sequence,
+                        final_sequence,
+                    );
+                }
+                None => {
+                    return Err(ApiError::new(
+                        ErrorCode::NotFound,
+                        format!("order_id {order_id:?} is unknown"),
+                    ));
+                }
+            }
+        };
+        let reply =
+            Reply::Order(OrderReport { status: OrderStatus { order_id, nullifier, state }, receipt: None });
+        if is_synced {
+            return Ok(Some(reply));
+        }
+        context.log.run_after_sync(SyncAction::Reply(caller, reply));
+        Ok(None)
+    }
+}

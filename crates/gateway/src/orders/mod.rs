@@ -1,0 +1,399 @@
+//! Clients' orders, from the API call until the ledger has their trade or can no longer honour any attempt.
+//!
+//! An order is synced before it is acknowledged, an attempt's expiry before the attempt is sent, and a failure
+//! before it is reported as final. All attempts share the order's nullifier, so retrying is always safe.
+
+mod admission;
+mod attempt;
+mod calls;
+mod retry;
+mod terms;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use admission::Admission;
+use attempt::Attempt;
+use retry::RetryHistory;
+use terms::{LastPrices, validate_order};
+use vireo_crypto::Digest;
+use vireo_market::{
+    Unmatched,
+    messages::{MatchNotice, OrderRefusal},
+};
+use vireo_protocol::{Mode, Nullifier, compute_order_nullifier};
+use vireo_prover::{DraftLine, OrderDraft, create_order};
+use vireo_wallet::GroupId;
+
+use crate::{
+    accounts::{AccountIndex, Holder},
+    api::{DealerPrices, EventKind, Failure, OrderState, OrderStatus, TradeStatus},
+    context::{Context, SyncAction},
+    finished::{Fingerprint, Finished, Outcome},
+    storage::{Change, StoredOrder},
+    trades::OrderIdentity,
+    venues::DecisionNode,
+};
+
+/// How far an earlier run's estimate of ledger time can be ahead of the header at which this run caught up.
+const RESTART_MARGIN_MS: u64 = 3_000;
+
+enum Phase {
+    Queued,
+    /// Joins the queue at this time.
+    Delayed(u64),
+    /// Waits for notes.
+    Reserving,
+    Attempting(Box<Attempt>),
+    /// Waits until every attempt has expired.
+    Failed(Failure),
+}
+
+struct OpenOrder {
+    account: AccountIndex,
+    stored: StoredOrder,
+    is_synced: bool,
+    phase: Phase,
+    /// What the member was last told.
+    state: OrderState,
+    history: RetryHistory,
+}
+
+impl OpenOrder {
+    fn create_status(&self, nullifier: Nullifier) -> OrderStatus {
+        OrderStatus { order_id: self.stored.order.order_id.clone(), nullifier, state: self.state.clone() }
+    }
+
+    fn report_state(&mut self, context: &mut Context, nullifier: Nullifier, state: OrderState) {
+        if self.state != state {
+            self.state = state;
+            context.emit_event(self.account, EventKind::Order(self.create_status(nullifier)), None);
+        }
+    }
+
+    fn get_due_ms(&self) -> Option<u64> {
+        match &self.phase {
+            Phase::Delayed(due_ms) => Some(*due_ms),
+            Phase::Attempting(attempt) => attempt.due_ms,
+            Phase::Queued | Phase::Reserving | Phase::Failed(_) => None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Orders {
+    orders: BTreeMap<Nullifier, OpenOrder>,
+    /// The order of each attempt in progress, by the attempt's digest.
+    attempts: HashMap<Digest, Nullifier>,
+    /// Exactly the [`OpenOrder::get_due_ms`] of each order.
+    timers: BTreeSet<(u64, Nullifier)>,
+    /// Ledger times at which an order may have to be retried or finished.
+    expiries: BTreeSet<(u64, Nullifier)>,
+    /// No failure is final before this ledger time, since a lost log may have held an attempt at the order.
+    min_failure_time_ms: Option<u64>,
+    admission: Admission,
+    last_prices: LastPrices,
+}
+
+fn compute_nullifier(context: &Context, account: AccountIndex, order_id: &str) -> Nullifier {
+    let keys = &context.accounts[account].keys;
+    let order_tag = keys.viewing_key.derive_order_tag(order_id);
+    compute_order_nullifier(context.genesis.get_network_id(), &keys.get_account(), &order_tag)
+}
+
+impl Orders {
+    pub fn list_stored_orders(&self) -> Vec<&StoredOrder> {
+        self.orders.values().map(|order| &order.stored).collect()
+    }
+
+    pub fn restore_order(&mut self, context: &mut Context, stored: StoredOrder) {
+        let Some(account) = context.accounts.find_account(&stored.client) else {
+            return tracing::warn!(account = %stored.client, "dropping an order of an account that is not hosted");
+        };
+        let nullifier = compute_nullifier(context, account, &stored.order.order_id);
+        self.insert_order(context, account, nullifier, stored, true);
+    }
+
+    pub fn restore_attempt(&mut self, nullifier: &Nullifier, expiry_ms: u64) {
+        if let Some(OpenOrder { stored, .. }) = self.orders.get_mut(nullifier) {
+            stored.attempt_count += 1;
+            stored.max_expiry_ms = stored.max_expiry_ms.max(expiry_ms);
+        }
+    }
+
+    pub fn confirm_order(&mut self, nullifier: &Nullifier) {
+        if let Some(order) = self.orders.get_mut(nullifier) {
+            order.is_synced = true;
+        }
+    }
+
+    pub fn remove_order(
+        &mut self,
+        context: &mut Context,
+        nullifier: &Nullifier,
+    ) -> Option<(AccountIndex, StoredOrder)> {
+        self.set_phase(context, *nullifier, Phase::Queued);
+        self.orders.remove(nullifier).map(|order| (order.account, order.stored))
+    }
+
+    /// Runs the due timers, and asks for notes for the queued orders that the window admits.
+    pub fn advance(&mut self, context: &mut Context) {
+        let now_ms = context.now_ms;
+        while let Some(&(_, nullifier)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms) {
+            match &self.orders[&nullifier].phase {
+                Phase::Attempting(attempt) => {
+                    let digest = attempt.digest;
+                    self.update_attempt(context, &digest, Attempt::handle_timer);
+                }
+                _ => self.retry_order(context, nullifier, 0),
+            }
+        }
+        let Some(header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else { return };
+        self.admission.record_height(now_ms, header.height);
+        let mut attempt_count = self.attempts.len();
+        while let Some(nullifier) = self.admission.pop_order(now_ms, attempt_count) {
+            attempt_count += 1;
+            self.reserve_notes(context, nullifier);
+        }
+    }
+
+    pub fn get_next_deadline_ms(&self, now_ms: u64) -> Option<u64> {
+        if self.admission.can_start_order(now_ms, self.attempts.len()) {
+            return Some(now_ms);
+        }
+        self.timers.first().map(|(due_ms, _)| *due_ms)
+    }
+
+    /// Signs an attempt that spends `inputs`, and sends it once its expiry is synced.
+    pub fn start_attempt(&mut self, context: &mut Context, nullifier: Nullifier, inputs: &[GroupId]) {
+        let expiry_ms = context.estimate_ledger_time_ms() + context.get_order_lifetime_ms();
+        let Some(OpenOrder { account, stored, history, phase, .. }) = self.orders.get_mut(&nullifier) else {
+            return;
+        };
+        let (account, order) = (&context.accounts[*account], &stored.order);
+        let coordinators = context.venues.select_coordinators(context.now_ms, order.path_count.into());
+        let create_line = |line: &crate::api::NewOrderLine| DraftLine {
+            instrument: line.instrument.clone(),
+            side: line.side,
+            quantity: line.quantity,
+            limit_price: line.limit_price,
+        };
+        let draft = OrderDraft {
+            order_tag: account.keys.viewing_key.derive_order_tag(&order.order_id),
+            attempt: stored.attempt_count,
+            reference: order.reference.clone(),
+            lines: order.lines.iter().map(create_line).collect(),
+            dealers: history.list_dealers(&context.market, order),
+            venues: coordinators.iter().map(|node| node.venue).collect(),
+            is_claim_allowed: order.mode == Mode::Optimistic,
+            expiry_ms,
+            funding: account.create_funding(inputs),
+        };
+        let (order, digest) = create_order(
+            &account.keys,
+            context.genesis.get_network_id(),
+            &context.market,
+            draft,
+            &mut context.rng,
+        )
+        .expect("the order is valid");
+        *phase = Phase::Attempting(Box::new(Attempt::new(digest, order, coordinators)));
+        self.attempts.insert(digest, nullifier);
+        self.expiries.insert((expiry_ms, nullifier));
+        self.restore_attempt(&nullifier, expiry_ms);
+        context.log.append_change(Change::AttemptSigned { nullifier, expiry_ms });
+        context.log.run_after_sync(SyncAction::SendAttempt(digest));
+    }
+
+    pub fn send_attempt(&mut self, context: &mut Context, digest: &Digest) {
+        self.update_attempt(context, digest, Attempt::send_order);
+    }
+
+    pub fn handle_opened(&mut self, context: &mut Context, sender: DecisionNode, digest: &Digest) {
+        self.update_attempt(context, digest, |attempt, context| attempt.handle_opened(context, sender));
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        context: &mut Context,
+        sender: DecisionNode,
+        digest: &Digest,
+        refusal: &OrderRefusal,
+    ) {
+        self.update_attempt(context, digest, |attempt, context| {
+            attempt.handle_refusal(context, sender, refusal)
+        });
+    }
+
+    pub fn handle_verdict(
+        &mut self,
+        context: &mut Context,
+        sender: DecisionNode,
+        digest: &Digest,
+        verdict: Unmatched,
+    ) {
+        self.update_attempt(context, digest, |attempt, context| {
+            attempt.handle_verdict(context, sender, verdict)
+        });
+    }
+
+    pub fn handle_match(&mut self, context: &mut Context, sender: DecisionNode, notice: &MatchNotice) {
+        let mut is_first_report = false;
+        self.update_attempt(context, &notice.order_digest, |attempt, context| {
+            let authorization = attempt.order.get_authorization();
+            let is_plausible = (1..=attempt.order.terms.dealers.len()).contains(&notice.quotes.len())
+                && notice.quotes.iter().all(|quote| quote.prices.len() == authorization.lines.len());
+            is_first_report = is_plausible && attempt.handle_match(context, sender);
+        });
+        let Some(&nullifier) = self.attempts.get(&notice.order_digest).filter(|_| is_first_report) else {
+            return;
+        };
+        let order = self.orders.get_mut(&nullifier).expect("an attempt belongs to an open order");
+        self.last_prices.record_prices(&order.stored.order, &notice.quotes[0].prices);
+        context.accounts.update_allocator(order.account).record_win(Holder::Order(nullifier));
+        let quotes = notice.quotes.iter().filter_map(|quote| {
+            let dealer = context.market.get_member_by_account(&quote.dealer)?.id.clone();
+            Some(DealerPrices { dealer, prices: quote.prices.clone() })
+        });
+        let state = OrderState::Matched { venue: sender.venue, quotes: quotes.collect() };
+        order.report_state(context, nullifier, state);
+    }
+
+    /// Ends the order of `trade`, if it is open, and returns what identifies it from now on.
+    pub fn handle_trade(&mut self, context: &mut Context, trade: &TradeStatus) -> Option<OrderIdentity> {
+        if let Phase::Attempting(attempt) = &self.orders.get(&trade.nullifier)?.phase
+            && let Some((matched_ms, _)) = attempt.matched
+        {
+            self.admission.record_latency(context.now_ms, context.now_ms - matched_ms, self.attempts.len());
+        }
+        context.venues.get_venue_health(trade.venue).record_success();
+        let (_, StoredOrder { order, .. }) = self.remove_order(context, &trade.nullifier)?;
+        Some(OrderIdentity { fingerprint: Fingerprint::new(&order), order_id: order.order_id })
+    }
+
+    /// Retries the attempts that have expired unused, and finishes the failed orders that have no live attempt.
+    pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        self.min_failure_time_ms.get_or_insert(
+            context.estimate_ledger_time_ms() + context.get_order_lifetime_ms() + RESTART_MARGIN_MS,
+        );
+        while let Some(&(_, nullifier)) =
+            self.expiries.first().filter(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms)
+        {
+            self.expiries.pop_first();
+            let Some(order) = self.orders.get(&nullifier) else { continue };
+            match &order.phase {
+                Phase::Attempting(attempt)
+                    if attempt.order.get_authorization().expiry_ms <= ledger_time_ms =>
+                {
+                    if let Some((_, node)) = attempt.matched {
+                        context.venues.get_venue_health(node.venue).record_failure(context.now_ms);
+                    }
+                    self.admission.record_congestion(context.now_ms);
+                    self.retry_order(context, nullifier, 0);
+                }
+                Phase::Failed(failure) if self.get_failure_time_ms(order) <= ledger_time_ms => {
+                    self.finish_order(context, nullifier, *failure);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Reports a provisional failure, which becomes final once every attempt has expired.
+    pub fn fail_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
+        self.set_phase(context, nullifier, Phase::Failed(failure));
+        let Some(order) = self.orders.get_mut(&nullifier) else { return };
+        order.report_state(context, nullifier, OrderState::Failed { failure, is_final: false });
+        self.expiries.insert((self.get_failure_time_ms(&self.orders[&nullifier]), nullifier));
+    }
+
+    fn get_failure_time_ms(&self, order: &OpenOrder) -> u64 {
+        order.stored.max_expiry_ms.max(self.min_failure_time_ms.unwrap_or(0))
+    }
+
+    fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
+        let Some((account, StoredOrder { order, .. })) = self.remove_order(context, &nullifier) else {
+            return;
+        };
+        let finished =
+            Finished { fingerprint: Some(Fingerprint::new(&order)), outcome: Outcome::Failed(failure) };
+        context.finished.insert(&nullifier, finished);
+        context.log.append_change(Change::Finished(nullifier, finished));
+        let state = OrderState::Failed { failure, is_final: true };
+        let event = EventKind::Order(OrderStatus { order_id: order.order_id, nullifier, state });
+        context.log.run_after_sync(SyncAction::Emit(account, event));
+    }
+
+    fn insert_order(
+        &mut self,
+        context: &Context,
+        account: AccountIndex,
+        nullifier: Nullifier,
+        stored: StoredOrder,
+        is_synced: bool,
+    ) {
+        let (phase, state, history) = (Phase::Queued, OrderState::Open, RetryHistory::default());
+        self.orders.insert(nullifier, OpenOrder { account, stored, is_synced, phase, state, history });
+        self.admission.push_order(context.now_ms, nullifier);
+    }
+
+    fn reserve_notes(&mut self, context: &mut Context, nullifier: Nullifier) {
+        let Some(order) =
+            self.orders.get_mut(&nullifier).filter(|order| matches!(order.phase, Phase::Queued))
+        else {
+            return;
+        };
+        // The market file can change between two runs, so a recovered order may no longer be valid.
+        let client = context.accounts[order.account].member.as_ref();
+        if validate_order(&context.market, client, &order.stored.order).is_err()
+            || order.stored.attempt_count == u16::MAX
+        {
+            return self.fail_order(context, nullifier, Failure::Refused);
+        }
+        order.phase = Phase::Reserving;
+        let needs = self.last_prices.estimate_needs(
+            &context.market,
+            &order.stored.order,
+            &order.history.required_amounts,
+        );
+        let allocator = context.accounts.update_allocator(order.account);
+        if allocator.request(context.now_ms, Holder::Order(nullifier), &needs).is_err() {
+            self.fail_order(context, nullifier, Failure::Unfunded);
+        }
+    }
+
+    /// Ends the order's current phase, with its timer, its attempt and its reservation.
+    fn set_phase(&mut self, context: &mut Context, nullifier: Nullifier, phase: Phase) {
+        let Some(order) = self.orders.get_mut(&nullifier) else { return };
+        if let Some(due_ms) = order.get_due_ms() {
+            self.timers.remove(&(due_ms, nullifier));
+        }
+        if let Phase::Attempting(attempt) = std::mem::replace(&mut order.phase, phase) {
+            self.attempts.remove(&attempt.digest);
+        }
+        self.timers.extend(order.get_due_ms().map(|due_ms| (due_ms, nullifier)));
+        context.accounts.update_allocator(order.account).release(Holder::Order(nullifier));
+    }
+
+    /// Applies `update` to the attempt `digest` if it is in progress, and acts on its outcome.
+    fn update_attempt(
+        &mut self,
+        context: &mut Context,
+        digest: &Digest,
+        update: impl FnOnce(&mut Attempt, &mut Context),
+    ) {
+        let Some(&nullifier) = self.attempts.get(digest) else { return };
+        let Some(OpenOrder { phase: Phase::Attempting(attempt), .. }) = self.orders.get_mut(&nullifier)
+        else {
+            return;
+        };
+        let previous_due_ms = attempt.due_ms;
+        update(attempt, context);
+        if attempt.due_ms != previous_due_ms {
+            previous_due_ms.map(|due_ms| self.timers.remove(&(due_ms, nullifier)));
+            self.timers.extend(attempt.due_ms.map(|due_ms| (due_ms, nullifier)));
+        }
+        if let Some(outcome) = attempt.get_outcome() {
+            self.handle_outcome(context, nullifier, outcome);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Decides whether an order gets another attempt, after a venue or the ledger has ended one.
+
+use vireo_crypto::PublicKey;
+use vireo_market::{Market, Unmatched};
+use vireo_protocol::{AssetId, Nullifier, Refusal, TradeReference};
+
+use super::{Orders, Phase, attempt::AttemptOutcome};
+use crate::{
+    api::{Failure, NewOrder, OrderState},
+    context::Context,
+};
+
+/// A dealer is left out after the ledger has refused this many of its winning quotes. A correct dealer's quote is
+/// refused when it shared its notes, and then deserves to win the next attempt.
+const MAX_DEALER_REFUSALS: usize = 6;
+const MAX_INVALID_OUTCOMES: u32 = 3;
+/// How often an auction without a trade is repeated because its venue was disrupted.
+const MAX_DISRUPTED_RETRIES: u32 = 2;
+/// After this many `Busy` replies to one order, their sender is suspected.
+const MAX_BUSY_OUTCOMES: u32 = 4;
+/// This many attempts start without delay. Each later one waits a step longer.
+const IMMEDIATE_ATTEMPT_COUNT: u16 = 2;
+const BACKOFF_STEP_MS: u64 = 100;
+const MAX_BACKOFF_MS: u64 = 2_000;
+
+/// What an order's earlier attempts have shown. A restart forgets it, which only costs attempts.
+#[derive(Default)]
+pub(super) struct RetryHistory {
+    pub required_amounts: Vec<(AssetId, u64)>,
+    /// The dealer of each quote that the ledger has refused.
+    refused_dealers: Vec<PublicKey>,
+    invalid_count: u32,
+    disrupted_count: u32,
+    busy_count: u32,
+}
+
+impl RetryHistory {
+    /// Returns the accounts of the dealers that the next attempt asks.
+    pub fn list_dealers(&self, market: &Market, order: &NewOrder) -> Vec<PublicKey> {
+        let accounts =
+            order.dealers.iter().filter_map(|id| market.get_member(id)).map(|member| member.address.account);
+        let count_refusals =
+            |account: &PublicKey| self.refused_dealers.iter().filter(|other| *other == account).count();
+        accounts.filter(|account| count_refusals(account) < MAX_DEALER_REFUSALS).collect()
+    }
+}
+
+impl Orders {
+    /// Handles the ledger's refusal of an instruction for attempt number `attempt`.
+    pub fn handle_ledger_refusal(
+        &mut self,
+        context: &mut Context,
+        trade: &TradeReference,
+        attempt: u16,
+        refusal: Refusal,
+    ) {
+        let nullifier = trade.nullifier;
+        let Some(order) = self.orders.get_mut(&nullifier) else { return };
+        if refusal == Refusal::DuplicateNullifier {
+            // The trade that consumed the nullifier precedes this event, and would have ended an open order.
+            return self.finish_order(context, nullifier, Failure::Duplicate);
+        }
+        if !matches!(&order.phase, Phase::Attempting(current) if current.order.get_authorization().attempt == attempt)
+        {
+            return;
+        }
+        if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
+            order.history.refused_dealers.push(trade.dealer);
+        }
+        if order.history.list_dealers(&context.market, &order.stored.order).is_empty() {
+            self.fail_order(context, nullifier, Failure::NoTrade);
+        } else {
+            self.schedule_retry(context, nullifier, 0);
+        }
+    }
+
+    pub(super) fn handle_outcome(
+        &mut self,
+        context: &mut Context,
+        nullifier: Nullifier,
+        outcome: AttemptOutcome,
+    ) {
+        let Some(history) = self.orders.get_mut(&nullifier).map(|order| &mut order.history) else { return };
+        match outcome {
+            AttemptOutcome::Unmatched { verdict: Unmatched::Underfunded { required_amounts }, .. } => {
+                history.required_amounts = required_amounts;
+            }
+            AttemptOutcome::Unmatched { verdict: Unmatched::NoTrade, was_disrupted } => {
+                history.disrupted_count += 1;
+                if !was_disrupted || history.disrupted_count > MAX_DISRUPTED_RETRIES {
+                    return self.fail_order(context, nullifier, Failure::NoTrade);
+                }
+            }
+            AttemptOutcome::Invalid => {
+                history.invalid_count += 1;
+                if history.invalid_count >= MAX_INVALID_OUTCOMES {
+                    return self.fail_order(context, nullifier, Failure::Refused);
+                }
+            }
+            AttemptOutcome::Busy(coordinator) => {
+                history.busy_count += 1;
+                if history.busy_count >= MAX_BUSY_OUTCOMES {
+                    context.venues.get_node_health(coordinator).record_failure(context.now_ms);
+                }
+                let delay_ms = context.venues.get_idle_time_ms().saturating_sub(context.now_ms);
+                if delay_ms > 0 {
+                    self.admission.record_congestion(context.now_ms);
+                }
+                return self.schedule_retry(context, nullifier, delay_ms);
+            }
+            AttemptOutcome::Unresponsive => {}
+        }
+        self.schedule_retry(context, nullifier, 0);
+    }
+
+    /// Queues the order for another attempt after `delay_ms`.
+    pub(super) fn retry_order(&mut self, context: &mut Context, nullifier: Nullifier, delay_ms: u64) {
+        if delay_ms == 0 {
+            self.set_phase(context, nullifier, Phase::Queued);
+            self.admission.push_retry(context.now_ms, nullifier);
+        } else {
+            self.set_phase(context, nullifier, Phase::Delayed(context.now_ms + delay_ms));
+        }
+        if let Some(order) = self.orders.get_mut(&nullifier) {
+            order.report_state(context, nullifier, OrderState::Open);
+        }
+    }
+
+    fn schedule_retry(&mut self, context: &mut Context, nullifier: Nullifier, min_delay_ms: u64) {
+        let step_count = self.orders[&nullifier].stored.attempt_count.saturating_sub(IMMEDIATE_ATTEMPT_COUNT);
+        let backoff_ms = MAX_BACKOFF_MS.min(u64::from(step_count) * BACKOFF_STEP_MS);
+        self.retry_order(context, nullifier, backoff_ms.max(min_delay_ms));
+    }
+}

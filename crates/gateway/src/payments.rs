@@ -1,0 +1,441 @@
+//! Operations that go straight to the ledger: splits, transfers, withdrawals and bond withdrawals.
+//!
+//! They are not logged. A caller gets its reply only with the final receipt and repeats the call until then, and
+//! all attempts of an operation share its nullifier.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use rand::RngExt;
+use vireo_crypto::{Digest, PublicKey};
+use vireo_issuer::api::{IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse};
+use vireo_market::{Address, MAX_AMOUNT};
+use vireo_protocol::{
+    AssetId, BondChange, BondOperation, Nullifier, Payment, PaymentKind, Receipt, Refusal, Signed,
+    Submission, check_count, compute_payment_nullifier, limits::MAX_OUTPUTS_PER_PAYMENT,
+};
+use vireo_prover::{PaymentDraft, PaymentError, PayoutDraft, create_payment};
+use vireo_runtime::Priority;
+use vireo_wallet::{GroupId, Need};
+
+use crate::{
+    accounts::{AccountIndex, BOND_ACCOUNT, Holder},
+    api::{ApiError, ErrorCode, NewPayment, PaymentAction, Reply},
+    context::{CallResult, Caller, Completed, Completion, Context, check_id, create_argument_error},
+    finished::{Fingerprint, Finished, Outcome},
+    reads::Reads,
+    storage::Change,
+};
+
+const MAX_OPERATIONS: usize = 4_096;
+const MAX_CALLERS_PER_OPERATION: usize = 16;
+const MAX_ATTEMPTS: u32 = 4;
+const ATTEMPT_LIFETIME_MS: u64 = 10_000;
+
+enum Purpose {
+    /// A member's payment of `amounts` to `payee`. The change is added to each attempt.
+    Payment {
+        kind: PaymentKind,
+        asset: AssetId,
+        payee: Address,
+        amounts: Vec<u64>,
+    },
+    /// A split that the allocator has asked for. It has one attempt.
+    PoolSplit(AssetId),
+    BondWithdrawal(u64),
+}
+
+#[derive(Default)]
+struct Attempt {
+    expiry_ms: u64,
+    /// The signed digest, once the attempt is proved.
+    digest: Option<Digest>,
+    /// A withdrawal that waits for its issuer's signature, with the id of the request for it.
+    unsigned_withdrawal: Option<(u64, Payment)>,
+}
+
+struct Operation {
+    account: AccountIndex,
+    tag: Digest,
+    purpose: Purpose,
+    fingerprint: Option<Fingerprint>,
+    callers: BTreeSet<Caller>,
+    attempt_count: u32,
+    /// `None` while the operation waits for notes.
+    attempt: Option<Attempt>,
+}
+
+impl Operation {
+    fn new(account: AccountIndex, tag: Digest, purpose: Purpose, fingerprint: Option<Fingerprint>) -> Self {
+        Self { account, tag, purpose, fingerprint, callers: BTreeSet::new(), attempt_count: 0, attempt: None }
+    }
+
+    fn compute_nullifier(&self, context: &Context) -> Nullifier {
+        let (network_id, account) =
+            (context.genesis.get_network_id(), context.accounts[self.account].keys.get_account());
+        match self.purpose {
+            Purpose::BondWithdrawal(amount) => {
+                self.create_bond_operation(account, amount, 0).compute_nullifier(network_id)
+            }
+            _ => compute_payment_nullifier(network_id, &account, &self.tag),
+        }
+    }
+
+    fn create_bond_operation(&self, account: PublicKey, amount: u64, expiry_ms: u64) -> BondOperation {
+        BondOperation { account, change: BondChange::Withdrawal(amount), operation_tag: self.tag, expiry_ms }
+    }
+
+    /// Starts an attempt by proving, on a worker thread, the payment of `inputs` as `payouts`.
+    fn prove_payment(
+        &mut self,
+        context: &mut Context,
+        kind: PaymentKind,
+        inputs: &[GroupId],
+        payouts: Vec<PayoutDraft>,
+    ) {
+        let (nullifier, expiry_ms) =
+            (self.compute_nullifier(context), context.estimate_ledger_time_ms() + ATTEMPT_LIFETIME_MS);
+        self.attempt = Some(Attempt { expiry_ms, ..Attempt::default() });
+        let account = &context.accounts[self.account];
+        let draft = PaymentDraft {
+            kind,
+            payment_tag: self.tag,
+            funding: account.create_funding(inputs),
+            payouts,
+            expiry_ms,
+        };
+        let (keys, genesis, mut rng) = (account.keys.clone(), context.genesis.clone(), context.fork_rng());
+        context.effects.spawn_job(Priority::Normal, move || {
+            Completion(Completed::Proved {
+                nullifier,
+                expiry_ms,
+                result: create_payment(&keys, &genesis, draft, &mut rng),
+            })
+        });
+    }
+}
+
+fn create_payout(payee: Address, asset: AssetId, amounts: &[u64]) -> PayoutDraft {
+    PayoutDraft { payee, amounts: amounts.iter().map(|amount| (asset, *amount)).collect() }
+}
+
+fn validate_payment(
+    context: &Context,
+    account: AccountIndex,
+    payment: &NewPayment,
+) -> Result<Purpose, ApiError> {
+    let (market, own_address) = (&context.market, context.accounts[account].keys.address);
+    let asset = (market.get_asset_id(&payment.asset))
+        .ok_or_else(|| create_argument_error(format!("asset {} is not listed", payment.asset)))?;
+    let (kind, payee, amounts) = match &payment.action {
+        PaymentAction::Split { amounts } => (PaymentKind::Transfer, own_address, amounts.clone()),
+        PaymentAction::Transfer { payee, amount } => {
+            let member = (market.get_member(payee).filter(|member| member.address != own_address))
+                .ok_or_else(|| create_argument_error(format!("payee {payee} is not another member")))?;
+            (PaymentKind::Transfer, member.address, vec![*amount])
+        }
+        PaymentAction::Withdraw { amount } => {
+            (PaymentKind::Withdrawal, market.issuers[asset.get_issuer_index()], vec![*amount])
+        }
+    };
+    check_count("amounts", amounts.len(), 1, MAX_OUTPUTS_PER_PAYMENT - 1).map_err(create_argument_error)?;
+    if amounts.contains(&0) || amounts.iter().copied().map(u128::from).sum::<u128>() > MAX_AMOUNT.into() {
+        return Err(create_argument_error(format!(
+            "each amount must be positive, and their total at most {MAX_AMOUNT}"
+        )));
+    }
+    Ok(Purpose::Payment { kind, asset, payee, amounts })
+}
+
+#[derive(Default)]
+pub(crate) struct Payments {
+    operations: BTreeMap<Nullifier, Operation>,
+}
+
+impl Payments {
+    pub fn submit_payment(
+        &mut self,
+        context: &mut Context,
+        reads: &mut Reads,
+        caller: Caller,
+        account: AccountIndex,
+        payment: NewPayment,
+    ) -> CallResult {
+        check_id("payment_id", &payment.payment_id)?;
+        let tag = context.accounts[account].keys.viewing_key.derive_payment_tag(&payment.payment_id);
+        let purpose = validate_payment(context, account, &payment)?;
+        let operation = Operation::new(account, tag, purpose, Some(Fingerprint::new(&payment)));
+        self.submit_operation(context, reads, caller, operation, ("payment_id", &payment.payment_id))
+    }
+
+    pub fn withdraw_bond(
+        &mut self,
+        context: &mut Context,
+        reads: &mut Reads,
+        caller: Caller,
+        operation_id: &str,
+        amount: u64,
+    ) -> CallResult {
+        check_id("operation_id", operation_id)?;
+        if amount == 0 {
+            return Err(create_argument_error("amount must be positive"));
+        }
+        let tag = context.accounts[BOND_ACCOUNT].keys.viewing_key.derive_payment_tag(operation_id);
+        let operation = Operation::new(
+            BOND_ACCOUNT,
+            tag,
+            Purpose::BondWithdrawal(amount),
+            Some(Fingerprint::new(&amount)),
+        );
+        self.submit_operation(context, reads, caller, operation, ("operation_id", operation_id))
+    }
+
+    pub fn start_split(
+        &mut self,
+        context: &mut Context,
+        account: AccountIndex,
+        asset: AssetId,
+        inputs: &[GroupId],
+        amounts: &[u64],
+    ) {
+        tracing::debug!(input_count = inputs.len(), output_count = amounts.len(), "splitting notes");
+        let mut operation =
+            Operation::new(account, Digest(context.rng.random()), Purpose::PoolSplit(asset), None);
+        let payout = create_payout(context.accounts[account].keys.address, asset, amounts);
+        operation.prove_payment(context, PaymentKind::Transfer, inputs, vec![payout]);
+        self.operations.insert(operation.compute_nullifier(context), operation);
+    }
+
+    /// Starts the attempt of a payment that the allocator has funded with `inputs`.
+    pub fn start_attempt(&mut self, context: &mut Context, nullifier: &Nullifier, inputs: &[GroupId]) {
+        let Some(operation) = self.operations.get_mut(nullifier) else { return };
+        let Purpose::Payment { kind, asset, payee, ref amounts } = operation.purpose else { return };
+        let account = &context.accounts[operation.account];
+        let input_total = account.create_funding(inputs).get_totals()[0].get_amount().unwrap_or(0);
+        let change = input_total.saturating_sub(amounts.iter().sum());
+        let payouts = if payee == account.keys.address {
+            vec![create_payout(payee, asset, &[amounts, &[change][..]].concat())]
+        } else {
+            vec![create_payout(payee, asset, amounts), create_payout(account.keys.address, asset, &[change])]
+        };
+        operation.prove_payment(context, kind, inputs, payouts);
+    }
+
+    pub fn handle_insufficient(&mut self, context: &mut Context, nullifier: &Nullifier) {
+        let error =
+            ApiError::new(ErrorCode::InsufficientFunds, "the settled holdings do not cover the payment");
+        self.finish_operation(context, nullifier, Err(error));
+    }
+
+    pub fn handle_proof(
+        &mut self,
+        context: &mut Context,
+        nullifier: &Nullifier,
+        expiry_ms: u64,
+        result: Result<Payment, PaymentError>,
+    ) {
+        let attempt = self.operations.get_mut(nullifier).and_then(|operation| operation.attempt.as_mut());
+        let Some(attempt) = attempt.filter(|attempt| attempt.expiry_ms == expiry_ms) else { return };
+        match result {
+            Ok(payment) => {
+                attempt.digest = Some(payment.body.compute_digest(context.genesis.get_network_id()));
+                if payment.body.kind == PaymentKind::Withdrawal {
+                    attempt.unsigned_withdrawal = Some((context.rng.random(), payment));
+                    request_countersignature(context, attempt);
+                } else {
+                    context.submit(&Submission::Payment(payment));
+                }
+            }
+            Err(error) => {
+                tracing::error!(%error, "a payment cannot be proved");
+                self.finish_operation(
+                    context,
+                    nullifier,
+                    Err(ApiError::new(ErrorCode::Refused, error.to_string())),
+                );
+            }
+        }
+    }
+
+    pub fn handle_issuer_response(
+        &mut self,
+        context: &mut Context,
+        sender: &PublicKey,
+        response: IssuerResponse,
+    ) {
+        let is_answered = |(request_id, payment): &mut (u64, Payment)| {
+            *request_id == response.request_id && get_issuer(payment) == *sender
+        };
+        if matches!(response.result, Err(IssuerError::Busy)) || !context.genesis.issuers.contains(sender) {
+            return;
+        }
+        let withdrawal = self.operations.iter_mut().find_map(|(nullifier, operation)| {
+            Some((*nullifier, operation.attempt.as_mut()?.unsigned_withdrawal.take_if(is_answered)?.1))
+        });
+        let Some((nullifier, payment)) = withdrawal else { return };
+        match response.result {
+            Ok(IssuerReply::Countersigned(signature)) => {
+                context
+                    .submit(&Submission::Payment(Payment { issuer_signature: Some(signature), ..payment }));
+            }
+            result => {
+                let reason = result
+                    .map_or_else(|error| error.to_string(), |_| "the reply is not a signature".to_owned());
+                let error =
+                    ApiError::new(ErrorCode::Refused, format!("the issuer refused the withdrawal: {reason}"));
+                self.finish_operation(context, &nullifier, Err(error));
+            }
+        }
+    }
+
+    /// Handles the final receipt, at `sequence` in its stream, of an operation that a hosted account signed.
+    pub fn handle_receipt(
+        &mut self,
+        context: &mut Context,
+        nullifier: &Nullifier,
+        sequence: u64,
+        receipt: &Arc<Receipt>,
+    ) {
+        let outcome = Outcome::Recorded { first_sequence: sequence, final_sequence: sequence };
+        match self.operations.get(nullifier).map(|operation| operation.fingerprint) {
+            Some(None) => {}
+            Some(fingerprint) => {
+                context.finished.insert(nullifier, Finished { fingerprint, outcome });
+                context.log.append_change(Change::Finished(*nullifier, Finished { fingerprint, outcome }));
+            }
+            None => context.finished.insert(nullifier, Finished { fingerprint: None, outcome }),
+        }
+        self.finish_operation(context, nullifier, Ok(Reply::Receipt(receipt.clone())));
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        context: &mut Context,
+        nullifier: &Nullifier,
+        digest: Digest,
+        refusal: Refusal,
+    ) {
+        let attempt = self.operations.get(nullifier).and_then(|operation| operation.attempt.as_ref());
+        if attempt.is_none_or(|attempt| attempt.digest != Some(digest)) {
+            return;
+        }
+        let code = match refusal {
+            Refusal::InputSpent | Refusal::Expired => return self.retry_operation(context, nullifier),
+            Refusal::InsufficientBond => ErrorCode::InsufficientFunds,
+            Refusal::DuplicateNullifier => ErrorCode::Conflict,
+            _ => ErrorCode::Refused,
+        };
+        self.finish_operation(context, nullifier, Err(ApiError::new(code, refusal.to_string())));
+    }
+
+    /// Retries the operations whose attempts have expired, and asks silent issuers again.
+    pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        let mut expired_operations = Vec::new();
+        for (nullifier, operation) in &self.operations {
+            match &operation.attempt {
+                Some(attempt) if attempt.expiry_ms <= ledger_time_ms => expired_operations.push(*nullifier),
+                Some(attempt) => request_countersignature(context, attempt),
+                None => {}
+            }
+        }
+        expired_operations.iter().for_each(|nullifier| self.retry_operation(context, nullifier));
+    }
+
+    fn submit_operation(
+        &mut self,
+        context: &mut Context,
+        reads: &mut Reads,
+        caller: Caller,
+        mut operation: Operation,
+        (field, id): (&str, &str),
+    ) -> CallResult {
+        let nullifier = operation.compute_nullifier(context);
+        let check_duplicate =
+            |original| operation.fingerprint.map_or(Ok(()), |own| own.check_duplicate(original, field, id));
+        if let Some(original) = self.operations.get_mut(&nullifier) {
+            check_duplicate(original.fingerprint)?;
+            if original.callers.len() < MAX_CALLERS_PER_OPERATION {
+                original.callers.insert(caller);
+            }
+        } else if let Some(Finished { fingerprint, outcome: Outcome::Recorded { final_sequence, .. } }) =
+            context.finished.get(&nullifier)
+        {
+            check_duplicate(fingerprint)?;
+            return reads.read_receipt(context, caller, operation.account, final_sequence);
+        } else if self.operations.len() >= MAX_OPERATIONS {
+            return Err(ApiError::new(
+                ErrorCode::Overloaded,
+                format!("{MAX_OPERATIONS} payments are in progress"),
+            ));
+        } else {
+            operation.callers.insert(caller);
+            self.operations.insert(nullifier, operation);
+            self.retry_operation(context, &nullifier);
+        }
+        Ok(None)
+    }
+
+    /// Starts the next attempt of an operation that has no live one.
+    fn retry_operation(&mut self, context: &mut Context, nullifier: &Nullifier) {
+        let Some(operation) = self.operations.get_mut(nullifier) else { return };
+        operation.attempt = None;
+        operation.attempt_count += 1;
+        match operation.purpose {
+            Purpose::Payment { asset, ref amounts, .. } if operation.attempt_count <= MAX_ATTEMPTS => {
+                let needs = [Need::new(asset, amounts.iter().sum())];
+                let allocator = context.accounts.update_allocator(operation.account);
+                if allocator.request(context.now_ms, Holder::Payment(*nullifier), &needs).is_err() {
+                    self.handle_insufficient(context, nullifier);
+                }
+            }
+            Purpose::BondWithdrawal(amount) if operation.attempt_count <= MAX_ATTEMPTS => {
+                let (keys, expiry_ms) = (
+                    &context.accounts[BOND_ACCOUNT].keys,
+                    context.estimate_ledger_time_ms() + ATTEMPT_LIFETIME_MS,
+                );
+                let body = operation.create_bond_operation(keys.get_account(), amount, expiry_ms);
+                let digest = body.compute_digest(context.genesis.get_network_id());
+                operation.attempt =
+                    Some(Attempt { expiry_ms, digest: Some(digest), unsigned_withdrawal: None });
+                context.submit(&Submission::Bond(Signed { body, signature: keys.signing_key.sign(&digest) }));
+            }
+            _ => {
+                let error = ApiError::new(
+                    ErrorCode::Refused,
+                    format!("the ledger applied none of {MAX_ATTEMPTS} attempts"),
+                );
+                self.finish_operation(context, nullifier, Err(error));
+            }
+        }
+    }
+
+    fn finish_operation(
+        &mut self,
+        context: &mut Context,
+        nullifier: &Nullifier,
+        result: Result<Reply, ApiError>,
+    ) {
+        let Some(operation) = self.operations.remove(nullifier) else { return };
+        let allocator = context.accounts.update_allocator(operation.account);
+        match operation.purpose {
+            Purpose::PoolSplit(asset) => allocator.finish_split(asset),
+            _ => allocator.release(Holder::Payment(*nullifier)),
+        }
+        operation.callers.into_iter().for_each(|caller| context.send_reply(caller, result.clone()));
+    }
+}
+
+/// Returns the issuer of a withdrawal, which is its first payee.
+fn get_issuer(withdrawal: &Payment) -> PublicKey {
+    withdrawal.body.payouts[0].owner
+}
+
+fn request_countersignature(context: &mut Context, attempt: &Attempt) {
+    if let Some((request_id, payment)) = &attempt.unsigned_withdrawal {
+        let request =
+            IssuerRequest { request_id: *request_id, call: IssuerCall::Countersign(payment.body.clone()) };
+        context.effects.outbox.send(get_issuer(payment), &request);
+    }
+}

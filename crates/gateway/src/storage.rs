@@ -1,0 +1,198 @@
+//! The gateway's log: a checkpoint of its whole state, followed by the changes that the ledger does not record.
+//!
+//! Recovery loads the last checkpoint, applies the later changes, and reads each account's later events from the
+//! ledger. An empty log is the state before any event, so the same path restores a gateway from its seeds.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context as _, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::PublicKey;
+use vireo_protocol::{NetworkId, Nullifier, wire::encode};
+use vireo_wallet::Wallet;
+
+use crate::{
+    api::NewOrder,
+    context::{Completed, Completion, Context, SyncAction},
+    finished::{Finished, FinishedIndex},
+    orders::Orders,
+    trades::PendingTrade,
+    watcher::{Claim, Watcher},
+};
+
+const LOG_VERSION: u32 = 1;
+/// A checkpoint is written after this many changes and events, or after one for each
+/// [`CHECKPOINT_BYTES_PER_CHANGE`] of the previous checkpoint if that is more.
+const MIN_CHECKPOINT_CHANGES: usize = 20_000;
+const CHECKPOINT_BYTES_PER_CHANGE: usize = 200;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredOrder {
+    pub client: PublicKey,
+    pub order: NewOrder,
+    pub attempt_count: u16,
+    /// The latest expiry of any attempt.
+    pub max_expiry_ms: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Change {
+    OrderAccepted(StoredOrder),
+    AttemptSigned {
+        nullifier: Nullifier,
+        expiry_ms: u64,
+    },
+    Finished(Nullifier, Finished),
+    /// A certified decision backs these claims. Losing this change costs only a fetch.
+    ClaimsBacked(Vec<Nullifier>),
+}
+
+/// Precedes the body of each log entry: a [`Checkpoint`], or a list of [`Change`].
+#[derive(BorshSerialize, BorshDeserialize)]
+struct EntryHeader {
+    version: u32,
+    network_id: NetworkId,
+    /// The number of checkpoints so far, which is also the entry's retention key.
+    generation: u64,
+    is_checkpoint: bool,
+}
+
+/// The parameters are owned values when it is read, and references when it is written.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Checkpoint<W = Wallet, T = BTreeMap<Nullifier, PendingTrade>, F = FinishedIndex, O = StoredOrder> {
+    accounts: Vec<(PublicKey, W, T)>,
+    finished: F,
+    orders: Vec<O>,
+    claims: Vec<(Nullifier, Claim)>,
+}
+
+/// Collects the changes of one burst of inputs into one entry and one sync.
+#[derive(Default)]
+pub(crate) struct LogWriter {
+    changes: Vec<Change>,
+    actions: Vec<SyncAction>,
+    generation: u64,
+    change_count: usize,
+    checkpoint_byte_count: usize,
+}
+
+impl LogWriter {
+    pub fn append_change(&mut self, change: Change) {
+        self.changes.push(change);
+        self.change_count += 1;
+    }
+
+    /// Counts a ledger event, which a restart reads again unless a checkpoint follows it.
+    pub fn count_event(&mut self) {
+        self.change_count += 1;
+    }
+
+    pub fn run_after_sync(&mut self, action: SyncAction) {
+        self.actions.push(action);
+    }
+}
+
+fn create_header(context: &Context, is_checkpoint: bool) -> EntryHeader {
+    let network_id = *context.genesis.get_network_id();
+    EntryHeader { version: LOG_VERSION, network_id, generation: context.log.generation, is_checkpoint }
+}
+
+/// Appends the collected changes, and a checkpoint if one is due.
+pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watcher) {
+    let (changes, actions) =
+        (std::mem::take(&mut context.log.changes), std::mem::take(&mut context.log.actions));
+    if !changes.is_empty() || !actions.is_empty() {
+        let entry = encode(&(create_header(context, false), changes));
+        let on_synced = (!actions.is_empty()).then_some(Completion(Completed::Synced(actions)));
+        context.effects.append_entry(entry, context.log.generation, on_synced);
+    }
+    let max_change_count =
+        MIN_CHECKPOINT_CHANGES.max(context.log.checkpoint_byte_count / CHECKPOINT_BYTES_PER_CHANGE);
+    if context.log.change_count >= max_change_count {
+        write_checkpoint(context, orders, watcher);
+    }
+}
+
+pub(crate) fn write_checkpoint(context: &mut Context, orders: &Orders, watcher: &Watcher) {
+    context.log.generation += 1;
+    let checkpoint = Checkpoint {
+        accounts: (context.accounts.iter())
+            .map(|account| (account.keys.get_account(), &account.wallet, &account.pending_trades))
+            .collect(),
+        finished: &context.finished,
+        orders: orders.list_stored_orders(),
+        claims: watcher.list_claims(),
+    };
+    let entry = encode(&(create_header(context, true), checkpoint));
+    (context.log.change_count, context.log.checkpoint_byte_count) = (0, entry.len());
+    context.effects.append_entry(entry, context.log.generation, None);
+    context.effects.prune_log(context.log.generation);
+}
+
+/// Restores the state of `entries` into components that are new.
+pub(crate) fn recover_state(
+    entries: &[Vec<u8>],
+    context: &mut Context,
+    orders: &mut Orders,
+    watcher: &mut Watcher,
+) -> anyhow::Result<()> {
+    let mut change_lists = Vec::new();
+    for entry in entries.iter().rev() {
+        let mut body = &entry[..];
+        let header = EntryHeader::deserialize(&mut body).context("a log entry has no header")?;
+        ensure!(
+            header.version == LOG_VERSION,
+            "log version {} is not supported, expected {LOG_VERSION}",
+            header.version
+        );
+        let network_id = *context.genesis.get_network_id();
+        ensure!(
+            header.network_id == network_id,
+            "the log is of network {}, expected {network_id}",
+            header.network_id
+        );
+        context.log.generation = context.log.generation.max(header.generation);
+        if header.is_checkpoint {
+            context.log.checkpoint_byte_count = entry.len();
+            restore_checkpoint(decode_body(body)?, context, orders, watcher);
+            break;
+        }
+        change_lists.push(decode_body::<Vec<Change>>(body)?);
+    }
+    for change in change_lists.into_iter().rev().flatten() {
+        context.log.change_count += 1;
+        match change {
+            Change::OrderAccepted(order) => orders.restore_order(context, order),
+            Change::AttemptSigned { nullifier, expiry_ms } => orders.restore_attempt(&nullifier, expiry_ms),
+            Change::Finished(nullifier, finished) => {
+                orders.remove_order(context, &nullifier);
+                context.finished.insert(&nullifier, finished);
+            }
+            Change::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
+        }
+    }
+    Ok(())
+}
+
+/// Omits the decoder's own message, which can quote the entry.
+fn decode_body<T: BorshDeserialize>(body: &[u8]) -> anyhow::Result<T> {
+    borsh::from_slice(body).ok().with_context(|| format!("a log entry of {} bytes is malformed", body.len()))
+}
+
+fn restore_checkpoint(
+    checkpoint: Checkpoint,
+    context: &mut Context,
+    orders: &mut Orders,
+    watcher: &mut Watcher,
+) {
+    for (key, wallet, pending_trades) in checkpoint.accounts {
+        let Some(index) = context.accounts.find_account(&key) else { continue };
+        let allocator = context.accounts.update_allocator(index);
+        wallet.list_notes().for_each(|change| allocator.apply_change(change));
+        context.accounts[index].wallet = wallet;
+        context.accounts[index].pending_trades = pending_trades;
+    }
+    context.finished = checkpoint.finished;
+    checkpoint.orders.into_iter().for_each(|order| orders.restore_order(context, order));
+    checkpoint.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));
+}

@@ -1,0 +1,145 @@
+//! Follows the trades of hosted accounts from their first ledger event to their final one.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::PublicKey;
+use vireo_market::{Market, compute_principal};
+use vireo_protocol::{Event, LineLegs, Mode, Party, Receipt};
+use vireo_prover::LineAmounts;
+use vireo_wallet::OpenedEvent;
+
+use crate::{
+    accounts::AccountIndex,
+    api::{EventKind, LedgerPosition, OrderState, OrderStatus, TradeLine, TradeStage, TradeStatus},
+    context::Context,
+    finished::{Fingerprint, Finished, Outcome},
+};
+
+/// What remains of an order once the ledger has its trade.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OrderIdentity {
+    pub order_id: String,
+    pub fingerprint: Fingerprint,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct PendingTrade {
+    pub status: TradeStatus,
+    /// `None` for a dealer, and for a client whose order the gateway has lost with its disk.
+    pub order: Option<OrderIdentity>,
+    /// The sequence of the trade's first event in the account's stream.
+    pub first_sequence: u64,
+}
+
+impl PendingTrade {
+    pub fn create_event(&self) -> EventKind {
+        let status = self.status.clone();
+        match &self.order {
+            Some(OrderIdentity { order_id, .. }) => EventKind::Order(OrderStatus {
+                order_id: order_id.clone(),
+                nullifier: status.nullifier,
+                state: OrderState::Traded(status),
+            }),
+            None => EventKind::Trade(status),
+        }
+    }
+}
+
+/// Returns `None` unless the memo's price explains its cash, since no commitment in the event covers the price.
+fn create_trade_line(market: &Market, legs: &LineLegs, amounts: &LineAmounts) -> Option<TradeLine> {
+    let instrument = market.get_instrument_by_assets(&legs.assets)?;
+    let LineAmounts { quantity, price, cash } = *amounts;
+    let principal = compute_principal(quantity, price).ok()?;
+    let accrued = instrument.compute_accrued(quantity, market.settlement_date).ok()?;
+    let (instrument, side) = (instrument.id.clone(), legs.assets.side);
+    (principal.checked_add(accrued) == Some(cash)).then_some(TradeLine {
+        instrument,
+        side,
+        quantity,
+        price,
+        principal,
+        accrued,
+        cash,
+    })
+}
+
+/// Returns the status that `account` sees after `receipt`, if that is the first event of a trade.
+pub(crate) fn create_trade_status(
+    market: &Market,
+    account: PublicKey,
+    receipt: &Receipt,
+    opened: &OpenedEvent,
+) -> Option<TradeStatus> {
+    let accepted = LedgerPosition::from(receipt.get_header());
+    let (effects, mode, challenge_deadline_ledger_ms, stage) = match receipt.get_event() {
+        Event::TradeSettled(effects) => (effects, Mode::Proven, None, TradeStage::Settled(accepted)),
+        Event::ClaimAccepted { effects, challenge_deadline_ms, .. } => {
+            (effects, Mode::Optimistic, Some(*challenge_deadline_ms), TradeStage::Pending)
+        }
+        _ => return None,
+    };
+    let reference = &effects.reference;
+    let party = if reference.client == account { Party::Client } else { Party::Dealer };
+    let counterparty = market.get_member_by_account(&reference.get_account(party.get_counterparty()));
+    let lines: Option<_> = (effects.lines.iter().zip(opened.get_trade_lines().unwrap_or_default()))
+        .map(|(legs, amounts)| create_trade_line(market, legs, amounts))
+        .collect();
+    Some(TradeStatus {
+        nullifier: reference.nullifier,
+        party,
+        counterparty: counterparty.map(|member| member.id.clone()),
+        venue: reference.venue,
+        mode,
+        lines: lines.unwrap_or_default(),
+        accepted,
+        challenge_deadline_ledger_ms,
+        was_challenged: false,
+        stage,
+    })
+}
+
+/// Applies a later event of the trade's claim to `status`.
+pub(crate) fn update_trade_status(status: &mut TradeStatus, receipt: &Receipt) {
+    let position = LedgerPosition::from(receipt.get_header());
+    (status.stage, status.was_challenged) = match *receipt.get_event() {
+        Event::ClaimChallenged { response_deadline_ms, .. } => {
+            (TradeStage::Challenged { response_deadline_ledger_ms: response_deadline_ms }, true)
+        }
+        Event::ClaimDefended { .. } => (TradeStage::Defended, true),
+        Event::ClaimSettled { was_challenged, .. } => (TradeStage::Settled(position), was_challenged),
+        Event::ClaimRejected { .. } => (TradeStage::Rejected(position), true),
+        _ => return,
+    };
+}
+
+/// Reports the status that `trade` has after `receipt`, and files the trade as pending or finished.
+pub(crate) fn record_trade(
+    context: &mut Context,
+    account: AccountIndex,
+    trade: PendingTrade,
+    sequence: u64,
+    receipt: &Arc<Receipt>,
+) {
+    // While the gateway catches up, a status that is not final may be older than one that the member has seen.
+    if trade.status.is_final() || context.complete.is_some() {
+        context.emit_event(account, trade.create_event(), Some(receipt.clone()));
+    }
+    if !trade.status.is_final() {
+        context.accounts[account].pending_trades.insert(trade.status.nullifier, trade);
+    } else if trade.status.party == Party::Client {
+        let outcome = Outcome::Recorded { first_sequence: trade.first_sequence, final_sequence: sequence };
+        let fingerprint = trade.order.map(|order| order.fingerprint);
+        context.finished.insert(&trade.status.nullifier, Finished { fingerprint, outcome });
+    }
+}
+
+/// Reports every pending trade, once the gateway has caught up.
+pub(crate) fn report_pending_trades(context: &mut Context) {
+    let events: Vec<_> = (context.accounts.iter().enumerate())
+        .flat_map(|(index, account)| {
+            account.pending_trades.values().map(move |trade| (index, trade.create_event()))
+        })
+        .collect();
+    events.into_iter().for_each(|(account, kind)| context.emit_event(account, kind, None));
+}

@@ -1,0 +1,150 @@
+//! Chooses venues and coordinators from what this gateway has observed of them.
+
+use std::collections::HashMap;
+
+use vireo_crypto::PublicKey;
+use vireo_market::messages::get_coordinator_index;
+use vireo_protocol::{Genesis, VenueId, limits::VENUE_COMMITTEE_SIZE};
+
+const FIRST_PROBE_DELAY_MS: u64 = 2_000;
+const MAX_PROBE_DELAY_MS: u64 = 16_000;
+const MIN_OPEN_TIMEOUT_MS: u64 = 150;
+/// The open timeout is this many times the mean latency, so that load alone does not multiply the traffic.
+const OPEN_TIMEOUT_RATIO: u64 = 4;
+/// The weight of the history in the moving average of the latency.
+const LATENCY_SMOOTHING: u64 = 16;
+
+/// One member of one decision committee.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct DecisionNode {
+    pub venue: VenueId,
+    pub index: usize,
+}
+
+/// Whether a venue or a node is suspected. A suspect gets one order as a probe, at growing intervals.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Health {
+    /// The time of the next probe, and the delay before it.
+    probe: Option<(u64, u64)>,
+}
+
+impl Health {
+    pub fn record_failure(&mut self, now_ms: u64) {
+        self.probe.get_or_insert((now_ms + FIRST_PROBE_DELAY_MS, FIRST_PROBE_DELAY_MS));
+    }
+
+    pub fn record_success(&mut self) {
+        self.probe = None;
+    }
+
+    /// Returns whether to send an order, and counts it as the probe if one is due.
+    fn admit_order(&mut self, now_ms: u64) -> bool {
+        let Some((due_ms, delay_ms)) = &mut self.probe else { return true };
+        let is_due = now_ms >= *due_ms;
+        if is_due {
+            *delay_ms = MAX_PROBE_DELAY_MS.min(2 * *delay_ms);
+            *due_ms = now_ms + *delay_ms;
+        }
+        is_due
+    }
+}
+
+#[derive(Clone, Default)]
+struct VenueHealth {
+    health: Health,
+    busy_until_ms: u64,
+    members: [Health; VENUE_COMMITTEE_SIZE],
+}
+
+pub(crate) struct Venues {
+    nodes: HashMap<PublicKey, DecisionNode>,
+    venues: Vec<VenueHealth>,
+    /// Where the round robin continues.
+    next_index: usize,
+    /// [`LATENCY_SMOOTHING`] times the mean time from an order to its `Opened`.
+    scaled_open_latency_ms: u64,
+}
+
+impl Venues {
+    pub fn new(genesis: &Genesis, first_index: usize) -> Self {
+        let nodes = (genesis.venues.iter().zip(0..)).flat_map(|(committee, venue)| {
+            committee
+                .decision_nodes
+                .into_iter()
+                .enumerate()
+                .map(move |(index, key)| (key, DecisionNode { venue, index }))
+        });
+        Self {
+            nodes: nodes.collect(),
+            venues: vec![VenueHealth::default(); genesis.venues.len()],
+            next_index: first_index % genesis.venues.len(),
+            scaled_open_latency_ms: 0,
+        }
+    }
+
+    pub fn find_node(&self, key: &PublicKey) -> Option<DecisionNode> {
+        self.nodes.get(key).copied()
+    }
+
+    /// Returns the coordinators of `count` distinct venues, or of all if there are fewer.
+    ///
+    /// Venues take turns. A suspected or busy one is chosen only if there is no other.
+    pub fn select_coordinators(&mut self, now_ms: u64, count: usize) -> Vec<DecisionNode> {
+        let venue_count = self.venues.len();
+        let mut coordinators: Vec<DecisionNode> = Vec::new();
+        while coordinators.len() < count.min(venue_count) {
+            let mut candidates = (0..venue_count)
+                .map(|offset| (self.next_index + offset) % venue_count)
+                .filter(|index| coordinators.iter().all(|node| usize::from(node.venue) != *index));
+            let first_index = candidates.clone().next().expect("fewer venues are chosen than exist");
+            let is_available = |index: &usize| {
+                let venue = &mut self.venues[*index];
+                now_ms >= venue.busy_until_ms && venue.health.admit_order(now_ms)
+            };
+            let index = candidates.find(is_available).unwrap_or(first_index);
+            self.next_index = (index + 1) % venue_count;
+            coordinators.push(self.select_member(now_ms, index as VenueId));
+        }
+        coordinators
+    }
+
+    /// Returns the earliest time at which some venue is not busy.
+    pub fn get_idle_time_ms(&self) -> u64 {
+        self.venues.iter().map(|venue| venue.busy_until_ms).min().unwrap_or(0)
+    }
+
+    pub fn record_busy(&mut self, venue: VenueId, until_ms: u64) {
+        self.venues[usize::from(venue)].busy_until_ms = until_ms;
+    }
+
+    pub fn get_venue_health(&mut self, venue: VenueId) -> &mut Health {
+        &mut self.venues[usize::from(venue)].health
+    }
+
+    pub fn get_node_health(&mut self, node: DecisionNode) -> &mut Health {
+        &mut self.venues[usize::from(node.venue)].members[node.index]
+    }
+
+    /// Returns how long a coordinator may take to open an auction, unless that exceeds `max_timeout_ms`.
+    pub fn get_open_timeout_ms(&self, max_timeout_ms: u64) -> u64 {
+        let timeout_ms = OPEN_TIMEOUT_RATIO * self.scaled_open_latency_ms / LATENCY_SMOOTHING;
+        timeout_ms.max(MIN_OPEN_TIMEOUT_MS).min(max_timeout_ms)
+    }
+
+    pub fn record_open_latency(&mut self, latency_ms: u64) {
+        self.scaled_open_latency_ms -= self.scaled_open_latency_ms / LATENCY_SMOOTHING;
+        self.scaled_open_latency_ms += latency_ms;
+    }
+
+    /// Returns the first unsuspected member in the order that all gateways share, which keeps batches large.
+    fn select_member(&mut self, now_ms: u64, venue: VenueId) -> DecisionNode {
+        let (first_index, members) =
+            (get_coordinator_index(venue), &mut self.venues[usize::from(venue)].members);
+        let mut indexes =
+            (0..VENUE_COMMITTEE_SIZE).map(|offset| (first_index + offset) % VENUE_COMMITTEE_SIZE);
+        DecisionNode {
+            venue,
+            index: indexes.find(|index| members[*index].admit_order(now_ms)).unwrap_or(first_index),
+        }
+    }
+}
