@@ -41,6 +41,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let config = arguments.initialize_process()?;
     match config.role {
         Role::Decision => vireo_decision::run_decision_node(&config),
+        Role::Gateway => vireo_gateway::run_gateway_node(&config),
         Role::Issuer => vireo_issuer::run_issuer_node(&config),
         Role::Challenger => vireo_harness::run_challenger_node(&config),
         role => bail!("this build cannot run role {role}"),
