@@ -34,6 +34,9 @@ fn write_groups(directory: &Path, groups: &[&[&[u8]]]) -> (PathBuf, Vec<u8>, Vec
         positions.extend(group.iter().map(|entry| log.append(entry, 0).unwrap()));
         log.sync().unwrap();
     }
+    // Recovery cuts the padding.
+    drop(log);
+    recover_entries(directory).unwrap();
     let path = list_segments(directory).remove(0);
     let content = fs::read(&path).unwrap();
     (path, content, positions)

@@ -22,6 +22,10 @@ use crate::files::create_private_directory;
 pub const MAX_ENTRY_BYTES: usize = 256 << 20;
 /// The write buffer is flushed at this size.
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
+/// Zeros written ahead of small flushes. Overwriting them changes no file metadata, so a sync is cheaper: see
+/// `journal/log.md`. Larger flushes amortize that cost, and would only write everything twice.
+const PADDING_BYTES: usize = 256 << 10;
+const MAX_PADDED_FLUSH_BYTES: usize = PADDING_BYTES / 8;
 const SEGMENT_SUFFIX: &str = ".segment";
 
 pub type RecoveredEntries = std::vec::IntoIter<Vec<u8>>;
@@ -92,6 +96,22 @@ struct ActiveSegment {
     max_retention_key: u64,
     written_length: u64,
     synced_length: u64,
+    /// Includes the padding.
+    file_length: u64,
+}
+
+impl ActiveSegment {
+    /// `segment` must be synced, and have exactly `length` bytes.
+    fn new(index: u32, segment: Arc<Segment>, max_retention_key: u64, length: u64) -> Self {
+        Self {
+            index,
+            segment,
+            max_retention_key,
+            written_length: length,
+            synced_length: length,
+            file_length: length,
+        }
+    }
 }
 
 pub struct Log {
@@ -147,11 +167,8 @@ impl Log {
                 }
             })?;
             if is_last {
-                let result = segment.file.set_len(length).and_then(|()| segment.file.sync_data());
-                result.map_err(LogError::from_io(&segment.path))?;
-                let (written_length, synced_length) = (length, length);
-                active =
-                    Some(ActiveSegment { index, segment, max_retention_key, written_length, synced_length });
+                segment.truncate_and_sync(length)?;
+                active = Some(ActiveSegment::new(index, segment, max_retention_key, length));
             } else {
                 sealed_segments.insert(index, max_retention_key);
             }
@@ -185,9 +202,14 @@ impl Log {
 
     /// Writes the buffered entries to the operating system.
     pub fn flush(&mut self) -> Result<(), LogError> {
-        let ActiveSegment { segment, written_length, .. } = &mut self.active;
+        let ActiveSegment { segment, written_length, file_length, .. } = &mut self.active;
+        let end_offset = *written_length + self.buffer.len() as u64;
+        if end_offset > *file_length && self.buffer.len() <= MAX_PADDED_FLUSH_BYTES {
+            self.buffer.resize(self.buffer.len() + PADDING_BYTES, 0);
+        }
         segment.file.write_all_at(&self.buffer, *written_length).map_err(LogError::from_io(&segment.path))?;
-        *written_length += self.buffer.len() as u64;
+        *file_length = (*file_length).max(*written_length + self.buffer.len() as u64);
+        *written_length = end_offset;
         self.buffer.clear();
         self.buffer.shrink_to(2 * MAX_BUFFERED_BYTES);
         Ok(())
@@ -222,7 +244,8 @@ impl Log {
     }
 
     fn seal_active_segment(&mut self) -> Result<(), LogError> {
-        self.sync()?;
+        self.flush()?;
+        self.active.segment.truncate_and_sync(self.active.written_length)?;
         self.sealed_segments.insert(self.active.index, self.active.max_retention_key);
         self.active = create_active_segment(&self.directory, &self.reader, self.active.index + 1)?;
         Ok(())
@@ -236,8 +259,7 @@ fn create_active_segment(
 ) -> Result<ActiveSegment, LogError> {
     let segment = Arc::new(Segment::create(get_segment_path(directory, index))?);
     reader.segments.write().insert(index, segment.clone());
-    let (written_length, synced_length) = (SEGMENT_HEADER_BYTES, SEGMENT_HEADER_BYTES);
-    Ok(ActiveSegment { index, segment, max_retention_key: 0, written_length, synced_length })
+    Ok(ActiveSegment::new(index, segment, 0, SEGMENT_HEADER_BYTES))
 }
 
 fn get_segment_path(directory: &Path, index: u32) -> PathBuf {

@@ -6,6 +6,8 @@
 //!          entry
 //! ```
 //!
+//! The last segment may end in zeros, which are not a valid record.
+//!
 //! Unsynced writes can reach the disk in any order, so a valid record after an invalid one does not show by itself
 //! that confirmed data is damaged. Each header therefore states how much of the segment was synced when it was
 //! written. A header's checksum covers its offset and the segment's random salt, so no entry can imitate one.
@@ -146,6 +148,10 @@ impl Segment {
             return Err(LogError::Corrupt { path: self.path.clone(), offset }.into());
         }
         Ok(offset)
+    }
+
+    pub(super) fn truncate_and_sync(&self, length: u64) -> Result<(), LogError> {
+        self.file.set_len(length).and_then(|()| self.file.sync_data()).map_err(LogError::from_io(&self.path))
     }
 
     fn create_cursor(&self, offset: u64) -> FileCursor<'_> {
