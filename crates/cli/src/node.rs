@@ -1,12 +1,12 @@
 //! The subcommands that run as one node.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_harness::network::exit_with_parent;
 use vireo_instruction::{KeyGenerationConfig, run_key_generation};
-use vireo_runtime::{NodeConfig, Role, initialize_node_process};
+use vireo_runtime::{NodeConfig, Role, SystemClock, initialize_node_process};
 
 const KEY_GENERATION_TIMEOUT: Duration = Duration::from_secs(100);
 
@@ -40,6 +40,7 @@ impl NodeArguments {
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let config = arguments.initialize_process()?;
     match config.role {
+        Role::Settlement => vireo_settlement::run_settlement_node(&config, Arc::new(SystemClock)),
         Role::Decision => vireo_decision::run_decision_node(&config),
         Role::Gateway => vireo_gateway::run_gateway_node(&config),
         Role::Issuer => vireo_issuer::run_issuer_node(&config),

@@ -4,16 +4,16 @@ use std::io;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
-/// Logs to stderr under the filter in `VIREO_LOG` (default `info`), makes a panic on any thread end the process,
+const DEFAULT_LOG_FILTER: &str = "info,commonware_consensus=error,lsm_tree=error";
+
+/// Logs to stderr under the filter in `VIREO_LOG`, makes a panic on any thread end the process,
 /// and raises the open-file limit. The executable calls it once, before it runs a node.
 pub fn initialize_node_process() -> io::Result<()> {
-    let filter =
-        EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("VIREO_LOG");
+    let filter = std::env::var("VIREO_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
     tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy())
+        .with_env_filter(EnvFilter::new(filter))
         .with_writer(io::stderr)
         .with_ansi(false)
         .init();
