@@ -204,3 +204,29 @@ impl KeyGeneration {
         self.received.iter().map(decode_entry).collect()
     }
 }
+
+/// Runs the whole ceremony in this process, for a simulated quorum. Returns the shares in the order of `members`.
+pub fn simulate_key_generation(
+    members: [PublicKey; VENUE_COMMITTEE_SIZE],
+    seed: &Secret,
+) -> Result<Vec<KeyShare>, KeyGenerationError> {
+    let (mut ceremonies, mut outboxes) = (BTreeMap::new(), Vec::new());
+    for member in members {
+        let ceremony =
+            KeyGeneration::new(members, member, &seed.derive_secret("vireo/simulated-member", &member))?;
+        let mut outbox = Outbox::default();
+        ceremony.send_messages(&mut outbox);
+        ceremonies.insert(member, ceremony);
+        outboxes.push((member, outbox));
+    }
+    while let Some((sender, outbox)) = outboxes.pop() {
+        for envelope in outbox.envelopes {
+            let (recipient, mut replies) = (envelope.peer, Outbox::default());
+            let ceremony = ceremonies.get_mut(&recipient).expect("a ceremony sends only to members");
+            ceremony.handle_message(&Envelope { peer: sender, ..envelope }, &mut replies)?;
+            outboxes.push((recipient, replies));
+        }
+    }
+    let get_share = |member| ceremonies[member].get_key_share().expect("no message was lost").clone();
+    Ok(members.iter().map(get_share).collect())
+}

@@ -17,7 +17,7 @@ use vireo_protocol::{limits::VENUE_COMMITTEE_SIZE, wire::Outbox};
 use vireo_runtime::FileError;
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportError, TransportEvent};
 
-pub use self::ceremony::{KeyGeneration, KeyGenerationMessage};
+pub use self::ceremony::{KeyGeneration, KeyGenerationMessage, simulate_key_generation};
 
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a finished member keeps retransmitting its confirmation to members that may lack it.

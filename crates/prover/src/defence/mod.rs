@@ -137,11 +137,21 @@ impl Defender {
         self.challenges.len()
     }
 
-    /// Stores the witnesses of a certified batch. A job verifies whatever it uses of them.
+    /// Stores the witnesses of a batch that the caller has verified. A repeated root has no effect.
     pub fn insert_batch(&mut self, now_ms: u64, batch: DefenceBatch) {
-        let batch = Arc::new(batch);
-        self.store.insert_batch(batch.clone());
-        for key in batch.list_trade_keys() {
+        let keys = self.store.insert_verified(batch);
+        self.reopen_challenges(now_ms, keys);
+    }
+
+    /// Stores the witnesses of a batch that may be junk, if there is room. A job verifies whatever it uses.
+    pub fn insert_unverified_batch(&mut self, now_ms: u64, batch: DefenceBatch) {
+        let keys = self.store.insert_unverified(batch);
+        self.reopen_challenges(now_ms, keys);
+    }
+
+    /// Schedules the challenges to trades that have gained a witness.
+    fn reopen_challenges(&mut self, now_ms: u64, keys: Vec<TradeKey>) {
+        for key in keys {
             let challenged =
                 self.challenged_trades.range((key, Digest([0; 32]))..=(key, Digest([u8::MAX; 32])));
             for (_, trade_digest) in challenged.copied().collect::<Vec<_>>() {

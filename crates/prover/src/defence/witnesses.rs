@@ -6,6 +6,7 @@
 use std::{
     borrow::Borrow,
     collections::{BTreeMap, BTreeSet},
+    ops::{Range, RangeInclusive},
     sync::Arc,
 };
 
@@ -25,11 +26,15 @@ pub(super) fn get_trade_key(trade_digest: &Digest) -> TradeKey {
     u64::from_le_bytes(std::array::from_fn(|index| trade_digest.0[index]))
 }
 
+fn get_trade_range(key: TradeKey) -> RangeInclusive<(TradeKey, u32, u32)> {
+    (key, 0, 0)..=(key, u32::MAX, u32::MAX)
+}
+
 struct Entry {
     trade_key: TradeKey,
     leaf_index: u32,
     /// The range in [`DefenceBatch::scores`] of the winner and then the rivals.
-    score_range: std::ops::Range<u32>,
+    score_range: Range<u32>,
     side: Side,
 }
 
@@ -45,7 +50,7 @@ pub struct DefenceBatch {
 
 impl DefenceBatch {
     /// `leaves` are the decisions under `certificate.root` in order, each with its witness if its order allows a
-    /// claim. `expiry_ms` is the ledger time from which none can become a claim. Nothing need be verified.
+    /// claim. `expiry_ms` is the ledger time from which none can become a claim.
     pub fn new<'a, W: Borrow<RankingWitness>>(
         certificate: Arc<DecisionCertificate>,
         leaves: impl IntoIterator<Item = (&'a Decision, Option<W>)>,
@@ -91,7 +96,7 @@ impl DefenceBatch {
         MerkleTree::new(self.leaves.to_vec())
     }
 
-    pub(super) fn list_trade_keys(&self) -> impl Iterator<Item = TradeKey> {
+    fn list_trade_keys(&self) -> impl Iterator<Item = TradeKey> {
         self.entries.iter().map(|entry| entry.trade_key)
     }
 
@@ -150,6 +155,7 @@ pub(super) struct WitnessStore {
     trades: BTreeSet<(TradeKey, u32, u32)>,
     /// (expiry, batch id)
     expiries: BTreeSet<(u64, u32)>,
+    verified_roots: BTreeMap<Digest, u32>,
     next_batch_id: u32,
     item_count: usize,
 }
@@ -160,25 +166,44 @@ impl WitnessStore {
     }
 
     /// At the bound it evicts the latest expiry, so that long-lived orders cannot displace ordinary ones.
-    pub fn insert_batch(&mut self, batch: Arc<DefenceBatch>) {
-        if batch.entries.is_empty() {
-            return;
+    pub fn insert_verified(&mut self, batch: DefenceBatch) -> Vec<TradeKey> {
+        if batch.entries.is_empty() || self.verified_roots.contains_key(&batch.certificate.root) {
+            return Vec::new();
         }
-        let batch_id = self.next_batch_id;
-        self.next_batch_id = batch_id.wrapping_add(1);
-        self.trades.extend(batch.list_trade_keys().zip(0..).map(|(key, index)| (key, batch_id, index)));
-        self.expiries.insert((batch.expiry_ms, batch_id));
-        self.item_count += batch.get_item_count();
-        self.batches.insert(batch_id, batch);
+        self.verified_roots.insert(batch.certificate.root, self.next_batch_id);
+        let entries = batch.list_trade_keys().zip(0..).collect();
+        let keys = self.insert_entries(batch, entries);
         while self.item_count > MAX_STORED_ITEMS
             && let Some((_, batch_id)) = self.expiries.pop_last()
         {
             self.remove_batch(batch_id);
         }
+        keys
+    }
+
+    /// Uses only the first half of the bound, and only for trades without a witness, so that junk displaces nothing.
+    pub fn insert_unverified(&mut self, batch: DefenceBatch) -> Vec<TradeKey> {
+        let is_new = |(key, _): &(TradeKey, u32)| self.trades.range(get_trade_range(*key)).next().is_none();
+        let entries: Vec<_> = batch.list_trade_keys().zip(0..).filter(is_new).collect();
+        if entries.is_empty() || self.item_count + batch.get_item_count() > MAX_STORED_ITEMS / 2 {
+            return Vec::new();
+        }
+        self.insert_entries(batch, entries)
+    }
+
+    /// Indexes the given entries of `batch`, and returns their keys.
+    fn insert_entries(&mut self, batch: DefenceBatch, entries: Vec<(TradeKey, u32)>) -> Vec<TradeKey> {
+        let batch_id = self.next_batch_id;
+        self.next_batch_id = batch_id.wrapping_add(1);
+        self.trades.extend(entries.iter().map(|&(key, index)| (key, batch_id, index)));
+        self.expiries.insert((batch.expiry_ms, batch_id));
+        self.item_count += batch.get_item_count();
+        self.batches.insert(batch_id, Arc::new(batch));
+        entries.into_iter().map(|(key, _)| key).collect()
     }
 
     pub fn list_witnesses(&self, key: TradeKey) -> Vec<StoredWitness> {
-        (self.trades.range((key, 0, 0)..=(key, u32::MAX, u32::MAX)))
+        (self.trades.range(get_trade_range(key)))
             .map(|&(_, batch_id, entry_index)| StoredWitness {
                 batch_id,
                 batch: self.batches[&batch_id].clone(),
@@ -200,6 +225,9 @@ impl WitnessStore {
     fn remove_batch(&mut self, batch_id: u32) {
         let Some(batch) = self.batches.remove(&batch_id) else { return };
         self.item_count -= batch.get_item_count();
+        if self.verified_roots.get(&batch.certificate.root) == Some(&batch_id) {
+            self.verified_roots.remove(&batch.certificate.root);
+        }
         for (key, index) in batch.list_trade_keys().zip(0..) {
             self.trades.remove(&(key, batch_id, index));
         }

@@ -1,0 +1,67 @@
+//! Estimates how many more claims the ledger would accept from the venue.
+//!
+//! An estimate that is too high costs one refusal, after which the trade goes proven. One that is too low costs
+//! the evidence of a few trades.
+
+use vireo_protocol::{BondBalance, Genesis, VenueStatus, limits::MAX_QUOTES_PER_ORDER};
+
+/// A number of claims with their total evidence weight.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClaimLoad {
+    pub count: u64,
+    pub weight: u64,
+}
+
+impl ClaimLoad {
+    pub fn add_claim(&mut self, weight: u16) {
+        self.count += 1;
+        self.weight += u64::from(weight);
+    }
+
+    /// Removes one claim and returns `true`, or returns `false` if the load is too small.
+    pub fn remove_claim(&mut self, weight: u16) -> bool {
+        let remainder = self.count.checked_sub(1).zip(self.weight.checked_sub(weight.into()));
+        remainder.map(|(count, weight)| *self = Self { count, weight }).is_some()
+    }
+}
+
+/// The venue's bond and status at the highest height at which this member has seen them.
+#[derive(Default)]
+pub struct Capacity {
+    height: u64,
+    bond: BondBalance,
+    status: VenueStatus,
+}
+
+impl Capacity {
+    pub fn update(&mut self, height: u64, bond: BondBalance, status: VenueStatus) {
+        if height >= self.height {
+            *self = Self { height, bond, status };
+        }
+    }
+
+    /// Returns the claims that fit besides `in_flight`, which the ledger has not executed yet.
+    pub fn compute_headroom(
+        &self,
+        genesis: &Genesis,
+        ledger_time_ms: u64,
+        in_flight: ClaimLoad,
+    ) -> ClaimLoad {
+        if ledger_time_ms < self.status.suspended_until_ms {
+            return ClaimLoad::default();
+        }
+        ClaimLoad {
+            count: (self.bond.available / genesis.parameters.claim_bond).saturating_sub(in_flight.count),
+            weight: genesis
+                .get_venue_weight_cap()
+                .saturating_sub(self.status.pending_weight + in_flight.weight),
+        }
+    }
+
+    /// Returns whether bond or weight is nearly used up. Both come back without any event on the venue's streams.
+    pub fn is_low(&self, genesis: &Genesis) -> bool {
+        const LOW_CLAIM_COUNT: u64 = MAX_QUOTES_PER_ORDER as u64;
+        let headroom = self.compute_headroom(genesis, u64::MAX, ClaimLoad::default());
+        headroom.count < LOW_CLAIM_COUNT || headroom.weight < 4 * LOW_CLAIM_COUNT
+    }
+}

@@ -1,0 +1,112 @@
+//! This member's part as a prover: ending overdue turns, and drafting the batches whose turn is its own.
+
+use vireo_protocol::{
+    Instruction,
+    limits::{INSTRUCTION_THRESHOLD, VENUE_COMMITTEE_SIZE},
+    wire::Outbox,
+};
+use vireo_prover::BatchDraft;
+use vireo_runtime::{Effects, Priority};
+
+use super::{Completion, InstructionCore};
+use crate::{
+    backlog::BatchId,
+    submitter::{Selection, Step},
+};
+
+impl InstructionCore {
+    pub(super) fn advance_proving(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
+        let steps = self.submitter.advance(now_ms);
+        self.run_steps(now_ms, steps, &mut effects.outbox);
+        self.end_overdue_turns(now_ms);
+        let absent_count =
+            self.liveness.get_absent_members().into_iter().filter(|is_absent| *is_absent).count();
+        let can_sign = VENUE_COMMITTEE_SIZE - absent_count >= INSTRUCTION_THRESHOLD;
+        while can_sign && !self.submitter.is_proving() && self.schedule.get_ready_batch().is_some() {
+            self.propose_batch(now_ms, effects);
+        }
+        self.coordinator.advance(now_ms, &mut effects.outbox);
+    }
+
+    pub(super) fn run_steps(
+        &mut self,
+        now_ms: u64,
+        steps: impl IntoIterator<Item = Step>,
+        outbox: &mut Outbox,
+    ) {
+        for step in steps {
+            match step {
+                Step::Submit { submission, sources } => {
+                    self.deliveries.insert(self.client.submit(now_ms, submission, outbox), sources);
+                }
+                Step::Forward { sources } => {
+                    let peers =
+                        self.venue.instruction_nodes.into_iter().filter(|key| self.find_peer(key).is_some());
+                    for batch in sources.into_iter().filter_map(|id| self.backlog.get_batch(id)) {
+                        outbox.broadcast(peers.clone(), batch);
+                    }
+                }
+                Step::Abandon { batch_digest, sources } => {
+                    self.coordinator.close_session(&batch_digest);
+                    self.abandon_batches(now_ms, &sources);
+                }
+            }
+        }
+    }
+
+    pub(super) fn abandon_batches(&mut self, now_ms: u64, ids: &[BatchId]) {
+        for &id in ids {
+            self.backlog.clear_drafts(id);
+            self.schedule.abandon_turn(self.get_time(now_ms), id);
+        }
+    }
+
+    fn end_overdue_turns(&mut self, now_ms: u64) {
+        let ledger_time_ms = self.get_certified_time_ms();
+        let (overdue, needs_header) = self.schedule.list_overdue_batches(now_ms, ledger_time_ms);
+        if needs_header {
+            self.client.request_audit(now_ms);
+        }
+        for id in overdue {
+            // The owner is not at fault for leaving out what is invalid or expired.
+            if self.backlog.prepare_batch(now_ms, ledger_time_ms, id).is_some() {
+                self.backlog.clear_drafts(id);
+                self.schedule.time_out_turn(self.get_time(now_ms), id);
+            }
+        }
+        self.handle_backlog_events(now_ms);
+    }
+
+    /// Merges ready batches, oldest first, and starts their proof and their signature.
+    fn propose_batch(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
+        let (in_flight, certified_time_ms) =
+            (self.backlog.get_claims_in_flight(), self.get_certified_time_ms());
+        let headroom =
+            self.capacity.compute_headroom(&self.genesis, self.get_time(now_ms).ledger_ms, in_flight);
+        let mut selection = Selection::new(headroom);
+        while selection.has_room()
+            && let Some(id) = self.schedule.get_ready_batch()
+        {
+            if let Some((batch, leaves)) = self.backlog.prepare_batch(now_ms, certified_time_ms, id)
+                && !selection.add_batch(id, batch, leaves)
+            {
+                break;
+            }
+            self.schedule.mark_drafted(id);
+        }
+        self.handle_backlog_events(now_ms);
+        if selection.drafts.is_empty() {
+            return;
+        }
+        let draft = BatchDraft::new(self.venue_id, selection.drafts);
+        let summaries: Vec<_> = draft.instructions.iter().map(Instruction::compute_summary).collect();
+        let Some(batch_digest) = self.register_proposal(now_ms, self.member_index, &summaries) else {
+            return;
+        };
+        tracing::debug!(%batch_digest, instruction_count = summaries.len(), source_count = selection.sources.len(), "proposing");
+        self.extend_turns(now_ms, self.member_index, &summaries);
+        self.coordinator.open_session(batch_digest, summaries);
+        let prove = self.submitter.start_batch(now_ms, batch_digest, draft, selection.sources);
+        effects.spawn_job(Priority::Normal, move || Completion::Proof(prove()));
+    }
+}

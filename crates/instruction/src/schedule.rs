@@ -1,0 +1,232 @@
+//! Decides which member has the turn to prove each open batch.
+//!
+//! The root selects a [`Rotation`], so members agree without a message while they agree on who is absent. A turn
+//! passes on at once if its owner is absent. An owner that is present but achieves nothing loses it only when the
+//! delay is evidently its own: ledger time has advanced, and this member's batches of the same age have executed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
+use vireo_prover::Rotation;
+
+use crate::backlog::BatchId;
+
+/// The time for the owner to propose, and then again for the ledger to execute the proposal.
+const TURN_MS: u64 = 1_500;
+/// Replaces [`TURN_MS`] for an owner with a recent fault.
+const SHORT_TURN_MS: u64 = 50;
+/// A turn ends after this much ledger time even if everything is slow.
+const MAX_TURN_MS: u64 = 10_000;
+/// An own turn that began at most this much later than another shows how long that one may take.
+const COMPARISON_MARGIN_MS: u64 = 500;
+const RECHECK_INTERVAL_MS: u64 = 200;
+const FAULT_MEMORY_MS: u64 = 30_000;
+
+#[derive(Clone, Copy)]
+pub struct Time {
+    pub now_ms: u64,
+    /// An estimate of the current ledger time.
+    pub ledger_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    /// Cleared by the member's next proposal.
+    NoProposal,
+    /// Cleared by the execution of one of the member's proposals.
+    NoExecution,
+}
+
+struct Turn {
+    rotation: Rotation,
+    owner: usize,
+    has_had_turn: [bool; VENUE_COMMITTEE_SIZE],
+    has_proposal: bool,
+    is_short: bool,
+    started: Time,
+    timer_ms: u64,
+}
+
+pub struct Schedule {
+    member_index: usize,
+    is_absent: [bool; VENUE_COMMITTEE_SIZE],
+    /// Each member's fault, with the time at which it is forgotten.
+    faults: [Option<(Fault, u64)>; VENUE_COMMITTEE_SIZE],
+    turns: BTreeMap<BatchId, Turn>,
+    timers: BTreeSet<(u64, BatchId)>,
+    /// This member's turns, by their start.
+    own_turns: BTreeSet<(u64, BatchId)>,
+    /// This member's turns that have trades left to propose.
+    ready: BTreeSet<BatchId>,
+}
+
+impl Schedule {
+    pub fn new(member_index: usize) -> Self {
+        Self {
+            member_index,
+            is_absent: Default::default(),
+            faults: Default::default(),
+            turns: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            own_turns: BTreeSet::new(),
+            ready: BTreeSet::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
+    pub fn open_batch(&mut self, time: Time, id: BatchId, rotation: Rotation) {
+        self.start_next_turn(time, id, rotation, Default::default());
+    }
+
+    pub fn close_batch(&mut self, id: BatchId) {
+        self.remove_turn(id);
+    }
+
+    /// Returns the oldest batch that this member should propose.
+    pub fn get_ready_batch(&self) -> Option<BatchId> {
+        self.ready.first().copied()
+    }
+
+    /// Notes that this member has proposed every open trade of the batch.
+    pub fn mark_drafted(&mut self, id: BatchId) {
+        self.ready.remove(&id);
+    }
+
+    /// Passes on the turns of absent members.
+    pub fn set_absent_members(&mut self, time: Time, is_absent: [bool; VENUE_COMMITTEE_SIZE]) {
+        if std::mem::replace(&mut self.is_absent, is_absent) == is_absent {
+            return;
+        }
+        let abandoned = self.turns.iter().filter(|(_, turn)| is_absent[turn.owner]);
+        for id in abandoned.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.pass_turn(time, id);
+        }
+    }
+
+    /// Extends the turn, once, if `proposer` owns it.
+    pub fn record_proposal(&mut self, time: Time, id: BatchId, proposer: usize) {
+        self.faults[proposer].take_if(|(fault, _)| *fault == Fault::NoProposal);
+        if self.turns.get(&id).is_some_and(|turn| turn.owner == proposer && !turn.has_proposal) {
+            let is_ready = self.ready.contains(&id);
+            self.restart_turn(time, id, true, is_ready);
+        }
+    }
+
+    pub fn record_execution(&mut self, proposer: usize) {
+        self.faults[proposer] = None;
+    }
+
+    /// Gives the owner a new turn, in which to send throttled claims as proven.
+    pub fn record_throttling(&mut self, time: Time, id: BatchId) {
+        self.restart_turn(time, id, false, true);
+    }
+
+    /// Passes on a turn in which this member has failed.
+    pub fn abandon_turn(&mut self, time: Time, id: BatchId) {
+        if self.turns.get(&id).is_some_and(|turn| turn.owner == self.member_index) {
+            self.pass_turn(time, id);
+        }
+    }
+
+    /// Returns the batches whose turn is over, for [`Self::time_out_turn`], and whether a turn awaits a header
+    /// that is later than `certified_ledger_ms`.
+    pub fn list_overdue_batches(&mut self, now_ms: u64, certified_ledger_ms: u64) -> (Vec<BatchId>, bool) {
+        let (mut overdue, mut needs_header) = (Vec::new(), false);
+        while let Some(&(timer_ms, id)) = self.timers.first()
+            && timer_ms <= now_ms
+        {
+            let turn = self.turns.get_mut(&id).expect("every timer has a turn");
+            self.timers.pop_first();
+            turn.timer_ms = now_ms + RECHECK_INTERVAL_MS;
+            self.timers.insert((turn.timer_ms, id));
+            let elapsed_ms = certified_ledger_ms.saturating_sub(turn.started.ledger_ms);
+            let is_equally_slow = (self.own_turns.first())
+                .is_some_and(|(started_ms, _)| *started_ms <= turn.started.now_ms + COMPARISON_MARGIN_MS);
+            if turn.is_short || elapsed_ms >= if is_equally_slow { MAX_TURN_MS } else { TURN_MS } {
+                overdue.push(id);
+            } else {
+                needs_header |= !is_equally_slow;
+            }
+        }
+        (overdue, needs_header)
+    }
+
+    /// Records a fault of the owner, and passes its turn on.
+    pub fn time_out_turn(&mut self, time: Time, id: BatchId) {
+        let Some(turn) = self.turns.get(&id) else { return };
+        if turn.owner != self.member_index && !turn.is_short {
+            let fault = if turn.has_proposal { Fault::NoExecution } else { Fault::NoProposal };
+            if self.faults[turn.owner].replace((fault, time.now_ms + FAULT_MEMORY_MS)).is_none() {
+                tracing::warn!(member_index = turn.owner, ?fault, "a member's turn timed out");
+            }
+        }
+        self.pass_turn(time, id);
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.timers.first().map(|(timer_ms, _)| *timer_ms)
+    }
+
+    fn pass_turn(&mut self, time: Time, id: BatchId) {
+        if let Some(turn) = self.remove_turn(id) {
+            self.start_next_turn(time, id, turn.rotation, turn.has_had_turn);
+        }
+    }
+
+    /// Once every present member has had a turn, the rotation starts again.
+    fn start_next_turn(
+        &mut self,
+        time: Time,
+        id: BatchId,
+        rotation: Rotation,
+        mut has_had_turn: [bool; VENUE_COMMITTEE_SIZE],
+    ) {
+        let Some(owner) =
+            rotation.list_members().find(|&index| !has_had_turn[index] && !self.is_absent[index])
+        else {
+            return self.open_batch(time, id, rotation);
+        };
+        has_had_turn[owner] = true;
+        let turn = Turn {
+            rotation,
+            owner,
+            has_had_turn,
+            has_proposal: false,
+            is_short: false,
+            started: time,
+            timer_ms: 0,
+        };
+        self.insert_turn(id, turn, true);
+    }
+
+    fn restart_turn(&mut self, time: Time, id: BatchId, has_proposal: bool, is_ready: bool) {
+        if let Some(turn) = self.remove_turn(id) {
+            self.insert_turn(id, Turn { has_proposal, started: time, ..turn }, is_ready);
+        }
+    }
+
+    /// Derives the turn's length and its timer. `is_ready` matters only if this member is the owner.
+    fn insert_turn(&mut self, id: BatchId, mut turn: Turn, is_ready: bool) {
+        let now_ms = turn.started.now_ms;
+        self.faults[turn.owner].take_if(|(_, until_ms)| now_ms >= *until_ms);
+        turn.is_short = self.faults[turn.owner].is_some();
+        turn.timer_ms = now_ms + if turn.is_short { SHORT_TURN_MS } else { TURN_MS };
+        self.timers.insert((turn.timer_ms, id));
+        if turn.owner == self.member_index {
+            self.own_turns.insert((now_ms, id));
+            self.ready.extend(is_ready.then_some(id));
+        }
+        self.turns.insert(id, turn);
+    }
+
+    fn remove_turn(&mut self, id: BatchId) -> Option<Turn> {
+        let turn = self.turns.remove(&id)?;
+        self.timers.remove(&(turn.timer_ms, id));
+        self.own_turns.remove(&(turn.started.now_ms, id));
+        self.ready.remove(&id);
+        Some(turn)
+    }
+}

@@ -1,0 +1,228 @@
+//! Collects a signature from this member and two peers, in overlapping attempts.
+//!
+//! A peer that owes a share is not asked again, and an attempt stays open when the next starts. So each silent or
+//! lying peer spoils at most one attempt, and a slow one costs nothing if it answers first after all.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use vireo_crypto::{Digest, PublicKey, Secret, Signature};
+use vireo_protocol::{
+    InstructionSummary,
+    limits::{INSTRUCTION_THRESHOLD, VENUE_COMMITTEE_SIZE},
+    wire::Outbox,
+};
+
+use super::{
+    NonceCommitment, NonceGenerator, Nonces, SignatureShare, SigningAttempt, SigningError,
+    nonce_pool::COMMITMENTS_PER_PEER,
+};
+use crate::{
+    KeyShare,
+    messages::{PeerMessage, Proposal},
+};
+
+/// The time before the next attempt starts is this plus 1 ms for each instruction, which is below its proving time.
+const MIN_ATTEMPT_INTERVAL_MS: u64 = 15;
+/// After this long a request or its answer counts as lost, and the peer may be asked again.
+const SHARE_TIMEOUT_MS: u64 = 300;
+/// How long a peer that sent an invalid share is not asked.
+const EXCLUSION_MS: u64 = 30_000;
+
+#[derive(Default)]
+struct Peer {
+    commitments: VecDeque<NonceCommitment>,
+    is_absent: bool,
+    /// The peer has let an attempt interval pass since its last share.
+    is_slow: bool,
+    excluded_until_ms: u64,
+}
+
+struct Attempt {
+    started_ms: u64,
+    attempt: SigningAttempt,
+    own_nonces: Nonces,
+    awaited: Vec<(u8, NonceCommitment)>,
+    shares: Vec<(u8, SignatureShare)>,
+}
+
+struct Session {
+    summaries: Vec<InstructionSummary>,
+    attempts: Vec<Attempt>,
+    /// The peers that have answered, and so have already verified the batch.
+    has_answered: [bool; VENUE_COMMITTEE_SIZE],
+    is_announced: bool,
+    next_attempt_ms: u64,
+}
+
+pub struct Coordinator {
+    key_share: Arc<KeyShare>,
+    members: [PublicKey; VENUE_COMMITTEE_SIZE],
+    member_index: usize,
+    generator: NonceGenerator,
+    peers: [Peer; VENUE_COMMITTEE_SIZE],
+    sessions: BTreeMap<Digest, Session>,
+}
+
+impl Coordinator {
+    pub fn new(key_share: Arc<KeyShare>, members: [PublicKey; VENUE_COMMITTEE_SIZE], seed: &Secret) -> Self {
+        Self {
+            member_index: key_share.get_member_index(),
+            key_share,
+            members,
+            generator: NonceGenerator::new(&seed.derive_secret("vireo/coordinator", &())),
+            peers: Default::default(),
+            sessions: BTreeMap::new(),
+        }
+    }
+
+    pub fn set_absent_members(&mut self, is_absent: [bool; VENUE_COMMITTEE_SIZE]) {
+        self.peers.iter_mut().zip(is_absent).for_each(|(peer, is_absent)| peer.is_absent = is_absent);
+    }
+
+    /// Returns zero until half of the peer's commitments are used, so that refills are few.
+    pub fn count_missing_commitments(&self, peer_index: usize) -> u8 {
+        let missing_count = COMMITMENTS_PER_PEER - self.peers[peer_index].commitments.len();
+        if missing_count < COMMITMENTS_PER_PEER / 2 { 0 } else { missing_count as u8 }
+    }
+
+    /// Keeps the newest commitments, since a signer discards its oldest nonces.
+    pub fn add_commitments(&mut self, peer_index: usize, commitments: &[NonceCommitment]) {
+        let pool = &mut self.peers[peer_index].commitments;
+        pool.extend(commitments.iter().take(COMMITMENTS_PER_PEER));
+        pool.drain(..pool.len().saturating_sub(COMMITMENTS_PER_PEER));
+    }
+
+    /// Starts signing. The next [`Self::advance`] announces the batch to every peer.
+    pub fn open_session(&mut self, batch_digest: Digest, summaries: Vec<InstructionSummary>) {
+        let session = Session {
+            summaries,
+            attempts: Vec::new(),
+            has_answered: Default::default(),
+            is_announced: false,
+            next_attempt_ms: 0,
+        };
+        self.sessions.insert(batch_digest, session);
+    }
+
+    pub fn close_session(&mut self, batch_digest: &Digest) {
+        self.sessions.remove(batch_digest);
+    }
+
+    /// Returns the signature, and closes the session, if `share` completes an attempt.
+    pub fn handle_share(
+        &mut self,
+        now_ms: u64,
+        peer_index: usize,
+        batch_digest: &Digest,
+        commitment: NonceCommitment,
+        share: Option<SignatureShare>,
+    ) -> Option<Signature> {
+        let (peer, signer) = (&mut self.peers[peer_index], (peer_index as u8, commitment));
+        peer.is_slow = share.is_none();
+        if share.is_none() {
+            peer.commitments.clear();
+        }
+        let session = self.sessions.get_mut(batch_digest)?;
+        let attempt_index = session.attempts.iter().position(|attempt| attempt.awaited.contains(&signer))?;
+        session.has_answered[peer_index] = share.is_some();
+        let Some(share) = share else {
+            session.next_attempt_ms = now_ms;
+            return None;
+        };
+        let attempt = &mut session.attempts[attempt_index];
+        attempt.awaited.retain(|awaited| *awaited != signer);
+        attempt.shares.push((peer_index as u8, share));
+        if !attempt.awaited.is_empty() {
+            return None;
+        }
+        // This member signs last, so that an attempt that never completes costs it nothing.
+        let Attempt { attempt, own_nonces, mut shares, .. } = session.attempts.swap_remove(attempt_index);
+        session.next_attempt_ms = now_ms;
+        let result = attempt.sign(&self.key_share, own_nonces).and_then(|own_share| {
+            shares.push((self.member_index as u8, own_share));
+            attempt.aggregate(&self.key_share, &shares)
+        });
+        let signature = result.map_err(|error| self.exclude_peers(now_ms, error)).ok()?;
+        self.close_session(batch_digest);
+        Some(signature)
+    }
+
+    pub fn advance(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        let due_sessions = self.sessions.extract_if(.., |_, session| session.next_attempt_ms <= now_ms);
+        for (batch_digest, mut session) in due_sessions.collect::<Vec<_>>() {
+            let signers = self.start_attempt(now_ms, &batch_digest, &mut session).unwrap_or_default();
+            let is_announced = std::mem::replace(&mut session.is_announced, true);
+            let recipients: Vec<_> = (self.list_peers())
+                .filter(|index| {
+                    !is_announced || signers.iter().any(|(signer, _)| usize::from(*signer) == *index)
+                })
+                .map(|index| self.members[index])
+                .collect();
+            outbox.broadcast(
+                recipients,
+                &PeerMessage::Proposal(Proposal { summaries: session.summaries.clone(), signers }),
+            );
+            session.next_attempt_ms = now_ms + MIN_ATTEMPT_INTERVAL_MS + session.summaries.len() as u64;
+            self.sessions.insert(batch_digest, session);
+        }
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.sessions.values().map(|session| session.next_attempt_ms).min()
+    }
+
+    /// Starts after this member, so that the members share the signing evenly.
+    fn list_peers(&self) -> impl Iterator<Item = usize> {
+        (1..VENUE_COMMITTEE_SIZE).map(|offset| (self.member_index + offset) % VENUE_COMMITTEE_SIZE)
+    }
+
+    /// Returns the signers of the new attempt, or `None` if too few peers are available.
+    fn start_attempt(
+        &mut self,
+        now_ms: u64,
+        batch_digest: &Digest,
+        session: &mut Session,
+    ) -> Option<Vec<(u8, NonceCommitment)>> {
+        let mut candidates: Vec<usize> = self.list_peers().collect();
+        for attempt in
+            session.attempts.iter().filter(|attempt| now_ms < attempt.started_ms + SHARE_TIMEOUT_MS)
+        {
+            for (index, _) in &attempt.awaited {
+                self.peers[usize::from(*index)].is_slow = true;
+                candidates.retain(|candidate| *candidate != usize::from(*index));
+            }
+        }
+        let peers = &mut self.peers;
+        candidates.retain(|&index| {
+            now_ms >= peers[index].excluded_until_ms && !peers[index].commitments.is_empty()
+        });
+        candidates.sort_by_key(|&index| {
+            (!session.has_answered[index], peers[index].is_absent, peers[index].is_slow)
+        });
+        let awaited = (candidates.get(..INSTRUCTION_THRESHOLD - 1)?.iter())
+            .map(|&index| Some((index as u8, peers[index].commitments.pop_front()?)))
+            .collect::<Option<Vec<_>>>()?;
+        let own_nonces = self.generator.create_nonces(&self.key_share);
+        let signers = [&awaited[..], &[(self.member_index as u8, own_nonces.get_commitment())]].concat();
+        let attempt = SigningAttempt::new(batch_digest, &signers, &own_nonces);
+        let attempt = attempt.map_err(|error| self.exclude_peers(now_ms, error)).ok()?;
+        session.attempts.push(Attempt {
+            started_ms: now_ms,
+            attempt,
+            own_nonces,
+            awaited,
+            shares: Vec::new(),
+        });
+        Some(signers)
+    }
+
+    fn exclude_peers(&mut self, now_ms: u64, error: SigningError) {
+        tracing::warn!(%error, "a signing attempt failed");
+        if let SigningError::FaultyMembers(indexes) = error {
+            indexes.into_iter().for_each(|index| self.peers[index].excluded_until_ms = now_ms + EXCLUSION_MS);
+        }
+    }
+}
