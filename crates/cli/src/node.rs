@@ -43,6 +43,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
         Role::Settlement => vireo_settlement::run_settlement_node(&config, Arc::new(SystemClock)),
         Role::Decision => vireo_decision::run_decision_node(&config),
         Role::Gateway => vireo_gateway::run_gateway_node(&config),
+        Role::Instruction => vireo_instruction::run_instruction_node(&config),
         Role::Issuer => vireo_issuer::run_issuer_node(&config),
         Role::Challenger => vireo_harness::run_challenger_node(&config),
         role => bail!("this build cannot run role {role}"),
