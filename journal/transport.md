@@ -11,8 +11,8 @@ encryption.
 - TLS 1.3 from rustls, with raw Ed25519 keys, AES-256-GCM and X25519MLKEM768. The node key is the TLS identity, so
   there is no certificate to issue or expire. The hybrid key exchange protects recorded orders and quotes, and is paid
   once for each connection.
-- The core and all its sockets share one thread. The core runs as a spawned task, because waking tokio's root future
-  writes to an eventfd, whereas waking a task only pushes to a queue.
+- The core and all its sockets share one thread. The core runs as a spawned task, so it is scheduled behind the
+  sockets that are already readable, and handles all their messages in one burst.
 - Everything that one burst of inputs sends to a peer goes out in one vectored write.
 - No heartbeats. A dead peer is found by the kernel, when sent data stays unacknowledged for 30 s or a keepalive probe
   fails, or when the restarted peer dials.

@@ -92,7 +92,7 @@ pub fn run_node_with_services<C: Core + 'static>(
             workers,
             log_sender,
         };
-        // Waking a spawned task is a queue operation, whereas waking the root future is a system call.
+        // As a task, the driver queues behind the sockets that are already readable, which lengthens its bursts.
         let mut driver_task = spawn_local(driver.run());
         let result = tokio::select! {
             () = termination => Ok(()),

@@ -87,7 +87,14 @@ pub fn write_key_file(path: impl AsRef<Path>, secret: &Secret) -> Result<(), Fil
 /// An exclusive lock on a directory. It is released on drop, and when the process dies.
 #[derive(Debug)]
 pub struct DirectoryLock {
-    _directory: File,
+    directory: File,
+}
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // Closing is not enough while a child that another thread is spawning holds a copy of the descriptor.
+        let _ = self.directory.unlock();
+    }
 }
 
 /// Creates the directory `path` if it is absent, and locks it against other processes.
@@ -96,7 +103,7 @@ pub fn lock_directory(path: impl AsRef<Path>) -> Result<DirectoryLock, FileError
     let directory = create_private_directory(path).and_then(|()| File::open(path));
     let directory = directory.map_err(FileError::from_io(path))?;
     match directory.try_lock() {
-        Ok(()) => Ok(DirectoryLock { _directory: directory }),
+        Ok(()) => Ok(DirectoryLock { directory }),
         Err(TryLockError::WouldBlock) => Err(FileError::Locked { path: path.to_owned() }),
         Err(TryLockError::Error(error)) => Err(FileError::from_io(path)(error)),
     }
