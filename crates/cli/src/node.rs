@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_harness::network::exit_with_parent;
 use vireo_instruction::{KeyGenerationConfig, run_key_generation};
@@ -46,7 +46,6 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
         Role::Instruction => vireo_instruction::run_instruction_node(&config),
         Role::Issuer => vireo_issuer::run_issuer_node(&config),
         Role::Challenger => vireo_harness::run_challenger_node(&config),
-        role => bail!("this build cannot run role {role}"),
     }
 }
 
