@@ -9,6 +9,8 @@ mod execution;
 mod set_hash;
 mod state_tree;
 mod storage;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod validation;
 
 pub use claim::{Claim, ClaimStatus, ClaimSummary, Dispute};
