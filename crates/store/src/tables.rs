@@ -138,9 +138,10 @@ impl Tables {
             Leveled::default().with_l0_threshold(MAX_UNMERGED_RUNS).with_table_target_size(FILE_BYTES);
         let strategy = Arc::new(strategy);
         loop {
-            // A compaction that changes the tree takes a sequence number. No reader needs an older value.
+            // A compaction that changes the tree takes a sequence number. Every read is of the latest version
+            // and keeps its files open, so the watermark lets older values and files go at once.
             let sequence = self.sequence_counter.get();
-            self.tree.compact(strategy.clone(), sequence)?;
+            self.tree.compact(strategy.clone(), SeqNo::MAX)?;
             if self.sequence_counter.get() == sequence {
                 return Ok(());
             }
