@@ -7,4 +7,4 @@ mod builder;
 mod traffic;
 
 pub use builder::{BOND_ASSET, CASH_ASSET, SubmissionBuilder};
-pub use traffic::{Traffic, TrafficBlock, TrafficOptions};
+pub use traffic::{Traffic, TrafficBlock, TrafficOptions, create_tight_genesis};

@@ -9,10 +9,11 @@ use rand::{
     RngExt,
     distr::{Distribution, weighted::WeightedIndex},
 };
-use vireo_crypto::{Digest, PublicKey};
+use vireo_crypto::{Digest, ProofScheme, PublicKey};
 use vireo_protocol::{
-    AssetId, BondChange, Decision, Event, Genesis, LineLegs, Mode, Note, Nullifier, Party, Record,
-    Submission, Trade, TradeReference, VenueId, limits::MAX_INSTRUCTIONS_PER_BATCH, list_leg_notes,
+    AssetId, BondChange, Decision, Event, Genesis, GenesisSpec, LineLegs, Mode, Note, Nullifier, Parameters,
+    Party, Record, Submission, Trade, TradeReference, VenueId, limits::MAX_INSTRUCTIONS_PER_BATCH,
+    list_leg_notes,
 };
 
 use super::{BOND_ASSET, CASH_ASSET, SubmissionBuilder};
@@ -44,6 +45,22 @@ impl Default for TrafficOptions {
             is_adversarial: true,
         }
     }
+}
+
+/// Gives `spec` short windows and scarce bonds, so that the default traffic meets every throttle in a minute.
+pub fn create_tight_genesis(mut spec: GenesisSpec) -> Arc<Genesis> {
+    spec.parameters = Parameters {
+        proof_scheme: ProofScheme::BulletproofsPlus,
+        challenge_window_ms: 5_000,
+        response_window_ms: 4_000,
+        max_time_step_ms: 1_000,
+        claim_bond: 1_000,
+        challenge_bond: 100,
+        suspension_ms: 3_000,
+        max_evidence_weight: 48 * spec.venues.len() as u64,
+    };
+    spec.opening_bonds.iter_mut().for_each(|bond| bond.amount = 10_000);
+    Arc::new(spec.try_into().expect("the genesis is valid"))
 }
 
 pub struct TrafficBlock {

@@ -1,0 +1,10 @@
+//! Tests of the ledger through its public interface.
+
+mod bonds;
+mod chain;
+mod claims;
+mod encodings;
+mod forgery;
+mod invariants;
+mod nullifiers;
+mod shape;
