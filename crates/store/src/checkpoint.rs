@@ -18,7 +18,7 @@ use crate::{
 
 /// The keys of [`Table::Summary`]. The format has its own row, so that it decodes in every version.
 const FORMAT_KEY: u8 = 0;
-const SUMMARY_KEY: u8 = 1;
+pub(crate) const SUMMARY_KEY: u8 = 1;
 
 /// Identifies the block whose state the tables hold.
 #[derive(BorshSerialize, BorshDeserialize)]

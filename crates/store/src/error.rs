@@ -27,6 +27,11 @@ pub enum StoreError {
     OutOfOrder { height: u64, local_height: u64 },
     #[error("the local state contradicts the block at height {height}: {cause}")]
     Diverged { height: u64, cause: &'static str },
+    #[error("cannot import a snapshot into {path}, which already holds a store")]
+    AlreadyExists { path: PathBuf },
+    /// The fault is the sender's. The import must be discarded, and may start again from another peer.
+    #[error("the snapshot at height {height} is invalid: {cause}")]
+    InvalidSnapshot { height: u64, cause: &'static str },
 }
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;

@@ -25,22 +25,22 @@ const FILE_BYTES: u64 = 16 << 20;
 const MAX_UNMERGED_RUNS: u8 = 8;
 const FILTER_BITS_PER_KEY: f32 = 10.0;
 
-/// The numbers are part of the disk format.
+/// The numbers are part of the disk format. A snapshot holds the tables before [`Table::Blocks`].
 #[derive(Clone, Copy, Debug)]
 #[repr(u8)]
 pub(crate) enum Table {
     /// The format and the [`crate::checkpoint::CheckpointSummary`].
     Summary = 0,
-    /// Big-endian height to [`crate::history::BlockLocation`].
-    Blocks = 1,
     /// Nullifier to [`vireo_ledger::Claim`].
-    Claims = 2,
+    Claims = 1,
     /// Note ids, without values.
-    Notes = 3,
+    Notes = 2,
     /// Nullifiers, without values.
-    Nullifiers = 4,
+    Nullifiers = 3,
     /// State key to the pair of key and value.
-    State = 5,
+    State = 4,
+    /// Big-endian height to [`crate::history::BlockLocation`].
+    Blocks = 5,
     /// Stream and big-endian end sequence to [`crate::history::StreamChunk`].
     Streams = 6,
 }

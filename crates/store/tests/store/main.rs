@@ -1,0 +1,6 @@
+//! Tests of the store against a ledger in memory.
+
+mod model;
+mod reads;
+mod recovery;
+mod snapshot;
