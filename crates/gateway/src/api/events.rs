@@ -81,7 +81,7 @@ pub struct EventBatch {
 }
 
 impl EventBatch {
-    pub(crate) fn new(next_cursor: EventCursor, is_reset: bool) -> Self {
+    pub fn new(next_cursor: EventCursor, is_reset: bool) -> Self {
         Self { next_cursor, is_reset, certificates: BTreeMap::new(), events: Vec::new() }
     }
 

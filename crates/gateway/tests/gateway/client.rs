@@ -1,0 +1,80 @@
+//! The asynchronous client over loopback sockets, against a scripted gateway.
+
+use std::time::Duration;
+
+use tokio::sync::mpsc::Receiver;
+use vireo_gateway::api::*;
+use vireo_protocol::{Mode, Nullifier, wire::Envelope};
+use vireo_prover::testing::{derive_test_key, derive_test_keys};
+use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
+
+use crate::fixture::{CLIENT, MILLION, create_order, parse_member};
+
+struct ScriptedGateway {
+    endpoint: Endpoint,
+    events: Receiver<TransportEvent>,
+    calls: Vec<(u64, Call)>,
+}
+
+impl ScriptedGateway {
+    async fn start() -> (Self, GatewayClient) {
+        let config = EndpointConfig {
+            listen_address: Some("127.0.0.1:0".parse().unwrap()),
+            ..EndpointConfig::new(derive_test_keys("gateway").signing_key)
+        };
+        let (endpoint, events) = Endpoint::start(config).await.unwrap();
+        let address = endpoint.get_listen_address().unwrap().to_string();
+        let config =
+            ClientConfig::new(derive_test_keys("api").signing_key, derive_test_key("gateway"), address);
+        (Self { endpoint, events, calls: Vec::new() }, GatewayClient::start(config).await.unwrap())
+    }
+
+    /// Answers the next call that `is_expected` selects with `reply`.
+    async fn answer_call(&mut self, is_expected: fn(&Call) -> bool, reply: Result<Reply, ApiError>) {
+        let index = loop {
+            if let Some(index) = self.calls.iter().position(|(_, call)| is_expected(call)) {
+                break index;
+            }
+            let event =
+                tokio::time::timeout(Duration::from_secs(60), self.events.recv()).await.unwrap().unwrap();
+            if let TransportEvent::Message(envelope) = event {
+                self.calls.extend(envelope.decode::<GatewayRequest>().unwrap().0);
+            }
+        };
+        let response = GatewayResponse(vec![(self.calls.remove(index).0, reply)]);
+        self.endpoint.send(Envelope::new(derive_test_key("api"), &response));
+    }
+}
+
+fn create_status(state: OrderState) -> OrderStatus {
+    OrderStatus { order_id: "a".to_owned(), nullifier: Nullifier([1; 32]), state }
+}
+
+#[tokio::test]
+async fn repeat_an_unavailable_call_and_resubmit_open_orders_after_a_reset() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let mut stream = client.subscribe_events(true);
+    let is_order = |call: &Call| matches!(call, Call::SubmitOrder { .. });
+    let create_reply = |state| Ok(Reply::Order(OrderReport { status: create_status(state), receipt: None }));
+    let final_state = OrderState::Failed { failure: Failure::NoTrade, is_final: true };
+
+    let (report, ()) = tokio::join!(
+        client.submit_order(parse_member(CLIENT), create_order("a", MILLION, Mode::Proven)),
+        async {
+            gateway.answer_call(is_order, Err(ApiError::new(ErrorCode::Unavailable, "catching up"))).await;
+            gateway.answer_call(is_order, create_reply(OrderState::Open)).await;
+        }
+    );
+    let batch = EventBatch::new(EventCursor { epoch: 2, sequence: 0 }, true);
+    gateway.answer_call(|call| matches!(call, Call::PollEvents(_)), Ok(Reply::Events(batch))).await;
+    gateway.answer_call(is_order, create_reply(final_state.clone())).await;
+
+    assert_eq!(report.unwrap().status.state, OrderState::Open);
+    assert_eq!(stream.receive_item().await, Ok(StreamItem::Reset));
+    let event = MemberEvent {
+        member: parse_member(CLIENT),
+        kind: EventKind::Order(create_status(final_state)),
+        receipt: None,
+    };
+    assert_eq!(stream.receive_item().await, Ok(StreamItem::Event(event)));
+}

@@ -1,0 +1,160 @@
+//! Orders while venues, the ledger or the gateway itself fail.
+
+use vireo_gateway::api::*;
+use vireo_protocol::{Event, Mode};
+use vireo_prover::testing::{BOND_ID, VENUE_COUNT};
+
+use crate::fixture::*;
+
+fn settle_orders(fixture: &mut Fixture, order_ids: &[&str]) {
+    for order_id in order_ids {
+        fixture.submit_order(&create_order(order_id, MILLION, Mode::Proven)).unwrap();
+        fixture.wait_for_settlement(order_id, DEALERS[1]);
+    }
+    assert_eq!(fixture.count_trades(), order_ids.len());
+}
+
+#[test]
+fn settle_while_two_members_of_each_venue_and_five_settlement_nodes_are_paused() {
+    let mut fixture = Fixture::new_funded(1);
+    for venue in 0..VENUE_COUNT {
+        (0..2).for_each(|offset| {
+            fixture.simulation.pause_node(get_decision_node(venue, usize::from(venue) + offset))
+        });
+    }
+    fixture.network.genesis.settlement_nodes[..5]
+        .iter()
+        .for_each(|node| fixture.simulation.pause_node(*node));
+
+    settle_orders(&mut fixture, &["a", "b", "c", "d"]);
+}
+
+#[test]
+fn move_to_another_venue_if_one_has_no_quorum() {
+    let mut fixture = Fixture::new_funded(2);
+    (0..7).for_each(|index| fixture.simulation.crash_node(get_decision_node(0, index)));
+
+    settle_orders(&mut fixture, &["a", "b", "c"]);
+}
+
+#[test]
+fn retry_a_match_that_never_reaches_the_ledger() {
+    let mut fixture = Fixture::new_funded(3);
+    fixture.is_instructing = false;
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(1_000);
+    fixture.is_instructing = true;
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+
+    assert_eq!((fixture.auctions.len(), fixture.count_trades()), (2, 1));
+}
+
+#[test]
+fn settle_each_order_once_at_the_best_quote_after_a_long_halt() {
+    let mut fixture = Fixture::new_funded(4);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION, 2 * MILLION]);
+    fixture.committee.set_halted(true);
+    let order_ids = ["a", "b", "c", "d"];
+    for (order_id, gap_ms) in order_ids.into_iter().zip([100, 100, 10_000, 110_000]) {
+        fixture.submit_order(&create_order(order_id, MILLION, Mode::Proven)).unwrap();
+        fixture.run_for(gap_ms);
+    }
+    assert!(order_ids.iter().flat_map(|id| fixture.list_order_statuses(id)).all(|status| !status.is_final()));
+
+    fixture.committee.set_halted(false);
+
+    order_ids.into_iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
+    assert_eq!(fixture.count_trades(), order_ids.len());
+    // The dealer has one note, which its quotes had to share.
+    assert!(fixture.count_events(|event| matches!(event, Event::InstructionRefused { .. })) > 0);
+}
+
+#[test]
+fn neither_lose_nor_repeat_an_acknowledged_order_across_crashes() {
+    let mut fixture = Fixture::new_funded(5);
+    let delays_ms = [0, 5, 15, 30, 60, 150];
+    for delay_ms in delays_ms {
+        let order_id = delay_ms.to_string();
+        fixture.submit_order(&create_order(&order_id, MILLION, Mode::Optimistic)).unwrap();
+        fixture.run_for(delay_ms);
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+
+        // The gateway may have lost the pending status with its event buffer, but not the order.
+        assert!(!fixture.wait_for_settlement(&order_id, DEALERS[1]).was_challenged);
+    }
+
+    assert_eq!(fixture.count_trades(), delays_ms.len());
+    assert_eq!(fixture.get_balance(CLIENT, BOND_ID), [6 * MILLION, 0, 0, 0]);
+}
+
+#[test]
+fn restore_balances_and_pending_claims_from_an_empty_disk() {
+    let mut fixture = Fixture::new_funded(6);
+    let (settled, pending) =
+        (create_order("a", MILLION, Mode::Proven), create_order("b", MILLION, Mode::Optimistic));
+    fixture.submit_order(&settled).unwrap();
+    let trade = fixture.wait_for_settlement("a", DEALERS[1]);
+    fixture.submit_order(&pending).unwrap();
+    fixture.wait_for_state("b", |status| matches!(status.state, OrderState::Traded(_)));
+    let expected_assets = [CLIENT, DEALERS[1]].map(|member| fixture.get_balances(member).assets);
+
+    for member in [CLIENT, DEALERS[1]] {
+        fixture.simulation.wipe_node(get_gateway(member));
+        fixture.simulation.restart_node(get_gateway(member));
+    }
+
+    assert_eq!([CLIENT, DEALERS[1]].map(|member| fixture.get_balances(member).assets), expected_assets);
+    assert_eq!(fixture.submit_order(&settled).unwrap().status.state, OrderState::Traded(trade));
+    fixture.submit_order(&pending).unwrap();
+    assert!(!fixture.wait_for_settlement("b", DEALERS[1]).was_challenged);
+    assert_eq!(fixture.count_trades(), 2);
+}
+
+#[test]
+fn recover_from_a_checkpoint() {
+    // Each unfunded order logs two changes, so these force a checkpoint.
+    const UNFUNDED_ORDER_COUNT: usize = 10_100;
+    let mut fixture = Fixture::new_funded(7);
+    let create_unfunded_order = |index: usize| {
+        let mut order = create_order(&index.to_string(), MILLION * 100, Mode::Proven);
+        order.lines[0].side = vireo_protocol::Side::Sell;
+        order
+    };
+    fixture.run_for(10_000);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Optimistic)).unwrap();
+    fixture.wait_for_state("a", |status| matches!(status.state, OrderState::Traded(_)));
+    fixture.simulation.conditions.message_delay_ms = 1..=1;
+    (0..UNFUNDED_ORDER_COUNT).for_each(|index| _ = fixture.start_order(&create_unfunded_order(index)));
+    fixture.run_for(1_500);
+    let expected_assets = fixture.get_balances(CLIENT).assets;
+    let first_entry_bytes = fixture.simulation.list_synced_entries(get_gateway(CLIENT)).next().unwrap().len();
+    assert!(first_entry_bytes > 20 * UNFUNDED_ORDER_COUNT, "the log does not start with a checkpoint");
+
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    assert_eq!(fixture.get_balances(CLIENT).assets, expected_assets);
+    let state = fixture.submit_order(&create_unfunded_order(0)).unwrap().status.state;
+    assert_eq!(state, OrderState::Failed { failure: Failure::Unfunded, is_final: true });
+    assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
+}
+
+#[test]
+fn settle_each_order_once_under_message_loss() {
+    let mut fixture = Fixture::new_funded(8);
+    fixture.simulation.conditions.loss_probability = 0.05;
+    fixture.simulation.conditions.reorder_probability = 0.2;
+    let order_ids = ["a", "b", "c", "d", "e"];
+
+    for order_id in order_ids {
+        fixture.submit_order(&create_order(order_id, MILLION, Mode::Proven)).unwrap();
+    }
+
+    // The loss also hits the dealers' API calls, so an auction may close without a quote.
+    let states = order_ids.map(|order_id| fixture.wait_for_state(order_id, OrderStatus::is_final));
+    let trade_count = states.iter().filter(|state| matches!(state, OrderState::Traded(_))).count();
+    fixture.run_for(10_000);
+    assert!(trade_count > 0);
+    assert_eq!(fixture.count_trades(), trade_count);
+    assert_eq!(fixture.get_balance(CLIENT, BOND_ID), [trade_count as u64 * MILLION, 0, 0, 0]);
+}

@@ -1,0 +1,8 @@
+//! Gateways in the simulator, with production decision nodes, the production issuer and a real ledger.
+
+mod client;
+mod faults;
+mod fixture;
+mod orders;
+mod payments;
+mod watcher;
