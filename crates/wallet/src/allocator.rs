@@ -130,6 +130,11 @@ impl<H: Copy + Ord> Allocator<H> {
         Ok(())
     }
 
+    pub fn is_waiting(&self, holder: H) -> bool {
+        let reservation = self.reservations.get(&holder);
+        reservation.is_some_and(|reservation| reservation.parts.iter().any(|(_, inputs)| inputs.is_empty()))
+    }
+
     /// Ends the wait of `holder` by granting it notes that others may hold too.
     ///
     /// The ledger spends a note once, so if two of its holders both win, it refuses one and that order is retried.
