@@ -23,27 +23,43 @@ pub(crate) fn derive_generator(family: &str, index: usize) -> RistrettoPoint {
     RistrettoPoint::from_uniform_bytes(&bytes)
 }
 
-/// Computes `value·G` in constant time, with one addition for each four bits.
+/// The first multiples of a point, for constant-time multiplication by short scalars.
+pub(crate) struct WindowTable([RistrettoPoint; 1 << Self::BITS]);
+
+impl WindowTable {
+    /// Scalar bits that one lookup consumes.
+    pub const BITS: u32 = 4;
+
+    pub fn new(point: RistrettoPoint) -> Self {
+        let mut multiples = [RistrettoPoint::default(); _];
+        for index in 1..multiples.len() {
+            multiples[index] = multiples[index - 1] + point;
+        }
+        Self(multiples)
+    }
+
+    /// Multiplies the point by the digit of `scalar` at index `window`, reading every entry.
+    pub fn multiply_digit(&self, scalar: u64, window: u32) -> RistrettoPoint {
+        let digit = (scalar >> (Self::BITS * window)) as usize % self.0.len();
+        let mut product = self.0[0];
+        for (index, multiple) in self.0.iter().enumerate().skip(1) {
+            product.conditional_assign(multiple, digit.ct_eq(&index));
+        }
+        product
+    }
+
+    /// Multiplies `point` by the radix, `2^BITS`.
+    pub fn shift_point(point: RistrettoPoint) -> RistrettoPoint {
+        (0..Self::BITS).fold(point, |point, _| point + point)
+    }
+}
+
+/// Computes `value·G` in constant time, with one addition for each window.
 pub(crate) fn multiply_value_generator(value: u64) -> RistrettoPoint {
-    /// Entry `[i][j]` is `j·16^i·G`.
-    static TABLE: LazyLock<Vec<[RistrettoPoint; 16]>> = LazyLock::new(|| {
-        let mut base = *VALUE_GENERATOR;
-        let mut table = vec![[RistrettoPoint::default(); 16]; 16];
-        for row in &mut table {
-            for digit in 1..16 {
-                row[digit] = row[digit - 1] + base;
-            }
-            base += row[15];
-        }
-        table
+    static TABLES: LazyLock<Vec<WindowTable>> = LazyLock::new(|| {
+        let bases =
+            std::iter::successors(Some(*VALUE_GENERATOR), |&base| Some(WindowTable::shift_point(base)));
+        bases.take((u64::BITS / WindowTable::BITS) as usize).map(WindowTable::new).collect()
     });
-    let terms = TABLE.iter().enumerate().map(|(index, row)| {
-        let digit = (value >> (4 * index)) as u8 & 15;
-        let mut term = row[0];
-        for candidate in 1..16u8 {
-            term.conditional_assign(&row[usize::from(candidate)], digit.ct_eq(&candidate));
-        }
-        term
-    });
-    terms.sum()
+    TABLES.iter().zip(0..).map(|(table, window)| table.multiply_digit(value, window)).sum()
 }

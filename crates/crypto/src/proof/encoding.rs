@@ -9,22 +9,31 @@ use super::{Proof, ProofError};
 pub(super) const ELEMENT_SIZE: usize = 32;
 
 /// Reads the elements of a proof in order.
-pub(super) struct ProofReader<'a>(&'a [u8]);
+pub(super) struct ProofReader<'a> {
+    bytes: &'a [u8],
+    offset: usize,
+}
 
 impl<'a> ProofReader<'a> {
     /// Starts reading `proof`, which must have exactly `expected` bytes.
     pub fn new(proof: &'a Proof, expected: usize) -> Result<Self, ProofError> {
         let actual = proof.0.len();
-        (actual == expected).then_some(Self(&proof.0)).ok_or(ProofError::InvalidLength { expected, actual })
+        (actual == expected)
+            .then_some(Self { bytes: &proof.0, offset: 0 })
+            .ok_or(ProofError::InvalidLength { expected, actual })
+    }
+
+    pub fn get_consumed_bytes(&self) -> &'a [u8] {
+        &self.bytes[..self.offset]
     }
 
     /// Returns the next `size` bytes without consuming them.
     pub fn peek_bytes(&self, size: usize) -> Result<&'a [u8], ProofError> {
-        self.0.get(..size).ok_or(ProofError::InvalidEncoding)
+        self.bytes[self.offset..].get(..size).ok_or(ProofError::InvalidEncoding)
     }
 
     pub fn read_bytes(&mut self, size: usize) -> Result<&'a [u8], ProofError> {
-        self.0.split_off(..size).ok_or(ProofError::InvalidEncoding)
+        self.peek_bytes(size).inspect(|_| self.offset += size)
     }
 
     pub fn read_element(&mut self) -> Result<[u8; ELEMENT_SIZE], ProofError> {

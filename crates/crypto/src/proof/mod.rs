@@ -2,6 +2,7 @@
 
 mod bulletproofs_plus;
 mod encoding;
+mod lookup;
 mod relation;
 #[cfg(test)]
 mod tests;
@@ -37,17 +38,20 @@ use crate::{Digest, Opening, Point, Secret};
 #[serde(rename_all = "kebab-case")]
 pub enum ProofScheme {
     /// Tari's Bulletproofs+ range proofs, with a sigma protocol for each product.
-    #[default]
     BulletproofsPlus,
+    /// The digit lookup argument of `docs/proofs.md`. It needs a small fraction of the CPU, and is unaudited.
+    #[default]
+    Lookup,
 }
 
 impl ProofScheme {
     /// Every scheme.
-    pub const ALL: &[Self] = &[Self::BulletproofsPlus];
+    pub const ALL: &[Self] = &[Self::BulletproofsPlus, Self::Lookup];
 
     fn get_name(self) -> &'static str {
         match self {
             Self::BulletproofsPlus => "bulletproofs-plus",
+            Self::Lookup => "lookup",
         }
     }
 }
@@ -129,6 +133,7 @@ pub fn prove(
     let rng = &mut ChaCha20Rng::from_seed(*seed.expose_bytes());
     match scheme {
         ProofScheme::BulletproofsPlus => bulletproofs_plus::prove(context, relation, &remainders, rng),
+        ProofScheme::Lookup => Ok(lookup::prove(context, relation, &remainders, rng)),
     }
 }
 
@@ -137,6 +142,7 @@ pub struct ProofBatch(Verifier);
 
 enum Verifier {
     BulletproofsPlus(bulletproofs_plus::Verifier),
+    Lookup(lookup::Verifier),
 }
 
 impl ProofBatch {
@@ -144,6 +150,7 @@ impl ProofBatch {
     pub fn new(scheme: ProofScheme) -> Self {
         Self(match scheme {
             ProofScheme::BulletproofsPlus => Verifier::BulletproofsPlus(Default::default()),
+            ProofScheme::Lookup => Verifier::Lookup(Default::default()),
         })
     }
 
@@ -160,6 +167,7 @@ impl ProofBatch {
         relation.check_shape()?;
         match &mut self.0 {
             Verifier::BulletproofsPlus(verifier) => verifier.add(context, relation, proof),
+            Verifier::Lookup(verifier) => verifier.add(context, relation, proof),
         }
     }
 
@@ -167,6 +175,7 @@ impl ProofBatch {
     pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), ProofError> {
         match self.0 {
             Verifier::BulletproofsPlus(verifier) => verifier.verify(rng),
+            Verifier::Lookup(verifier) => verifier.verify(rng),
         }
     }
 }

@@ -78,12 +78,14 @@ fn create_proof(scheme: ProofScheme, relation: &Relation<Opening>) -> Proof {
 fn forge_proof(scheme: ProofScheme, relation: &Relation<Opening>, remainders: &[i128]) -> Proof {
     match scheme {
         ProofScheme::BulletproofsPlus => bulletproofs_plus::forgery::forge_proof(relation, remainders),
+        ProofScheme::Lookup => lookup::forgery::forge_proof(relation, remainders),
     }
 }
 
 fn list_element_offsets(scheme: ProofScheme, relation: &Relation<Opening>, proof: &Proof) -> Vec<usize> {
     let offsets = match scheme {
         ProofScheme::BulletproofsPlus => bulletproofs_plus::forgery::list_element_offsets(relation),
+        ProofScheme::Lookup => (0..proof.0.len()).step_by(ELEMENT_SIZE).collect(),
     };
     assert_eq!(offsets.last(), Some(&(proof.0.len() - ELEMENT_SIZE)));
     offsets
@@ -287,6 +289,29 @@ fn refused_proof_leaves_the_batch_unchanged() {
         batch.add(&CONTEXT, &points, &proof).unwrap();
         assert_eq!(batch.verify(&mut create_rng()), Ok(()));
     }
+}
+
+#[test]
+fn schemes_agree_with_the_plaintext_check_on_random_relations() {
+    let rng = &mut create_rng();
+    let mut true_count = 0;
+    for case in 0..24 {
+        let mut relation = create_trades(rng.random_range(1..=2) + 4 * usize::from(case % 6 == 0));
+        let index = rng.random_range(0..relation.values.len());
+        relation.values[index].value += [0, 1, -1, MAX + 1, -MAX - 1][case % 5];
+        let is_true = relation.check().is_ok();
+        true_count += usize::from(is_true);
+        for &scheme in ProofScheme::ALL {
+            let proof = prove(scheme, &CONTEXT, &relation, rng)
+                .unwrap_or_else(|_| forge_proof(scheme, &relation, &compute_exact_remainders(&relation)));
+            assert_eq!(
+                verify_batch(scheme, &[(&relation, &proof)]).is_ok(),
+                is_true,
+                "{scheme}, case {case}"
+            );
+        }
+    }
+    assert!((5..=16).contains(&true_count), "true_count {true_count} leaves one outcome barely tested");
 }
 
 #[test]
