@@ -218,6 +218,11 @@ impl OpeningBatch {
 
     /// Succeeds if every opening matches. The authors of the openings must not be able to predict `rng`.
     pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), InvalidOpening> {
+        // The combination has a fixed cost of about two commitments.
+        if self.openings.len() <= 2 {
+            let expected = self.openings.iter().map(|opening| Some(opening.compute_point().0));
+            return expected.eq(self.points).then_some(()).ok_or(InvalidOpening);
+        }
         let weights: Vec<Scalar> = self.openings.iter().map(|_| rng.random::<u128>().into()).collect();
         let (mut value, mut blinding) = (Scalar::ZERO, Scalar::ZERO);
         for (weight, opening) in weights.iter().zip(self.openings.iter()) {

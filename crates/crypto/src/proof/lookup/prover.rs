@@ -17,8 +17,8 @@ use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR, WindowTable};
 use crate::proof::{Proof, Relation};
 use crate::{Digest, Opening};
 
-/// Points in one constant-time multiscalar multiplication: enough to share the doublings, and few enough for
-/// their tables to stay in the cache.
+/// Points in one constant-time multiscalar multiplication: enough to share the doublings, and few enough to
+/// spread one row over several threads.
 const MASK_CHUNK_LENGTH: usize = 128;
 
 type SecretVector = Zeroizing<Vec<FieldElement>>;
