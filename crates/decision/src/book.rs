@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// How long after the quote timeout an auction is kept. A member that has forgotten one asks its dealers again.
-const RETENTION_MS: u64 = 6_000;
+const RETENTION_MS: u64 = 7_000;
 /// Past this many encoded bytes the oldest auctions are forgotten early.
 const MAX_BOOK_BYTES: usize = 48 << 20;
 /// The bound on the auctions that a member coordinates or watches at once.

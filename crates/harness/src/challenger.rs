@@ -2,6 +2,9 @@
 //!
 //! Between floods it reads only a header now and then. During one it follows every block, starting one challenge
 //! window back so that it also knows the claims that were already pending.
+//!
+//! Settlement nodes throttle a peer that sends an invalid submission. Invalid challenges therefore go through a
+//! relay with a key of its own, so that they do not delay the valid ones.
 
 mod api;
 mod claims;
@@ -19,9 +22,10 @@ use vireo_protocol::{
     ChallengeBatch, EncodedSubmission, Genesis, Header, Nullifier, Signed, Submission,
     limits::MAX_CHALLENGES_PER_BATCH,
     rpc::{LedgerRequest, Query},
-    wire::{Channel, Outbox},
+    wire::{Channel, Envelope, Outbox},
 };
-use vireo_runtime::{Core, Effects, Input, NodeConfig, run_node};
+use vireo_runtime::{Core, Effects, Input, NodeConfig, run_node_with_services};
+use vireo_transport::{Endpoint, EndpointConfig};
 
 pub use self::api::*;
 use self::{claims::ClaimTracker, invalid::InvalidChallenges};
@@ -38,9 +42,42 @@ const MAX_REMEMBERED_FLOODS: usize = 4_096;
 /// Runs the challenger that `config` describes until the process is told to stop.
 pub fn run_challenger_node(config: &NodeConfig) -> anyhow::Result<()> {
     let operator_key = config.operator_key.context("role challenger requires operator_key")?;
-    run_node(config, [operator_key], |context| {
-        Ok(ChallengerCore::new(context.genesis, context.signing_key, operator_key, &context.seed))
-    })
+    let relay_secret = config.load_secret()?.derive_secret("vireo/challenger-relay", &());
+    let relay_config = EndpointConfig {
+        addresses: config.load_addresses()?.rpc,
+        ..EndpointConfig::new(SigningKey::from_secret(&relay_secret))
+    };
+    let (relay_key, genesis) = (relay_config.signing_key.get_public_key(), config.load_genesis()?);
+    run_node_with_services(
+        config,
+        [operator_key, relay_key],
+        |context| {
+            Ok(ChallengerCore::new(
+                context.genesis,
+                context.signing_key,
+                operator_key,
+                relay_key,
+                &context.seed,
+            ))
+        },
+        async |endpoint| run_relay(endpoint, relay_config, &genesis).await,
+    )
+}
+
+/// Forwards what the core sends to the relay's key to every settlement node, over connections under that key.
+async fn run_relay(node_endpoint: Endpoint, config: EndpointConfig, genesis: &Genesis) -> anyhow::Result<()> {
+    let (relay_endpoint, mut replies) = Endpoint::start(config).await?;
+    let core = node_endpoint.connect_local_peer(relay_endpoint.get_public_key()).await;
+    loop {
+        tokio::select! {
+            envelopes = core.receive() => {
+                for peer in genesis.settlement_nodes {
+                    envelopes.iter().for_each(|envelope| relay_endpoint.send(Envelope { peer, ..envelope.clone() }));
+                }
+            }
+            Some(_) = replies.recv() => {}
+        }
+    }
 }
 
 struct ActiveFlood {
@@ -68,6 +105,8 @@ pub struct ChallengerCore {
     /// Also the key of the bond account.
     signing_key: SigningKey,
     operator_key: PublicKey,
+    /// The recipient of the invalid challenges.
+    relay_key: PublicKey,
     ledger: LedgerClient,
     /// (ledger time, height) of headers that span the last challenge window, oldest first.
     recent_heights: VecDeque<(u64, u64)>,
@@ -94,6 +133,7 @@ impl ChallengerCore {
         genesis: Arc<Genesis>,
         signing_key: SigningKey,
         operator_key: PublicKey,
+        relay_key: PublicKey,
         seed: &Secret,
     ) -> Self {
         Self {
@@ -102,6 +142,7 @@ impl ChallengerCore {
             genesis,
             signing_key,
             operator_key,
+            relay_key,
             recent_heights: VecDeque::new(),
             floods: BTreeMap::new(),
             started_flood_ids: VecDeque::new(),
@@ -232,7 +273,7 @@ impl ChallengerCore {
         }
     }
 
-    /// Sends each invalid batch once to every settlement node. What a stall has delayed by over a second is skipped.
+    /// Sends each invalid batch once. What a stall has delayed by over a second is skipped.
     fn send_invalid_challenges(&mut self, now_ms: u64, outbox: &mut Outbox) {
         let Some(reader) = &self.reader else { return };
         let expiry_ms = self.ledger.estimate_ledger_time_ms(now_ms) + CHALLENGE_LIFETIME_MS;
@@ -243,7 +284,7 @@ impl ChallengerCore {
                 let claim_count = (due_count - *invalid_count).min(flood.invalid_batch_size.into());
                 let batch = self.invalid.create_batch(&reader.claims, claim_count as usize, expiry_ms);
                 let request = LedgerRequest::Submit(EncodedSubmission::new(&Submission::Challenges(batch)));
-                outbox.broadcast(self.genesis.settlement_nodes, &request);
+                outbox.send(self.relay_key, &request);
                 *invalid_count += claim_count;
                 self.report.invalid_count += claim_count;
             }

@@ -29,7 +29,7 @@ struct Fixture {
     simulation: Simulation,
     network: TestNetwork,
     ledger: MemoryCommittee,
-    /// What the challenger has sent to the first settlement node, and every read.
+    /// Everything that the challenger has sent to the ledger or to its relay.
     requests: Rc<RefCell<Vec<LedgerRequest>>>,
     claim_count: usize,
 }
@@ -49,14 +49,18 @@ impl Fixture {
         let genesis = network.genesis.clone();
         simulation.add_node(derive_test_key("challenger"), move |startup| {
             let signing_key = SigningKey::from_secret(&derive_test_secret("challenger"));
-            ChallengerCore::new(genesis.clone(), signing_key, derive_test_key("operator"), &startup.seed)
+            ChallengerCore::new(
+                genesis.clone(),
+                signing_key,
+                derive_test_key("operator"),
+                derive_test_key("relay"),
+                &startup.seed,
+            )
         });
         let requests = Rc::new(RefCell::new(Vec::new()));
-        let (recorded_requests, first_node) = (requests.clone(), network.genesis.settlement_nodes[0]);
+        let recorded_requests = requests.clone();
         simulation.set_message_filter(move |_, envelope| {
-            let is_recorded =
-                |request: &_| envelope.peer == first_node || matches!(request, LedgerRequest::Read(_));
-            recorded_requests.borrow_mut().extend(envelope.decode().ok().filter(is_recorded));
+            recorded_requests.borrow_mut().extend(envelope.decode().ok());
             true
         });
         simulation.run_for(500);
@@ -166,7 +170,15 @@ fn send_invalid_challenges_at_the_given_rate_without_any_effect() {
     fixture.simulation.run_for(CHALLENGE_WINDOW_MS - 500);
     fixture.create_claims(1);
     fixture.start_flood(Flood { duration_ms: 2_000, fraction: 0.0, invalid_per_second: 300, ..FLOOD });
-    assert_eq!(fixture.count_challenges_after(3_000), 0);
+    for _ in 0..30 {
+        for envelope in fixture.simulation.take_messages(derive_test_key("relay")) {
+            let Ok(LedgerRequest::Submit(encoded)) = envelope.decode() else {
+                panic!("the relay gets only submissions")
+            };
+            fixture.ledger.submit(&encoded.decode().unwrap());
+        }
+        assert_eq!(fixture.count_challenges_after(100), 0);
+    }
 
     let count_claims = |request: &LedgerRequest| match request {
         LedgerRequest::Submit(encoded) => match encoded.decode().unwrap() {
