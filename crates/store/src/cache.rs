@@ -71,32 +71,27 @@ impl Changes {
     }
 }
 
-/// A lookup tries the active changes, then those of the checkpoint in progress, then the tables.
+/// A lookup tries the active changes, then those of the latest checkpoint, then the tables.
 pub(crate) struct Cache {
     active: Changes,
-    frozen: Option<Arc<Changes>>,
+    frozen: Arc<Changes>,
     tables: Tables,
     claims: OpenClaims,
 }
 
 impl Cache {
     pub fn new(tables: Tables, claims: OpenClaims) -> Self {
-        Self { active: Changes::default(), frozen: None, tables, claims }
+        Self { active: Changes::default(), frozen: Arc::default(), tables, claims }
     }
 
     pub fn count_changed_rows(&self) -> usize {
         self.active.notes.0.len() + self.active.nullifiers.0.len() + self.active.claims.0.len()
     }
 
-    /// Hands the active changes to a checkpoint. They stay readable until [`Self::release_frozen_changes`].
+    /// Hands the active changes to a checkpoint, and forgets those of the previous one, which must be complete.
     pub fn freeze_changes(&mut self) -> Arc<Changes> {
-        assert!(self.frozen.is_none(), "the previous checkpoint is not complete");
-        self.frozen.insert(Arc::new(std::mem::take(&mut self.active))).clone()
-    }
-
-    /// Forgets the frozen changes, which the tables must hold by now.
-    pub fn release_frozen_changes(&mut self) {
-        self.frozen = None;
+        self.frozen = Arc::new(std::mem::take(&mut self.active));
+        self.frozen.clone()
     }
 
     fn contains_id(
@@ -105,8 +100,9 @@ impl Cache {
         select_changes: impl Fn(&Changes) -> &TableChanges<()>,
         id: &Nullifier,
     ) -> lsm_tree::Result<bool> {
-        let mut layers = std::iter::once(&self.active).chain(self.frozen.as_deref());
-        let presence = layers.find_map(|changes| select_changes(changes).get_presence(id));
+        let presence = [&self.active, &self.frozen]
+            .into_iter()
+            .find_map(|changes| select_changes(changes).get_presence(id));
         presence.map_or_else(|| self.tables.contains_id(table, id), Ok)
     }
 }

@@ -198,7 +198,6 @@ impl Writer {
         match std::mem::replace(&mut self.stage, CheckpointStage::Idle) {
             CheckpointStage::Writing(thread) => {
                 thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))?;
-                self.ledger.get_storage_mut().release_frozen_changes();
             }
             stage => self.stage = stage,
         }
