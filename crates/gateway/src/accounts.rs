@@ -10,7 +10,7 @@ use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_market::{Market, MemberId};
 use vireo_protocol::Nullifier;
 use vireo_prover::{AccountKeys, Funding};
-use vireo_wallet::{Allocation, Allocator, GroupId, Wallet};
+use vireo_wallet::{Allocation, Allocator, Funds, GroupId, Wallet};
 
 use crate::{
     api::{ApiError, ErrorCode, MEMBERS_FILE_VERSION, MembersFile},
@@ -36,32 +36,29 @@ pub(crate) struct Account {
     pub member: Option<MemberId>,
     pub keys: AccountKeys,
     pub api_keys: Vec<PublicKey>,
-    pub wallet: Wallet,
+    /// A change to it goes through [`Accounts::update_funds`].
+    funds: Funds<Holder>,
     pub pending_trades: BTreeMap<Nullifier, PendingTrade>,
-    allocator: Allocator<Holder>,
 }
 
 impl Account {
     fn new(member: Option<MemberId>, seed: &Secret, api_keys: Vec<PublicKey>) -> Self {
         let keys = AccountKeys::from_seed(seed);
-        let wallet = Wallet::new(keys.get_account());
-        Self {
-            member,
-            keys,
-            api_keys,
-            wallet,
-            pending_trades: BTreeMap::new(),
-            allocator: Allocator::default(),
-        }
+        let funds = Funds::new(Wallet::new(keys.get_account()));
+        Self { member, keys, api_keys, funds, pending_trades: BTreeMap::new() }
     }
 
-    pub fn get_allocator(&self) -> &Allocator<Holder> {
-        &self.allocator
+    pub fn get_funds(&self) -> &Funds<Holder> {
+        &self.funds
+    }
+
+    pub fn get_wallet(&self) -> &Wallet {
+        self.funds.get_wallet()
     }
 
     /// Returns the inputs that spend `groups`, which the allocator has just selected.
     pub fn create_funding(&self, groups: &[GroupId]) -> Funding {
-        self.wallet.create_funding(groups).expect("the allocator grants only unspent notes")
+        self.funds.create_funding(groups).expect("the allocator grants only unspent notes")
     }
 }
 
@@ -138,17 +135,21 @@ impl Accounts {
             .ok_or_else(|| ApiError::new(ErrorCode::Unauthorized, format!("key {caller} is not an API key")))
     }
 
-    /// Returns the allocator of an account for a change, which the next [`Accounts::poll_allocator`] follows up.
-    pub fn update_allocator(&mut self, index: AccountIndex) -> &mut Allocator<Holder> {
+    /// Returns the funds of an account for a change, which the next [`Accounts::poll_allocator`] follows up.
+    pub fn update_funds(&mut self, index: AccountIndex) -> &mut Funds<Holder> {
         self.due_allocators.insert((0, index));
-        &mut self.accounts[index].allocator
+        &mut self.accounts[index].funds
+    }
+
+    pub fn update_allocator(&mut self, index: AccountIndex) -> &mut Allocator<Holder> {
+        &mut self.update_funds(index).allocator
     }
 
     /// Advances one allocator that is due, if there is one.
     pub fn poll_allocator(&mut self, now_ms: u64) -> Option<(AccountIndex, Vec<Allocation<Holder>>)> {
         let &(_, index) = self.due_allocators.first().filter(|(due_ms, _)| *due_ms <= now_ms)?;
         self.due_allocators.pop_first();
-        let allocator = &mut self.accounts[index].allocator;
+        let allocator = &mut self.accounts[index].funds.allocator;
         let allocations = allocator.advance(now_ms);
         self.due_allocators.extend(allocator.get_next_deadline_ms().map(|due_ms| (due_ms, index)));
         Some((index, allocations))

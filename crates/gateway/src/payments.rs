@@ -9,12 +9,13 @@ use std::{
 };
 
 use rand::RngExt;
+use vireo_client::SubmissionOutcome;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_issuer::api::{IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse};
 use vireo_market::{Address, MAX_AMOUNT};
 use vireo_protocol::{
-    AssetId, BondChange, BondOperation, Nullifier, Payment, PaymentKind, Receipt, Refusal, Signed,
-    Submission, check_count, compute_payment_nullifier, limits::MAX_OUTPUTS_PER_PAYMENT,
+    AssetId, BondChange, BondOperation, Nullifier, Payment, PaymentAuthorization, PaymentKind, Receipt,
+    Refusal, Signed, Submission, check_count, compute_payment_nullifier, limits::MAX_OUTPUTS_PER_PAYMENT,
 };
 use vireo_prover::{PaymentDraft, PaymentError, PayoutDraft, create_payment};
 use vireo_runtime::Priority;
@@ -43,7 +44,10 @@ enum Purpose {
         amounts: Vec<u64>,
     },
     /// A split that the allocator has asked for. It has one attempt.
-    PoolSplit(AssetId),
+    PoolSplit {
+        asset: AssetId,
+        inputs: Vec<GroupId>,
+    },
     BondWithdrawal(u64),
 }
 
@@ -152,6 +156,8 @@ fn validate_payment(
 #[derive(Default)]
 pub(crate) struct Payments {
     operations: BTreeMap<Nullifier, Operation>,
+    /// The pool splits that the settlement nodes are yet to store, by the digest of their submission.
+    unstored_splits: BTreeMap<Digest, PaymentAuthorization>,
 }
 
 impl Payments {
@@ -201,8 +207,12 @@ impl Payments {
         amounts: &[u64],
     ) {
         tracing::debug!(input_count = inputs.len(), output_count = amounts.len(), "splitting notes");
-        let mut operation =
-            Operation::new(account, Digest(context.rng.random()), Purpose::PoolSplit(asset), None);
+        let mut operation = Operation::new(
+            account,
+            Digest(context.rng.random()),
+            Purpose::PoolSplit { asset, inputs: inputs.to_vec() },
+            None,
+        );
         let payout = create_payout(context.accounts[account].keys.address, asset, amounts);
         operation.prove_payment(context, PaymentKind::Transfer, inputs, vec![payout]);
         self.operations.insert(operation.compute_nullifier(context), operation);
@@ -245,7 +255,11 @@ impl Payments {
                     attempt.unsigned_withdrawal = Some((context.rng.random(), payment));
                     request_countersignature(context, attempt);
                 } else {
-                    context.submit(&Submission::Payment(payment));
+                    let body = payment.body.clone();
+                    let digest = context.submit(&Submission::Payment(payment));
+                    if matches!(self.operations[nullifier].purpose, Purpose::PoolSplit { .. }) {
+                        self.unstored_splits.insert(digest, body);
+                    }
                 }
             }
             Err(error) => {
@@ -256,6 +270,31 @@ impl Payments {
                     Err(ApiError::new(ErrorCode::Refused, error.to_string())),
                 );
             }
+        }
+    }
+
+    /// Makes the outputs of a stored split available, since the ledger will almost always execute it before
+    /// anything that is signed from now on.
+    pub fn handle_submission(&mut self, context: &mut Context, digest: &Digest, outcome: &SubmissionOutcome) {
+        let Some(split) = self.unstored_splits.remove(digest) else { return };
+        let nullifier = split.compute_nullifier(context.genesis.get_network_id());
+        match (outcome, self.operations.get(&nullifier)) {
+            (
+                SubmissionOutcome::Stored,
+                Some(Operation { account, purpose: Purpose::PoolSplit { inputs, .. }, .. }),
+            ) => {
+                let viewing_key = context.accounts[*account].keys.viewing_key.clone();
+                context.accounts.update_funds(*account).add_split(
+                    nullifier,
+                    inputs,
+                    &split.payouts[0],
+                    &viewing_key,
+                );
+            }
+            (SubmissionOutcome::Invalid { reason }, Some(_)) => {
+                tracing::warn!("the ledger refused a split: {:.200}", reason.escape_debug().to_string());
+            }
+            _ => {}
         }
     }
 
@@ -418,10 +457,10 @@ impl Payments {
         result: Result<Reply, ApiError>,
     ) {
         let Some(operation) = self.operations.remove(nullifier) else { return };
-        let allocator = context.accounts.update_allocator(operation.account);
+        let funds = context.accounts.update_funds(operation.account);
         match operation.purpose {
-            Purpose::PoolSplit(asset) => allocator.finish_split(asset),
-            _ => allocator.release(Holder::Payment(*nullifier)),
+            Purpose::PoolSplit { asset, .. } => funds.finish_split(nullifier, asset),
+            _ => funds.allocator.release(Holder::Payment(*nullifier)),
         }
         operation.callers.into_iter().for_each(|caller| context.send_reply(caller, result.clone()));
     }

@@ -8,7 +8,7 @@ use vireo_protocol::{
     BondBalance, Receipt, StateKey, StateValue, Stream, VenueId, VenueStatus,
     rpc::{Cursor, Query},
 };
-use vireo_wallet::open_events;
+use vireo_wallet::{Balance, EscrowTotals, open_events};
 
 use crate::{
     accounts::AccountIndex,
@@ -62,29 +62,21 @@ fn create_records_query(
 
 pub(crate) fn get_balances(context: &Context, account: AccountIndex) -> Balances {
     let account = &context.accounts[account];
-    let create_balance = |asset_id| {
-        let asset = context.market.get_asset(&asset_id)?.clone();
-        Some(AssetBalance { asset, available: 0, reserved: 0, incoming: 0, outgoing: 0, note_count: 0 })
-    };
-    let mut balances = BTreeMap::new();
-    for (asset_id, available, reserved, note_count) in account.get_allocator().list_balances() {
+    let create_balance = |(asset_id, Balance { available, reserved, escrow, note_count })| {
+        let (asset, EscrowTotals { incoming, outgoing }) =
+            (context.market.get_asset(&asset_id)?.clone(), escrow);
         let note_count = u32::try_from(note_count).unwrap_or(u32::MAX);
-        let balance =
-            create_balance(asset_id).map(|empty| AssetBalance { available, reserved, note_count, ..empty });
-        balances.insert(asset_id, balance);
-    }
-    for (asset_id, totals) in account.wallet.sum_escrows() {
-        if let Some(balance) = balances.entry(asset_id).or_insert_with(|| create_balance(asset_id)) {
-            (balance.incoming, balance.outgoing) = (totals.incoming, totals.outgoing);
-        }
-    }
-    let mut assets: Vec<_> = balances.into_values().flatten().collect();
+        Some(AssetBalance { asset, available, reserved, incoming, outgoing, note_count })
+    };
+    let mut assets: Vec<_> =
+        account.get_funds().list_balances().into_iter().filter_map(create_balance).collect();
     assets.sort_by(|left, right| left.asset.cmp(&right.asset));
     Balances {
         complete: context.complete.unwrap_or_default(),
-        event_count: account.wallet.get_event_count(),
+        event_count: account.get_wallet().get_event_count(),
         assets,
-        unreadable_note_count: u32::try_from(account.wallet.get_unreadable_note_count()).unwrap_or(u32::MAX),
+        unreadable_note_count: u32::try_from(account.get_wallet().get_unreadable_note_count())
+            .unwrap_or(u32::MAX),
     }
 }
 
@@ -155,7 +147,7 @@ impl Reads {
                 "max_count must be from 1 to {MAX_RECEIPTS_PER_CALL}, got {max_count}"
             )));
         }
-        if first_sequence >= context.accounts[account].wallet.get_event_count() {
+        if first_sequence >= context.accounts[account].get_wallet().get_event_count() {
             return Ok(Some(Reply::Receipts(Vec::new())));
         }
         let query = create_records_query(context, account, first_sequence, max_count);

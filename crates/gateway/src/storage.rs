@@ -9,7 +9,7 @@ use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_protocol::{NetworkId, Nullifier, wire::encode};
-use vireo_wallet::Wallet;
+use vireo_wallet::{Funds, Wallet};
 
 use crate::{
     api::NewOrder,
@@ -117,7 +117,7 @@ pub(crate) fn write_checkpoint(context: &mut Context, orders: &Orders, watcher: 
     context.log.generation += 1;
     let checkpoint = Checkpoint {
         accounts: (context.accounts.iter())
-            .map(|account| (account.keys.get_account(), &account.wallet, &account.pending_trades))
+            .map(|account| (account.keys.get_account(), account.get_wallet(), &account.pending_trades))
             .collect(),
         finished: &context.finished,
         orders: orders.list_stored_orders(),
@@ -187,9 +187,7 @@ fn restore_checkpoint(
 ) {
     for (key, wallet, pending_trades) in checkpoint.accounts {
         let Some(index) = context.accounts.find_account(&key) else { continue };
-        let allocator = context.accounts.update_allocator(index);
-        wallet.list_notes().for_each(|change| allocator.apply_change(change));
-        context.accounts[index].wallet = wallet;
+        *context.accounts.update_funds(index) = Funds::new(wallet);
         context.accounts[index].pending_trades = pending_trades;
     }
     context.finished = checkpoint.finished;

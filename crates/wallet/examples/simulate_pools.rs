@@ -36,7 +36,9 @@ const SIZES: [(u64, u32); 10] = [
 const MAX_THINK_MS: u64 = 50;
 /// From the last quote until the losers know.
 const DECISION_MS: u64 = 30;
-/// From a match, or from the start of a split, until the gateway has the receipt.
+/// From the start of a split until the settlement nodes have stored it, when its outputs can be used.
+const SPLIT_MS: u64 = 80;
+/// From a match until the gateway has the receipt.
 const LEDGER_MS: u64 = 300;
 const WINDOW_MS: u64 = 20_000;
 const MAX_QUOTE_WAIT_MS: u64 = 500;
@@ -126,8 +128,9 @@ impl Model {
     fn add_notes(&mut self, member: usize, asset: AssetId, amounts: &[u64]) {
         for &amount in amounts {
             self.next_id += 1;
-            self.notes.insert(self.next_id, amount);
-            self.allocators[member].apply_change(NoteChange::Added { asset, group: self.next_id, amount });
+            let group = self.next_id.into();
+            self.notes.insert(group, amount);
+            self.allocators[member].apply_change(NoteChange::Added { asset, group, amount });
         }
     }
 
@@ -232,7 +235,7 @@ impl Model {
                 Allocation::Split { asset, inputs, amounts } => {
                     self.split_count += 1;
                     self.split_output_count += amounts.len();
-                    self.schedule_step(LEDGER_MS, Step::ExecuteSplit { member, asset, inputs, amounts });
+                    self.schedule_step(SPLIT_MS, Step::ExecuteSplit { member, asset, inputs, amounts });
                 }
             }
         }

@@ -42,7 +42,7 @@ pub enum Allocation<H> {
     Granted { holder: H, inputs: Vec<GroupId> },
     /// The request has ended, because the account holds less than one of its minimums.
     Insufficient { holder: H },
-    /// The caller must pay `inputs` to the account itself as `amounts`, then call [`Allocator::finish_split`].
+    /// The caller must pay `inputs` to the account itself as `amounts`: see [`crate::Funds::add_split`].
     Split { asset: AssetId, inputs: Vec<GroupId>, amounts: Vec<u64> },
 }
 
@@ -93,11 +93,10 @@ impl<H: Copy + Ord> Allocator<H> {
         }
     }
 
-    /// Returns each asset with its free amount, its reserved amount and its number of notes.
-    pub fn list_balances(&self) -> impl Iterator<Item = (AssetId, u128, u128, usize)> {
-        self.pools.iter().map(|(asset, NotePool { notes, .. })| {
-            (*asset, notes.get_free_total(), notes.get_total() - notes.get_free_total(), notes.get_count())
-        })
+    /// Returns the amount of `asset` that is reserved, and the number of its notes.
+    pub(crate) fn get_usage(&self, asset: &AssetId) -> (u128, usize) {
+        let notes = self.pools.get(asset).map(|pool| &pool.notes);
+        notes.map_or((0, 0), |notes| (notes.get_total() - notes.get_free_total(), notes.get_count()))
     }
 
     /// Returns the total of the account's notes of `asset`, free or reserved.

@@ -2,15 +2,17 @@
 //!
 //! A [`Wallet`] is a pure function of its account's keys and events, so applying the events from the first on
 //! restores it from the seed. An [`Allocator`] holds the volatile part: which notes are reserved for what. Losing
-//! it is safe, because the ledger spends a note only once.
+//! it is safe, because the ledger spends a note only once. [`Funds`] keeps the two in step.
 
 mod allocator;
 mod deposit;
+mod funds;
 mod opening;
 mod pool;
 mod wallet;
 
 pub use allocator::{Allocation, Allocator, Need, Shortfall};
 pub use deposit::split_deposit;
+pub use funds::{Balance, Funds};
 pub use opening::{OpenedEvent, open_events};
 pub use wallet::{EscrowTotals, GroupId, NoteChange, Wallet};

@@ -12,25 +12,38 @@ use vireo_prover::Funding;
 
 use crate::{OpenedEvent, opening::find_party};
 
-/// Identifies a group of notes within one wallet.
-pub type GroupId = u64;
+/// Identifies a group of notes by a prefix of the id of its first note.
+pub type GroupId = u128;
 
 /// Notes of one asset that can only be spent together, because only their total's opening is known.
 ///
 /// A group has one note, except after a false claim with an invalid memo: its change and its refund then form a
 /// group that opens as the claim's inputs did.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct NoteGroup {
+pub(crate) struct NoteGroup {
     notes: Vec<InputNote>,
     total: Opening,
 }
 
 impl NoteGroup {
-    fn new(note: Note, opening: Opening) -> Self {
+    pub fn new(note: Note, opening: Opening) -> Self {
         Self { notes: vec![note.body], total: opening }
     }
 
-    fn get_asset(&self) -> AssetId {
+    pub fn compute_id(&self, owner: PublicKey) -> GroupId {
+        let nullifier = Note { owner, body: self.notes[0] }.compute_nullifier();
+        GroupId::from_le_bytes(std::array::from_fn(|index| nullifier.0[index]))
+    }
+
+    pub fn create_change(&self, group: GroupId) -> NoteChange {
+        NoteChange::Added { asset: self.get_asset(), group, amount: self.get_amount() }
+    }
+
+    pub fn add_to(&self, funding: &mut Funding) {
+        funding.add_notes(&self.notes, self.total);
+    }
+
+    pub fn get_asset(&self) -> AssetId {
         self.notes[0].asset
     }
 
@@ -71,7 +84,6 @@ pub enum NoteChange {
 pub struct Wallet {
     account: PublicKey,
     event_count: u64,
-    next_group_id: GroupId,
     groups: BTreeMap<GroupId, NoteGroup>,
     group_ids: BTreeMap<Nullifier, GroupId>,
     escrows: BTreeMap<Nullifier, Escrow>,
@@ -87,7 +99,6 @@ impl Wallet {
         Self {
             account,
             event_count: 0,
-            next_group_id: 0,
             groups: BTreeMap::new(),
             group_ids: BTreeMap::new(),
             escrows: BTreeMap::new(),
@@ -107,11 +118,7 @@ impl Wallet {
 
     /// Returns the changes that turn an empty wallet's notes into this one's.
     pub fn list_notes(&self) -> impl Iterator<Item = NoteChange> {
-        self.groups.iter().map(|(&group, notes)| NoteChange::Added {
-            asset: notes.get_asset(),
-            group,
-            amount: notes.get_amount(),
-        })
+        self.groups.iter().map(|(&group, notes)| notes.create_change(group))
     }
 
     /// Returns the spendable total of each asset.
@@ -136,14 +143,8 @@ impl Wallet {
         totals
     }
 
-    /// Returns the inputs that spend `groups`, or `None` if one of them is already spent.
-    pub fn create_funding(&self, groups: &[GroupId]) -> Option<Funding> {
-        let mut funding = Funding::default();
-        for group in groups {
-            let group = self.groups.get(group)?;
-            funding.add_notes(&group.notes, group.total);
-        }
-        Some(funding)
+    pub(crate) fn get_group(&self, group: &GroupId) -> Option<&NoteGroup> {
+        self.groups.get(group)
     }
 
     /// Applies the next event of the account's stream, which was opened with the account's keys.
@@ -176,9 +177,8 @@ impl Wallet {
     }
 
     fn add_group(&mut self, notes: NoteGroup, changes: &mut Vec<NoteChange>) {
-        let group = self.next_group_id;
-        self.next_group_id += 1;
-        changes.push(NoteChange::Added { asset: notes.get_asset(), group, amount: notes.get_amount() });
+        let group = notes.compute_id(self.account);
+        changes.push(notes.create_change(group));
         self.group_ids.extend(list_input_nullifiers(self.account, &notes.notes).map(|note| (note, group)));
         self.groups.insert(group, notes);
     }

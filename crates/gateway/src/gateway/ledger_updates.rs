@@ -41,7 +41,8 @@ impl GatewayCore {
                 }
                 LedgerUpdate::Complete(header) => self.handle_complete(&header),
                 LedgerUpdate::Submission { digest, outcome } => {
-                    self.watcher.handle_submission(&mut self.context, &digest, outcome)
+                    self.payments.handle_submission(&mut self.context, &digest, &outcome);
+                    self.watcher.handle_submission(&mut self.context, &digest, outcome);
                 }
                 LedgerUpdate::Read { request_id, result } => {
                     self.reads.handle_result(&mut self.context, request_id, result)
@@ -60,9 +61,7 @@ impl GatewayCore {
         let Self { context, orders, dealers, payments, watcher, .. } = self;
         let own_key = context.accounts[account].keys.get_account();
         context.log.count_event();
-        for change in context.accounts[account].wallet.apply_event(opened) {
-            context.accounts.update_allocator(account).apply_change(change);
-        }
+        context.accounts.update_funds(account).apply_event(opened);
         if let Some(status) = create_trade_status(&context.market, own_key, receipt, opened) {
             let order = match status.party {
                 Party::Client => orders.handle_trade(context, &status),

@@ -69,7 +69,7 @@ impl GatewayCore {
         recover_state(node.entries.as_slice(), &mut context, &mut orders, &mut watcher)?;
         for account in context.accounts.iter() {
             let stream = Stream::Account(account.keys.get_account());
-            context.ledger.subscribe(Cursor { stream, sequence: account.wallet.get_event_count() });
+            context.ledger.subscribe(Cursor { stream, sequence: account.get_wallet().get_event_count() });
         }
         let (dealers, payments, reads) = Default::default();
         Ok(Self { context, orders, dealers, payments, watcher, reads })

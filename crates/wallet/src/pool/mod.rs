@@ -3,18 +3,22 @@
 mod notes;
 mod splitting;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) use notes::{HELD_WEIGHT, NoteSet, SPENDING_WEIGHT};
 
 use crate::GroupId;
 
 /// How long later requests may overtake one that does not fit. After that the queue is strictly in order, so
-/// that freed notes accumulate for a large request.
+/// that freed notes accumulate for a large request. It is also how long a request waits for a closer fit.
 const OVERTAKE_WINDOW_MS: u64 = 150;
 /// How long a request waits for the rest of a burst before it takes the only free note, if that is far larger.
 const BURST_WAIT_MS: u64 = 15;
 const BURST_NOTE_RATIO: u64 = 16;
+/// A pool is under pressure while others hold this many notes, and more than half of its total is held.
+const MIN_PRESSURE_COUNT: usize = 2;
+/// The number of recent requests from which the sizes of spare notes follow.
+const HISTORY_LENGTH: u64 = 32;
 /// The recent peak of held notes halves at this interval.
 const PEAK_HALF_LIFE_MS: u64 = 10_000;
 /// Dust is merged while more notes are free than `MIN_FREE_TARGET + FREE_TARGET_RATIO * peak_held_count`.
@@ -48,6 +52,8 @@ pub(crate) struct NotePool<H> {
     split_inputs: Option<Vec<GroupId>>,
     /// A moving average of the requested amounts.
     mean_amount: u64,
+    /// The latest requested amounts, newest first.
+    recent_amounts: VecDeque<u64>,
     peak_held_count: usize,
     peak_since_ms: u64,
     next_growth_check_ms: u64,
@@ -61,6 +67,7 @@ impl<H> Default for NotePool<H> {
             waiters: BTreeMap::new(),
             split_inputs: None,
             mean_amount: 0,
+            recent_amounts: VecDeque::new(),
             peak_held_count: 0,
             peak_since_ms: 0,
             next_growth_check_ms: 0,
@@ -74,8 +81,10 @@ impl<H: Copy> NotePool<H> {
         self.mean_amount = if self.mean_amount == 0 {
             amount
         } else {
-            self.mean_amount - self.mean_amount / 32 + amount / 32
+            self.mean_amount - self.mean_amount / HISTORY_LENGTH + amount / HISTORY_LENGTH
         };
+        self.recent_amounts.truncate(HISTORY_LENGTH as usize - 1);
+        self.recent_amounts.push_front(amount);
         self.waiters.insert(ticket, waiter);
     }
 
@@ -105,16 +114,17 @@ impl<H: Copy> NotePool<H> {
             return Some(burst_end_ms);
         }
         self.split_for_waiters(outcomes);
-        self.grant_in_order(now_ms, outcomes);
+        let due_ms = self.grant_in_order(now_ms, outcomes);
         let half_life_count = (now_ms - self.peak_since_ms) / PEAK_HALF_LIFE_MS;
         self.peak_since_ms += half_life_count * PEAK_HALF_LIFE_MS;
         self.peak_held_count =
             (self.peak_held_count >> half_life_count.min(31)).max(self.notes.get_held_count());
         self.split_for_demand(now_ms, outcomes);
-        None
+        due_ms
     }
 
-    fn grant_in_order(&mut self, now_ms: u64, outcomes: &mut Vec<PoolOutcome<H>>) {
+    /// Returns when to call again, if a waiter has been held back for a split.
+    fn grant_in_order(&mut self, now_ms: u64, outcomes: &mut Vec<PoolOutcome<H>>) -> Option<u64> {
         let (mut next_ticket, mut is_overtaking) = (0, false);
         while let Some((&ticket, &waiter)) = self.waiters.range(next_ticket..).next() {
             next_ticket = ticket + 1;
@@ -125,17 +135,32 @@ impl<H: Copy> NotePool<H> {
             } else if is_overtaking && !waiter.may_overtake {
                 continue;
             } else if let Some(mut inputs) = self.notes.hold_best_fit(amount, waiter.max_input_count) {
+                if now_ms < waiter.since_ms + OVERTAKE_WINDOW_MS && self.is_wasteful(&inputs, amount) {
+                    self.notes.release(&inputs, HELD_WEIGHT);
+                    self.split_free_notes(outcomes);
+                    return Some(waiter.since_ms + OVERTAKE_WINDOW_MS);
+                }
                 self.waiters.remove(&ticket);
                 self.add_dust(&mut inputs, waiter.max_input_count);
                 outcomes.push(PoolOutcome::Granted(waiter.holder, inputs));
             } else {
                 self.merge_for_amount(amount, outcomes);
                 if now_ms >= waiter.since_ms + OVERTAKE_WINDOW_MS || self.notes.get_free_total() == 0 {
-                    return;
+                    break;
                 }
                 is_overtaking = true;
             }
         }
+        None
+    }
+
+    /// Returns whether holding `inputs` for `amount` ties up much of what a pool under pressure has left.
+    fn is_wasteful(&self, inputs: &[GroupId], amount: u64) -> bool {
+        let (free_total, excess) =
+            (self.notes.get_free_total(), self.notes.sum_amounts(inputs) - u128::from(amount));
+        self.notes.get_held_count() >= inputs.len() + MIN_PRESSURE_COUNT
+            && 2 * free_total < self.notes.get_total()
+            && excess > 2 * u128::from(amount.max(self.mean_amount))
     }
 
     /// Adds up to two of the smallest notes to `inputs`, whose change then merges them.

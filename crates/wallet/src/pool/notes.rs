@@ -86,11 +86,11 @@ impl NoteSet {
         }
     }
 
-    /// Reverses [`NoteSet::hold`].
+    /// Reverses [`NoteSet::hold`]. A note that a failed split has returned no longer counts its earlier holders.
     pub fn release(&mut self, groups: &[GroupId], weight: u32) {
         for &group in groups {
-            let Some(slot) = self.slots.get_mut(&group) else { continue };
-            slot.contention -= weight;
+            let Some(slot) = self.slots.get_mut(&group).filter(|slot| slot.contention > 0) else { continue };
+            slot.contention = slot.contention.saturating_sub(weight);
             if slot.contention == 0 {
                 self.free_notes.insert((slot.amount, group));
                 self.free_total += u128::from(slot.amount);

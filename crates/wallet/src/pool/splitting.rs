@@ -5,7 +5,7 @@ use vireo_protocol::limits::MAX_INPUT_NOTES;
 use super::{HELD_WEIGHT, NotePool, PoolOutcome, SPENDING_WEIGHT, Waiter};
 use crate::{GroupId, deposit::divide_evenly};
 
-/// A split takes one ledger round, like the change of a trade, so it helps only from this many waiters on.
+/// With fewer waiters than this, waiting for the change of a trade is cheaper than a split.
 const MIN_SPLIT_WAITERS: usize = 3;
 const MAX_SPLIT_WAITERS: usize = 512;
 /// The number of spare notes that a split adds for each waiter, since a burst is usually not over yet.
@@ -64,6 +64,20 @@ impl<H: Copy> NotePool<H> {
             }
             self.cancel_trial(&trial);
             self.notes.release(&inputs, SPENDING_WEIGHT);
+        }
+    }
+
+    /// Splits the largest free notes into an exact note for each waiter and spare ones, unless a split is in progress.
+    pub(super) fn split_free_notes(&mut self, outcomes: &mut Vec<PoolOutcome<H>>) {
+        if self.split_inputs.is_none() {
+            let amounts: Vec<_> =
+                self.waiters.values().take(MAX_SPLIT_WAITERS).map(|waiter| waiter.amount).collect();
+            let spare_count = SPARE_NOTES_PER_WAITER * amounts.len() as u64;
+            let min_amount = self.mean_amount.saturating_mul(SPARE_NOTE_RATIO);
+            let large_notes = self.notes.list_free_notes().take_while(|(amount, _)| *amount >= min_amount);
+            let inputs =
+                self.list_largest_notes(large_notes.take(MAX_GROWTH_INPUTS).count().max(1), u64::MAX);
+            self.start_split(inputs, &amounts, spare_count, outcomes);
         }
     }
 
@@ -145,8 +159,22 @@ impl<H: Copy> NotePool<H> {
                 amounts.push(amount);
             }
         }
+        let mut spare_count = spare_count.min(MAX_SPARE_NOTES);
+        if !exact_amounts.is_empty() {
+            // Most requests are far below the mean, so up to half of the rest follows the recent amounts.
+            let min_remainder = remainder / 2;
+            for recent_amount in self.recent_amounts.iter().cycle().take(spare_count as usize * 3 / 4) {
+                let amount = recent_amount.saturating_add(recent_amount / 2);
+                if amount > remainder - min_remainder {
+                    break;
+                }
+                remainder -= amount;
+                spare_count -= 1;
+                amounts.push(amount);
+            }
+        }
         let affordable_count = remainder / self.mean_amount.saturating_mul(SPARE_NOTE_RATIO).max(1);
-        amounts.extend(divide_evenly(remainder, spare_count.min(affordable_count).clamp(1, MAX_SPARE_NOTES)));
+        amounts.extend(divide_evenly(remainder, spare_count.min(affordable_count).max(1)));
         self.notes.hold(&inputs, SPENDING_WEIGHT);
         self.split_inputs = Some(inputs.clone());
         outcomes.push(PoolOutcome::Split { inputs, amounts });
