@@ -142,8 +142,12 @@ impl<H: Copy + Ord> Allocator<H> {
         let (ticket, max_input_count) =
             (reservation.ticket, MAX_INPUT_NOTES / reservation.parts.len().max(1));
         let mut result = Ok(());
-        for (need, inputs) in reservation.parts.iter_mut().filter(|(_, inputs)| inputs.is_empty()) {
+        for (need, inputs) in &mut reservation.parts {
             let pool = self.pools.entry(need.asset).or_default();
+            if !inputs.is_empty() && pool.notes.contains_all(inputs) {
+                continue;
+            }
+            pool.notes.release(&std::mem::take(inputs), HELD_WEIGHT);
             pool.remove_waiter(ticket);
             self.due_pools.insert((0, need.asset));
             let amount = pool.cap_amount(need.amount);
@@ -203,7 +207,7 @@ impl<H: Copy + Ord> Allocator<H> {
             let due_ms = self.pools.entry(asset).or_default().serve_waiters(now_ms, &mut outcomes);
             self.due_pools.extend(due_ms.map(|due_ms| (due_ms, asset)));
             for outcome in outcomes.drain(..) {
-                allocations.extend(self.apply_outcome(asset, outcome));
+                allocations.extend(self.apply_outcome(now_ms, asset, outcome));
             }
         }
         allocations
@@ -221,13 +225,29 @@ impl<H: Copy + Ord> Allocator<H> {
         }
     }
 
-    fn apply_outcome(&mut self, asset: AssetId, outcome: PoolOutcome<H>) -> Option<Allocation<H>> {
+    fn apply_outcome(
+        &mut self,
+        now_ms: u64,
+        asset: AssetId,
+        outcome: PoolOutcome<H>,
+    ) -> Option<Allocation<H>> {
         match outcome {
             PoolOutcome::Granted(holder, groups) => {
                 let reservation = self.reservations.get_mut(&holder)?;
                 reservation.parts.iter_mut().find(|(need, _)| need.asset == asset)?.1 = groups;
-                let is_complete = reservation.parts.iter().all(|(_, inputs)| !inputs.is_empty());
-                is_complete.then(|| Allocation::Granted { holder, inputs: reservation.list_inputs() })
+                if reservation.parts.iter().any(|(_, inputs)| inputs.is_empty()) {
+                    return None;
+                }
+                if reservation
+                    .parts
+                    .iter()
+                    .all(|(need, inputs)| self.pools[&need.asset].notes.contains_all(inputs))
+                {
+                    return Some(Allocation::Granted { holder, inputs: reservation.list_inputs() });
+                }
+                // A note of one asset was spent by another holder while the request waited for the rest.
+                let needs: Vec<_> = reservation.parts.iter().map(|(need, _)| *need).collect();
+                self.request(now_ms, holder, &needs).err().map(|_| Allocation::Insufficient { holder })
             }
             PoolOutcome::Insufficient(holder) => {
                 self.release(holder);

@@ -97,6 +97,29 @@ fn merge_dust_with_at_most_two_more_inputs() {
     assert_eq!(request_amount(&mut allocator, 0, 1, 500), [(1, vec![0, 1, 2])]);
 }
 
+#[test]
+fn replace_a_note_that_is_spent_while_its_request_waits_for_another_asset() {
+    const OTHER_ASSET: AssetId = AssetId([1; 16]);
+    for is_shared in [false, true] {
+        let mut allocator = create_allocator(&[10]);
+        request_amount(&mut allocator, 0, 1, 10);
+        for (group, amount) in [(1, 10), (2, 11)] {
+            allocator.apply_change(NoteChange::Added { asset: OTHER_ASSET, group, amount });
+        }
+        allocator.request(0, 2, &[Need::new(ASSET, 10), Need::new(OTHER_ASSET, 10)]).unwrap();
+        assert_eq!(list_grants(&mut allocator, 0), []);
+
+        allocator.apply_change(NoteChange::Removed { asset: OTHER_ASSET, group: 1 });
+
+        if is_shared {
+            assert_eq!(allocator.share_notes(2), Ok(vec![0, 2]));
+        } else {
+            allocator.release(1);
+            assert_eq!(list_grants(&mut allocator, 0), [(2, vec![0, 2])]);
+        }
+    }
+}
+
 /// Requests of up to three assets compete for few notes, some of them very large or very many.
 #[test]
 fn grant_every_funded_request_exclusive_and_sufficient_notes() {

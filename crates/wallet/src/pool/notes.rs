@@ -58,6 +58,10 @@ impl NoteSet {
         self.free_notes.iter().rev().copied()
     }
 
+    pub fn contains_all(&self, groups: &[GroupId]) -> bool {
+        groups.iter().all(|group| self.slots.contains_key(group))
+    }
+
     pub fn sum_amounts(&self, groups: &[GroupId]) -> u128 {
         groups.iter().filter_map(|group| self.slots.get(group)).map(|slot| u128::from(slot.amount)).sum()
     }
