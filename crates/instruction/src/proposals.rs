@@ -11,7 +11,6 @@ const MAX_REMEMBERED_EXECUTIONS: usize = 1_024;
 
 /// A proposal that the ledger has executed.
 pub struct Execution {
-    pub proposer: usize,
     pub summaries: Vec<InstructionSummary>,
     /// Instruction indexes in ascending order.
     pub refusals: Vec<(u16, Refusal)>,
@@ -33,7 +32,7 @@ impl Proposals {
         summaries: &[InstructionSummary],
     ) -> Option<Execution> {
         if let Some((_, refusals)) = self.executed.iter().find(|(digest, _)| *digest == batch_digest) {
-            return Some(Execution { proposer, summaries: summaries.to_vec(), refusals: refusals.clone() });
+            return Some(Execution { summaries: summaries.to_vec(), refusals: refusals.clone() });
         }
         let pending = &mut self.pending[proposer];
         if pending.iter().all(|(digest, _)| *digest != batch_digest) {
@@ -42,15 +41,16 @@ impl Proposals {
         None
     }
 
-    /// Returns one execution for each member that has proposed the batch.
-    pub fn add_execution(&mut self, batch_digest: Digest, refusals: &[(u16, Refusal)]) -> Vec<Execution> {
+    /// Returns the execution if some member has proposed the batch.
+    pub fn add_execution(&mut self, batch_digest: Digest, refusals: &[(u16, Refusal)]) -> Option<Execution> {
         push_bounded(&mut self.executed, (batch_digest, refusals.to_vec()), MAX_REMEMBERED_EXECUTIONS);
-        let executions = self.pending.iter_mut().enumerate().filter_map(|(proposer, pending)| {
-            let (_, summaries) =
-                pending.remove(pending.iter().position(|(digest, _)| *digest == batch_digest)?)?;
-            Some(Execution { proposer, summaries, refusals: refusals.to_vec() })
-        });
-        executions.collect()
+        let mut summaries = None;
+        for pending in &mut self.pending {
+            if let Some(index) = pending.iter().position(|(digest, _)| *digest == batch_digest) {
+                summaries = pending.remove(index).map(|(_, summaries)| summaries);
+            }
+        }
+        Some(Execution { summaries: summaries?, refusals: refusals.to_vec() })
     }
 }
 

@@ -2,25 +2,28 @@
 //!
 //! The root selects a [`Rotation`], so members agree without a message while they agree on who is absent. A turn
 //! passes on at once if its owner is absent. An owner that is present but achieves nothing loses it only when the
-//! delay is evidently its own: ledger time has advanced, and this member's batches of the same age have executed.
+//! delay is evidently its own: ledger time has advanced by twice what turns usually take, and this member's
+//! batches of the same age have executed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
+use vireo_protocol::limits::{INSTRUCTION_THRESHOLD, VENUE_COMMITTEE_SIZE};
 use vireo_prover::Rotation;
 
 use crate::backlog::BatchId;
 
-/// The time for the owner to propose, and then again for the ledger to execute the proposal.
+/// The least time for the owner to propose, and then again for the ledger to execute the proposal.
 const TURN_MS: u64 = 1_500;
-/// Replaces [`TURN_MS`] for an owner with a recent fault.
+/// Replaces [`TURN_MS`] for an owner under a penalty.
 const SHORT_TURN_MS: u64 = 50;
 /// A turn ends after this much ledger time even if everything is slow.
 const MAX_TURN_MS: u64 = 10_000;
 /// An own turn that began at most this much later than another shows how long that one may take.
 const COMPARISON_MARGIN_MS: u64 = 500;
 const RECHECK_INTERVAL_MS: u64 = 200;
-const FAULT_MEMORY_MS: u64 = 30_000;
+/// A penalty doubles if the previous one ended less than the maximum ago.
+const MIN_PENALTY_MS: u64 = 4_000;
+const MAX_PENALTY_MS: u64 = 64_000;
 
 #[derive(Clone, Copy)]
 pub struct Time {
@@ -29,12 +32,17 @@ pub struct Time {
     pub ledger_ms: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
-    /// Cleared by the member's next proposal.
-    NoProposal,
-    /// Cleared by the execution of one of the member's proposals.
-    NoExecution,
+/// What this member has seen of another's turns.
+#[derive(Clone, Copy, Default)]
+struct Conduct {
+    /// The ledger time that the member's latest completed turn took, and when it ended.
+    turn_duration_ms: u64,
+    turn_end_ms: u64,
+    penalty_ms: u64,
+    penalty_end_ms: u64,
+    /// The penalty is for a missing proposal, so the next proposal ends it. No execution can end a penalty, since
+    /// the ledger does not say who submitted a batch.
+    is_ended_by_proposal: bool,
 }
 
 struct Turn {
@@ -50,8 +58,7 @@ struct Turn {
 pub struct Schedule {
     member_index: usize,
     is_absent: [bool; VENUE_COMMITTEE_SIZE],
-    /// Each member's fault, with the time at which it is forgotten.
-    faults: [Option<(Fault, u64)>; VENUE_COMMITTEE_SIZE],
+    conduct: [Conduct; VENUE_COMMITTEE_SIZE],
     turns: BTreeMap<BatchId, Turn>,
     timers: BTreeSet<(u64, BatchId)>,
     /// This member's turns, by their start.
@@ -65,7 +72,7 @@ impl Schedule {
         Self {
             member_index,
             is_absent: Default::default(),
-            faults: Default::default(),
+            conduct: Default::default(),
             turns: BTreeMap::new(),
             timers: BTreeSet::new(),
             own_turns: BTreeSet::new(),
@@ -81,8 +88,12 @@ impl Schedule {
         self.start_next_turn(time, id, rotation, Default::default());
     }
 
-    pub fn close_batch(&mut self, id: BatchId) {
-        self.remove_turn(id);
+    pub fn close_batch(&mut self, time: Time, id: BatchId) {
+        if let Some(turn) = self.remove_turn(id).filter(|turn| turn.has_proposal) {
+            let conduct = &mut self.conduct[turn.owner];
+            conduct.turn_duration_ms = time.ledger_ms.saturating_sub(turn.started.ledger_ms);
+            conduct.turn_end_ms = time.now_ms;
+        }
     }
 
     /// Returns the oldest batch that this member should propose.
@@ -108,15 +119,13 @@ impl Schedule {
 
     /// Extends the turn, once, if `proposer` owns it.
     pub fn record_proposal(&mut self, time: Time, id: BatchId, proposer: usize) {
-        self.faults[proposer].take_if(|(fault, _)| *fault == Fault::NoProposal);
+        if self.conduct[proposer].is_ended_by_proposal {
+            self.conduct[proposer].penalty_end_ms = self.conduct[proposer].penalty_end_ms.min(time.now_ms);
+        }
         if self.turns.get(&id).is_some_and(|turn| turn.owner == proposer && !turn.has_proposal) {
             let is_ready = self.ready.contains(&id);
             self.restart_turn(time, id, true, is_ready);
         }
-    }
-
-    pub fn record_execution(&mut self, proposer: usize) {
-        self.faults[proposer] = None;
     }
 
     /// Gives the owner a new turn, in which to send throttled claims as proven.
@@ -138,14 +147,18 @@ impl Schedule {
         while let Some(&(timer_ms, id)) = self.timers.first()
             && timer_ms <= now_ms
         {
+            let timeout_ms = self.compute_timeout_ms(now_ms);
             let turn = self.turns.get_mut(&id).expect("every timer has a turn");
             self.timers.pop_first();
             turn.timer_ms = now_ms + RECHECK_INTERVAL_MS;
             self.timers.insert((turn.timer_ms, id));
             let elapsed_ms = certified_ledger_ms.saturating_sub(turn.started.ledger_ms);
-            let is_equally_slow = (self.own_turns.first())
-                .is_some_and(|(started_ms, _)| *started_ms <= turn.started.now_ms + COMPARISON_MARGIN_MS);
-            if turn.is_short || elapsed_ms >= if is_equally_slow { MAX_TURN_MS } else { TURN_MS } {
+            let oldest_own_ms = self.own_turns.first().map_or(u64::MAX, |(started_ms, _)| *started_ms);
+            let is_equally_slow = oldest_own_ms <= turn.started.now_ms + COMPARISON_MARGIN_MS;
+            let is_overloaded = now_ms.saturating_sub(oldest_own_ms) > TURN_MS;
+            if (turn.is_short && !is_overloaded)
+                || elapsed_ms >= if is_equally_slow { MAX_TURN_MS } else { timeout_ms }
+            {
                 overdue.push(id);
             } else {
                 needs_header |= !is_equally_slow;
@@ -154,20 +167,41 @@ impl Schedule {
         (overdue, needs_header)
     }
 
-    /// Records a fault of the owner, and passes its turn on.
+    /// Penalizes the owner, and passes its turn on.
     pub fn time_out_turn(&mut self, time: Time, id: BatchId) {
         let Some(turn) = self.turns.get(&id) else { return };
-        if turn.owner != self.member_index && !turn.is_short {
-            let fault = if turn.has_proposal { Fault::NoExecution } else { Fault::NoProposal };
-            if self.faults[turn.owner].replace((fault, time.now_ms + FAULT_MEMORY_MS)).is_none() {
-                tracing::warn!(member_index = turn.owner, ?fault, "a member's turn timed out");
-            }
+        let conduct = &mut self.conduct[turn.owner];
+        if turn.owner != self.member_index && !turn.is_short && time.now_ms >= conduct.penalty_end_ms {
+            let is_repeated = time.now_ms < conduct.penalty_end_ms + MAX_PENALTY_MS;
+            let penalty_ms =
+                (2 * conduct.penalty_ms * u64::from(is_repeated)).clamp(MIN_PENALTY_MS, MAX_PENALTY_MS);
+            tracing::warn!(
+                member_index = turn.owner,
+                has_proposal = turn.has_proposal,
+                penalty_ms,
+                "a turn timed out"
+            );
+            let penalty_end_ms = time.now_ms + penalty_ms;
+            *conduct =
+                Conduct { penalty_ms, penalty_end_ms, is_ended_by_proposal: !turn.has_proposal, ..*conduct };
         }
         self.pass_turn(time, id);
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
         self.timers.first().map(|(timer_ms, _)| *timer_ms)
+    }
+
+    /// Returns twice this member's latest turn, or twice the third longest of all members' latest turns if that is
+    /// more. Two faulty members can inflate neither.
+    fn compute_timeout_ms(&self, now_ms: u64) -> u64 {
+        let mut durations_ms = self
+            .conduct
+            .map(|conduct| conduct.turn_duration_ms * u64::from(now_ms < conduct.turn_end_ms + MAX_TURN_MS));
+        let own_duration_ms = durations_ms[self.member_index];
+        durations_ms.sort_unstable();
+        (2 * durations_ms[VENUE_COMMITTEE_SIZE - INSTRUCTION_THRESHOLD].max(own_duration_ms))
+            .clamp(TURN_MS, MAX_TURN_MS)
     }
 
     fn pass_turn(&mut self, time: Time, id: BatchId) {
@@ -211,8 +245,7 @@ impl Schedule {
     /// Derives the turn's length and its timer. `is_ready` matters only if this member is the owner.
     fn insert_turn(&mut self, id: BatchId, mut turn: Turn, is_ready: bool) {
         let now_ms = turn.started.now_ms;
-        self.faults[turn.owner].take_if(|(_, until_ms)| now_ms >= *until_ms);
-        turn.is_short = self.faults[turn.owner].is_some();
+        turn.is_short = now_ms < self.conduct[turn.owner].penalty_end_ms;
         turn.timer_ms = now_ms + if turn.is_short { SHORT_TURN_MS } else { TURN_MS };
         self.timers.insert((turn.timer_ms, id));
         if turn.owner == self.member_index {

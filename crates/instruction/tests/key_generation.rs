@@ -1,5 +1,5 @@
 use std::{
-    net::{SocketAddr, TcpListener},
+    net::{Ipv4Addr, SocketAddr, TcpListener},
     os::unix::fs::PermissionsExt,
     path::Path,
     time::Duration,
@@ -84,13 +84,15 @@ fn name_the_dealer_of_an_invalid_secret_share_and_finish_nowhere() {
     assert!(ceremonies.iter().all(|ceremony| ceremony.get_key_share().is_none()));
 }
 
-/// Starts the first `member_count` members over loopback.
+/// Starts the first `member_count` members, on a loopback address where no other test takes the released ports.
 async fn run_members(
     directory: &Path,
     member_count: usize,
     timeout: Duration,
 ) -> Vec<Result<PublicKey, KeyGenerationError>> {
-    let mut listeners: Vec<_> = (0..7).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+    let mut listeners: Vec<_> = (0..7)
+        .map(|_| TcpListener::bind((Ipv4Addr::new(127, 0, 7, member_count as u8), 0)).unwrap())
+        .collect();
     let addresses: Vec<SocketAddr> =
         listeners.iter().map(|listener| listener.local_addr().unwrap()).collect();
     listeners.drain(..member_count);
@@ -112,6 +114,7 @@ async fn run_members(
 async fn write_private_key_share_files_over_sockets_and_never_replace_them() {
     let directory = tempfile::tempdir().unwrap();
     let results = run_members(directory.path(), 7, Duration::from_secs(60)).await;
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
     let repeated = run_members(directory.path(), 1, Duration::from_secs(60)).await;
     assert!(matches!(repeated[0], Err(KeyGenerationError::FileExists(_))));
     for (index, result) in results.into_iter().enumerate() {

@@ -52,7 +52,6 @@ impl InstructionCore {
     }
 
     pub(super) fn apply_execution(&mut self, now_ms: u64, execution: Execution) {
-        self.schedule.record_execution(execution.proposer);
         let mut refusals = execution.refusals.iter().peekable();
         for (index, summary) in (0..).zip(&execution.summaries) {
             let refusal = refusals.next_if(|(refused_index, _)| *refused_index == index);
@@ -104,7 +103,7 @@ impl InstructionCore {
         self.parked_proposals
             .iter_mut()
             .for_each(|parked| parked.retain(|(digest, _)| digest != batch_digest));
-        for execution in self.proposals.add_execution(*batch_digest, refusals) {
+        if let Some(execution) = self.proposals.add_execution(*batch_digest, refusals) {
             self.apply_execution(now_ms, execution);
         }
     }

@@ -183,7 +183,7 @@ impl InstructionCore {
                 BacklogEvent::Opened { id, root } => {
                     self.schedule.open_batch(self.get_time(now_ms), id, Rotation::from_digest(&root));
                 }
-                BacklogEvent::Closed(id) => self.schedule.close_batch(id),
+                BacklogEvent::Closed(id) => self.schedule.close_batch(self.get_time(now_ms), id),
                 BacklogEvent::Verified(defences) => self.defender.insert_batch(now_ms, defences),
                 BacklogEvent::ExecutedUnverified(defences) => {
                     self.defender.insert_unverified_batch(now_ms, defences)

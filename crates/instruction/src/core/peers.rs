@@ -30,7 +30,7 @@ impl InstructionCore {
         let is_absent = self.liveness.get_absent_members();
         self.schedule.set_absent_members(self.get_time(now_ms), is_absent);
         self.coordinator.set_absent_members(is_absent);
-        self.defender.set_absent_members(now_ms, is_absent);
+        self.defender.set_absent_members(is_absent);
     }
 
     pub(super) fn handle_peer_message(

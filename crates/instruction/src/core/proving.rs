@@ -1,10 +1,6 @@
 //! This member's part as a prover: ending overdue turns, and drafting the batches whose turn is its own.
 
-use vireo_protocol::{
-    Instruction,
-    limits::{INSTRUCTION_THRESHOLD, VENUE_COMMITTEE_SIZE},
-    wire::Outbox,
-};
+use vireo_protocol::{Instruction, wire::Outbox};
 use vireo_prover::BatchDraft;
 use vireo_runtime::{Effects, Priority};
 
@@ -19,10 +15,7 @@ impl InstructionCore {
         let steps = self.submitter.advance(now_ms);
         self.run_steps(now_ms, steps, &mut effects.outbox);
         self.end_overdue_turns(now_ms);
-        let absent_count =
-            self.liveness.get_absent_members().into_iter().filter(|is_absent| *is_absent).count();
-        let can_sign = VENUE_COMMITTEE_SIZE - absent_count >= INSTRUCTION_THRESHOLD;
-        while can_sign && !self.submitter.is_proving() && self.schedule.get_ready_batch().is_some() {
+        while !self.submitter.is_proving() && self.schedule.get_ready_batch().is_some() {
             self.propose_batch(now_ms, effects);
         }
         self.coordinator.advance(now_ms, &mut effects.outbox);

@@ -5,11 +5,15 @@
 //! takes a claim when one of these holds:
 //!
 //! 1. Every node before it is known to be absent.
-//! 2. The oldest claims of that rotation have seen no answer for one turn for each node before it. A turn does
-//!    not count while the node's own answers take as long, because then the ledger or the machine is slow.
+//! 2. The oldest claims of that rotation have seen no answer for one turn for each node before it.
 //! 3. The claim has used 40% of its response window, plus 3% for each node before it.
+//!
+//! While the node awaits answers of its own that are as urgent, the backlog is merely long, and a duplicate would
+//! lengthen it. Then no turn counts, and while the ledger keeps answering, the third rule waits until 70%.
 
 mod job;
+#[cfg(test)]
+mod tests;
 mod witnesses;
 
 use std::{
@@ -45,9 +49,9 @@ enum Stage {
     /// Left to other nodes until `timer_ms`.
     Watching { timer_ms: u64 },
     /// In the queue, or being proved.
-    Taken { taken_ms: u64 },
+    Taken,
     /// Proved again at `timer_ms`, in case the submission is lost.
-    Submitted { taken_ms: u64, timer_ms: u64 },
+    Submitted { timer_ms: u64 },
 }
 
 /// An open challenge. The ledger's cap on evidence weight bounds their number.
@@ -73,9 +77,14 @@ impl Challenge {
 struct Lane {
     /// (response deadline, trade digest)
     challenges: BTreeSet<(u64, Digest)>,
-    progress_ms: u64,
     missed_turn_count: u64,
     turn_end_ms: u64,
+}
+
+impl Lane {
+    fn get_deadline_ms(&self) -> u64 {
+        self.challenges.first().map_or(u64::MAX, |(deadline_ms, _)| *deadline_ms)
+    }
 }
 
 pub struct Defender {
@@ -93,9 +102,10 @@ pub struct Defender {
     challenged_trades: BTreeSet<(TradeKey, Digest)>,
     lanes: BTreeMap<Rotation, Lane>,
     timers: BTreeSet<(u64, Digest)>,
-    /// The claims that this node has taken and the ledger has not yet answered, by `taken_ms`.
+    /// The claims that this node has taken and the ledger has not yet answered, by response deadline.
     taken: BTreeSet<(u64, Digest)>,
     queue: BTreeSet<QueueKey>,
+    last_answer_ms: Option<u64>,
     next_job_ms: u64,
     running_job_count: usize,
     started_job_count: u64,
@@ -122,6 +132,7 @@ impl Defender {
             timers: BTreeSet::new(),
             taken: BTreeSet::new(),
             queue: BTreeSet::new(),
+            last_answer_ms: None,
             next_job_ms: 0,
             running_job_count: 0,
             started_job_count: 0,
@@ -163,10 +174,10 @@ impl Defender {
     }
 
     /// Says which members of this node's own committee seem dead, so that their turns are skipped.
-    pub fn set_absent_members(&mut self, now_ms: u64, is_absent: [bool; VENUE_COMMITTEE_SIZE]) {
+    pub fn set_absent_members(&mut self, is_absent: [bool; VENUE_COMMITTEE_SIZE]) {
         if std::mem::replace(&mut self.is_absent, is_absent) != is_absent {
             for rotation in self.lanes.keys().copied().collect::<Vec<_>>() {
-                self.take_lane_if_due(now_ms, rotation);
+                self.take_lane_if_due(rotation);
             }
         }
     }
@@ -192,16 +203,8 @@ impl Defender {
                 );
             }
             Event::ClaimDefended { reference, .. } | Event::ClaimRejected { reference, .. } => {
-                let Some(challenge) = self.close_challenge(&reference.trade_digest) else { return };
-                let lane = challenge.get_rotation().and_then(|rotation| self.lanes.get_mut(&rotation));
-                // An answer that overtakes much older claims is no sign that those will be answered.
-                if let Some(lane) = lane
-                    && lane.challenges.first().is_some_and(|(oldest_ms, _)| {
-                        challenge.deadline_ms <= oldest_ms.saturating_add(self.turn_ms / 2)
-                    })
-                {
-                    (lane.progress_ms, lane.missed_turn_count) = (now_ms, 0);
-                    lane.turn_end_ms = now_ms + self.turn_ms;
+                if let Some(challenge) = self.close_challenge(&reference.trade_digest) {
+                    self.record_answer(now_ms, &challenge);
                 }
             }
             _ => {}
@@ -220,10 +223,12 @@ impl Defender {
 
     /// Handles due timers, and returns the jobs to start.
     pub fn advance(&mut self, now_ms: u64) -> Vec<DefenceJob> {
-        while let Some(&(timer_ms, trade_digest)) = self.timers.first()
-            && timer_ms <= now_ms
-        {
-            self.set_stage(trade_digest, Some(Stage::Taken { taken_ms: now_ms }));
+        // Every stage is selected before any changes, or the first claim that is taken would defer the rest.
+        let stages: Vec<_> = (self.timers.iter().take_while(|(timer_ms, _)| *timer_ms <= now_ms))
+            .map(|(_, trade)| (*trade, self.select_stage_on_timer(now_ms, &self.challenges[trade])))
+            .collect();
+        for (trade_digest, stage) in stages {
+            self.set_stage(trade_digest, Some(stage));
         }
         self.end_due_turns(now_ms);
         let mut jobs = Vec::new();
@@ -239,12 +244,9 @@ impl Defender {
         let timer_ms = now_ms + self.genesis.parameters.response_window_ms.div_ceil(4);
         for (trade_digest, is_proved) in result.trades {
             let stage = self.challenges.get(&trade_digest).and_then(|challenge| challenge.stage);
-            if let Some(Stage::Taken { taken_ms }) = stage {
-                let stage = if is_proved {
-                    Stage::Submitted { taken_ms, timer_ms }
-                } else {
-                    Stage::Watching { timer_ms }
-                };
+            if stage == Some(Stage::Taken) {
+                let stage =
+                    if is_proved { Stage::Submitted { timer_ms } } else { Stage::Watching { timer_ms } };
                 self.set_stage(trade_digest, Some(stage));
             }
         }
@@ -272,13 +274,12 @@ impl Defender {
         let Some(rotation) = rotation else { return };
         let lane = self.lanes.entry(rotation).or_insert_with(|| Lane {
             challenges: BTreeSet::new(),
-            progress_ms: now_ms,
             missed_turn_count: 0,
             turn_end_ms: now_ms + self.turn_ms,
         });
         lane.challenges.insert((deadline_ms, trade_digest));
         let stage = match self.get_rank(rotation) {
-            0 => Stage::Taken { taken_ms: now_ms },
+            0 => Stage::Taken,
             rank => {
                 // Ledger time never outruns the local clock, so this timer is not late.
                 let reserve_ms = self.genesis.parameters.response_window_ms * (60 - 3 * rank) / 100;
@@ -310,40 +311,76 @@ impl Defender {
         let Some(challenge) = self.challenges.get_mut(&trade_digest) else { return };
         let queue_key = challenge.get_queue_key(trade_digest);
         let previous_stage = std::mem::replace(&mut challenge.stage, stage);
-        if let Some(Stage::Watching { timer_ms } | Stage::Submitted { timer_ms, .. }) = previous_stage {
+        if let Some(Stage::Watching { timer_ms } | Stage::Submitted { timer_ms }) = previous_stage {
             self.timers.remove(&(timer_ms, trade_digest));
         }
-        if let Some(Stage::Taken { taken_ms } | Stage::Submitted { taken_ms, .. }) = previous_stage {
-            self.taken.remove(&(taken_ms, trade_digest));
+        if let Some(Stage::Taken | Stage::Submitted { .. }) = previous_stage {
+            self.taken.remove(&(challenge.deadline_ms, trade_digest));
             self.queue.remove(&queue_key);
         }
-        if let Some(Stage::Watching { timer_ms } | Stage::Submitted { timer_ms, .. }) = stage {
+        if let Some(Stage::Watching { timer_ms } | Stage::Submitted { timer_ms }) = stage {
             self.timers.insert((timer_ms, trade_digest));
         }
-        if let Some(Stage::Taken { taken_ms } | Stage::Submitted { taken_ms, .. }) = stage {
-            self.taken.insert((taken_ms, trade_digest));
+        if let Some(Stage::Taken | Stage::Submitted { .. }) = stage {
+            self.taken.insert((challenge.deadline_ms, trade_digest));
         }
-        if let Some(Stage::Taken { .. }) = stage {
+        if stage == Some(Stage::Taken) {
             self.queue.insert(queue_key);
         }
     }
 
-    fn end_due_turns(&mut self, now_ms: u64) {
-        let oldest_taken_ms = self.taken.first().map(|(taken_ms, _)| *taken_ms);
-        let mut stalled_rotations = Vec::new();
-        for (rotation, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.turn_end_ms <= now_ms) {
-            lane.turn_end_ms = now_ms + self.turn_ms;
-            if oldest_taken_ms.is_none_or(|taken_ms| taken_ms > lane.progress_ms + self.turn_ms / 4) {
-                lane.missed_turn_count += 1;
-                stalled_rotations.push(*rotation);
+    /// Returns whether this node awaits an answer of its own that is about as urgent as `deadline_ms`, or more.
+    fn is_awaiting_own_answer(&self, deadline_ms: u64) -> bool {
+        self.taken.first().is_some_and(|(own_ms, _)| *own_ms <= deadline_ms.saturating_add(self.turn_ms / 2))
+    }
+
+    fn record_answer(&mut self, now_ms: u64, challenge: &Challenge) {
+        self.last_answer_ms = Some(now_ms);
+        let is_own = matches!(challenge.stage, Some(Stage::Taken | Stage::Submitted { .. }));
+        let answered_rotation = challenge.get_rotation();
+        for (rotation, lane) in &mut self.lanes {
+            let is_same_lane = answered_rotation == Some(*rotation);
+            // An answer that overtakes much older claims is no sign that those will be answered.
+            if (is_own || is_same_lane)
+                && challenge.deadline_ms <= lane.get_deadline_ms().saturating_add(self.turn_ms / 2)
+            {
+                lane.turn_end_ms = now_ms + self.turn_ms;
+                lane.missed_turn_count *= u64::from(!is_same_lane);
             }
-        }
-        for rotation in stalled_rotations {
-            self.take_lane_if_due(now_ms, rotation);
         }
     }
 
-    fn take_lane_if_due(&mut self, now_ms: u64, rotation: Rotation) {
+    fn select_stage_on_timer(&self, now_ms: u64, challenge: &Challenge) -> Stage {
+        let rank = challenge.get_rotation().map_or(0, |rotation| self.get_rank(rotation));
+        let reserve_ms = self.genesis.parameters.response_window_ms * (30 - rank) / 100;
+        let can_wait = self.is_awaiting_own_answer(challenge.deadline_ms)
+            && self.last_answer_ms.is_some_and(|answer_ms| now_ms < answer_ms + self.turn_ms)
+            && self.ledger_time_ms + reserve_ms < challenge.deadline_ms;
+        // Deferred timers coincide, so that they are decided together.
+        let timer_ms = (now_ms + 1).next_multiple_of(self.turn_ms.div_ceil(2));
+        match challenge.stage {
+            Some(Stage::Watching { .. }) if can_wait => Stage::Watching { timer_ms },
+            Some(Stage::Submitted { .. }) if can_wait => Stage::Submitted { timer_ms },
+            _ => Stage::Taken,
+        }
+    }
+
+    fn end_due_turns(&mut self, now_ms: u64) {
+        let due_lanes = self.lanes.iter().filter(|(_, lane)| lane.turn_end_ms <= now_ms);
+        let due_lanes = due_lanes
+            .map(|(rotation, lane)| (*rotation, !self.is_awaiting_own_answer(lane.get_deadline_ms())));
+        for (rotation, is_missed) in due_lanes.collect::<Vec<_>>() {
+            self.lanes.entry(rotation).and_modify(|lane| {
+                lane.turn_end_ms = now_ms + self.turn_ms;
+                lane.missed_turn_count += u64::from(is_missed);
+            });
+            if is_missed {
+                self.take_lane_if_due(rotation);
+            }
+        }
+    }
+
+    fn take_lane_if_due(&mut self, rotation: Rotation) {
         let lane = &self.lanes[&rotation];
         if lane.missed_turn_count < self.get_rank(rotation) {
             return;
@@ -354,7 +391,7 @@ impl Defender {
         let trades: Vec<Digest> =
             lane.challenges.iter().map(|(_, trade_digest)| *trade_digest).filter(is_watched).collect();
         for trade_digest in trades {
-            self.set_stage(trade_digest, Some(Stage::Taken { taken_ms: now_ms }));
+            self.set_stage(trade_digest, Some(Stage::Taken));
         }
     }
 

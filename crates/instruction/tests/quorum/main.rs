@@ -1,0 +1,7 @@
+//! The quorum as a whole, against the production ledger. Every duration is simulated time.
+
+mod defence;
+mod fixture;
+mod modes;
+mod signers;
+mod turns;

@@ -1,0 +1,186 @@
+use vireo_instruction::messages::PeerMessage;
+use vireo_protocol::{Parameters, Side, rpc::LedgerRequest};
+use vireo_prover::testing::BOND_ID;
+
+use crate::fixture::{Quorum, list_turns};
+
+#[test]
+fn prove_each_batch_once_with_two_shares_and_then_fall_silent() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let batches: Vec<_> = (0..4).map(|_| quorum.create_batch(1)).collect();
+    for batch in &batches {
+        quorum.send_batch(batch);
+        quorum.simulation.run_for(50);
+    }
+    quorum.wait_for_trades(150, (4, 0));
+    quorum.simulation.run_for(3_000);
+    quorum.send_batch_to("decision-0-3", &batches[0], 0..7);
+    let message_count = quorum.traffic.borrow().peer_message_count;
+    quorum.simulation.run_for(5_000);
+    assert_eq!(
+        quorum.list_provers(),
+        batches.iter().map(|batch| (list_turns(batch)[0], 1)).collect::<Vec<_>>()
+    );
+    assert_eq!(quorum.traffic.borrow().share_count, 2 * 4);
+    assert_eq!(quorum.traffic.borrow().peer_message_count, message_count);
+    assert!(quorum.members.iter().all(|member| quorum.simulation.get_core(*member).get_batch_count() == 0));
+}
+
+#[test]
+fn skip_two_paused_members_after_the_first_batch_and_repeat_nothing_when_they_resume() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let batch = quorum.create_batch(1);
+    let turns = list_turns(&batch);
+    let paused = [quorum.get_key(turns[0]), quorum.get_key(turns[1])];
+    paused.into_iter().for_each(|key| quorum.simulation.pause_node(key));
+    quorum.send_batch(&batch);
+    quorum.wait_for_trades(600, (1, 0));
+    assert_eq!(quorum.list_provers(), [(turns[2], 1)]);
+    for trade_count in 2..=8 {
+        let batch = quorum.create_batch(1);
+        quorum.send_batch(&batch);
+        quorum.wait_for_trades(150, (trade_count, 0));
+    }
+    paused.into_iter().for_each(|key| quorum.simulation.resume_node(key));
+    quorum.simulation.run_for(5_000);
+    assert_eq!(quorum.list_provers().len(), 8);
+}
+
+#[test]
+fn take_over_from_a_member_that_crashes_while_proving() {
+    let mut quorum = Quorum::start(Parameters::default());
+    quorum.simulation.conditions.job_delay_ms = 100..=100;
+    let batch = quorum.create_batch(1);
+    let turns = list_turns(&batch);
+    quorum.send_batch(&batch);
+    quorum.simulation.run_for(50);
+    quorum.simulation.crash_node(quorum.get_key(turns[0]));
+    quorum.wait_for_trades(300, (1, 0));
+    assert_eq!(quorum.list_provers(), [(turns[1], 1)]);
+}
+
+#[test]
+fn take_over_from_a_present_member_that_never_submits_and_wait_only_once() {
+    for is_proposing in [true, false] {
+        let mut quorum = Quorum::start(Parameters::default());
+        let batch = quorum.create_batch(1);
+        let turns = list_turns(&batch);
+        let faulty_index = turns[0];
+        quorum.set_filter(move |index, envelope| {
+            let is_submission = matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)));
+            let is_proposal = matches!(envelope.decode(), Ok(PeerMessage::Proposal(_)));
+            index != faulty_index || !(is_submission || (is_proposal && !is_proposing))
+        });
+        quorum.send_batch(&batch);
+        quorum.wait_for_trades(2_200, (1, 0));
+        quorum.simulation.run_for(500);
+        assert_eq!(quorum.list_provers(), [(turns[1], 1)]);
+        let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
+        let batch = batches.find(|batch| list_turns(batch)[0] == faulty_index).unwrap();
+        quorum.send_batch(&batch);
+        quorum.wait_for_trades(250, (2, 0));
+    }
+}
+
+#[test]
+fn prove_nothing_twice_while_the_ledger_is_halted() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let batch = quorum.create_batch(1);
+    quorum.committee.set_halted(true);
+    quorum.send_batch(&batch);
+    quorum.simulation.run_for(15_000);
+    quorum.committee.set_halted(false);
+    quorum.simulation.run_for(5_000);
+    assert_eq!((quorum.count_trades(), quorum.list_provers().len()), ((1, 0), 1));
+}
+
+#[test]
+fn merge_queued_batches_and_prove_nothing_twice_while_every_prover_is_slow() {
+    let mut quorum = Quorum::start(Parameters::default());
+    quorum.simulation.conditions.job_delay_ms = 3_000..=3_200;
+    let batches: Vec<_> = (0..28).map(|_| quorum.create_batch(1)).collect();
+    for batch in &batches {
+        quorum.send_batch(batch);
+        quorum.simulation.run_for(10);
+    }
+    quorum.wait_for_trades(7_000, (28, 0));
+    quorum.simulation.run_for(5_000);
+    let provers = quorum.list_provers();
+    assert_eq!(provers.iter().map(|(_, size)| size).sum::<usize>(), 28);
+    assert!(provers.len() <= 14, "{provers:?}");
+}
+
+#[test]
+fn settle_a_batch_that_only_its_owner_received() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let batch = quorum.create_batch(1);
+    quorum.send_batch_to("decision-0-0", &batch, [list_turns(&batch)[0]]);
+    quorum.wait_for_trades(450, (1, 0));
+}
+
+#[test]
+fn settle_a_batch_that_only_the_last_member_in_line_received() {
+    let mut quorum = Quorum::start(Parameters::default());
+    quorum.simulation.run_for(2_000);
+    let batch = quorum.create_batch(1);
+    quorum.send_batch_to("decision-0-0", &batch, [list_turns(&batch)[6]]);
+    quorum.wait_for_trades(1_000, (1, 0));
+}
+
+#[test]
+fn settle_after_every_member_restarts_without_state() {
+    let mut quorum = Quorum::start(Parameters::default());
+    for index in 0..7 {
+        quorum.simulation.restart_node(quorum.get_key(index));
+        quorum.simulation.run_for(200);
+        let batch = quorum.create_batch(1);
+        quorum.send_batch(&batch);
+        quorum.wait_for_trades(250, (index + 1, 0));
+    }
+    assert_eq!(quorum.list_provers().len(), 7);
+}
+
+#[test]
+fn settle_every_trade_although_messages_are_lost_and_reordered() {
+    let mut quorum = Quorum::start(Parameters::default());
+    quorum.simulation.conditions.loss_probability = 0.15;
+    quorum.simulation.conditions.reorder_probability = 0.3;
+    quorum.simulation.conditions.message_delay_ms = 1..=30;
+    for _ in 0..10 {
+        let batch = quorum.create_batch(1);
+        quorum.send_batch(&batch);
+        quorum.simulation.run_for(100);
+    }
+    quorum.wait_for_trades(10_000, (10, 0));
+}
+
+#[test]
+fn leave_out_expired_trades() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let valid = quorum.create_auction();
+    quorum.network.expiry_ms = 1_000;
+    let auctions = vec![quorum.create_auction(), valid];
+    let batches = [quorum.certify_auctions(auctions), quorum.create_batch(1)];
+    quorum.simulation.run_for(4_000);
+    batches.iter().for_each(|batch| quorum.send_batch(batch));
+    quorum.simulation.run_for(6_000);
+    assert_eq!(quorum.list_provers(), [(list_turns(&batches[0])[0], 1)]);
+    assert!(quorum.members.iter().all(|member| quorum.simulation.get_core(*member).get_batch_count() == 0));
+}
+
+#[test]
+fn settle_a_package_and_a_trade_that_two_certificates_cover() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let lines =
+        ["1000000", "2000000"].map(|quantity| quorum.network.create_line(BOND_ID, Side::Buy, quantity, None));
+    let draft = quorum.network.create_order_draft("package", lines.to_vec(), 2);
+    let package = quorum.network.create_auction(draft, &[&["99.5", "99.625"], &["99.75", "99.625"]]);
+    let auction = quorum.create_auction();
+    for auctions in [vec![auction.clone()], vec![package, auction]] {
+        let batch = quorum.certify_auctions(auctions);
+        quorum.send_batch(&batch);
+        quorum.simulation.run_for(300);
+    }
+    assert_eq!(quorum.count_trades(), (2, 0));
+    assert_eq!(quorum.list_provers().iter().map(|(_, size)| *size).collect::<Vec<_>>(), [1, 1]);
+}

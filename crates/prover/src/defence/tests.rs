@@ -1,0 +1,231 @@
+//! Floods of challenges against a venue's 14 defenders, with a model in place of the proofs and the ledger.
+
+use std::collections::VecDeque;
+
+use vireo_crypto::{Commitment, Opening, hash};
+use vireo_protocol::{Decision, DecisionCertificate, Ranking, Side, TradeReference};
+
+use super::*;
+use crate::{
+    RankingWitness,
+    testing::{TestNetwork, derive_test_key, derive_test_secret},
+};
+
+/// One venue's share of 50,000 claims over 12 venues.
+const CLAIM_COUNT: usize = 4_200;
+const CLAIMS_PER_BATCH: usize = 20;
+const PROVING_US_PER_CLAIM: u64 = 700;
+const FINALITY_MS: u64 = 400;
+const STEP_MS: u64 = 10;
+
+struct Flood {
+    /// Indexes below seven are instruction nodes, and the others decision nodes.
+    silent_nodes: &'static [usize],
+    /// Whether the instruction nodes learn that the silent ones are absent, as they do of paused members.
+    is_silence_detected: bool,
+    /// Silent nodes answer one claim this often, in order to look as if they made progress.
+    trickle_interval_ms: Option<u64>,
+    /// The ledger verifies one submission at a time.
+    ledger_us_per_claim: u64,
+}
+
+const HEALTHY: Flood = Flood {
+    silent_nodes: &[],
+    is_silence_detected: false,
+    trickle_interval_ms: None,
+    ledger_us_per_claim: 500,
+};
+
+#[derive(Debug)]
+struct Outcome {
+    slowest_answer_ms: u64,
+    proved_counts: [usize; 14],
+}
+
+impl Outcome {
+    fn count_proofs(&self) -> usize {
+        self.proved_counts.iter().sum()
+    }
+}
+
+fn create_reference(trade_digest: Digest) -> TradeReference {
+    let account = PublicKey([0; 32]);
+    TradeReference {
+        nullifier: Nullifier(trade_digest.0),
+        trade_digest,
+        client: account,
+        dealer: account,
+        venue: 0,
+    }
+}
+
+fn create_challenge(trade_digest: Digest) -> Event {
+    let (reference, challenger) = (create_reference(trade_digest), PublicKey([0; 32]));
+    Event::ClaimChallenged { reference, challenger, response_deadline_ms: 30_000 }
+}
+
+fn compute_trade_digest(index: usize) -> Digest {
+    hash("vireo/testing", &index)
+}
+
+fn create_batch(batch_index: usize) -> DefenceBatch {
+    let witness =
+        RankingWitness { side: Side::Buy, winner: Opening::default(), rivals: vec![Opening::default(); 2] };
+    let create_decision = |index| Decision {
+        trade_digest: compute_trade_digest(batch_index * CLAIMS_PER_BATCH + index),
+        ranking: Ranking { side: Side::Buy, winner: Commitment::default() },
+        rivals: Vec::new(),
+    };
+    let decisions: Vec<_> = (0..CLAIMS_PER_BATCH).map(create_decision).collect();
+    let certificate =
+        DecisionCertificate { venue: 0, root: hash("vireo/root", &batch_index), signatures: Vec::new() };
+    DefenceBatch::new(
+        Arc::new(certificate),
+        decisions.iter().map(|decision| (decision, Some(&witness))),
+        1_000,
+    )
+}
+
+fn create_defender(genesis: &Arc<Genesis>, node_index: usize) -> Defender {
+    let name = format!("{}-0-{}", ["instruction", "decision"][node_index / 7], node_index % 7);
+    Defender::new(genesis.clone(), 0, &derive_test_key(&name), &derive_test_secret(&name)).unwrap()
+}
+
+fn run_flood(flood: Flood) -> Outcome {
+    let genesis = TestNetwork::default().genesis;
+    let mut open_trades: BTreeSet<_> = (0..CLAIM_COUNT).map(compute_trade_digest).collect();
+    let mut defenders: Vec<_> = (0..14).map(|index| create_defender(&genesis, index)).collect();
+    for defender in &mut defenders {
+        (0..CLAIM_COUNT / CLAIMS_PER_BATCH).for_each(|index| defender.insert_batch(0, create_batch(index)));
+        open_trades
+            .iter()
+            .for_each(|trade_digest| defender.handle_event(0, 0, &create_challenge(*trade_digest)));
+    }
+    // Each queue holds the time at which an item is done, with its trades.
+    let mut jobs: [VecDeque<(u64, Vec<Digest>)>; 14] = Default::default();
+    let mut ledger: VecDeque<(u64, Vec<Digest>)> = VecDeque::new();
+    let push_work =
+        |queue: &mut VecDeque<(u64, Vec<Digest>)>, now_ms: u64, trades: Vec<Digest>, cost_us: u64| {
+            let start_ms = queue.back().map_or(now_ms, |(done_ms, _)| now_ms.max(*done_ms));
+            queue.push_back((start_ms + trades.len() as u64 * cost_us / 1_000, trades));
+        };
+    let mut proved_counts = [0; 14];
+    for now_ms in (0..30_000).step_by(STEP_MS as usize) {
+        for (index, defender) in defenders.iter_mut().enumerate() {
+            if flood.silent_nodes.contains(&index) {
+                if flood.trickle_interval_ms.is_some_and(|interval_ms| now_ms % interval_ms == 0) {
+                    let own_lanes =
+                        defender.lanes.iter().filter(|(rotation, _)| defender.get_rank(**rotation) == 0);
+                    let trades =
+                        own_lanes.filter_map(|(_, lane)| lane.challenges.first().map(|(_, trade)| *trade));
+                    push_work(&mut ledger, now_ms, trades.collect(), flood.ledger_us_per_claim);
+                }
+                continue;
+            }
+            if flood.is_silence_detected && index < 7 && now_ms == 400 {
+                defender
+                    .set_absent_members(std::array::from_fn(|member| flood.silent_nodes.contains(&member)));
+            }
+            while let Some((_, trades)) = jobs[index].pop_front_if(|(done_ms, _)| *done_ms <= now_ms) {
+                let result = DefenceResult {
+                    submission: None,
+                    trades: trades.iter().map(|trade| (*trade, true)).collect(),
+                };
+                defender.complete_job(now_ms, result);
+                push_work(&mut ledger, now_ms, trades, flood.ledger_us_per_claim);
+            }
+            for job in defender.advance(now_ms) {
+                proved_counts[index] += job.tasks.len();
+                let trades = job.tasks.iter().map(|task| task.trade_digest).collect();
+                push_work(&mut jobs[index], now_ms, trades, PROVING_US_PER_CLAIM);
+            }
+        }
+        while let Some((_, trades)) = ledger.pop_front_if(|(done_ms, _)| *done_ms + FINALITY_MS <= now_ms) {
+            for trade_digest in trades.into_iter().filter(|trade_digest| open_trades.remove(trade_digest)) {
+                let event = Event::ClaimDefended {
+                    reference: create_reference(trade_digest),
+                    challenger: PublicKey([0; 32]),
+                };
+                defenders.iter_mut().for_each(|defender| defender.handle_event(now_ms, now_ms, &event));
+            }
+        }
+        if open_trades.is_empty() {
+            assert!(defenders.iter().all(|defender| defender.get_next_deadline_ms().is_none()));
+            let outcome = Outcome { slowest_answer_ms: now_ms, proved_counts };
+            println!("{outcome:?}, {} proofs", outcome.count_proofs());
+            return outcome;
+        }
+    }
+    panic!("{} claims were not defended within the response window", open_trades.len());
+}
+
+#[test]
+fn spread_a_flood_over_the_instruction_nodes_and_prove_each_claim_once() {
+    let outcome = run_flood(HEALTHY);
+    assert_eq!(outcome.count_proofs(), CLAIM_COUNT);
+    assert!(outcome.proved_counts[..7].iter().all(|count| *count < CLAIM_COUNT / 4), "{outcome:?}");
+}
+
+#[test]
+fn answer_a_flood_within_five_seconds_with_two_members_of_each_committee_paused() {
+    let outcome = run_flood(Flood { silent_nodes: &[0, 1, 7, 8], is_silence_detected: true, ..HEALTHY });
+    assert!(outcome.slowest_answer_ms <= 5_000 && outcome.count_proofs() == CLAIM_COUNT, "{outcome:?}");
+}
+
+#[test]
+fn step_in_for_members_that_seem_present() {
+    let outcome = run_flood(Flood { silent_nodes: &[0, 1, 7, 8], ..HEALTHY });
+    assert!(
+        outcome.slowest_answer_ms <= 8_000 && outcome.count_proofs() < CLAIM_COUNT * 5 / 4,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn step_in_for_members_that_answer_a_trickle() {
+    let outcome = run_flood(Flood { silent_nodes: &[0, 1], trickle_interval_ms: Some(1_000), ..HEALTHY });
+    assert!(outcome.slowest_answer_ms <= 20_000, "{outcome:?}");
+}
+
+#[test]
+fn answer_from_the_decision_nodes_without_any_instruction_node() {
+    let outcome = run_flood(Flood { silent_nodes: &[0, 1, 2, 3, 4, 5, 6, 7, 8], ..HEALTHY });
+    assert!(outcome.slowest_answer_ms <= 22_000, "{outcome:?}");
+}
+
+#[test]
+fn duplicate_little_when_the_ledger_needs_half_of_the_window() {
+    let slow = Flood {
+        silent_nodes: &[0, 1, 7, 8],
+        is_silence_detected: true,
+        ledger_us_per_claim: 3_500,
+        ..HEALTHY
+    };
+    let outcome = run_flood(slow);
+    assert!(outcome.count_proofs() < CLAIM_COUNT * 3 / 2, "{outcome:?}");
+}
+
+#[test]
+fn answer_a_challenge_that_precedes_its_witness_and_omit_an_uncertified_witness() {
+    let mut defender = create_defender(&TestNetwork::default().genesis, 13);
+    defender.handle_event(0, 0, &create_challenge(compute_trade_digest(0)));
+    assert_eq!(defender.get_next_deadline_ms(), None);
+    defender.insert_unverified_batch(100, create_batch(0));
+    let jobs = defender.advance(29_000);
+    assert_eq!(jobs.len(), 1);
+    for job in jobs {
+        assert_eq!(defender.complete_job(29_000, job.run()), None);
+    }
+}
+
+#[test]
+fn store_a_repeated_batch_once_and_a_verified_copy_beside_an_unverified_one() {
+    let mut defender = create_defender(&TestNetwork::default().genesis, 0);
+    (0..2).for_each(|_| defender.insert_unverified_batch(0, create_batch(0)));
+    assert_eq!(defender.get_witness_count(), CLAIMS_PER_BATCH);
+    (0..2).for_each(|_| defender.insert_batch(0, create_batch(0)));
+    for (ledger_time_ms, expected) in [(20_999, 2 * CLAIMS_PER_BATCH), (21_000, 0)] {
+        defender.prune_witnesses(ledger_time_ms);
+        assert_eq!(defender.get_witness_count(), expected);
+    }
+}
