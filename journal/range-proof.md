@@ -55,6 +55,24 @@ constraint twice. It was not built.
 - Chunking the masks for the cache gained nothing. It stays because it spreads one row over threads.
 - 128-bit batch weights were dropped unmeasured: each weight is multiplied by a full-width challenge in nearly every term.
 
+## Compressing the response
+
+The branch `compressed-proof` replaces `z` by rounds of the Bulletproofs++ weighted norm argument, each of which halves it.
+It is built on eight-lane curve arithmetic that is faster than the library's, and so is the first row below. The five
+binaries ran alternately five times on an overloaded machine; cells give the best and the worst minimum.
+
+| rounds | bytes a trade | prove | verify | prove + 16 × verify (best) |
+| --- | --- | --- | --- | --- |
+| none | 2,012 | 258 / 424 | 22 / 34 | 620 |
+| 1 | 1,062 | 404 / 656 | 28 / 43 | 850 |
+| 2 | 572 | 539 / 777 | 28 / 43 | 990 |
+| 4 | 214 | 811 / 1,246 | 28 / 34 | 1,260 |
+| 6 | 134 | 1,036 / 1,616 | 29 / 47 | 1,510 |
+
+Two rounds spend 370 µs to save 1,440 bytes on each of 16 nodes. That pays only if receiving and storing a byte costs
+more than 16 ns, or if bandwidth or disk runs out before CPU does, so the response stays uncompressed. The variant was
+not run in a whole network.
+
 ## Roofline
 
 With dalek, a constant-time multiplication costs about 7.5 µs a point and a variable-time one 2.6. A trade has 62
