@@ -236,11 +236,11 @@ impl DecisionCore {
         else {
             return;
         };
-        // After an escalation some members are likely to be faulty, so all are asked at once.
-        let mut is_escalated = false;
+        // In a takeover some members are likely to be faulty, so all are asked at once.
+        let mut is_takeover = false;
         for VerifiedAuction { order_digest, auction, .. } in &batch.auctions {
             self.book.merge_verified(now_ms, *order_digest, auction, now_ms);
-            is_escalated |= self.book.get(order_digest).is_some_and(|tracked| tracked.watch.is_started());
+            is_takeover |= self.book.get(order_digest).is_some_and(|tracked| tracked.watch.is_started());
         }
         let mut proposal = Proposal {
             root: batch.root,
@@ -252,7 +252,7 @@ impl DecisionCore {
             faulty: MemberSet::default(),
             timer_ms: now_ms + WIDEN_TIMEOUT_MS + self.signer.get_latency_ms(),
         };
-        if is_escalated || pending.is_contested {
+        if is_takeover || pending.is_contested {
             proposal.widen(now_ms, &self.committee, batch_id, &mut effects.outbox);
         } else {
             let members = self.coordinator.peers[..DECISION_QUORUM - 1].to_vec();

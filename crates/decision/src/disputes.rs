@@ -115,7 +115,8 @@ impl Disputes {
         if self.checkpoints.back().map_or(self.logged_sequence, |(_, sequence)| *sequence)
             < self.next_sequence
         {
-            self.checkpoints.push_back((ledger_time_ms, self.next_sequence));
+            // Events may have arrived from blocks after `ledger_time_ms`, but not after the latest header.
+            self.checkpoints.push_back((self.get_ledger_time_ms(), self.next_sequence));
         }
         if ledger_time_ms < self.pruned_ms + PRUNE_INTERVAL_MS {
             return;
