@@ -196,7 +196,8 @@ impl InstructionCore {
         if self.next_deadline_ms.is_some_and(|deadline_ms| now_ms >= deadline_ms + STALL_MS) {
             self.liveness.restart_timeouts(now_ms);
             self.liveness.activate(now_ms);
-            self.resume_ms = Some(now_ms + STALL_MS);
+            // A second stall does not extend the delay, so that a starved process still makes progress.
+            self.resume_ms.get_or_insert(now_ms + STALL_MS);
         }
         self.resume_ms.take_if(|resume_ms| now_ms >= *resume_ms);
     }

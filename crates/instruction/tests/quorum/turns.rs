@@ -1,5 +1,6 @@
+use vireo_crypto::hash;
 use vireo_instruction::messages::PeerMessage;
-use vireo_protocol::{Parameters, Side, rpc::LedgerRequest};
+use vireo_protocol::{Parameters, Side, limits::MAX_INSTRUCTIONS_PER_BATCH, rpc::LedgerRequest};
 use vireo_prover::testing::BOND_ID;
 
 use crate::fixture::{Quorum, list_turns};
@@ -183,4 +184,33 @@ fn settle_a_package_and_a_trade_that_two_certificates_cover() {
     }
     assert_eq!(quorum.count_trades(), (2, 0));
     assert_eq!(quorum.list_provers().iter().map(|(_, size)| *size).collect::<Vec<_>>(), [1, 1]);
+}
+
+#[test]
+fn split_a_batch_that_exceeds_the_limit_on_instructions() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let batch = quorum.create_batch(MAX_INSTRUCTIONS_PER_BATCH + 3);
+    quorum.send_batch(&batch);
+    quorum.wait_for_trades(300, (MAX_INSTRUCTIONS_PER_BATCH + 3, 0));
+    let owner = list_turns(&batch)[0];
+    assert_eq!(quorum.list_provers(), [(owner, MAX_INSTRUCTIONS_PER_BATCH), (owner, 3)]);
+}
+
+#[test]
+fn keep_a_true_batch_while_junk_overflows_the_backlog() {
+    const JUNK_COUNT: usize = 100;
+    let mut quorum = Quorum::start(Parameters::default());
+    let (batch, mut junk) = (quorum.create_batch(1), quorum.create_batch(1));
+    junk.auctions[0].order.request.terms.reference = "x".repeat(1 << 20);
+    let (owner, other) = (list_turns(&batch)[0], list_turns(&batch)[1]);
+    quorum.simulation.pause_node(quorum.get_key(owner));
+    quorum.send_batch(&batch);
+    for index in 0..JUNK_COUNT {
+        junk.certificate.root = hash("vireo/testing", &index);
+        quorum.send_batch_to("decision-0-6", &junk, [other]);
+    }
+    quorum.simulation.run_for(10);
+    assert!(quorum.simulation.get_core(quorum.members[other]).get_batch_count() <= 24);
+    quorum.wait_for_trades(600, (1, 0));
+    assert_eq!(quorum.list_provers(), [(other, 1)]);
 }
