@@ -38,7 +38,7 @@ pub enum ReplicaMessage {
     /// The sender has verified and synced these submissions.
     Announce(Vec<Digest>),
     GetSubmissions(Vec<Digest>),
-    /// The sender leads `view`, and is about to vote for this block.
+    /// The sender leads the block's view, and is about to vote for this block.
     Proposal(Arc<Block>),
     GetBlocks(Vec<Digest>),
     Blocks(Vec<Arc<Block>>),

@@ -19,8 +19,6 @@ impl Lane {
 
     /// The most submissions of one lane in a block.
     pub const MAX_BLOCK_COUNT: usize = 512;
-    /// The most bytes of one lane in a block. Every valid submission fits.
-    pub const MAX_BLOCK_BYTES: usize = MAX_SUBMISSION_BYTES;
 
     pub fn from_submission(submission: &Submission) -> Self {
         match submission {
@@ -33,6 +31,15 @@ impl Lane {
 
     pub fn is_dispute(self) -> bool {
         self <= Self::Challenges
+    }
+
+    /// Returns the most bytes of the lane in a block. Every valid submission fits, and the block's records fit in
+    /// one message: only a challenge has a record that is much larger than itself.
+    fn get_block_limit(self) -> usize {
+        match self {
+            Self::Challenges => MIB / 2,
+            Self::Evidence | Self::Instructions | Self::Operations => MAX_SUBMISSION_BYTES,
+        }
     }
 
     /// Returns the unverified bytes at which the lane refuses an unknown client. See [`super::Admission`].
@@ -62,7 +69,7 @@ impl BlockUsage {
     pub fn try_add(&mut self, lane: Lane, byte_count: usize) -> bool {
         let index = lane as usize;
         if self.counts[index] == Lane::MAX_BLOCK_COUNT
-            || self.byte_counts[index] + byte_count > Lane::MAX_BLOCK_BYTES
+            || self.byte_counts[index] + byte_count > lane.get_block_limit()
         {
             return false;
         }

@@ -93,7 +93,16 @@ fn reserve_block_capacity_for_disputes_in_deadline_order() {
     ];
     let digests: Vec<Digest> = ((0..).zip(ranks))
         .map(|(index, (lane, deadline_ms))| {
-            store_candidate(&mut mempool, create_ranked(index, lane, deadline_ms, 3 * MIB), 10)
+            store_candidate(
+                &mut mempool,
+                create_ranked(
+                    index,
+                    lane,
+                    deadline_ms,
+                    if lane == Lane::Challenges { MIB / 2 } else { 3 * MIB },
+                ),
+                10,
+            )
         })
         .collect();
     let selected = mempool.select_submissions(&HashSet::new());

@@ -35,7 +35,7 @@ use self::{
     consensus::{Committee, ConsensusNetwork},
     driver::{Driver, Event, EventSender},
     ingress::Ingress,
-    reads::ReadService,
+    reads::ReadServices,
     router::Router,
     submission_log::SubmissionLog,
     vote_registry::VoteRegistry,
@@ -202,15 +202,13 @@ impl Node {
         let (network_inputs, network_input_receiver) = mpsc::channel(NETWORK_INPUT_CAPACITY);
         let (vote_reports, vote_report_receiver) = mpsc::channel(VOTE_REPORT_CAPACITY);
         let threads = Threads { scope, events: events.clone() };
-        let record_reads = ReadService::start(&threads, "record-reads", shared.clone())?;
-        let block_reads = ReadService::start(&threads, "block-reads", shared.clone())?;
-        let read_services = [record_reads.clone(), block_reads.clone()];
+        let reads = ReadServices::start(&threads, &shared)?;
         let vote_registry = shared.vote_registry.clone();
         let driver = Driver {
             replica: self.replica,
             shared: shared.clone(),
             wall_clock,
-            store: threads.spawn_writer("store", store_writer::create_handler(self.store, read_services))?,
+            store: threads.spawn_writer("store", store_writer::create_handler(self.store, reads.clone()))?,
             block_log: threads.spawn_writer("block-log", self.block_log.create_handler(vote_registry))?,
             submission_log: threads.spawn_writer("submission-log", self.submission_log.create_handler())?,
         };
@@ -218,8 +216,7 @@ impl Node {
             shared: shared.clone(),
             known_keys,
             ingress: Ingress::start(&threads, shared.clone(), network_inputs.clone())?,
-            record_reads,
-            block_reads,
+            reads,
             network_inputs,
             vote_reports,
         };

@@ -1,7 +1,7 @@
-//! A thread that answers reads from the store, and parks long polls until the next certificate.
+//! The threads that answer reads from the store, and park long polls until the next certificate.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, hash_map::Entry},
     sync::{
         Arc,
         mpsc::{self, RecvTimeoutError},
@@ -19,13 +19,11 @@ use super::{Shared, Threads};
 
 const MAX_QUEUED_REQUESTS: usize = 1024;
 const MAX_PARKED_PER_READER: usize = 16;
-/// The cap on the parked reads of unknown keys. The address book bounds the others.
-const MAX_PARKED_UNKNOWN: usize = 512;
+const MAX_PARKED_READS: usize = 4096;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
 pub(super) struct Read {
     pub reader: PublicKey,
-    pub is_known_reader: bool,
     pub request: ReadRequest,
 }
 
@@ -36,35 +34,56 @@ impl Read {
     }
 }
 
+/// Reads of whole blocks are large, and unknown keys are unlimited in number, so neither may delay the receipts of
+/// a known reader.
 #[derive(Clone)]
-pub(super) struct ReadService {
+pub(super) struct ReadServices {
+    known_records: ReadService,
+    known_blocks: ReadService,
+    unknown: ReadService,
+}
+
+impl ReadServices {
+    pub fn start(threads: &Threads, shared: &Arc<Shared>) -> anyhow::Result<Self> {
+        Ok(Self {
+            known_records: ReadService::start(threads, "read-records", shared.clone())?,
+            known_blocks: ReadService::start(threads, "read-blocks", shared.clone())?,
+            unknown: ReadService::start(threads, "read-unknown", shared.clone())?,
+        })
+    }
+
+    pub fn submit(&self, read: Read, is_known_reader: bool) {
+        let service = match read.request.query {
+            _ if !is_known_reader => &self.unknown,
+            Query::Blocks { .. } => &self.known_blocks,
+            Query::Records { .. } | Query::State { .. } => &self.known_records,
+        };
+        if let Err(mpsc::TrySendError::Full(Some(read))) = service.sender.try_send(Some(read)) {
+            read.send_result(&service.shared, ReadResult::Unavailable);
+        }
+    }
+
+    pub fn notify_certified(&self) {
+        for service in [&self.known_records, &self.known_blocks, &self.unknown] {
+            // If the queue is full the thread is awake, and it checks the height after every request.
+            let _ = service.sender.try_send(None);
+        }
+    }
+}
+
+#[derive(Clone)]
+struct ReadService {
     shared: Arc<Shared>,
     /// `None` only wakes the thread.
     sender: mpsc::SyncSender<Option<Read>>,
 }
 
 impl ReadService {
-    pub fn start(threads: &Threads, name: &'static str, shared: Arc<Shared>) -> anyhow::Result<Self> {
+    fn start(threads: &Threads, name: &'static str, shared: Arc<Shared>) -> anyhow::Result<Self> {
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
-        let parked_reads = ParkedReads {
-            shared: shared.clone(),
-            reads: Vec::new(),
-            counts: HashMap::new(),
-            unknown_count: 0,
-        };
+        let parked_reads = ParkedReads { shared: shared.clone(), reads: Vec::new(), counts: HashMap::new() };
         threads.spawn(name, move || parked_reads.run(&receiver))?;
         Ok(Self { shared, sender })
-    }
-
-    pub fn submit(&self, read: Read) {
-        if let Err(mpsc::TrySendError::Full(Some(read))) = self.sender.try_send(Some(read)) {
-            read.send_result(&self.shared, ReadResult::Unavailable);
-        }
-    }
-
-    pub fn notify_certified(&self) {
-        // If the queue is full the thread is awake, and it checks the height after every request.
-        let _ = self.sender.try_send(None);
     }
 }
 
@@ -73,7 +92,6 @@ struct ParkedReads {
     /// Ordered by deadline.
     reads: Vec<(Instant, Read)>,
     counts: HashMap<PublicKey, usize>,
-    unknown_count: usize,
 }
 
 impl ParkedReads {
@@ -89,7 +107,7 @@ impl ParkedReads {
             let certified_height = self.shared.get_certified_height();
             if certified_height > checked_height {
                 checked_height = certified_height;
-                (self.counts, self.unknown_count) = Default::default();
+                self.counts.clear();
                 for (deadline, read) in std::mem::take(&mut self.reads) {
                     self.answer_or_park(deadline, read)?;
                 }
@@ -112,12 +130,11 @@ impl ParkedReads {
         {
             read.send_result(&self.shared, result);
         } else if self.counts.get(&read.reader) == Some(&MAX_PARKED_PER_READER)
-            || (!read.is_known_reader && self.unknown_count == MAX_PARKED_UNKNOWN)
+            || self.reads.len() == MAX_PARKED_READS
         {
             read.send_result(&self.shared, ReadResult::Unavailable);
         } else {
             *self.counts.entry(read.reader).or_default() += 1;
-            self.unknown_count += usize::from(!read.is_known_reader);
             let index = self.reads.partition_point(|(other_deadline, _)| *other_deadline <= deadline);
             self.reads.insert(index, (deadline, read));
         }
@@ -128,14 +145,12 @@ impl ParkedReads {
         let now = Instant::now();
         let timed_out_count = self.reads.partition_point(|(deadline, _)| *deadline <= now);
         for (_, read) in self.reads.drain(..timed_out_count) {
-            if self
-                .counts
-                .get_mut(&read.reader)
-                .is_some_and(|count| std::mem::replace(count, *count - 1) == 1)
-            {
-                self.counts.remove(&read.reader);
+            if let Entry::Occupied(mut count) = self.counts.entry(read.reader) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
             }
-            self.unknown_count -= usize::from(!read.is_known_reader);
             let result = match read.request.query {
                 _ if self.shared.get_certified_height() < read.request.min_height => ReadResult::Unavailable,
                 Query::Records { with_counts: false, .. } => {

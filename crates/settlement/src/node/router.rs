@@ -6,7 +6,7 @@ use anyhow::bail;
 use tokio::sync::mpsc;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{
-    rpc::{LedgerRequest, LedgerResponse, Query, ReadResult},
+    rpc::{LedgerRequest, LedgerResponse, ReadResult},
     wire::{Channel, DecodeError, Envelope},
 };
 use vireo_runtime::{Status, StatusRequest};
@@ -15,7 +15,7 @@ use vireo_transport::TransportEvent;
 use super::{
     Shared,
     ingress::Ingress,
-    reads::{Read, ReadService},
+    reads::{Read, ReadServices},
 };
 use crate::{Input, NodeIndex, PeerMessage, Source, VoteReport};
 
@@ -23,9 +23,7 @@ pub(super) struct Router {
     pub shared: Arc<Shared>,
     pub known_keys: HashSet<PublicKey>,
     pub ingress: Ingress,
-    pub record_reads: ReadService,
-    /// Reads of whole blocks are large, so they have a thread of their own and do not delay receipts.
-    pub block_reads: ReadService,
+    pub reads: ReadServices,
     pub network_inputs: mpsc::Sender<Input>,
     pub vote_reports: mpsc::Sender<(NodeIndex, Digest, VoteReport)>,
 }
@@ -99,13 +97,11 @@ impl Router {
                 );
             }
             LedgerRequest::Read(request) => {
-                let read = Read { reader: sender, is_known_reader: is_known, request };
+                let read = Read { reader: sender, request };
                 if !self.shared.is_serving() && !is_committee_member {
                     read.send_result(&self.shared, ReadResult::Unavailable);
-                } else if matches!(read.request.query, Query::Blocks { .. }) {
-                    self.block_reads.submit(read);
                 } else {
-                    self.record_reads.submit(read);
+                    self.reads.submit(read, is_known);
                 }
             }
         }

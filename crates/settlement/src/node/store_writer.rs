@@ -3,12 +3,12 @@
 use vireo_ledger::BlockInput;
 use vireo_store::Store;
 
-use super::reads::ReadService;
+use super::reads::ReadServices;
 use crate::{Input, StoreCommand};
 
 pub(super) fn create_handler(
     mut store: Store,
-    read_services: [ReadService; 2],
+    reads: ReadServices,
 ) -> impl FnMut(Vec<StoreCommand>) -> anyhow::Result<Option<Input>> {
     move |commands| {
         let (mut executed, mut certified) = (Vec::new(), Vec::new());
@@ -33,7 +33,7 @@ pub(super) fn create_handler(
         }
         store.sync()?;
         if !certified.is_empty() {
-            read_services.iter().for_each(ReadService::notify_certified);
+            reads.notify_certified();
         }
         Ok(Some(Input::StoreSynced { executed, certified }))
     }

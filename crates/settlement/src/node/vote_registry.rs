@@ -147,3 +147,67 @@ impl VoteRegistry {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use commonware_consensus::{
+        simplex::types::{Nullification, Nullify},
+        types::{Round, View},
+    };
+    use commonware_utils::iter::NonEmpty;
+
+    use super::*;
+    use crate::{
+        node::consensus::Scheme,
+        test_support::{create_genesis, create_node_key},
+    };
+
+    fn create_registry(index: NodeIndex, logged_votes: EncodedVotes) -> VoteRegistry {
+        let committee = Committee::new(&create_genesis(), &create_node_key(index)).unwrap();
+        VoteRegistry::new(Arc::new(committee), logged_votes).unwrap()
+    }
+
+    fn sign_nullify(signer: NodeIndex, view: u64) -> Nullify<Scheme> {
+        let registry = create_registry(signer, EncodedVotes::default());
+        Nullify::sign::<BlockDigest>(&registry.committee.scheme, Round::new(Epoch::zero(), View::new(view)))
+            .unwrap()
+    }
+
+    /// Returns node 1's report to node 0, in which node 0 has voted in view 8 and view 7 is nullified.
+    fn create_report() -> VoteReport {
+        let registry = create_registry(1, EncodedVotes::default());
+        [8, 7].into_iter().for_each(|view| registry.add_vote(Vote::Nullify(sign_nullify(0, view))));
+        let restarted = create_registry(1, registry.encode_votes());
+        let votes = NonEmpty::new(sign_nullify(0, 7), (1..11).map(|signer| sign_nullify(signer, 7)));
+        let nullification =
+            Nullification::from_owned_nullifies(&restarted.committee.scheme, votes, &Sequential);
+        restarted.add_certificate(Certificate::Nullification(nullification.unwrap()));
+        restarted.create_report(0, false, 0)
+    }
+
+    fn verify_report(own_index: NodeIndex, report: VoteReport) -> (u64, Option<(u64, VoteKind)>) {
+        let verified = create_registry(own_index, EncodedVotes::default()).verify_report(own_index, report);
+        (verified.certificate_view, verified.own_vote)
+    }
+
+    #[test]
+    fn report_the_latest_vote_after_a_restart() {
+        assert_eq!(verify_report(0, create_report()), (7, Some((8, VoteKind::Nullify))));
+    }
+
+    #[test]
+    fn ignore_the_vote_of_another_node() {
+        assert_eq!(verify_report(2, create_report()), (7, None));
+    }
+
+    #[test]
+    fn ignore_forged_and_truncated_parts_of_a_report() {
+        // The view follows the tag and the epoch.
+        let corruptions: [fn(&mut Vec<u8>); 2] = [|bytes| bytes[2] += 1, |bytes| bytes.truncate(20)];
+        for corrupt in corruptions {
+            let mut report = create_report();
+            report.highest_certificate.iter_mut().chain(&mut report.requester_vote).for_each(corrupt);
+            assert_eq!(verify_report(0, report), (0, None));
+        }
+    }
+}

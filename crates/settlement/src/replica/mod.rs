@@ -164,6 +164,11 @@ impl Replica {
     fn record_certified(&mut self, now_ms: u64, headers: &[Header], effects: &mut Effects) {
         let Some(last_header) = headers.last() else { return };
         self.certified_height = last_header.height;
+        tracing::debug!(
+            height = last_header.height,
+            ledger_time_ms = last_header.ledger_time_ms,
+            "certified"
+        );
         self.mempool.set_certified_height(self.certified_height);
         for header in headers {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);
@@ -189,6 +194,7 @@ impl Replica {
         if !self.is_catch_up_backlogged()
             && let Some(request) = self.catch_up.take_request(now_ms, self.certifier.get_certified_height())
         {
+            tracing::debug!(request.peer, request.first_height, "requesting certified blocks");
             let query = Query::Blocks { first_height: request.first_height };
             let read = ReadRequest { request_id: request.request_id, min_height: 0, max_wait_ms: 0, query };
             effects.outbox.send(self.genesis.settlement_nodes[request.peer], &LedgerRequest::Read(read));

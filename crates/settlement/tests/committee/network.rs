@@ -214,7 +214,7 @@ impl Network {
         }
     }
 
-    pub fn send_message(&self, index: usize, message: &impl Message) {
+    fn send_message(&self, index: usize, message: &impl Message) {
         self.endpoint.send(Envelope::new(self.genesis.settlement_nodes[index], message));
     }
 
