@@ -23,9 +23,14 @@ fn create_store_directory(model: &Model, options: StoreOptions) -> TempDir {
     directory
 }
 
+/// Returns the length of a log file without the zeros that the log writes ahead of its entries.
+fn find_content_length(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|byte| *byte != 0).unwrap() + 1
+}
+
 fn flip_middle_byte(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
-    let index = bytes.len() / 2;
+    let index = find_content_length(&bytes) / 2;
     bytes[index] ^= 1;
     fs::write(path, bytes).unwrap();
 }
@@ -80,8 +85,10 @@ fn heal_a_tail_that_is_torn_at_any_length() {
     let path = list_paths(&directory.path().join("log")).remove(0);
     let bytes = fs::read(&path).unwrap();
     let mut previous_height = 0;
-    for length in (20..bytes.len()).step_by(701).chain([bytes.len() - 1]) {
-        fs::write(&path, &bytes[..length]).unwrap();
+    let content_length = find_content_length(&bytes);
+    let lengths = (20..content_length).step_by(701).chain([content_length - 1]);
+    for (length, zero_count) in lengths.flat_map(|length| [(length, 0), (length, bytes.len() - length)]) {
+        fs::write(&path, [&bytes[..length], &vec![0; zero_count]].concat()).unwrap();
         let (mut store, reader) =
             Store::open_with(&directory, model.genesis.clone(), NO_CHECKPOINTS).unwrap();
         assert!((previous_height..6).contains(&store.get_certified_height()));
