@@ -1,0 +1,82 @@
+# Storing the ledger's state and receipts
+
+**Problem.** Each of 16 nodes executes and stores every trade, so at 5,000 trades/s the budget is about 40 µs of CPU and
+900 bytes of disk a trade. A trade looks up one nullifier that is absent and two to four notes that are present, and then
+writes about ten rows with uniformly random keys. Nullifiers and receipts are kept for ever, but memory must not grow with them.
+
+All numbers are CPU time on a 32-thread AMD EPYC with AVX-512 and ext4, which other jobs shared (load average from 5 to over
+400). Each is from one run, so a difference of a few microseconds means little.
+
+## What is written, and when
+
+- Records and certificates go into one append-only log, which is also the write-ahead log. Events determine the state, so
+  recovery applies them with the code that a lagging node uses. A block costs one append and one sync.
+- Everything else is derived, and collects in hash maps until 200,000 rows have changed. A background thread then writes the
+  net change as one atomic run. A note that is created and spent between two checkpoints never reaches the disk.
+- A checkpoint is written only once its last block is certified and synced. The tables are therefore never ahead of what
+  readers may see, and a restart needs no undo.
+- The stream index has one row for each stream and checkpoint, of up to 256 positions at 8 bytes. A row for each position would
+  add four rows a trade, with 42-byte keys.
+- LZ4 over a block's records removes repeated keys, asset ids and zeros. An optimistic trade with four inputs encodes to about
+  940 bytes and takes 790 in the log, certificates included. The rest is hashes, commitments and ciphertext.
+
+## The engine
+
+Random 32-byte keys in synced batches of 200,000, with a 48 MiB cache, measured at 10 million keys. Inserts are averaged over
+the last 5 million and include compaction.
+
+| engine | insert | written a key | absent key | present key | peak memory |
+| --- | --- | --- | --- | --- | --- |
+| redb 5.0 | 9.3 µs | 3,212 B | 6.6 µs | 7.5 µs | 108 MB |
+| fjall 3.1, default keyspace options | 2.0 µs | 148 B | 296 µs | 253 µs | 489 MB |
+| lsm-tree 3.1, ingestion only, tuned (chosen) | 2.1 µs | 145 B | 2.8 µs | 9.5 µs | 121 MB |
+| the same at 100 million keys (last 20 million) | 6.1 µs | 544 B | 4.1 µs | 17.9 µs | 258 MB |
+
+**redb** copies a page for each random key once the tree has more leaves than a batch has keys. Its writes grew from 1,214 to
+3,212 bytes a key between 5 and 10 million keys. Sixteen nodes cannot share a disk at that rate.
+
+**fjall** collapsed on reads, from 12 µs at 5 million keys. The likely cause, from its source and not from a profile, is that
+a whole filter of a 64 MiB file is larger than one shard of a small cache, and is read again for each lookup. Its options can
+avoid that, so the row is a warning about defaults and not a verdict.
+
+**lsm-tree** is the tree inside fjall. Using it directly drops a second journal, a memtable and a pool of threads that we have
+no use for, and makes a compaction error an ordinary return value. All tables share one tree, so one ingestion is an atomic
+checkpoint and one iterator is a consistent snapshot. Ingested files cannot be pinned, so their filters are partitioned.
+Deeper filters are pinned, which costs 1.25 bytes a nullifier: the only memory that grows with history.
+
+## Execution and storage together
+
+`cargo bench -p vireo-store -- --trade-count 4000000 --report-interval 500000`: blocks of 500 optimistic trades, Zipf over 3,000
+clients and 40 dealers, 100,000 claims pending, and wallets that spend their oldest notes first. Each row covers 500,000
+trades. This run predates the last two changes below. Memory includes the load generator.
+
+| trades | writer thread | checkpoints | log | tables | peak memory |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 million | 39 µs | 8 µs | 781 B | 602 B | 334 MB |
+| 1.5 million | 46 µs | 10 µs | 791 B | 348 B | 377 MB |
+| 4 million | 49 µs | 21 µs | 795 B | 107 B | 437 MB |
+
+**The CPU budget is missed:** 47 to 75 µs against 40. Of 45 µs on the writer thread, a profile gives about 11 to table lookups, 9
+to the set hash (LtHash, 2 KiB of BLAKE3 output for each of about 11 elements), 6 to the state tree and 4 to the record tree.
+Checkpoints grow because each merge into the first level rewrites nullifiers along with the short-lived rows.
+
+A restart took 0.7 s at 4 million trades. A poll with 3,000 cursors that returns a whole block takes 0.9 ms, and one with 200
+cursors 0.04 ms. A page of old records takes 95 ms, because 16 MiB of blocks are read and rehashed for their Merkle paths.
+
+Five variants ran side by side to 1.5 million trades. The numbers cover the second half.
+
+| variant | writer thread | checkpoints | written a trade |
+| --- | --- | --- | --- |
+| drop a checkpoint's changes once they are written | 48.6 µs | 9.7 µs | 1,583 B |
+| keep them as a read cache until the next (chosen) | 45.2 µs | 10.2 µs | 1,583 B |
+| and 2 KiB data blocks instead of 4 | 45.3 µs | 10.0 µs | 1,602 B |
+| and merge every 4 checkpoints instead of 8 | 42.8 µs | 15.6 µs | 1,979 B |
+| and 8 MB files instead of 16 MiB | 46.2 µs | 12.5 µs | 1,761 B |
+
+**A wrong guess.** Passing the current sequence number as the compaction watermark looked like the careful choice. It kept the
+previous version, and so every replaced file, until the next merge: 348 bytes of tables a trade at 1.5 million trades, against
+174 with no watermark.
+
+**Not tried.** A separate tree for notes and claims should stop most of the growth in checkpoint time, but gives up the atomic
+checkpoint and the single-iterator snapshot. Rebuilding open claims from the log would remove the largest rows, at the price
+of replaying 50 s of blocks at each start.
