@@ -8,9 +8,6 @@ use vireo_protocol::{Genesis, VenueId, limits::VENUE_COMMITTEE_SIZE};
 
 const FIRST_PROBE_DELAY_MS: u64 = 2_000;
 const MAX_PROBE_DELAY_MS: u64 = 16_000;
-const MIN_OPEN_TIMEOUT_MS: u64 = 150;
-/// The open timeout is this many times the mean latency, so that load alone does not multiply the traffic.
-const OPEN_TIMEOUT_RATIO: u64 = 4;
 /// The weight of the history in the moving average of the latency.
 const LATENCY_SMOOTHING: u64 = 16;
 
@@ -49,6 +46,23 @@ impl Health {
     }
 }
 
+/// A moving average of a latency. Timeouts follow it, so that load alone does not multiply the traffic.
+#[derive(Default)]
+pub(crate) struct MeanLatency {
+    /// [`LATENCY_SMOOTHING`] times the mean.
+    scaled_ms: u64,
+}
+
+impl MeanLatency {
+    pub fn add_sample(&mut self, latency_ms: u64) {
+        self.scaled_ms = self.scaled_ms - self.get_mean_ms() + latency_ms;
+    }
+
+    pub fn get_mean_ms(&self) -> u64 {
+        self.scaled_ms / LATENCY_SMOOTHING
+    }
+}
+
 #[derive(Clone, Default)]
 struct VenueHealth {
     health: Health,
@@ -61,8 +75,10 @@ pub(crate) struct Venues {
     venues: Vec<VenueHealth>,
     /// Where the round robin continues.
     next_index: usize,
-    /// [`LATENCY_SMOOTHING`] times the mean time from an order to its `Opened`.
-    scaled_open_latency_ms: u64,
+    /// From an order to its coordinator's `Opened`.
+    pub open_latency: MeanLatency,
+    /// From `Opened` to the same coordinator's `Matched`.
+    pub match_latency: MeanLatency,
 }
 
 impl Venues {
@@ -78,7 +94,8 @@ impl Venues {
             nodes: nodes.collect(),
             venues: vec![VenueHealth::default(); genesis.venues.len()],
             next_index: first_index % genesis.venues.len(),
-            scaled_open_latency_ms: 0,
+            open_latency: MeanLatency::default(),
+            match_latency: MeanLatency::default(),
         }
     }
 
@@ -123,17 +140,6 @@ impl Venues {
 
     pub fn get_node_health(&mut self, node: DecisionNode) -> &mut Health {
         &mut self.venues[usize::from(node.venue)].members[node.index]
-    }
-
-    /// Returns how long a coordinator may take to open an auction, unless that exceeds `max_timeout_ms`.
-    pub fn get_open_timeout_ms(&self, max_timeout_ms: u64) -> u64 {
-        let timeout_ms = OPEN_TIMEOUT_RATIO * self.scaled_open_latency_ms / LATENCY_SMOOTHING;
-        timeout_ms.max(MIN_OPEN_TIMEOUT_MS).min(max_timeout_ms)
-    }
-
-    pub fn record_open_latency(&mut self, latency_ms: u64) {
-        self.scaled_open_latency_ms -= self.scaled_open_latency_ms / LATENCY_SMOOTHING;
-        self.scaled_open_latency_ms += latency_ms;
     }
 
     /// Returns the first unsuspected member in the order that all gateways share, which keeps batches large.

@@ -28,7 +28,7 @@ pub fn get_coordinator_index(venue: VenueId) -> usize {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToVenue {
     /// Asks the recipient to coordinate the auction, or with `is_escalated`, tells all seven members that it has
-    /// no outcome yet. `age_ms` is the time since the gateway first sent this attempt.
+    /// no outcome yet. `age_ms` is how much of the quote timeout the recipient counts as already used.
     ///
     /// A gateway repeats an escalation until it has an outcome, and again if the ledger does not show the match.
     Order {

@@ -41,7 +41,7 @@ const SPLIT_MS: u64 = 80;
 /// From a match until the gateway has the receipt.
 const LEDGER_MS: u64 = 300;
 const WINDOW_MS: u64 = 20_000;
-const MAX_QUOTE_WAIT_MS: u64 = 500;
+const MAX_QUOTE_WAIT_MS: u64 = 400;
 
 struct Order {
     time_ms: u64,

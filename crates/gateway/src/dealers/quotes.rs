@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The share of the quote timeout, from the arrival of its request, for which a quote waits for notes of its own.
-const MAX_WAIT_PERCENT: u64 = 50;
+const MAX_WAIT_PERCENT: u64 = 40;
 
 impl Dealers {
     /// Starts to fund a quote, or declines if `prices` is `None`. A repeated call has no effect.

@@ -12,11 +12,13 @@ const MAX_OPEN_ORDERS: usize = 1 << 17;
 const MAX_QUEUE_DELAY_MS: u64 = 2_000;
 /// Without a new block for this long, no attempt starts: it would hold dealers' notes without settling.
 const STALL_TIMEOUT_MS: u64 = 3_000;
-const MIN_WINDOW: usize = 128;
+const MIN_WINDOW: usize = 32;
 const INITIAL_WINDOW: usize = 512;
 const MAX_WINDOW: usize = 8_192;
 /// A match that takes longer to reach the ledger shows congestion.
 const CONGESTED_LATENCY_MS: u64 = 1_500;
+/// So does a mean latency of this much until coordinators open auctions.
+const CONGESTED_OPEN_LATENCY_MS: u64 = 250;
 const MIN_DECREASE_INTERVAL_MS: u64 = 250;
 
 /// A queue of orders, and a window on the attempts in progress that grows additively and shrinks multiplicatively.
@@ -89,18 +91,24 @@ impl Admission {
         }
     }
 
-    /// Records the time from a match to its trade, while `attempt_count` attempts are in progress.
-    pub fn record_latency(&mut self, now_ms: u64, latency_ms: u64, attempt_count: usize) {
-        if latency_ms >= CONGESTED_LATENCY_MS {
+    /// Records a trade that took `ledger_latency_ms` from its match, while `attempt_count` attempts are in progress.
+    pub fn record_trade(
+        &mut self,
+        now_ms: u64,
+        ledger_latency_ms: u64,
+        open_latency_ms: u64,
+        attempt_count: usize,
+    ) {
+        if ledger_latency_ms >= CONGESTED_LATENCY_MS || open_latency_ms >= CONGESTED_OPEN_LATENCY_MS {
             self.record_congestion(now_ms);
-        } else if 2 * attempt_count >= self.window {
+        } else if 2 * attempt_count >= self.window && now_ms >= self.next_decrease_ms {
             self.window = MAX_WINDOW.min(self.window + 1);
         }
     }
 
     pub fn record_congestion(&mut self, now_ms: u64) {
         if now_ms >= self.next_decrease_ms {
-            self.window = MIN_WINDOW.max(self.window - self.window / 8);
+            self.window = MIN_WINDOW.max(self.window - self.window / 4);
             self.next_decrease_ms = now_ms + MIN_DECREASE_INTERVAL_MS;
         }
     }

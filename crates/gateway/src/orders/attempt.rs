@@ -9,8 +9,16 @@ use vireo_protocol::limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE};
 
 use crate::{context::Context, venues::DecisionNode};
 
-/// The share of the quote timeout after which an auction without an outcome is escalated to all members.
-const ESCALATION_PERCENT: u64 = 45;
+/// An order is escalated to all members if its coordinator has not opened it within this time, or within
+/// [`OPEN_TIMEOUT_RATIO`] times the mean latency if that is longer.
+const MIN_OPEN_TIMEOUT_MS: u64 = 150;
+const OPEN_TIMEOUT_RATIO: u64 = 4;
+/// An open auction is escalated after this share of the quote timeout, or after [`MATCH_TIMEOUT_RATIO`] times the
+/// mean latency if that is longer. Each escalation makes seven members ask every dealer.
+const ESCALATION_PERCENT: u64 = 40;
+const MATCH_TIMEOUT_RATIO: u64 = 2;
+/// The most that the mean latencies add to a timeout.
+const MAX_ADAPTIVE_TIMEOUT_MS: u64 = 2_000;
 const MIN_ESCALATION_INTERVAL_MS: u64 = 300;
 /// How long after the quote timeout a venue without an outcome counts as unresponsive.
 const OUTCOME_GRACE_MS: u64 = 2_000;
@@ -51,8 +59,9 @@ impl AttemptOutcome {
 /// The attempt at one venue.
 struct Path {
     coordinator: DecisionNode,
-    is_opened: bool,
-    is_escalated: bool,
+    opened_ms: Option<u64>,
+    /// The age that the first escalation gave the auction.
+    escalated_age_ms: Option<u32>,
     /// The latest verdict of each member.
     verdicts: [Option<Unmatched>; VENUE_COMMITTEE_SIZE],
     is_invalid_at: [bool; VENUE_COMMITTEE_SIZE],
@@ -63,7 +72,7 @@ pub(super) struct Attempt {
     pub digest: Digest,
     pub order: Order,
     paths: Vec<Path>,
-    sent_ms: u64,
+    pub sent_ms: u64,
     /// When a member first reported a match, and which member.
     pub matched: Option<(u64, DecisionNode)>,
     /// When [`Attempt::handle_timer`] is due.
@@ -71,17 +80,17 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(digest: Digest, order: Order, coordinators: Vec<DecisionNode>) -> Self {
+    pub fn new(digest: Digest, order: Order, coordinators: Vec<DecisionNode>, now_ms: u64) -> Self {
         let create_path = |coordinator| Path {
             coordinator,
-            is_opened: false,
-            is_escalated: false,
+            opened_ms: None,
+            escalated_age_ms: None,
             verdicts: Default::default(),
             is_invalid_at: Default::default(),
             outcome: None,
         };
         let paths = coordinators.into_iter().map(create_path).collect();
-        Self { digest, order, paths, sent_ms: 0, matched: None, due_ms: None }
+        Self { digest, order, paths, sent_ms: now_ms, matched: None, due_ms: None }
     }
 
     pub fn send_order(&mut self, context: &mut Context) {
@@ -91,8 +100,9 @@ impl Attempt {
         });
         context.effects.outbox.broadcast(coordinators, &message);
         self.sent_ms = context.now_ms;
+        let open_timeout_ms = OPEN_TIMEOUT_RATIO * context.venues.open_latency.get_mean_ms();
         self.due_ms =
-            Some(context.now_ms + context.venues.get_open_timeout_ms(get_escalation_age_ms(context)));
+            Some(context.now_ms + open_timeout_ms.clamp(MIN_OPEN_TIMEOUT_MS, MAX_ADAPTIVE_TIMEOUT_MS));
     }
 
     /// Returns the outcome once every path has one.
@@ -102,19 +112,22 @@ impl Attempt {
     }
 
     pub fn handle_opened(&mut self, context: &mut Context, sender: DecisionNode) {
-        if let Some(path) = self.paths.iter_mut().find(|path| path.coordinator == sender && !path.is_opened) {
-            path.is_opened = true;
+        if let Some(path) =
+            self.paths.iter_mut().find(|path| path.coordinator == sender && path.opened_ms.is_none())
+        {
+            path.opened_ms = Some(context.now_ms);
             context
                 .venues
-                .record_open_latency((context.now_ms - self.sent_ms).min(context.market.quote_timeout_ms));
+                .open_latency
+                .add_sample(MAX_ADAPTIVE_TIMEOUT_MS.min(context.now_ms - self.sent_ms));
         }
     }
 
     pub fn handle_refusal(&mut self, context: &mut Context, sender: DecisionNode, refusal: &OrderRefusal) {
         let Some(path) = find_open_path(&mut self.paths, sender) else { return };
-        let is_from_coordinator = sender == path.coordinator && !path.is_escalated;
+        let is_from_coordinator = sender == path.coordinator && !path.is_escalated();
         match refusal {
-            OrderRefusal::Busy { retry_after_ms } if is_from_coordinator && !path.is_opened => {
+            OrderRefusal::Busy { retry_after_ms } if is_from_coordinator && path.opened_ms.is_none() => {
                 let delay_ms = MAX_BUSY_DELAY_MS.min((*retry_after_ms).into());
                 context.venues.record_busy(sender.venue, context.now_ms + delay_ms);
                 path.outcome = Some(AttemptOutcome::Busy(sender));
@@ -131,7 +144,7 @@ impl Attempt {
                     );
                     path.outcome = Some(AttemptOutcome::Invalid);
                 } else if is_from_coordinator {
-                    path.escalate_order(context, &self.order, self.sent_ms);
+                    path.escalate_order(context, &self.order);
                 }
             }
         }
@@ -141,11 +154,11 @@ impl Attempt {
         let Some(path) = find_open_path(&mut self.paths, sender) else { return };
         path.verdicts[sender.index] = Some(verdict.clone());
         if path.verdicts.iter().flatten().filter(|other| **other == verdict).count() >= DECISION_QUORUM {
-            let grace_ms = if path.is_opened { VERDICT_GRACE_MS } else { 0 };
+            let grace_ms = if path.opened_ms.is_some() { VERDICT_GRACE_MS } else { 0 };
             let was_disrupted = context.now_ms >= self.sent_ms + context.market.quote_timeout_ms + grace_ms;
             path.outcome = Some(AttemptOutcome::Unmatched { verdict, was_disrupted });
             context.venues.get_venue_health(sender.venue).record_success();
-            if !path.is_escalated {
+            if !path.is_escalated() {
                 context.venues.get_node_health(path.coordinator).record_success();
             }
         }
@@ -159,12 +172,14 @@ impl Attempt {
         let health = context.venues.get_node_health(path.coordinator);
         if sender == path.coordinator {
             health.record_success();
-        } else if path.is_escalated {
+            let latency_ms = context.now_ms - path.opened_ms.unwrap_or(self.sent_ms);
+            context.venues.match_latency.add_sample(MAX_ADAPTIVE_TIMEOUT_MS.min(latency_ms));
+        } else if path.is_escalated() {
             health.record_failure(context.now_ms);
         }
         self.matched = Some((context.now_ms, sender));
         // The report is unverified. Unless it is from a member that runs the auction, escalation goes on as before.
-        if sender == path.coordinator || path.is_escalated {
+        if sender == path.coordinator || path.is_escalated() {
             self.due_ms = Some(context.now_ms + MIN_MATCH_INTERVAL_MS);
         }
         true
@@ -172,34 +187,46 @@ impl Attempt {
 
     /// Escalates each path that is late, and gives up on one that has had no outcome for too long.
     pub fn handle_timer(&mut self, context: &mut Context) {
-        let (now_ms, escalation_age_ms) = (context.now_ms, get_escalation_age_ms(context));
-        let (age_ms, max_age_ms) =
-            (now_ms - self.sent_ms, context.market.quote_timeout_ms + OUTCOME_GRACE_MS);
-        let mut due_age_ms = max_age_ms;
+        let (now_ms, age_ms) = (context.now_ms, context.now_ms - self.sent_ms);
+        let adaptive_ms =
+            MAX_ADAPTIVE_TIMEOUT_MS.min(MATCH_TIMEOUT_RATIO * context.venues.match_latency.get_mean_ms());
+        let match_timeout_ms = adaptive_ms.max(context.market.quote_timeout_ms * ESCALATION_PERCENT / 100);
+        let end_ms = self.sent_ms + context.market.quote_timeout_ms + OUTCOME_GRACE_MS + adaptive_ms;
+        let mut due_ms = end_ms;
         for path in self.paths.iter_mut().filter(|path| path.outcome.is_none()) {
-            if self.matched.is_none() && age_ms >= max_age_ms {
+            let escalation_ms = path.opened_ms.map_or(now_ms, |opened_ms| opened_ms + match_timeout_ms);
+            if self.matched.is_none() && now_ms >= end_ms {
                 context.venues.get_venue_health(path.coordinator.venue).record_failure(now_ms);
                 path.outcome = Some(AttemptOutcome::Unresponsive);
-            } else if path.is_opened && age_ms < escalation_age_ms {
-                due_age_ms = due_age_ms.min(escalation_age_ms);
+            } else if now_ms < escalation_ms {
+                due_ms = due_ms.min(escalation_ms);
             } else {
-                path.escalate_order(context, &self.order, self.sent_ms);
-                due_age_ms = due_age_ms.min(age_ms + MIN_ESCALATION_INTERVAL_MS.max(age_ms / 4));
+                path.escalate_order(context, &self.order);
+                due_ms = due_ms.min(now_ms + MIN_ESCALATION_INTERVAL_MS.max(age_ms / 3).max(adaptive_ms));
             }
         }
         self.due_ms = Some(match self.matched {
             Some(_) => now_ms + (age_ms / 2).clamp(MIN_MATCH_INTERVAL_MS, MAX_MATCH_INTERVAL_MS),
-            None => self.sent_ms + due_age_ms,
+            None => due_ms,
         });
     }
 }
 
 impl Path {
-    fn escalate_order(&mut self, context: &mut Context, order: &Order, sent_ms: u64) {
-        if !std::mem::replace(&mut self.is_escalated, true) && !self.is_opened {
+    fn is_escalated(&self) -> bool {
+        self.escalated_age_ms.is_some()
+    }
+
+    /// A member closes the auction once the age is the quote timeout. So the age counts from `Opened`, before which
+    /// no dealer was asked, and a repeat does not raise it: a backlog at the venue must not cut off quotes.
+    fn escalate_order(&mut self, context: &mut Context, order: &Order) {
+        if !self.is_escalated() && self.opened_ms.is_none() {
             context.venues.get_node_health(self.coordinator).record_failure(context.now_ms);
         }
-        let age_ms = u32::try_from(context.now_ms - sent_ms).unwrap_or(u32::MAX);
+        let open_time_ms = self.opened_ms.map_or(0, |opened_ms| context.now_ms - opened_ms);
+        let max_age_ms = context.market.quote_timeout_ms * ESCALATION_PERCENT / 100;
+        let age_ms =
+            *self.escalated_age_ms.get_or_insert(open_time_ms.min(max_age_ms).try_into().unwrap_or(u32::MAX));
         let members = context.genesis.venues[usize::from(self.coordinator.venue)].decision_nodes;
         context
             .effects
@@ -210,8 +237,4 @@ impl Path {
 
 fn find_open_path(paths: &mut [Path], sender: DecisionNode) -> Option<&mut Path> {
     paths.iter_mut().find(|path| path.coordinator.venue == sender.venue && path.outcome.is_none())
-}
-
-fn get_escalation_age_ms(context: &Context) -> u64 {
-    context.market.quote_timeout_ms * ESCALATION_PERCENT / 100
 }

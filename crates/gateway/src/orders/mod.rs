@@ -196,7 +196,7 @@ impl Orders {
             &mut context.rng,
         )
         .expect("the order is valid");
-        *phase = Phase::Attempting(Box::new(Attempt::new(digest, order, coordinators)));
+        *phase = Phase::Attempting(Box::new(Attempt::new(digest, order, coordinators, context.now_ms)));
         self.attempts.insert(digest, nullifier);
         self.expiries.insert((expiry_ms, nullifier));
         self.restore_attempt(&nullifier, expiry_ms);
@@ -260,10 +260,18 @@ impl Orders {
 
     /// Ends the order of `trade`, if it is open, and returns what identifies it from now on.
     pub fn handle_trade(&mut self, context: &mut Context, trade: &TradeStatus) -> Option<OrderIdentity> {
-        if let Phase::Attempting(attempt) = &self.orders.get(&trade.nullifier)?.phase
-            && let Some((matched_ms, _)) = attempt.matched
-        {
-            self.admission.record_latency(context.now_ms, context.now_ms - matched_ms, self.attempts.len());
+        if let Phase::Attempting(attempt) = &self.orders.get(&trade.nullifier)?.phase {
+            // A match notice can be later than the trade, or lost. The auction ended by the quote timeout.
+            let closed_ms = attempt.sent_ms + context.market.quote_timeout_ms;
+            let matched_ms = attempt.matched.map_or(closed_ms, |(matched_ms, _)| matched_ms.min(closed_ms));
+            let (ledger_latency_ms, open_latency_ms) =
+                (context.now_ms.saturating_sub(matched_ms), context.venues.open_latency.get_mean_ms());
+            self.admission.record_trade(
+                context.now_ms,
+                ledger_latency_ms,
+                open_latency_ms,
+                self.attempts.len(),
+            );
         }
         context.venues.get_venue_health(trade.venue).record_success();
         let (_, StoredOrder { order, .. }) = self.remove_order(context, &trade.nullifier)?;

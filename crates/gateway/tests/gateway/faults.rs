@@ -30,6 +30,23 @@ fn settle_while_two_members_of_each_venue_and_five_settlement_nodes_are_paused()
 }
 
 #[test]
+fn keep_the_best_quote_if_a_venue_reads_an_order_after_the_quote_timeout() {
+    let mut fixture = Fixture::new_funded(9);
+    let nodes: Vec<_> =
+        fixture.network.genesis.venues.iter().flat_map(|venue| venue.decision_nodes).collect();
+    nodes.iter().for_each(|node| fixture.simulation.pause_node(*node));
+    fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(1_500);
+
+    nodes.iter().for_each(|node| fixture.simulation.resume_node(*node));
+    fixture.run_for(600);
+    fixture.simulation.resume_node(get_gateway(DEALERS[1]));
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
 fn move_to_another_venue_if_one_has_no_quorum() {
     let mut fixture = Fixture::new_funded(2);
     (0..7).for_each(|index| fixture.simulation.crash_node(get_decision_node(0, index)));
