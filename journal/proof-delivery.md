@@ -1,0 +1,60 @@
+# Delivering and storing proofs
+
+## Problem
+
+Proofs are most of a trade's bytes. At 5 KB a trade and 5,000 trades a second, 16 copies are 400 MB/s, and the disk has
+about 50 GB. Yet every voter must verify every proof itself, or fewer than 11 corrupt nodes could mint.
+
+## Options
+
+None of the rejected options was built; the figures are arithmetic.
+
+| option | writes a node | consequence |
+| --- | --- | --- |
+| Submissions inside consensus blocks | 2 | the leader sends 15 copies, and verification is on the critical path of each view |
+| Signed availability certificates | 1 | 11 signatures to verify for each submission on each node |
+| Clients send to all 16, nodes announce digests, blocks name digests (chosen) | 1 | verification ends before the proposal, so a vote is a few lookups |
+
+Announcements are unsigned. They only guide the leader: safety rests on each voter having verified and synced every
+submission that it votes for. A node that lacks an announced submission requests it after 150 ms, and at once if a
+block names it, so one correct recipient is enough for a dispute.
+
+## Verification rounds
+
+A round starts at most every 40 ms, and at once when the node has been idle, has a backlog, or needs a submission for
+a block. It takes about 1 MiB from each lane. Disputes have their own worker, queue, memory and share of each block, in
+deadline order. The 40 ms has not been tuned.
+
+A node that receives a submission only after its block is finalized does not check its proof: 11 nodes have. A slow
+node therefore gains on the others instead of falling further behind.
+
+## Overload
+
+If each overloaded node admitted whatever arrived first, the 16 subsets could differ so much that no submission reached
+11 holders. Admission therefore has classes. An unknown key may fill a lane to its base limit, a known key to twice
+that, an announced submission to 4 times, a proposed one to 5 times, and a finalized one always enters. New work is
+refused with `Busy` while the nodes converge on what some of them have already stored. Unit tests cover these limits;
+no measured run has reached them.
+
+Hints from the ledger (expiry, claim status, bond) refuse a client cheaply. They may lag, so the answer is `Invalid`
+only for a fact that never reverts, and they never apply to a submission that a peer has announced.
+
+## Retention
+
+A submission must stay on every node until its block is certified, and afterwards on 6.
+
+| option | cost |
+| --- | --- |
+| One log; copy the 6/16 share to an archive on certification | 37% more bytes written |
+| One log; punch holes | a file-system-specific call, and no gain for a submission below 4 KiB |
+| Two logs, chosen by the digest at the first write (chosen) | up to two syncs a round instead of one |
+
+`pending` is pruned as blocks are certified. `archive` is pruned, oldest first, to `archive_byte_budget`, and also holds
+the finalized blocks, which tie the digests to the certified headers. Both are pruned in 16 MiB segments. A submission
+that no block includes expires after 150 blocks, so it cannot pin `pending`.
+
+After 12,000 trades and their deposits, one node held 18 MB in `archive`, 13 MB in `pending` (the active segment) and
+11 MB of ledger.
+
+Limits: a node that catches up from certified blocks does not backfill its share of the archive, so that period has
+fewer than 6 copies. Proofs beyond the budget are deleted, and nothing exports the archive yet.
