@@ -43,6 +43,18 @@ committee sends 25.7 KB a trade, and logs 509 bytes a trade on each of five disk
 
 Not tried: skipping the funding openings of losing quotes, and letting the members verify while the coordinator does.
 
+On real processes (`small`, development profile, load average about 100, one run each) sockets and syncs count too:
+
+| orders a second for each venue | CPU a trade (ms) | peak memory of a member | order to notice, median / p99 (ms) |
+| --- | --- | --- | --- |
+| 420, for 40 s | 1.92 | 75 MiB | 52 / 251 |
+| 100, for 15 s, every claim challenged, load average over 230 | 3.14 | 44 MiB | 139 / 582 |
+
+In the first run one venue's coordinator used 10.3 s of CPU, each of its four signers 5.6 s, and the other two 0.3 s.
+The coordinator's extra 0.28 ms a trade is not profiled; it handles every message of the dealers and sends every batch
+eleven times. An earlier attempt at that run, at a load average over 200, did not finish in 200 s, and the cause was
+not established.
+
 ## Timeouts without a shared clock
 
 A member takes an auction's age from the client's gateway, never from the coordinator. Without an escalation it starts
