@@ -103,7 +103,7 @@ pub enum Failure {
 pub enum OrderState {
     /// The order is durable, and is waiting for notes or for its auction.
     Open,
-    /// Provisional: a decision committee certified these quotes, of which the first won.
+    /// Provisional: one decision node reports these quotes, of which the first won.
     Matched {
         venue: VenueId,
         quotes: Vec<DealerPrices>,
@@ -171,7 +171,7 @@ pub enum QuoteState {
     Sent,
     /// Final: no quote was signed.
     Declined(DeclineReason),
-    /// Provisional: a decision committee certified this quote as the winner.
+    /// Provisional: one decision node reports this quote as the winner.
     Matched,
     /// Provisional: the ledger honours the quote until it expires.
     Lost,

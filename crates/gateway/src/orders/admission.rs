@@ -113,3 +113,46 @@ impl Admission {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_admission() -> Admission {
+        let mut admission = Admission::default();
+        admission.record_height(0, 1);
+        admission.push_order(0, Nullifier([0; 32]));
+        admission
+    }
+
+    #[test]
+    fn refuse_orders_with_a_retry_hint_once_the_queue_is_delayed() {
+        let admission = create_admission();
+
+        assert_eq!(admission.check_capacity(MAX_QUEUE_DELAY_MS - 1, 1), Ok(()));
+        let error = admission.check_capacity(MAX_QUEUE_DELAY_MS, 1).unwrap_err();
+        assert!(error.code == ErrorCode::Overloaded && error.retry_after_ms.is_some());
+    }
+
+    #[test]
+    fn queue_orders_up_to_the_bound_during_a_stall_and_start_them_after_it() {
+        let mut admission = create_admission();
+
+        assert_eq!(admission.pop_order(STALL_TIMEOUT_MS, 0), None);
+        assert_eq!(admission.check_capacity(60_000, MAX_OPEN_ORDERS - 1), Ok(()));
+        assert!(admission.check_capacity(60_000, MAX_OPEN_ORDERS).is_err());
+        admission.record_height(60_000, 2);
+        assert_eq!(admission.check_capacity(60_001, 1), Ok(()));
+        assert!(admission.pop_order(60_001, 0).is_some());
+    }
+
+    #[test]
+    fn shrink_the_window_once_for_a_burst_of_late_trades() {
+        let mut admission = create_admission();
+
+        (0..100).for_each(|_| admission.record_trade(10, CONGESTED_LATENCY_MS, 0, INITIAL_WINDOW));
+
+        assert!(admission.can_start_order(10, INITIAL_WINDOW * 3 / 4 - 1));
+        assert!(!admission.can_start_order(10, INITIAL_WINDOW * 3 / 4));
+    }
+}

@@ -1,0 +1,61 @@
+# The note pool
+
+## Problem
+
+An order or a quote holds its notes until it loses or until its change returns, which takes a ledger round. Holdings may
+be only 1.05 times a member's obligations, sizes span 10,000 to 50,000,000, and a few members get most of the flow. A
+client that waits for notes is late. A dealer that waits past the quote timeout loses an auction that it should have won.
+
+## Method
+
+`cargo run -p vireo-wallet --example simulate_pools` drives the production allocator with Zipf orders from 3,000 clients
+to 40 dealers. It is a model: it assumes 300 ms from a match to its receipt and 80 ms until a split is stored, knows each
+price in advance, and has no packages. It is seeded, so each figure is one run. A wait is the time that notes add to an order.
+
+## Options, each added to the one before
+
+The longest wait in ms, for 200 orders from a client with one note. The orders arrive within 1, 100 or 1,000 ms.
+
+| design | dealers hold 105%: 1 / 100 / 1,000 ms | dealers hold 2,000%: 1 / 100 / 1,000 ms |
+| --- | --- | --- |
+| Best fit, one split for all waiters, outputs usable on their receipt | 2,305 / 1,742 / 1,946 | 375 / 645 / 1,225 |
+| Outputs usable once 11 nodes have stored the split | 1,415 / 1,268 / 784 | 155 / 205 / 840 |
+| Under pressure, split instead of granting an oversized note | 1,010 / 994 / 373 | 255 / 320 / 344 |
+| Spare notes follow the recent amounts instead of the mean | 1,005 / 578 / 413 | 245 / 378 / 95 |
+| A quote shares notes after 400 ms instead of 500 (**chosen**) | 1,170 / 812 / 350 | 245 / 378 / 95 |
+
+The first design was the wrong guess. It counted one ledger round for a burst, but the client's split is followed by
+each dealer's, and the first requests take large notes before any queue exists to justify a split. Splitting under
+pressure raises the outputs at 2,500/s from 834 to 2,393 for 150,000 orders. The last row is worse here, and was chosen
+because a quote that misses the timeout changes the winner, whereas a shared note only costs time.
+
+The chosen design on steady flow, and with one part removed:
+
+| flow | variant | wait ms p99 / p99.9 / max | inputs a trade | split outputs | quotes shared / refused | notes a holding at the end |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,500/s, 60 s | chosen | 15 / 206 / 491 | 2.84 | 2,113 | 2 / 0 | 6.3 |
+| | each deposit is one note | 443 / 946 / 1,864 | 2.96 | 76,236 | 1,812 / 581 | 6.0 |
+| | no splits ahead of demand | 15 / 206 / 491 | 2.83 | 1,432 | 2 / 0 | 6.3 |
+| | no dust merging | 15 / 206 / 491 | 2.13 | 1,871 | 2 / 0 | 8.6 |
+| 5,000/s, 60 s, one dealer wins most orders | chosen | 15 / 142 / 696 | 2.89 | 8,979 | 0 / 0 | 7.6 |
+| | no splits ahead of demand | 58 / 148 / 737 | 2.91 | 13,880 | 0 / 0 | 7.6 |
+| | no dust merging | 15 / 142 / 696 | 2.09 | 7,416 | 0 / 0 | 11.2 |
+| 2,500/s, 10 s | chosen | 259 / 446 / 747 | 2.28 | 5,094 | 3 / 0 | 5.2 |
+
+- Splitting deposits by the square root of their amount matters most. It makes 2.5 notes for a holding on average.
+- Splitting ahead of demand helps only the hot dealer.
+- Dust merging gains no time, and costs 0.7 inputs a trade. It stays because each trade adds two notes of proceeds, so
+  without it a wallet and the ledger's note set grow with every trade.
+
+## Sharing instead of declining
+
+A dealer whose funds exist but are tied up in other quotes' notes could decline, which gives the order to a worse quote.
+Instead it signs over notes that other quotes hold. The ledger spends a note once, so if both win it refuses one, and that
+client's gateway asks again. A dealer declines as `Reserved` only if its matched quotes leave too little, and a client
+leaves out a dealer only after six refusals. A client past its cap at a dealer (1,024 quotes, or all the dealer's holding
+of the asset) gets quotes that hold no notes.
+
+## Still slow
+
+A burst within 100 ms waits up to 1.2 s if the dealers also hold only 105% of it, because then nearly all of their funds
+are needed at once.
