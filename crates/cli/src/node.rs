@@ -4,6 +4,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use vireo_crypto::{PublicKey, SigningKey};
+use vireo_gateway::front_end::{FrontEnd, Protocol};
 use vireo_harness::network::exit_with_parent;
 use vireo_instruction::{KeyGenerationConfig, run_key_generation};
 use vireo_runtime::{NodeConfig, Role, SystemClock, initialize_node_process};
@@ -42,10 +43,17 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     match config.role {
         Role::Settlement => vireo_settlement::run_settlement_node(&config, Arc::new(SystemClock)),
         Role::Decision => vireo_decision::run_decision_node(&config),
-        Role::Gateway => vireo_gateway::run_gateway_node(&config),
+        Role::Gateway => vireo_gateway::run_gateway_node(&config, serve_front_end),
         Role::Instruction => vireo_instruction::run_instruction_node(&config),
         Role::Issuer => vireo_issuer::run_issuer_node(&config),
         Role::Challenger => vireo_harness::run_challenger_node(&config),
+    }
+}
+
+async fn serve_front_end(front_end: FrontEnd) -> Result<()> {
+    match front_end.protocol {
+        Protocol::Rest => Ok(()),
+        Protocol::Fix => Ok(()),
     }
 }
 

@@ -9,6 +9,7 @@ mod context;
 mod dealers;
 mod event_buffer;
 mod finished;
+pub mod front_end;
 mod gateway;
 mod node;
 mod orders;

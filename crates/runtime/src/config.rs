@@ -66,6 +66,14 @@ pub struct NodeConfig {
     pub key_share_file: Option<PathBuf>,
     /// For a gateway.
     pub members_file: Option<PathBuf>,
+    /// For a gateway: where it serves REST and WebSocket. An address other than loopback requires TLS.
+    pub rest_listen_address: Option<SocketAddr>,
+    /// For a gateway: where it accepts FIX sessions. An address other than loopback requires TLS.
+    pub fix_listen_address: Option<SocketAddr>,
+    /// For a gateway: the certificate chain, in PEM. With it, REST and FIX accept only TLS.
+    pub tls_certificate_file: Option<PathBuf>,
+    /// For a gateway: the private key of `tls_certificate_file`, in PEM.
+    pub tls_key_file: Option<PathBuf>,
     /// For an issuer or a challenger: the only key from which it accepts operator commands.
     pub operator_key: Option<PublicKey>,
 }
@@ -81,7 +89,13 @@ impl NodeConfig {
             &mut config.genesis_file,
             &mut config.addresses_file,
         ];
-        let optional_paths = [&mut config.market_file, &mut config.key_share_file, &mut config.members_file];
+        let optional_paths = [
+            &mut config.market_file,
+            &mut config.key_share_file,
+            &mut config.members_file,
+            &mut config.tls_certificate_file,
+            &mut config.tls_key_file,
+        ];
         for field in required_paths.into_iter().chain(optional_paths.into_iter().flatten()) {
             *field = get_parent_directory(path).join(&field);
         }
@@ -105,6 +119,28 @@ impl NodeConfig {
         ] {
             if role == required_by && !is_present {
                 return Err(format!("role {role} requires {field}"));
+            }
+        }
+        self.check_front_ends()
+    }
+
+    fn check_front_ends(&self) -> Result<(), String> {
+        let has_tls = self.tls_certificate_file.is_some();
+        if has_tls != self.tls_key_file.is_some() {
+            return Err("tls_certificate_file and tls_key_file must be set together".into());
+        }
+        for (field, address) in [
+            ("rest_listen_address", self.rest_listen_address),
+            ("fix_listen_address", self.fix_listen_address),
+        ] {
+            let Some(address) = address else { continue };
+            if self.role != Role::Gateway {
+                return Err(format!("role {} must not have a {field}", self.role));
+            }
+            if !has_tls && !address.ip().is_loopback() {
+                return Err(format!(
+                    "{field} {address} is not a loopback address, so it requires tls_certificate_file and tls_key_file"
+                ));
             }
         }
         Ok(())

@@ -19,3 +19,4 @@ mod tls;
 pub use config::{AddressBook, EndpointConfig, PeerQuota};
 pub use endpoint::{Endpoint, TransportError, TransportEvent};
 pub use local::LocalPeer;
+pub use socket::bind_listener;

@@ -31,7 +31,7 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
 /// Keeps the backlog for a slow peer in the outbound queue, where it expires, and out of the kernel.
 const MAX_UNSENT_KERNEL_BYTES: u32 = 256 << 10;
 
-pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

@@ -10,14 +10,15 @@ use tokio::sync::{mpsc, oneshot};
 use vireo_crypto::{Digest, PublicKey, SigningKey};
 use vireo_market::MemberId;
 use vireo_protocol::{Nullifier, Receipt, VenueId};
-use vireo_transport::{Endpoint, EndpointConfig};
+use vireo_transport::{Endpoint, EndpointConfig, LocalPeer};
 
 use super::{
     ApiError, Balances, BondReport, Call, ErrorCode, EventKind, EventPoll, MemberEvent, NewOrder, NewPayment,
     OrderReport, QuoteState, Reply, StreamItem, VenueReport,
-    connection::{Command, Connection},
+    connection::{Command, Connection, Link},
 };
 
+const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_QUEUED_CALLS: usize = 4096;
 const MAX_QUEUED_EVENTS: usize = 16_384;
 
@@ -36,7 +37,7 @@ pub struct ClientConfig {
 
 impl ClientConfig {
     pub fn new(api_key: SigningKey, gateway: PublicKey, address: String) -> Self {
-        Self { api_key, gateway, address, call_timeout: Duration::from_secs(600) }
+        Self { api_key, gateway, address, call_timeout: DEFAULT_CALL_TIMEOUT }
     }
 }
 
@@ -70,9 +71,24 @@ impl GatewayClient {
         endpoint_config.addresses = [(config.gateway, config.address)].into_iter().collect();
         endpoint_config.trusted_peers.insert(config.gateway);
         let (endpoint, events) = Endpoint::start(endpoint_config).await?;
+        let link = Link::Remote { endpoint, events, gateway: config.gateway };
+        Ok(Self::start_on_link(link).with_call_timeout(config.call_timeout))
+    }
+
+    /// Starts a client inside the gateway's own process, on the current Tokio runtime.
+    pub(crate) fn start_local(peer: LocalPeer) -> Self {
+        Self::start_on_link(Link::Local(peer))
+    }
+
+    fn start_on_link(link: Link) -> Self {
         let (commands, command_receiver) = mpsc::channel(MAX_QUEUED_CALLS);
-        tokio::spawn(Connection::new(endpoint, config.gateway).run(command_receiver, events));
-        Ok(Self { commands, call_timeout: config.call_timeout, open_orders: Arc::default() })
+        tokio::spawn(Connection::new(link).run(command_receiver));
+        Self { commands, call_timeout: DEFAULT_CALL_TIMEOUT, open_orders: Arc::default() }
+    }
+
+    /// Returns a client on the same connection with another [`ClientConfig::call_timeout`].
+    pub fn with_call_timeout(self, call_timeout: Duration) -> Self {
+        Self { call_timeout, ..self }
     }
 
     pub async fn send_call(&self, call: Call) -> Result<Reply, ApiError> {

@@ -11,7 +11,7 @@ use tokio::{
 };
 use vireo_crypto::PublicKey;
 use vireo_protocol::wire::Envelope;
-use vireo_transport::{Endpoint, TransportEvent};
+use vireo_transport::{Endpoint, LocalPeer, TransportEvent};
 
 use super::{ApiError, Call, ErrorCode, GatewayRequest, GatewayResponse, MAX_CALLS_PER_MESSAGE, Reply};
 
@@ -25,9 +25,35 @@ pub(super) struct Command {
     pub reply_sender: oneshot::Sender<Result<Reply, ApiError>>,
 }
 
+pub(super) enum Link {
+    Remote { endpoint: Endpoint, events: mpsc::Receiver<TransportEvent>, gateway: PublicKey },
+    Local(LocalPeer),
+}
+
+impl Link {
+    async fn send_request(&self, request: &GatewayRequest) {
+        match self {
+            Self::Remote { endpoint, gateway, .. } => endpoint.send(Envelope::new(*gateway, request)),
+            Self::Local(peer) => peer.send(request).await,
+        }
+    }
+
+    /// Waits for events, of which every message is from the gateway. Cancel safe.
+    async fn receive_events(&mut self) -> Option<Vec<TransportEvent>> {
+        match self {
+            Self::Remote { events, gateway, .. } => match events.recv().await? {
+                TransportEvent::Message(envelope) if envelope.peer != *gateway => Some(Vec::new()),
+                event => Some(vec![event]),
+            },
+            Self::Local(peer) => {
+                Some(peer.receive().await.into_iter().map(TransportEvent::Message).collect())
+            }
+        }
+    }
+}
+
 pub(super) struct Connection {
-    endpoint: Endpoint,
-    gateway: PublicKey,
+    link: Link,
     next_call_id: u64,
     /// Each unanswered call with the time at which it is next sent.
     calls: HashMap<u64, (Command, Instant)>,
@@ -35,18 +61,14 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(endpoint: Endpoint, gateway: PublicKey) -> Self {
+    pub fn new(link: Link) -> Self {
         // A random start keeps a late reply to an earlier process with the same key from matching a call.
         let next_call_id = rand::random::<u64>() >> 1;
-        Self { endpoint, gateway, next_call_id, calls: HashMap::new(), send_times: BTreeSet::new() }
+        Self { link, next_call_id, calls: HashMap::new(), send_times: BTreeSet::new() }
     }
 
     /// Runs until every sender of `commands` is dropped.
-    pub async fn run(
-        mut self,
-        mut commands: mpsc::Receiver<Command>,
-        mut events: mpsc::Receiver<TransportEvent>,
-    ) {
+    pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
         let mut new_commands = Vec::new();
         loop {
             let send_time = self.send_times.first().map(|(time, _)| *time);
@@ -61,10 +83,10 @@ impl Connection {
                         self.schedule_call(self.next_call_id, command, now);
                     }
                 }
-                Some(event) = events.recv() => self.handle_event(event),
+                Some(events) = self.link.receive_events() => events.into_iter().for_each(|event| self.handle_event(event)),
                 () = sleep_until(send_time.unwrap_or_else(Instant::now)), if send_time.is_some() => {}
             }
-            self.send_due_calls();
+            self.send_due_calls().await;
         }
     }
 
@@ -81,7 +103,7 @@ impl Connection {
 
     fn handle_event(&mut self, event: TransportEvent) {
         match event {
-            TransportEvent::Message(envelope) if envelope.peer == self.gateway => match envelope.decode() {
+            TransportEvent::Message(envelope) => match envelope.decode() {
                 Ok(GatewayResponse(replies)) => {
                     replies.into_iter().for_each(|(call_id, reply)| self.handle_reply(call_id, reply));
                 }
@@ -92,7 +114,7 @@ impl Connection {
                 self.calls.values_mut().for_each(|(_, time)| *time = send_time.min(*time));
                 self.send_times = self.calls.iter().map(|(call_id, (_, time))| (*time, *call_id)).collect();
             }
-            TransportEvent::Message(_) | TransportEvent::Connected(_) => {}
+            TransportEvent::Connected(_) => {}
         }
     }
 
@@ -107,7 +129,7 @@ impl Connection {
         }
     }
 
-    fn send_due_calls(&mut self) {
+    async fn send_due_calls(&mut self) {
         let now = Instant::now();
         let mut due_calls = Vec::new();
         while let Some(&(_, call_id)) = self.send_times.first().filter(|(time, _)| *time <= now) {
@@ -121,7 +143,7 @@ impl Connection {
         let mut due_calls = due_calls.into_iter().peekable();
         while due_calls.peek().is_some() {
             let request = GatewayRequest(due_calls.by_ref().take(MAX_CALLS_PER_MESSAGE).collect());
-            self.endpoint.send(Envelope::new(self.gateway, &request));
+            self.link.send_request(&request).await;
         }
     }
 }

@@ -1,7 +1,8 @@
 //! The members that a gateway hosts, and the keys that may act for them.
 
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{PublicKey, Secret};
+use sha2::{Digest as _, Sha256};
+use vireo_crypto::{Digest, PublicKey, Secret, impl_redacted_debug};
 use vireo_market::MemberId;
 
 pub const MEMBERS_FILE_VERSION: u32 = 1;
@@ -15,6 +16,39 @@ pub struct HostedMember {
     pub seed: Secret,
     /// The transport keys that may act for this member. One key may serve many members.
     pub api_keys: Vec<PublicKey>,
+    /// The SHA-256 of each token that may act for this member through REST or FIX. Without one, neither admits it.
+    #[serde(default)]
+    pub token_hashes: Vec<Digest>,
+    /// Whether the member's tokens may challenge claims, which risks the gateway's bond.
+    #[serde(default)]
+    pub may_challenge: bool,
+}
+
+impl HostedMember {
+    pub fn new(id: MemberId, seed: Secret, api_keys: Vec<PublicKey>) -> Self {
+        Self { id, seed, api_keys, token_hashes: Vec::new(), may_challenge: false }
+    }
+}
+
+/// A member's bearer token for REST, and its password for FIX.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token(String);
+
+impl_redacted_debug!(Token);
+
+impl Token {
+    /// The token has 256 random bits, so a fast hash protects it.
+    pub fn generate() -> Self {
+        Self(format!("vireo_{}", hex::encode(rand::random::<[u8; 32]>())))
+    }
+
+    pub fn expose_text(&self) -> &str {
+        &self.0
+    }
+}
+
+pub fn hash_token(token: &str) -> Digest {
+    Digest(Sha256::digest(token).into())
 }
 
 /// The content of a members file. It holds seeds, so only its owner may read it.

@@ -104,6 +104,8 @@ impl Fixture {
             let (genesis, market) = (network.genesis.clone(), network.market.clone());
             simulation.add_node(get_gateway(member), move |startup| {
                 let hosted = HostedMember {
+                    token_hashes: Vec::new(),
+                    may_challenge: false,
                     id: parse_member(member),
                     seed: derive_test_secret(member),
                     api_keys: vec![api_key],

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use vireo_crypto::{Digest, PublicKey, Secret, SigningKey};
-use vireo_gateway::api::{HostedMember, MembersFile};
+use vireo_gateway::api::{HostedMember, MembersFile, Token, hash_token};
 use vireo_market::{MARKET_VERSION, Market, MarketSpec, Member, MemberId};
 use vireo_protocol::{GENESIS_VERSION, Genesis, GenesisSpec, OpeningBond, Venue};
 use vireo_prover::AccountKeys;
@@ -46,7 +46,8 @@ pub async fn create_network(directory: &Path, spec: &NetworkSpec, executable: &P
     let ports = PortBlock::reserve_any()?;
     let builder = NetworkBuilder::new(&layout, spec, &ports);
 
-    let (market_members, members) = builder.write_members()?;
+    let tokens: Vec<_> = spec.members.iter().map(|_| Token::generate()).collect();
+    let (market_members, members) = builder.write_members(&tokens)?;
     builder.write_market(market_members)?;
     let nodes = spec.profile.list_nodes().into_par_iter().enumerate();
     let nodes: Vec<_> = nodes.map(|(index, id)| builder.write_node(index, id)).collect::<Result<_>>()?;
@@ -58,8 +59,10 @@ pub async fn create_network(directory: &Path, spec: &NetworkSpec, executable: &P
     builder.write_genesis(group_keys, &nodes)?;
 
     let issuer = NodeId::Issuer.to_string();
-    let endpoints = Endpoints { version: ENDPOINTS_VERSION, profile: spec.profile, issuer, nodes, members };
-    write_json(layout.get_endpoints_file(), &endpoints)?;
+    let gateways = ports.list_gateways(&nodes, &members, tokens)?;
+    let endpoints =
+        Endpoints { version: ENDPOINTS_VERSION, profile: spec.profile, issuer, nodes, members, gateways };
+    write_secret_json(layout.get_endpoints_file(), &endpoints)?;
     remove_incomplete_marker(&layout)
 }
 
@@ -144,7 +147,7 @@ impl<'a> NetworkBuilder<'a> {
     }
 
     /// Writes each member's API key and each gateway's members file.
-    fn write_members(&self) -> Result<(Vec<Member>, Vec<MemberEndpoint>)> {
+    fn write_members(&self, tokens: &[Token]) -> Result<(Vec<Member>, Vec<MemberEndpoint>)> {
         let mut counts_by_role = HashMap::new();
         let assign_gateway = |&(_, role)| {
             let count = counts_by_role.entry(role).and_modify(|count| *count += 1).or_insert(0);
@@ -160,7 +163,11 @@ impl<'a> NetworkBuilder<'a> {
             let address = AccountKeys::from_seed(&seed).address;
             let api_keys = [&api_secret, &gateway.operator_secret].map(derive_public_key).into();
             Ok((
-                HostedMember { id: id.clone(), seed, api_keys },
+                HostedMember {
+                    token_hashes: vec![hash_token(tokens[index].expose_text())],
+                    may_challenge: true,
+                    ..HostedMember::new(id.clone(), seed, api_keys)
+                },
                 (
                     Member { id: id.clone(), role: *role, address, gateway: gateway.key },
                     MemberEndpoint {
@@ -229,6 +236,10 @@ impl<'a> NetworkBuilder<'a> {
                 .then(|| get_shared_path(MARKET_FILE)),
             key_share_file: (role == Role::Instruction).then(|| KEY_SHARE_FILE.into()),
             members_file: (role == Role::Gateway).then(|| MEMBERS_FILE.into()),
+            rest_listen_address: (role == Role::Gateway).then(|| self.ports.get_rest_address(index)),
+            fix_listen_address: (role == Role::Gateway).then(|| self.ports.get_fix_address(index)),
+            tls_certificate_file: None,
+            tls_key_file: None,
             operator_key: has_operator_key.then(|| derive_public_key(&node.operator_secret)),
         };
         write_toml(self.layout.get_config_file(&name), &config)?;

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::PublicKey;
+use vireo_gateway::api::Token;
 use vireo_market::{MemberId, MemberRole};
 use vireo_runtime::{Role, read_json};
 use vireo_transport::AddressBook;
@@ -13,7 +14,7 @@ use super::{Layout, Profile};
 
 pub(super) const ENDPOINTS_VERSION: u32 = 1;
 
-/// In the file, a relative path starts at the network's directory.
+/// It holds tokens, so only its owner may read the file. In the file, a relative path starts at the network's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endpoints {
@@ -23,6 +24,20 @@ pub struct Endpoints {
     pub issuer: String,
     pub nodes: Vec<NodeEndpoint>,
     pub members: Vec<MemberEndpoint>,
+    /// In the order of `members`.
+    pub gateways: Vec<GatewayEndpoint>,
+}
+
+/// How one member reaches its gateway through REST and FIX.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayEndpoint {
+    pub member_id: MemberId,
+    pub role: MemberRole,
+    pub rest_url: String,
+    pub token: Token,
+    /// `host:port`.
+    pub fix_address: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

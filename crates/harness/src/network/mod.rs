@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! genesis.json, market.json, addresses.json
-//! endpoints.json     where each node listens and which gateway hosts each member
+//! endpoints.json     where each node listens, and each member's gateway and token
 //! keys/              API keys, operator keys and the keys of the venues' bond accounts
 //! nodes/<name>/      config.toml, node.key, data/, node.log, and members.json or key_share.json
 //! ```
@@ -20,7 +20,7 @@ mod process;
 mod spec;
 
 pub use create::create_network;
-pub use endpoints::{Endpoints, MemberEndpoint, NodeEndpoint};
+pub use endpoints::{Endpoints, GatewayEndpoint, MemberEndpoint, NodeEndpoint};
 pub use handle::{Network, NodeUsage};
 pub use layout::Layout;
 pub use process::exit_with_parent;

@@ -14,14 +14,20 @@ use std::{
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
+use vireo_gateway::api::Token;
 use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
-use vireo_runtime::{Addresses, NodeConfig, Role, read_json, read_toml, write_json, write_toml};
+use vireo_runtime::{
+    Addresses, NodeConfig, Role, read_json, read_toml, write_json, write_secret_json, write_toml,
+};
 
-use super::{Endpoints, Layout, NodeEndpoint, layout::ADDRESSES_FILE};
+use super::{Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint, layout::ADDRESSES_FILE};
 
-/// The reservation, the consensus ports, and then one port for each node.
-const BLOCK_PORT_COUNT: u16 = 320;
-const FIRST_PORT: u16 = 32 * BLOCK_PORT_COUNT;
+const MAX_NODE_COUNT: usize = 255;
+const MAX_GATEWAY_COUNT: usize = 64;
+const FRONT_END_OFFSET: usize = 1 + SETTLEMENT_NODE_COUNT + MAX_NODE_COUNT;
+/// The reservation, the consensus ports, one port for each node, and then two more for each gateway.
+const BLOCK_PORT_COUNT: u16 = (FRONT_END_OFFSET + 2 * MAX_GATEWAY_COUNT) as u16;
+const FIRST_PORT: u16 = 26 * BLOCK_PORT_COUNT;
 const EPHEMERAL_RANGE_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
 pub(super) struct PortBlock {
@@ -57,6 +63,8 @@ impl PortBlock {
             let config = NodeConfig {
                 listen_address: block.get_rpc_address(index),
                 consensus_listen_address: block.get_consensus_address(index, node.role),
+                rest_listen_address: stored_config.rest_listen_address.map(|_| block.get_rest_address(index)),
+                fix_listen_address: stored_config.fix_listen_address.map(|_| block.get_fix_address(index)),
                 ..stored_config.clone()
             };
             if config == stored_config { Ok(()) } else { write_toml(&path, &config) }
@@ -68,7 +76,9 @@ impl PortBlock {
         }
         if endpoints.create_address_book() != addresses.rpc {
             endpoints.nodes.iter_mut().for_each(|node| node.address = addresses.rpc[&node.key].clone());
-            write_json(layout.get_endpoints_file(), &endpoints)?;
+            let tokens = endpoints.gateways.iter().map(|gateway| gateway.token.clone());
+            endpoints.gateways = block.list_gateways(&endpoints.nodes, &endpoints.members, tokens)?;
+            write_secret_json(layout.get_endpoints_file(), &endpoints)?;
         }
         Ok(block)
     }
@@ -92,6 +102,36 @@ impl PortBlock {
     /// The settlement nodes come first in every profile.
     pub(super) fn get_consensus_address(&self, node_index: usize, role: Role) -> Option<SocketAddr> {
         (role == Role::Settlement).then(|| self.get_address(1 + node_index))
+    }
+
+    /// The gateways are consecutive in every profile, so their indexes differ modulo [`MAX_GATEWAY_COUNT`].
+    pub(super) fn get_rest_address(&self, node_index: usize) -> SocketAddr {
+        self.get_address(FRONT_END_OFFSET + node_index % MAX_GATEWAY_COUNT)
+    }
+
+    pub(super) fn get_fix_address(&self, node_index: usize) -> SocketAddr {
+        self.get_address(FRONT_END_OFFSET + MAX_GATEWAY_COUNT + node_index % MAX_GATEWAY_COUNT)
+    }
+
+    /// `tokens` are in the order of `members`.
+    pub(super) fn list_gateways(
+        &self,
+        nodes: &[NodeEndpoint],
+        members: &[MemberEndpoint],
+        tokens: impl IntoIterator<Item = Token>,
+    ) -> Result<Vec<GatewayEndpoint>> {
+        let create_gateway = |(member, token): (&MemberEndpoint, Token)| {
+            let index = nodes.iter().position(|node| node.name == member.gateway);
+            let index = index.with_context(|| format!("no node is named {:?}", member.gateway))?;
+            Ok(GatewayEndpoint {
+                member_id: member.id.clone(),
+                role: member.role,
+                rest_url: format!("http://{}", self.get_rest_address(index)),
+                token,
+                fix_address: self.get_fix_address(index).to_string(),
+            })
+        };
+        std::iter::zip(members, tokens).map(create_gateway).collect()
     }
 
     fn get_address(&self, offset: usize) -> SocketAddr {

@@ -1,0 +1,35 @@
+//! What a protocol adapter needs to run inside the gateway's process.
+//!
+//! A front end is a client of the native API over an in-process connection. It runs on its own threads, so
+//! parsing and TLS never delay the core.
+
+mod credentials;
+mod listener;
+
+use std::{path::PathBuf, sync::Arc};
+
+pub use credentials::{Credentials, Identity};
+pub use listener::{Connection, Listener, MAX_CONNECTIONS};
+use vireo_market::Market;
+use vireo_protocol::Genesis;
+
+use crate::api::GatewayClient;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    Rest,
+    Fix,
+}
+
+pub struct FrontEnd {
+    pub protocol: Protocol,
+    pub listener: Listener,
+    /// May act for every hosted member and for the operator, so the front end must confine each caller to the
+    /// [`Identity`] of its token. It has an event stream of its own.
+    pub client: GatewayClient,
+    pub credentials: Arc<Credentials>,
+    pub market: Arc<Market>,
+    pub genesis: Arc<Genesis>,
+    /// The gateway's locked data directory, in which a front end may keep a subdirectory.
+    pub data_directory: PathBuf,
+}
