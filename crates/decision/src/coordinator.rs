@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// The least time between two batches that are not full. Each costs five syncs and a certificate.
-const BATCH_INTERVAL_MS: u64 = 50;
+const BATCH_INTERVAL_MS: u64 = 100;
 /// A batch takes no further auction past this many encoded bytes.
 const MAX_BATCH_BYTES: usize = 2 << 20;
 const MAX_PIPELINED_BATCHES: usize = 4;

@@ -183,7 +183,7 @@ impl<C: Core> Driver<C> {
             // If the log thread has failed, its exit stops the node.
             let _ = self.log_sender.send(std::mem::take(&mut self.effects.log_commands));
         }
-        self.workers.submit_jobs(&mut self.effects.jobs);
+        self.effects.jobs.drain(..).for_each(|job| self.workers.submit_job(job));
         for envelope in self.effects.outbox.envelopes.drain(..) {
             self.endpoint.send(envelope);
         }

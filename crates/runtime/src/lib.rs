@@ -22,3 +22,4 @@ pub use log::{
 pub use machine::*;
 pub use process::{initialize_node_process, raise_open_file_limit, wait_for_termination};
 pub use status::{Status, StatusRequest};
+pub use workers::Workers;

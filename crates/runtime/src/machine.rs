@@ -39,7 +39,7 @@ pub enum Input<C> {
     Completed(C),
 }
 
-/// Worker threads start every queued urgent job before any normal one.
+/// An urgent job never waits for a normal one, and gets more of a busy CPU.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     Urgent,

@@ -1,79 +1,82 @@
 //! Worker threads with two priorities.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::io;
 
-use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{Job, Priority};
 
-/// A rayon pool, so a job's parallel iterators run on the same threads. The core bounds its outstanding jobs.
-pub(crate) struct Workers<C> {
-    pool: ThreadPool,
-    queues: Arc<Mutex<JobQueues<C>>>,
+/// How much nicer than its process a thread for normal jobs is, which gives it about a fifth of the weight.
+///
+/// When the CPUs are saturated, work then queues in the batched cryptography, where a longer queue makes larger
+/// and cheaper batches. Votes, acknowledgements and receipts stay prompt, so timeouts do not add more work.
+const NORMAL_JOB_NICENESS: i32 = 7;
+
+/// A rayon pool for each priority, on which a job's parallel iterators run too. The core bounds its outstanding jobs.
+pub struct Workers<C> {
+    urgent_pool: ThreadPool,
+    normal_pool: ThreadPool,
     completion_sender: UnboundedSender<C>,
 }
 
-struct JobQueues<C> {
-    urgent: VecDeque<Job<C>>,
-    normal: VecDeque<Job<C>>,
-}
-
-impl<C> JobQueues<C> {
-    fn pop_job(&mut self) -> Option<Job<C>> {
-        self.urgent.pop_front().or_else(|| self.normal.pop_front())
-    }
+/// On Linux, niceness belongs to the calling thread.
+fn lower_thread_priority() -> io::Result<()> {
+    Ok(setpriority_process(None, getpriority_process(None)? + NORMAL_JOB_NICENESS)?)
 }
 
 impl<C: Send + 'static> Workers<C> {
-    pub(crate) fn start(
+    /// Starts `thread_count` threads for each priority.
+    pub fn start(
         thread_count: usize,
         completion_sender: UnboundedSender<C>,
     ) -> Result<Self, ThreadPoolBuildError> {
-        let builder = ThreadPoolBuilder::new().num_threads(thread_count);
-        let pool = builder.thread_name(|index| format!("worker-{index}")).build()?;
-        let queues = Arc::new(Mutex::new(JobQueues { urgent: VecDeque::new(), normal: VecDeque::new() }));
-        Ok(Self { pool, queues, completion_sender })
+        let create_builder = |name: &'static str| {
+            ThreadPoolBuilder::new()
+                .num_threads(thread_count)
+                .thread_name(move |index| format!("{name}-{index}"))
+        };
+        let normal_builder = create_builder("worker").start_handler(|_| {
+            if let Err(error) = lower_thread_priority() {
+                tracing::warn!(%error, "cannot lower a worker thread's priority");
+            }
+        });
+        Ok(Self {
+            urgent_pool: create_builder("urgent").build()?,
+            normal_pool: normal_builder.build()?,
+            completion_sender,
+        })
     }
 
-    pub(crate) fn submit_jobs(&self, jobs: &mut Vec<Job<C>>) {
-        let job_count = jobs.len();
-        let mut queues = self.queues.lock();
-        for job in jobs.drain(..) {
-            match job.priority {
-                Priority::Urgent => queues.urgent.push_back(job),
-                Priority::Normal => queues.normal.push_back(job),
-            }
-        }
-        drop(queues);
-        // Each rayon task chooses its job only when a thread starts it.
-        for _ in 0..job_count {
-            let (queues, completion_sender) = (self.queues.clone(), self.completion_sender.clone());
-            self.pool.spawn(move || {
-                let job = queues.lock().pop_job().expect("there is one task for each job");
-                // The receiver is closed only during shutdown.
-                let _ = completion_sender.send((job.run)());
-            });
-        }
+    /// Jobs of one priority start in the order of submission.
+    pub fn submit_job(&self, job: Job<C>) {
+        let pool = match job.priority {
+            Priority::Urgent => &self.urgent_pool,
+            Priority::Normal => &self.normal_pool,
+        };
+        let completion_sender = self.completion_sender.clone();
+        // The receiver is closed only during shutdown.
+        pool.spawn(move || drop(completion_sender.send((job.run)())));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Effects;
 
     #[test]
-    fn start_urgent_jobs_first_inside_the_pool() {
+    fn run_an_urgent_job_while_normal_jobs_occupy_their_nicer_pool() {
         let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
         let workers = Workers::start(1, sender).unwrap();
-        let mut effects = Effects::default();
-        for (index, priority) in [Priority::Normal, Priority::Urgent].repeat(2).into_iter().enumerate() {
-            effects.spawn_job(priority, move || (index, rayon::current_num_threads()));
-        }
-        workers.submit_jobs(&mut effects.jobs);
-        let completions = [(); 4].map(|()| receiver.blocking_recv().unwrap());
-        assert_eq!(completions, [(1, 1), (3, 1), (0, 1), (2, 1)]);
+        let (release_sender, release_receiver) = std::sync::mpsc::channel();
+        let describe_thread = || (getpriority_process(None).unwrap(), rayon::current_num_threads());
+        let run_normal = move || release_receiver.recv().map(|()| describe_thread()).unwrap();
+        workers.submit_job(Job { priority: Priority::Normal, run: Box::new(run_normal) });
+        workers.submit_job(Job { priority: Priority::Urgent, run: Box::new(describe_thread) });
+        let niceness = getpriority_process(None).unwrap();
+        assert_eq!(receiver.blocking_recv(), Some((niceness, 1)));
+        release_sender.send(()).unwrap();
+        assert_eq!(receiver.blocking_recv(), Some(((niceness + NORMAL_JOB_NICENESS).min(19), 1)));
     }
 }

@@ -9,13 +9,13 @@ const MIB: usize = 1 << 20;
 pub enum Lane {
     Evidence,
     Challenges,
-    Instructions,
-    /// Payments and bond operations.
+    /// Payments and bond operations. They precede instructions, which may spend a split of the same block.
     Operations,
+    Instructions,
 }
 
 impl Lane {
-    pub const ALL: [Self; 4] = [Self::Evidence, Self::Challenges, Self::Instructions, Self::Operations];
+    pub const ALL: [Self; 4] = [Self::Evidence, Self::Challenges, Self::Operations, Self::Instructions];
 
     /// The most submissions of one lane in a block.
     pub const MAX_BLOCK_COUNT: usize = 512;

@@ -8,7 +8,7 @@ use vireo_protocol::{Submission, limits::MAX_SUBMISSION_BYTES};
 use super::{Lane, Rank};
 
 /// The least time between two rounds. A longer interval shares a proof batch's fixed cost among more proofs.
-pub(super) const ROUND_INTERVAL_MS: u64 = 40;
+pub(super) const ROUND_INTERVAL_MS: u64 = 70;
 /// The bytes at which a lane's share of a round is closed. It bounds how long one round occupies a worker.
 const MAX_ROUND_BYTES: usize = 1 << 20;
 const MAX_QUEUED_BYTES_PER_SOURCE: usize = MAX_SUBMISSION_BYTES;
@@ -19,6 +19,8 @@ pub(super) const PENALTY_MS: u64 = 1_000;
 pub struct Round {
     /// Whether the round holds disputes, and therefore runs on the worker reserved for them.
     pub is_dispute: bool,
+    /// Whether a block names one of the items.
+    pub is_required: bool,
     pub items: Vec<RoundItem>,
 }
 
@@ -142,6 +144,7 @@ impl Queue {
         let is_due = |group: &WorkerGroup| group.get_next_round_at_ms().is_some_and(|at_ms| at_ms <= now_ms);
         let group_index = self.groups.iter().rposition(is_due)?;
         let group = &mut self.groups[group_index];
+        let is_required = !group.urgent.is_empty();
         let mut taken = Vec::new();
         take_first_entries(&mut group.urgent, Rank::get_lowest(Lane::Evidence), &mut taken);
         // Each lane fills its own share of the round, so that a backlog in one cannot starve the other.
@@ -157,7 +160,7 @@ impl Queue {
         group.idle_count -= 1;
         // A backlog gains nothing from waiting.
         group.next_round_at_ms = if group.queued.is_empty() { now_ms + ROUND_INTERVAL_MS } else { now_ms };
-        Some(Round { is_dispute: group_index == 1, items })
+        Some(Round { is_dispute: group_index == 1, is_required, items })
     }
 
     pub fn finish_round(&mut self, is_dispute: bool) {

@@ -5,14 +5,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context as _, anyhow};
+use anyhow::anyhow;
 use tokio::{
     sync::{mpsc, oneshot},
-    task::JoinSet,
     time::{Instant, sleep_until},
 };
 use vireo_crypto::Digest;
-use vireo_runtime::WallClock;
+use vireo_runtime::{Job, WallClock, Workers};
 
 use super::{Shared, consensus::BlockDigest};
 use crate::{BlockLogCommand, Command, Effects, Input, Now, Replica, StoreCommand, SubmissionLogCommand};
@@ -50,6 +49,7 @@ pub(super) struct Driver {
     pub replica: Replica,
     pub shared: Arc<Shared>,
     pub wall_clock: Arc<dyn WallClock>,
+    pub worker_thread_count: usize,
     pub store: std_mpsc::Sender<StoreCommand>,
     pub block_log: std_mpsc::Sender<BlockLogCommand>,
     pub submission_log: std_mpsc::Sender<SubmissionLogCommand>,
@@ -63,7 +63,8 @@ impl Driver {
         mut network_inputs: mpsc::Receiver<Input>,
     ) -> anyhow::Result<()> {
         let started_at = Instant::now();
-        let mut jobs = JoinSet::new();
+        let (completion_sender, mut completions) = mpsc::unbounded_channel();
+        let workers = Workers::start(self.worker_thread_count, completion_sender)?;
         let mut pending_request = None;
         let mut burst = Vec::new();
         loop {
@@ -84,13 +85,13 @@ impl Driver {
                 self.replica.handle_input(now, input, &mut effects);
             }
             self.replica.advance(now, &mut effects);
-            self.apply_effects(effects, &mut jobs, &mut pending_request);
+            self.apply_effects(effects, &workers, &mut pending_request);
 
             let deadline = started_at + Duration::from_millis(self.replica.get_next_deadline_ms());
             tokio::select! {
                 event = events.recv() => burst.push(event.ok_or_else(|| anyhow!("the event channel closed"))?),
                 Some(input) = network_inputs.recv() => burst.push(Event::Input(input)),
-                Some(input) = jobs.join_next() => burst.push(Event::Input(input.context("a worker failed")?)),
+                Some(input) = completions.recv() => burst.push(Event::Input(input)),
                 () = sleep_until(deadline) => {}
             }
             let queued_inputs =
@@ -104,7 +105,7 @@ impl Driver {
     fn apply_effects(
         &self,
         effects: Effects,
-        jobs: &mut JoinSet<Input>,
+        workers: &Workers<Input>,
         pending_request: &mut Option<(u64, Responder)>,
     ) {
         for envelope in effects.outbox.envelopes {
@@ -118,8 +119,9 @@ impl Driver {
                     }
                 }
                 Command::Run(job) => {
-                    let genesis = self.shared.genesis.clone();
-                    jobs.spawn_blocking(move || job.run(&genesis, &mut rand::rng()));
+                    let (genesis, priority) = (self.shared.genesis.clone(), job.get_priority());
+                    let run = Box::new(move || job.run(&genesis, &mut rand::rng()));
+                    workers.submit_job(Job { priority, run });
                 }
                 Command::Store(command) => drop(self.store.send(command)),
                 Command::SubmissionLog(command) => drop(self.submission_log.send(command)),

@@ -111,6 +111,7 @@ struct Node {
     addresses: Addresses,
     listen_address: SocketAddr,
     consensus_listen_address: SocketAddr,
+    worker_thread_count: usize,
     replica: Replica,
     store: Store,
     store_reader: StoreReader,
@@ -158,6 +159,7 @@ impl Node {
             listen_address: config.listen_address,
             consensus_listen_address: (config.consensus_listen_address)
                 .context("role settlement requires consensus_listen_address")?,
+            worker_thread_count: config.worker_thread_count,
             replica: recovery.finish(),
             store,
             store_reader,
@@ -208,6 +210,7 @@ impl Node {
             replica: self.replica,
             shared: shared.clone(),
             wall_clock,
+            worker_thread_count: self.worker_thread_count,
             store: threads.spawn_writer("store", store_writer::create_handler(self.store, reads.clone()))?,
             block_log: threads.spawn_writer("block-log", self.block_log.create_handler(vote_registry))?,
             submission_log: threads.spawn_writer("submission-log", self.submission_log.create_handler())?,

@@ -6,6 +6,7 @@ use rand::CryptoRng;
 use vireo_crypto::Digest;
 use vireo_ledger::{VerifiedSubmission, derive_submission, verify_submissions};
 use vireo_protocol::{CertifiedBlock, CertifiedHeader, Genesis, Header, Submission, wire::Outbox};
+use vireo_runtime::Priority;
 
 use crate::{Block, Candidate, NodeIndex, ReplicaMessage, Round, Source, SubmissionRecord};
 
@@ -70,6 +71,14 @@ pub enum Job {
 }
 
 impl Job {
+    /// Disputes have deadlines, and a block's submissions hold up its receipts.
+    pub fn get_priority(&self) -> Priority {
+        match self {
+            Self::VerifyRound(round) if !round.is_dispute && !round.is_required => Priority::Normal,
+            Self::VerifyRound(_) | Self::VerifyBlocks { .. } => Priority::Urgent,
+        }
+    }
+
     pub fn run(self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Input {
         match self {
             Self::VerifyRound(round) => verify_round(genesis, round, rng),
