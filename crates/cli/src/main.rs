@@ -1,5 +1,6 @@
 //! The `vireo` executable.
 
+mod demo;
 mod network;
 mod node;
 mod replay;
@@ -31,6 +32,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a network, and show six trades beside what a settlement node stored of them
+    Demo,
     /// Start, inspect or stop a network on this machine
     #[command(subcommand)]
     Network(network::NetworkCommand),
@@ -41,6 +44,9 @@ enum Command {
     Workload(workload::WorkloadCommand),
     /// Run one node until SIGTERM
     Node(node::NodeArguments),
+    /// Run one node with injected faults until SIGTERM
+    #[command(hide = true)]
+    FaultyNode(node::FaultyNodeArguments),
     /// Take part in an instruction quorum's key generation, and print the group key
     #[command(hide = true)]
     GenerateKeyShare(node::KeyGenerationArguments),
@@ -48,10 +54,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Arguments::parse().command {
+        Command::Demo => demo::run_demo(),
         Command::Network(command) => network::run_command(command),
         Command::Replay(arguments) => replay::run_replay(arguments).map(|()| ExitCode::SUCCESS),
         Command::Workload(command) => workload::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Node(arguments) => node::run_node(&arguments).map(|()| ExitCode::SUCCESS),
+        Command::FaultyNode(arguments) => node::run_faulty_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::GenerateKeyShare(arguments) => {
             node::generate_key_share(&arguments).map(|()| ExitCode::SUCCESS)
         }

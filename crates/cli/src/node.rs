@@ -5,9 +5,9 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_gateway::front_end::{FrontEnd, Protocol};
-use vireo_harness::network::exit_with_parent;
+use vireo_harness::{faults::NodeFaults, network::exit_with_parent};
 use vireo_instruction::{KeyGenerationConfig, run_key_generation};
-use vireo_runtime::{NodeConfig, Role, SystemClock, initialize_node_process};
+use vireo_runtime::{NodeConfig, Role, SystemClock, WallClock, initialize_node_process};
 
 const KEY_GENERATION_TIMEOUT: Duration = Duration::from_secs(100);
 
@@ -19,6 +19,15 @@ pub struct NodeArguments {
     /// Exit when the parent process, which has this id, dies
     #[arg(long, hide = true)]
     parent_id: Option<i32>,
+}
+
+#[derive(clap::Args)]
+pub struct FaultyNodeArguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// The file that describes the node's faults
+    #[arg(long, value_name = "FILE")]
+    faults: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -39,14 +48,21 @@ impl NodeArguments {
 }
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
-    let config = arguments.initialize_process()?;
+    run_role(&arguments.initialize_process()?, Arc::new(SystemClock))
+}
+
+pub fn run_faulty_node(arguments: &FaultyNodeArguments) -> Result<()> {
+    NodeFaults::run_node(&arguments.faults, arguments.node.initialize_process()?, run_role)
+}
+
+fn run_role(config: &NodeConfig, clock: Arc<dyn WallClock>) -> Result<()> {
     match config.role {
-        Role::Settlement => vireo_settlement::run_settlement_node(&config, Arc::new(SystemClock)),
-        Role::Decision => vireo_decision::run_decision_node(&config),
-        Role::Gateway => vireo_gateway::run_gateway_node(&config, serve_front_end),
-        Role::Instruction => vireo_instruction::run_instruction_node(&config),
-        Role::Issuer => vireo_issuer::run_issuer_node(&config),
-        Role::Challenger => vireo_harness::run_challenger_node(&config),
+        Role::Settlement => vireo_settlement::run_settlement_node(config, clock),
+        Role::Decision => vireo_decision::run_decision_node(config),
+        Role::Gateway => vireo_gateway::run_gateway_node(config, serve_front_end),
+        Role::Instruction => vireo_instruction::run_instruction_node(config),
+        Role::Issuer => vireo_issuer::run_issuer_node(config),
+        Role::Challenger => vireo_harness::run_challenger_node(config),
     }
 }
 

@@ -243,8 +243,8 @@ fn refuse_a_malformed_workload_before_creating_anything() {
         (
             "scenario.toml",
             "4000",
-            "4000\n[[false_claims]]\nat_ms = 0\nvenue = 1\ncount = 1",
-            "does not support",
+            "4000\n[[faults]]\nat_ms = 0\nduration_ms = 1\naction = 'kill'\ncommittee = 'gateway'\nnodes = [3]",
+            "nodes must be below the gateway count 3, got 3",
         ),
     ] {
         let directory = TestDirectory::with_workload();

@@ -20,8 +20,9 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_gateway::api::{ApiError, Balances, BondReport, NewOrder, OrderStatus, QuoteState, TradeStatus};
 use vireo_market::{Asset, MemberId};
 use vireo_protocol::{CertifiedHeader, Genesis, Nullifier, ProvedRecord};
+use vireo_workload::{ChallengeFlood, FaultAction};
 
-use crate::background_file::BackgroundFile;
+use crate::{background_file::BackgroundFile, corrupt::FalseClaim};
 
 pub const HISTORY_FILE_NAME: &str = "history.jsonl";
 pub const HISTORY_VERSION: u32 = 1;
@@ -109,6 +110,25 @@ pub enum HistoryRecord {
     /// The gateway's event stream lost events.
     StreamReset {
         gateway: String,
+    },
+    /// The scenario's fault with the zero-based `fault_index` is now in force on `nodes`.
+    FaultStarted {
+        fault_index: usize,
+        action: FaultAction,
+        nodes: Vec<String>,
+        offset_ms: Option<i64>,
+    },
+    /// The fault was in force until now, and is undone next.
+    FaultEnded {
+        fault_index: usize,
+    },
+    /// A challenger has started `flood`.
+    FloodStarted {
+        flood: ChallengeFlood,
+    },
+    /// The forger's own report of a claim that the ledger accepted. These entries follow the last order.
+    FalseClaim {
+        claim: FalseClaim,
     },
     /// The last entry of a complete run.
     End,

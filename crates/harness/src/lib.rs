@@ -2,6 +2,9 @@
 
 mod background_file;
 pub mod challenger;
+pub mod corrupt;
+pub mod demo;
+pub mod faults;
 pub mod history;
 pub mod network;
 pub mod replay;

@@ -53,12 +53,15 @@ pub struct Fault {
     pub action: FaultAction,
     #[serde(deserialize_with = "deserialize_keyword")]
     pub committee: Committee,
-    /// `None` for the settlement committee, and for a fault in every venue.
+    /// Only for the decision and instruction committees, where `None` means every venue.
     pub venue: Option<VenueId>,
-    /// Indexes inside the committee. Never empty; an index may repeat.
+    /// Indexes inside the committee. An index may repeat. Empty exactly for [`Committee::All`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub nodes: Vec<usize>,
     /// Present exactly if `action` is [`FaultAction::ClockSkew`].
     pub offset_ms: Option<i64>,
+    /// Only for [`FaultAction::Partition`]: the nodes of simultaneous partitions with one `side` reach each other.
+    pub side: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +87,10 @@ pub enum Committee {
     Settlement,
     Decision,
     Instruction,
+    /// The dealers' gateways, followed by the clients'.
+    Gateway,
+    /// Every process of the network.
+    All,
 }
 
 /// A period in which attackers challenge honest claims.
@@ -98,6 +105,23 @@ pub struct ChallengeFlood {
     /// The rate of extra challenges that are duplicate, unfunded, late or badly signed.
     #[serde(default)]
     pub invalid_per_second: u64,
+    #[serde(default)]
+    pub timing: ChallengeTiming,
+}
+
+/// When a flood challenges a claim: `"immediate"`, `"all_at_once"`, `{ interval_ms = N }` or `{ age_ms = N }`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChallengeTiming {
+    /// As soon as the claim appears.
+    #[default]
+    Immediate,
+    /// In one burst, which covers the claims that are pending at `at_ms`.
+    AllAtOnce,
+    /// In a burst at `at_ms` and then at this interval.
+    IntervalMs(u64),
+    /// When the claim has this age on ledger time.
+    AgeMs(u64),
 }
 
 /// Three corrupt signers of `venue` race `count` claims for losing quotes ahead of the honest claims.
@@ -162,6 +186,9 @@ impl Scenario {
         check_entries("challenge_floods", &self.challenge_floods, |flood| {
             check_range("at_ms", flood.at_ms, 0..=MAX_TIME_MS)?;
             check_range("duration_ms", flood.duration_ms, 0..=MAX_TIME_MS)?;
+            if let ChallengeTiming::IntervalMs(time_ms) | ChallengeTiming::AgeMs(time_ms) = flood.timing {
+                check_range("timing", time_ms, 0..=MAX_TIME_MS)?;
+            }
             check_range("fraction", flood.fraction, 0.0..=1.0)?;
             check_range("invalid_per_second", flood.invalid_per_second, 0..=MAX_INVALID_CHALLENGES_PER_SECOND)
         })?;
@@ -177,9 +204,9 @@ impl Fault {
     fn validate(&self, venue_count: usize) -> Result<(), InvalidKey> {
         check_range("at_ms", self.at_ms, 0..=MAX_TIME_MS)?;
         check_range("duration_ms", self.duration_ms, 0..=MAX_TIME_MS)?;
-        let is_settlement = self.committee == Committee::Settlement;
+        let is_in_venue = matches!(self.committee, Committee::Decision | Committee::Instruction);
         match self.venue {
-            Some(_) if is_settlement => {
+            Some(_) if !is_in_venue => {
                 return Err(InvalidKey::new(
                     "venue",
                     "applies only to the decision and instruction committees",
@@ -188,10 +215,20 @@ impl Fault {
             Some(venue) => check_venue(venue, venue_count)?,
             None => {}
         }
-        if self.nodes.is_empty() {
-            return Err(InvalidKey::new("nodes", "must name at least one node"));
+        match (self.committee == Committee::All, self.nodes.is_empty()) {
+            (true, false) => return Err(InvalidKey::new("nodes", "does not apply to committee all")),
+            (false, true) => return Err(InvalidKey::new("nodes", "must name at least one node")),
+            _ => {}
         }
-        let node_count = if is_settlement { SETTLEMENT_NODE_COUNT } else { VENUE_COMMITTEE_SIZE };
+        if self.side.is_some() && self.action != FaultAction::Partition {
+            return Err(InvalidKey::new("side", "applies only to partition"));
+        }
+        let node_count = match self.committee {
+            Committee::Settlement => SETTLEMENT_NODE_COUNT,
+            Committee::Decision | Committee::Instruction => VENUE_COMMITTEE_SIZE,
+            // Only the network knows its gateway count.
+            Committee::Gateway | Committee::All => usize::MAX,
+        };
         self.nodes.iter().try_for_each(|&index| check_range("nodes", index, 0..=node_count - 1))?;
         match (self.action, self.offset_ms) {
             (FaultAction::ClockSkew, Some(offset_ms)) => {

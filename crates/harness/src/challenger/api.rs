@@ -11,7 +11,7 @@ use vireo_protocol::{
     wire::{Channel, Envelope, Message},
 };
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
-use vireo_workload::ChallengeFlood;
+use vireo_workload::{ChallengeFlood, ChallengeTiming};
 
 pub const MAX_ACTIVE_FLOODS: usize = 16;
 pub const MAX_FLOOD_DURATION_MS: u64 = 86_400_000;
@@ -49,7 +49,12 @@ impl From<&ChallengeFlood> for Flood {
         Self {
             duration_ms: flood.duration_ms,
             fraction: flood.fraction,
-            timing: FloodTiming::Immediate,
+            timing: match flood.timing {
+                ChallengeTiming::Immediate => FloodTiming::Immediate,
+                ChallengeTiming::AllAtOnce => FloodTiming::Bursts { interval_ms: MAX_FLOOD_DURATION_MS },
+                ChallengeTiming::IntervalMs(interval_ms) => FloodTiming::Bursts { interval_ms },
+                ChallengeTiming::AgeMs(age_ms) => FloodTiming::AtAge { age_ms },
+            },
             invalid_per_second: flood.invalid_per_second,
             invalid_batch_size: DEFAULT_INVALID_BATCH_SIZE,
         }

@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use vireo_crypto::PublicKey;
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_gateway::api::Token;
 use vireo_market::{MemberId, MemberRole};
-use vireo_runtime::{Role, read_json};
+use vireo_runtime::{Role, read_json, read_key_file};
 use vireo_transport::AddressBook;
 
 use super::{Layout, Profile};
@@ -62,6 +62,14 @@ pub struct MemberEndpoint {
     pub gateway: String,
     /// The key that acts for this member alone.
     pub api_key_file: PathBuf,
+}
+
+impl NodeEndpoint {
+    pub fn read_operator_key(&self) -> Result<SigningKey> {
+        let path =
+            self.operator_key_file.as_ref().with_context(|| format!("{} has no operator key", self.name))?;
+        Ok(SigningKey::from_secret(&read_key_file(path)?))
+    }
 }
 
 impl Endpoints {

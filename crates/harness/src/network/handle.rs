@@ -1,6 +1,7 @@
 //! Starts, controls, measures and stops the processes of a network.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     process::Stdio,
     sync::Arc,
@@ -12,15 +13,15 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use vireo_market::Market;
 use vireo_protocol::Genesis;
-use vireo_runtime::{Role, Status, lock_directory, raise_open_file_limit, read_json};
+use vireo_runtime::{Addresses, Role, Status, lock_directory, raise_open_file_limit, read_json};
 
 use super::{
     Endpoints, Layout, NetworkSpec, NodeEndpoint,
     create::remove_incomplete_marker,
-    layout::{GENESIS_FILE, MARKET_FILE},
+    layout::{ADDRESSES_FILE, GENESIS_FILE, MARKET_FILE},
     ports::PortBlock,
     probe::StatusProbe,
-    process::{Process, create_command, create_exit_error},
+    process::{FAULTY_NODE_SUBCOMMAND, NODE_SUBCOMMAND, Process, create_command, create_exit_error},
 };
 
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
@@ -28,6 +29,8 @@ const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node that is still running this long after SIGTERM gets SIGKILL.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
+const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_NAMES_IN_ERROR: usize = 8;
 
 /// What a node has used, over all of its processes that a [`Network`] has seen.
@@ -86,18 +89,29 @@ pub struct Network {
     nodes: Vec<Mutex<NodeState>>,
     /// `None` if processes that were already running hold the reservation.
     ports: Option<PortBlock>,
+    /// By node name, for the nodes that start with injected faults.
+    faults_files: BTreeMap<String, PathBuf>,
 }
 
 impl Network {
     /// Starts every node of the network in `directory` that is not running, and waits until all are ready.
     /// The started processes die with the returned value, and with this process.
     pub async fn start(directory: &Path, executable: &Path) -> Result<Self> {
-        Self::launch(directory, executable, true).await
+        Ok(Self::start_with(directory, executable, |_| Ok(())).await?.0)
+    }
+
+    /// Like [`Network::start`], and calls `prepare` once the addresses are final, before any node starts.
+    pub async fn start_with<T>(
+        directory: &Path,
+        executable: &Path,
+        prepare: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(Self, T)> {
+        Self::launch(directory, executable, true, prepare).await
     }
 
     /// Like [`Network::start`], but once all nodes are ready they keep running until they are stopped.
     pub async fn start_detached(directory: &Path, executable: &Path) -> Result<Self> {
-        let network = Self::launch(directory, executable, false).await?;
+        let (network, ()) = Self::launch(directory, executable, false, |_| Ok(())).await?;
         network.nodes.iter().for_each(|node| node.lock().process.iter_mut().for_each(Process::detach));
         Ok(network)
     }
@@ -118,10 +132,16 @@ impl Network {
             is_owner: false,
             nodes,
             ports: None,
+            faults_files: BTreeMap::new(),
         })
     }
 
-    async fn launch(directory: &Path, executable: &Path, is_owner: bool) -> Result<Self> {
+    async fn launch<T>(
+        directory: &Path,
+        executable: &Path,
+        is_owner: bool,
+        prepare: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(Self, T)> {
         ensure!(Layout::has_network(directory), "{} holds no network", directory.display());
         let _lock = lock_directory(directory)?;
         let mut network = Self { executable: executable.to_owned(), is_owner, ..Self::attach(directory)? };
@@ -130,6 +150,7 @@ impl Network {
             network.ports = Some(PortBlock::reserve_for_network(&network.layout)?);
             network.endpoints = Endpoints::load(directory)?;
         }
+        let prepared = prepare(&mut network)?;
         for (node, state) in std::iter::zip(&network.endpoints.nodes, &network.nodes) {
             let mut state = state.lock();
             match state.get_running_process() {
@@ -138,13 +159,23 @@ impl Network {
             }
         }
         network.wait_until_ready().await?;
-        Ok(network)
+        Ok((network, prepared))
     }
 
     fn spawn_node(&self, name: &str) -> Result<Process> {
-        let mut command = create_command(&self.executable, "node", &self.layout, name, self.is_owner)?;
+        let faults_file = self.faults_files.get(name);
+        let subcommand = if faults_file.is_some() { FAULTY_NODE_SUBCOMMAND } else { NODE_SUBCOMMAND };
+        let mut command = create_command(&self.executable, subcommand, &self.layout, name, self.is_owner)?;
+        if let Some(path) = faults_file {
+            command.arg("--faults").arg(path);
+        }
         command.stdin(self.ports.as_ref().map_or(Ok(Stdio::null()), PortBlock::share_reservation)?);
         Process::spawn(command)
+    }
+
+    /// Makes every later start of node `name` apply the [`crate::faults::NodeFaults`] in `path`.
+    pub(crate) fn set_faults_file(&mut self, name: &str, path: PathBuf) {
+        self.faults_files.insert(name.to_owned(), path);
     }
 
     pub fn get_layout(&self) -> &Layout {
@@ -157,6 +188,10 @@ impl Network {
 
     pub fn load_genesis(&self) -> Result<Arc<Genesis>> {
         Ok(Arc::new(read_json(self.layout.resolve_path(GENESIS_FILE))?))
+    }
+
+    pub fn load_addresses(&self) -> Result<Addresses> {
+        Ok(read_json(self.layout.resolve_path(ADDRESSES_FILE))?)
     }
 
     pub fn load_market(&self) -> Result<Arc<Market>> {
@@ -221,6 +256,17 @@ impl Network {
         self.signal_node(name, Signal::STOP)
     }
 
+    /// Blocks until SIGSTOP has taken effect, after which the node's files do not change.
+    pub fn wait_until_paused(&self, name: &str) -> Result<()> {
+        let state = self.nodes[self.endpoints.get_node_index(name)?].lock();
+        let deadline = Instant::now() + PAUSE_TIMEOUT;
+        while !state.get_running_process().with_context(|| format!("{name} is not running"))?.is_paused()? {
+            ensure!(Instant::now() < deadline, "{name} has not paused in {PAUSE_TIMEOUT:?}");
+            std::thread::sleep(PAUSE_POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
     /// Sends SIGCONT.
     pub fn resume_node(&self, name: &str) -> Result<()> {
         self.signal_node(name, Signal::CONT)
@@ -234,6 +280,24 @@ impl Network {
     /// Sends SIGKILL and waits for the exit, after which the node's data directory may be changed.
     pub fn kill_node(&self, name: &str) -> Result<()> {
         self.nodes[self.endpoints.get_node_index(name)?].lock().end_process()
+    }
+
+    /// Like [`Self::kill_node`], but signals every node before it waits for any. Fails if one has crashed earlier.
+    pub fn kill_nodes(&self, names: &BTreeSet<String>) -> Result<()> {
+        let mut states = Vec::new();
+        for (node, state) in std::iter::zip(&self.endpoints.nodes, &self.nodes) {
+            if names.contains(&node.name) {
+                let mut state = state.lock();
+                if let Some(process) = state.process.as_ref().filter(|process| process.has_exited()) {
+                    return Err(create_exit_error(&self.layout, &node.name, process));
+                }
+                state.update_usage();
+                states.push(state);
+            }
+        }
+        let mut processes = states.iter().filter_map(|state| state.process.as_ref());
+        processes.try_for_each(|process| process.send_signal(Signal::KILL))?;
+        states.iter_mut().try_for_each(|state| state.end_process())
     }
 
     /// Starts the node on its data directory, after killing it if it is running. Does not wait until it is ready.

@@ -25,4 +25,5 @@ pub use handle::{Network, NodeUsage};
 pub use layout::Layout;
 pub use process::exit_with_parent;
 pub(crate) use process::{read_cpu_time, read_peak_memory_bytes};
+pub(crate) use spec::NodeId;
 pub use spec::{NetworkSpec, Profile};

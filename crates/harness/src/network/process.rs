@@ -31,6 +31,9 @@ use rustix::{
 
 use super::Layout;
 
+/// The subcommand of a production node, and the hidden one of a node with injected faults.
+pub(super) const NODE_SUBCOMMAND: &str = "node";
+pub(super) const FAULTY_NODE_SUBCOMMAND: &str = "faulty-node";
 const LOG_TAIL_BYTES: u64 = 2_000;
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -115,7 +118,7 @@ impl Process {
     pub(super) fn find_nodes(layout: &Layout) -> Result<HashMap<PathBuf, Self>> {
         let open_node = |proc_entry: procfs::process::Process| match &proc_entry.cmdline().ok()?[..] {
             [_, subcommand, option, config_file, ..]
-                if subcommand == "node"
+                if [NODE_SUBCOMMAND, FAULTY_NODE_SUBCOMMAND].contains(&subcommand.as_str())
                     && option == "--config"
                     && Path::new(config_file).starts_with(layout.get_directory()) =>
             {
@@ -154,6 +157,11 @@ impl Process {
             poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], timeout.as_ref())
         };
         retry_on_intr(poll_pidfd) == Ok(1)
+    }
+
+    /// Returns whether every thread has stopped, so that no system call is in progress.
+    pub(super) fn is_paused(&self) -> Result<bool> {
+        Ok(self.proc_entry.tasks()?.flatten().all(|task| task.stat().is_ok_and(|stat| stat.state == 'T')))
     }
 
     /// Sends SIGKILL and waits for the exit.

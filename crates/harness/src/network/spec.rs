@@ -57,7 +57,7 @@ impl Profile {
         }
     }
 
-    pub(super) fn list_nodes(self) -> Vec<NodeId> {
+    pub(crate) fn list_nodes(self) -> Vec<NodeId> {
         let mut nodes: Vec<_> = (0..SETTLEMENT_NODE_COUNT).map(NodeId::Settlement).collect();
         for venue in 0..self.get_venue_count() {
             nodes.extend((0..VENUE_COMMITTEE_SIZE).map(|index| NodeId::Decision(venue, index)));
@@ -74,7 +74,7 @@ impl Profile {
 
 /// A node's position in its profile. It displays as the node's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum NodeId {
+pub(crate) enum NodeId {
     Settlement(usize),
     /// The venue, and the index in its committee.
     Decision(usize, usize),

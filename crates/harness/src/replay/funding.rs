@@ -8,10 +8,7 @@ use vireo_issuer::IssuerClient;
 use vireo_market::Asset;
 use vireo_wallet::split_deposit;
 
-use super::{
-    Progress,
-    session::{Session, read_operator_key},
-};
+use super::{Progress, session::Session};
 use crate::history::HistoryRecord;
 
 /// Small enough that a large member's deposits are proved and verified in parallel.
@@ -29,7 +26,7 @@ impl Session<'_> {
             notes_by_member.entry(holding.member_index).or_default().extend(notes);
         }
         let node = self.network.get_endpoints().get_issuer();
-        let issuer = IssuerClient::connect(read_operator_key(node)?, node.key, node.address.clone()).await?;
+        let issuer = IssuerClient::connect(node.read_operator_key()?, node.key, node.address.clone()).await?;
         let deposits = notes_by_member.iter().flat_map(|(&member_index, notes)| {
             let issuer = &issuer;
             (notes.chunks(MAX_NOTES_PER_DEPOSIT).enumerate())

@@ -14,15 +14,23 @@ mod summary;
 mod trades_file;
 mod trading;
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::Context;
 pub use plan::{InvalidReplay, NetworkChoice, ReplayOptions, ReplayPlan};
+pub(crate) use session::ReplayClock;
 pub use statistics::Percentiles;
 pub use summary::Summary;
+pub(crate) use trading::create_new_order;
 
 use self::{session::Session, summary::Usage, trading::Trader};
-use crate::network::{Network, NetworkSpec, create_network};
+use crate::{
+    faults::FaultInjector,
+    network::{Network, NetworkSpec, create_network},
+};
 
 pub const TRADES_FILE_NAME: &str = "trades.csv";
 pub const BALANCES_FILE_NAME: &str = "balances.csv";
@@ -49,17 +57,25 @@ impl ReplayPlan {
         let output_directory = &self.options.output_directory;
         std::fs::create_dir_all(output_directory)
             .with_context(|| format!("cannot create {}", output_directory.display()))?;
+        let prepare_faults = |network: &mut Network| FaultInjector::prepare(&self.workload.scenario, network);
         match self.options.network {
             NetworkChoice::Running(ref directory) => {
-                self.run_on(&Network::attach(directory)?, report_progress).await
+                let mut network = Network::attach(directory)?;
+                let injector = prepare_faults(&mut network)?;
+                self.run_on(&Arc::new(network), &injector, report_progress).await
             }
             NetworkChoice::New { profile, proof_scheme } => {
                 report_progress(Progress::StartingNetwork);
                 let mut spec = NetworkSpec::from_workload(profile, &self.workload);
                 spec.parameters.proof_scheme = proof_scheme;
                 create_network(output_directory, &spec, executable).await?;
-                let network = Network::start(output_directory, executable).await?;
-                let result = match (self.run_on(&network, report_progress).await, network.check_processes()) {
+                let (network, injector) =
+                    Network::start_with(output_directory, executable, prepare_faults).await?;
+                let network = Arc::new(network);
+                let result = match (
+                    self.run_on(&network, &injector, report_progress).await,
+                    network.check_processes(),
+                ) {
                     (Err(error), Err(exit)) => Err(error.context(exit)),
                     (Ok(summary), Err(exit)) => {
                         tracing::warn!("{exit}");
@@ -73,18 +89,24 @@ impl ReplayPlan {
         }
     }
 
-    async fn run_on(&self, network: &Network, report_progress: &dyn Fn(Progress)) -> anyhow::Result<Summary> {
+    async fn run_on(
+        &self,
+        network: &Arc<Network>,
+        injector: &FaultInjector<'_>,
+        report_progress: &dyn Fn(Progress),
+    ) -> anyhow::Result<Summary> {
         let (session, event_streams) = Session::connect(self, network, report_progress).await?;
         let funded_height = session.deposit_holdings().await?;
         // A gateway answers once it has every deposit, so this read also waits until the wallets can trade.
         session.read_balances(funded_height).await?;
         let bond_total_start = session.read_bond_total(funded_height).await?;
+        injector.save_snapshots(network).await?;
         let start_usage = Usage::measure(network);
 
-        // This is replay time zero. A scenario's faults, floods and false claims belong here, as futures joined
-        // with the trader's and timed by `clock`. `ReplayPlan::load` refuses a scenario that has any.
         let clock = session.start_clock()?;
-        let (statistics, traded_height) = Trader::new(&session, clock)?.run(event_streams).await?;
+        let trading = Trader::new(&session, clock)?.run(event_streams);
+        let ((statistics, traded_height), injected) =
+            injector.run_with(network, &session.history, clock, trading).await?;
 
         let usage = Usage::measure(network).subtract_cpu_time(&start_usage);
         report_progress(Progress::ReadingBalances);
@@ -93,7 +115,8 @@ impl ReplayPlan {
         let bond_totals = (bond_total_start, session.read_bond_total(final_height).await?);
         session.history.finish().context("cannot write the history")?;
         let process_count = network.get_endpoints().nodes.len();
-        let summary = Summary::new(statistics, &usage, process_count, bond_totals, unreadable_note_count);
+        let summary =
+            Summary::new(statistics, &usage, process_count, bond_totals, unreadable_note_count, injected);
         vireo_runtime::write_json(self.get_output_path(SUMMARY_FILE_NAME), &summary)?;
         Ok(summary)
     }

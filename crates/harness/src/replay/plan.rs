@@ -6,10 +6,11 @@ use std::{
 };
 
 use vireo_crypto::ProofScheme;
-use vireo_workload::{InputError, Scenario, Workload};
+use vireo_workload::{InputError, Workload};
 
 use super::{BALANCES_FILE_NAME, SUMMARY_FILE_NAME, TRADES_FILE_NAME};
 use crate::{
+    faults::{check_gateway_indexes, list_new_network_features},
     history::HISTORY_FILE_NAME,
     network::{Layout, Network, NetworkSpec, Profile},
 };
@@ -20,7 +21,7 @@ const SPEED_RANGE: RangeInclusive<f64> = 0.001..=1_000_000.0;
 pub struct ReplayOptions {
     pub output_directory: PathBuf,
     pub network: NetworkChoice,
-    /// Divides the times of orders, but no window, timeout or quote delay.
+    /// Divides the times of orders, faults and floods, but no window, timeout or quote delay.
     pub speed: f64,
 }
 
@@ -39,8 +40,10 @@ pub enum InvalidReplay {
     Workload(#[from] InputError),
     #[error("speed must be from {min} to {max}, got {0}", min = SPEED_RANGE.start(), max = SPEED_RANGE.end())]
     Speed(f64),
-    #[error("scenario.toml has [[{0}]], which replay does not support")]
-    UnsupportedScenario(&'static str),
+    #[error("scenario.toml has {0}, for which the replay must start the nodes itself; omit --network")]
+    ScenarioNeedsNewNetwork(&'static str),
+    #[error("scenario.toml, {0}")]
+    Scenario(String),
     #[error("the output directory {} is not a directory", .0.display())]
     OutputNotDirectory(PathBuf),
     #[error("{} exists already; remove the earlier run or choose another output directory", .0.display())]
@@ -63,9 +66,9 @@ impl ReplayPlan {
         if !SPEED_RANGE.contains(&options.speed) {
             return Err(InvalidReplay::Speed(options.speed));
         }
-        let workload = match &options.network {
+        let (workload, profile) = match &options.network {
             NetworkChoice::New { profile, .. } => {
-                Workload::load_for_venues(workload_directory, profile.get_venue_count())?
+                (Workload::load_for_venues(workload_directory, profile.get_venue_count())?, *profile)
             }
             NetworkChoice::Running(directory) => {
                 let network = Network::attach(directory).map_err(InvalidReplay::Network)?;
@@ -74,28 +77,19 @@ impl ReplayPlan {
                 network
                     .check_spec(&NetworkSpec::from_workload(profile, &workload))
                     .map_err(InvalidReplay::Network)?;
-                workload
+                if let Some(feature) = list_new_network_features(&workload.scenario).next() {
+                    return Err(InvalidReplay::ScenarioNeedsNewNetwork(feature));
+                }
+                (workload, profile)
             }
         };
-        check_scenario_supported(&workload.scenario)?;
+        check_gateway_indexes(&workload.scenario.faults, profile).map_err(InvalidReplay::Scenario)?;
         check_output_unused(&options)?;
         Ok(Self { workload, options })
     }
 
     pub fn get_workload(&self) -> &Workload {
         &self.workload
-    }
-}
-
-fn check_scenario_supported(scenario: &Scenario) -> Result<(), InvalidReplay> {
-    let entry_counts = [
-        ("faults", scenario.faults.len()),
-        ("challenge_floods", scenario.challenge_floods.len()),
-        ("false_claims", scenario.false_claims.len()),
-    ];
-    match entry_counts.into_iter().find(|(_, count)| *count > 0) {
-        Some((name, _)) => Err(InvalidReplay::UnsupportedScenario(name)),
-        None => Ok(()),
     }
 }
 

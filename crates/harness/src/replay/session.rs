@@ -3,17 +3,15 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use vireo_crypto::SigningKey;
 use vireo_gateway::api::{ApiError, ClientConfig, ErrorCode, EventStream, GatewayClient};
 use vireo_market::{Market, MemberId, MemberRole};
 use vireo_protocol::Genesis;
-use vireo_runtime::read_key_file;
 use vireo_workload::Workload;
 
 use super::{Progress, ReplayPlan};
 use crate::{
     history::{HISTORY_FILE_NAME, HISTORY_VERSION, HistoryRecord, HistoryWriter},
-    network::{Network, NodeEndpoint},
+    network::Network,
 };
 
 /// Each retry of a call waits twice as long as the last, up to this power of two times the gateway's hint.
@@ -54,7 +52,7 @@ impl<'a> Session<'a> {
             let mut hosted_members =
                 listed_members.iter().filter(|member| member.gateway == node.key).peekable();
             if hosted_members.peek().is_some() {
-                let config = ClientConfig::new(read_operator_key(node)?, node.key, node.address.clone());
+                let config = ClientConfig::new(node.read_operator_key()?, node.key, node.address.clone());
                 let client = GatewayClient::start(config).await?;
                 // A dealer's receipts are those of its clients, so one copy is enough.
                 let with_receipts = hosted_members.any(|member| member.role == MemberRole::Client);
@@ -111,7 +109,7 @@ impl<'a> Session<'a> {
 
 /// Converts between the workload's times, replay times and the history's clock.
 #[derive(Clone, Copy)]
-pub(super) struct ReplayClock {
+pub(crate) struct ReplayClock {
     zero_us: u64,
     speed: f64,
 }
@@ -122,16 +120,15 @@ impl ReplayClock {
         self.zero_us + (workload_time_ms as f64 * 1000.0 / self.speed).ceil() as u64
     }
 
+    /// Returns how long a workload's `duration_ms` lasts.
+    pub fn scale_duration_ms(self, duration_ms: u64) -> u64 {
+        (duration_ms as f64 / self.speed).ceil() as u64
+    }
+
     /// Returns the milliseconds from replay time zero to `time_us` on the history's clock.
     pub fn compute_replay_ms(self, time_us: u64) -> f64 {
         time_us.saturating_sub(self.zero_us) as f64 / 1000.0
     }
-}
-
-pub(super) fn read_operator_key(node: &NodeEndpoint) -> anyhow::Result<SigningKey> {
-    let path =
-        node.operator_key_file.as_ref().with_context(|| format!("{} has no operator key", node.name))?;
-    Ok(SigningKey::from_secret(&read_key_file(path)?))
 }
 
 /// Returns how long to wait before repeating a call that has been repeated `retry_count` times, or `None` if

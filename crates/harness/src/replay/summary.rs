@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use super::statistics::{Percentiles, Statistics};
-use crate::network::{Network, NodeUsage, read_cpu_time, read_peak_memory_bytes};
+use crate::{
+    faults::FaultReport,
+    network::{Network, NodeUsage, read_cpu_time, read_peak_memory_bytes},
+};
 
 /// The role under which the replay reports its own process.
 const REPLAY_ROLE: &str = "replay";
@@ -50,6 +53,8 @@ pub struct Summary {
     pub forfeited_claim_count: u64,
     /// The notes that `balances.csv` omits, because their memos do not open them.
     pub unreadable_note_count: u64,
+    #[serde(flatten)]
+    pub injected: FaultReport,
 }
 
 /// The CPU time and peak memory of the network's processes and of the replay itself.
@@ -97,6 +102,7 @@ impl Summary {
         process_count: usize,
         (bond_total_start, bond_total_end): (u64, u64),
         unreadable_note_count: u64,
+        injected: FaultReport,
     ) -> Self {
         let Statistics { order_count, settled_count, tradable_count, .. } = statistics;
         let first_due_ms = statistics.first_due_ms.unwrap_or(0.0);
@@ -135,6 +141,7 @@ impl Summary {
             challenge_count: statistics.challenge_count,
             forfeited_claim_count: statistics.forfeited_claim_count,
             unreadable_note_count,
+            injected,
         }
     }
 }
@@ -171,6 +178,7 @@ impl fmt::Display for Summary {
             ("Processes", self.process_count.to_string()),
         ];
         rows.iter().try_for_each(|(label, text)| writeln!(formatter, "{label:<11}{text}"))?;
+        write!(formatter, "{}", self.injected)?;
 
         for (title, durations) in [("Latency (ms)", &self.latency_ms), ("Stage (ms)", &self.stage_ms)] {
             writeln!(formatter, "\n{title:<22}{:>10}{:>10}{:>10}{:>10}", "p50", "p99", "p99.9", "max")?;

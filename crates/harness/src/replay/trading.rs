@@ -30,7 +30,7 @@ use super::{
 use crate::history::HistoryRecord;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
-/// The replay fails if no open order changes for this long beyond the windows and the quote timeout.
+/// The replay fails if no open order changes for this long beyond the faults, the windows and the quote timeout.
 const STALL_MARGIN_MS: u64 = 180_000;
 /// Later retries would arrive after a typical auction has closed.
 const MAX_QUOTE_RETRIES: u32 = 2;
@@ -125,7 +125,9 @@ impl<'a> Trader<'a> {
         let (final_count, order_count) = (sent_count - open_count, self.workload.orders.len());
         (self.session.report_progress)(Progress::Trading { sent_count, final_count, order_count });
         let scenario = &self.workload.scenario;
-        let timeout_ms = scenario.quote_timeout_ms
+        let fault_duration_ms = scenario.faults.iter().map(|fault| fault.duration_ms).sum();
+        let timeout_ms = self.clock.scale_duration_ms(fault_duration_ms)
+            + scenario.quote_timeout_ms
             + scenario.challenge_window_ms
             + scenario.response_window_ms
             + STALL_MARGIN_MS;
@@ -325,7 +327,7 @@ impl<'a> Trader<'a> {
 }
 
 /// The order's id is also its reference, by which a dealer's pricing engine finds its quote.
-fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
+pub(crate) fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
     let lines = order.lines.iter().map(|line| NewOrderLine {
         instrument: workload.get_instrument(line.instrument_index).id.clone(),
         side: line.side,

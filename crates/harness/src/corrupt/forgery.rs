@@ -1,0 +1,45 @@
+//! Builds a valid instruction batch for quotes that lost their auctions.
+
+use anyhow::Result;
+use vireo_crypto::{Relation, Secret};
+use vireo_instruction::{
+    KeyShare,
+    signing::{NonceGenerator, sign_with_key_shares},
+};
+use vireo_market::Auction;
+use vireo_protocol::{Backing, EncodedSubmission, Genesis, Instruction, Submission, VenueId};
+use vireo_prover::{BatchDraft, DerivedTrade, derive_trade};
+
+/// Returns the trade of the second-best quote, if the order allows a claim and that quote is within its limits.
+pub(super) fn derive_losing_trade(mut auction: Auction) -> Option<DerivedTrade> {
+    if !auction.order.get_authorization().is_claim_allowed {
+        return None;
+    }
+    let winner = auction.select_winner().ok()?.winner.quote.authorization.body.dealer;
+    auction.responses.retain(|response| *response.get_dealer() != winner);
+    derive_trade(&auction).ok()
+}
+
+pub(super) fn create_claim_draft(venue: VenueId, trades: Vec<DerivedTrade>) -> BatchDraft {
+    let mut relation = Relation::default();
+    let create_claim = |derived: DerivedTrade| {
+        derived.values.append_to(&mut relation);
+        let backing = Backing::Claim { evidence_weight: derived.decision.get_evidence_weight() };
+        Instruction { trade: derived.trade, backing }
+    };
+    let instructions = trades.into_iter().map(create_claim).collect();
+    BatchDraft { venue, instructions, certificates: Vec::new(), relation }
+}
+
+pub(super) fn prove_and_sign(
+    genesis: &Genesis,
+    draft: BatchDraft,
+    key_shares: &[KeyShare],
+) -> Result<EncodedSubmission> {
+    let mut rng = rand::rng();
+    let mut nonces = NonceGenerator::new(&Secret::generate(&mut rng));
+    let signature =
+        sign_with_key_shares(&Vec::from_iter(key_shares), &draft.compute_digest(genesis), &mut nonces)?;
+    let proof = draft.create_proof(genesis, &mut rng)?;
+    Ok(EncodedSubmission::new(&Submission::Instructions(draft.into_batch(proof, signature))))
+}

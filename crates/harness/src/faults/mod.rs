@@ -1,0 +1,26 @@
+//! Applies the faults, challenge floods and false claims of a scenario to real processes, without root.
+//!
+//! | fault | mechanism |
+//! | --- | --- |
+//! | pause, kill, wipe, rollback | signals, and changes to the data directory of a stopped node |
+//! | partition | TCP relays in this process, on the links that some partition cuts |
+//! | clock skew | a [`vireo_runtime::WallClock`] that adds an offset from a file |
+//! | false claims | [`crate::corrupt`] |
+//!
+//! The last three need a node to start differently. It then runs under a hidden subcommand that applies its
+//! [`NodeFaults`], so no production node has a switch for any of them.
+
+mod counter_file;
+mod injector;
+mod node;
+mod partition;
+mod relay;
+mod snapshot;
+mod state;
+mod targets;
+
+pub(crate) use counter_file::CounterFile;
+pub use injector::{AppliedFault, FaultReport};
+pub(crate) use injector::{FaultInjector, list_new_network_features};
+pub use node::NodeFaults;
+pub(crate) use targets::check_gateway_indexes;
