@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{Digest, Proof, Signature, hash};
+use vireo_crypto::{Commitment, Digest, Proof, Signature, hash};
 
 use crate::{DecisionCertificate, NetworkId, ProvedDecision, Trade, VenueId};
 
@@ -54,12 +54,20 @@ impl Instruction {
 pub struct InstructionBatch {
     pub venue: VenueId,
     pub instructions: Vec<Instruction>,
+    /// The result of [`list_change`]. A node that need not verify the batch executes it without curve arithmetic.
+    pub change: Vec<Commitment>,
     /// Exactly the certificates that the proven instructions need.
     pub certificates: Vec<DecisionCertificate>,
     /// The quorum's FROST signature over [`compute_batch_digest`].
     pub signature: Signature,
     /// For each instruction in order: its [`crate::TradeValues`], then its ranking if it is proven.
     pub proof: Proof,
+}
+
+/// Returns the change commitments of each instruction in order, omitting those of a malformed trade.
+pub fn list_change(instructions: &[Instruction]) -> Vec<Commitment> {
+    let values = instructions.iter().filter_map(|instruction| instruction.trade.decompress_values().ok());
+    values.flat_map(|values| values.list_change().map(|point| point.compress()).collect::<Vec<_>>()).collect()
 }
 
 /// Returns the digest that the quorum signs. It omits the proof, so that signing and proving overlap.

@@ -87,6 +87,11 @@ pub fn compute_margin<T: Committed>(side: Side, value: T, bound: T) -> T {
 }
 
 impl<T: Committed> TradeValues<T> {
+    /// Returns the client's change, then the dealer's.
+    pub fn list_change(&self) -> impl Iterator<Item = T> {
+        self.client_change.iter().chain(&self.dealer_change).map(|(_, change)| *change)
+    }
+
     /// Appends what the ledger requires of every trade: exact cash, a price within the limit, and no
     /// negative leg or change. Balance holds by construction, because change is inputs minus legs.
     pub fn append_to(&self, relation: &mut Relation<T>) {
@@ -96,9 +101,7 @@ impl<T: Committed> TradeValues<T> {
             relation.values.extend([line.quantity, line.price, line.cash, line.accrued, limit_margin]);
             relation.products.push(Product { quantity, price, cash, accrued });
         }
-        relation
-            .values
-            .extend(self.client_change.iter().chain(&self.dealer_change).map(|(_, change)| *change));
+        relation.values.extend(self.list_change());
     }
 }
 

@@ -4,7 +4,7 @@ use rand::CryptoRng;
 use vireo_crypto::{Digest, Opening, Proof, ProofError, Relation, Signature, prove};
 use vireo_protocol::{
     Backing, DecisionCertificate, Genesis, Instruction, InstructionBatch, InstructionSummary, Mode, VenueId,
-    compute_batch_context, compute_batch_digest,
+    compute_batch_context, compute_batch_digest, list_change,
 };
 
 use crate::{CertifiedDecision, DerivedTrade, evidence::list_certificates};
@@ -60,6 +60,13 @@ impl BatchDraft {
 
     pub fn into_batch(self, proof: Proof, signature: Signature) -> InstructionBatch {
         let Self { venue, instructions, certificates, .. } = self;
-        InstructionBatch { venue, instructions, certificates, signature, proof }
+        InstructionBatch {
+            venue,
+            change: list_change(&instructions),
+            instructions,
+            certificates,
+            signature,
+            proof,
+        }
     }
 }

@@ -136,9 +136,12 @@ impl SubmissionBuilder {
             }
         };
         let instructions = trades.iter().cloned().zip(backings);
+        let instructions: Vec<_> =
+            instructions.map(|(trade, backing)| Instruction { trade, backing }).collect();
         Submission::Instructions(InstructionBatch {
             venue,
-            instructions: instructions.map(|(trade, backing)| Instruction { trade, backing }).collect(),
+            change: vireo_protocol::list_change(&instructions),
+            instructions,
             certificates,
             signature: NO_SIGNATURE,
             proof: Proof::default(),

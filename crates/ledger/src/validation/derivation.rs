@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use vireo_crypto::{Digest, Point, Proof, PublicKey, Relation};
+use vireo_crypto::{Commitment, Digest, Point, Proof, PublicKey, Relation};
 use vireo_protocol::{
     AssetId, Backing, Decision, DecisionCertificate, EvidenceBatch, Genesis, InputNote, InstructionBatch,
     LineLegs, Memo, Output, PartyEffects, Payment, PaymentEffects, PaymentKind, ProvedDecision, Ranking,
-    Submission, Trade, TradeEffects, TradeReference, TradeValues, VenueId, append_ranking,
-    compute_batch_context, compute_score, list_input_nullifiers,
+    Submission, Trade, TradeEffects, TradeReference, VenueId, append_ranking, compute_batch_context,
+    compute_score, list_input_assets, list_input_nullifiers,
 };
 
 use super::{Action, Digests, ValidationError, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
@@ -28,11 +28,15 @@ pub(super) fn derive_action<'a>(
     let digest = digests.submission;
     let mut relation = Relation::default();
     let (action, context, proof) = match submission {
-        Submission::Instructions(batch) => (
-            Action::Instructions(derive_instructions(genesis, batch, digests, &mut relation)?),
-            compute_batch_context(&digest, &batch.instructions),
-            &batch.proof,
-        ),
+        Submission::Instructions(batch) => {
+            let verified = derive_instructions(genesis, batch, digests)?;
+            append_instructions(&mut relation, batch)?;
+            (
+                Action::Instructions(verified),
+                compute_batch_context(&digest, &batch.instructions),
+                &batch.proof,
+            )
+        }
         Submission::Evidence(batch) => {
             (Action::Evidence(derive_evidence(batch, &mut relation)?), digest, &batch.proof)
         }
@@ -46,28 +50,40 @@ pub(super) fn derive_action<'a>(
     Ok((action, Some(Statement { context, relation, proof })))
 }
 
-fn derive_instructions(
+/// Appends the relation of `batch`, and checks that its listed change is inputs minus legs.
+fn append_instructions(
+    relation: &mut Relation<Point>,
+    batch: &InstructionBatch,
+) -> Result<(), ValidationError> {
+    let mut change = Vec::with_capacity(batch.change.len());
+    for instruction in &batch.instructions {
+        let values = instruction.trade.decompress_values()?;
+        values.append_to(relation);
+        change.extend(values.list_change().map(|point| point.compress()));
+        if let Backing::Evidence(proved) = &instruction.backing {
+            append_decision(relation, &proved.decision, compute_score(&values.lines).1)?;
+        }
+    }
+    if change == batch.change { Ok(()) } else { Err(ValidationError::ChangeMismatch) }
+}
+
+/// Derives the effects of `batch`, taking its listed change on trust.
+pub(super) fn derive_instructions(
     genesis: &Genesis,
     batch: &InstructionBatch,
     digests: &Digests,
-    relation: &mut Relation<Point>,
 ) -> Result<VerifiedBatch, ValidationError> {
     let mut certificates = CertificateUsage::new(&batch.certificates);
     let mut instructions = Vec::with_capacity(batch.instructions.len());
+    let mut change = batch.change.iter();
     for (index, (instruction, summary)) in batch.instructions.iter().zip(&digests.summaries).enumerate() {
         let trade = &instruction.trade;
-        let values = trade.decompress_values()?;
-        values.append_to(relation);
-        let (side, score) = compute_score(&values.lines);
-        // The score of a single line is its price, whose encoding is at hand.
-        let winner = if let [price] = trade.quote.body.prices[..] { price } else { score.compress() };
-        let ranking = Ranking { side, winner };
+        let ranking = derive_ranking(trade)?;
         if let Backing::Evidence(proved) = &instruction.backing {
             if (proved.decision.trade_digest, proved.decision.ranking) != (summary.trade_digest, ranking) {
                 return Err(ValidationError::DecisionMismatch { index });
             }
             certificates.find_venue(proved, index)?;
-            append_decision(relation, &proved.decision, score)?;
         }
         let reference = TradeReference {
             nullifier: trade.order.body.compute_nullifier(genesis.get_network_id()),
@@ -77,7 +93,7 @@ fn derive_instructions(
             venue: batch.venue,
         };
         instructions.push(VerifiedInstruction {
-            effects: derive_trade_effects(reference, trade, &values),
+            effects: derive_trade_effects(reference, trade, &mut change),
             ranking,
             claim_weight: summary.claim_weight,
             order_expiry_ms: trade.order.body.expiry_ms,
@@ -88,17 +104,26 @@ fn derive_instructions(
     Ok(VerifiedBatch { venue: batch.venue, digest: digests.submission, instructions })
 }
 
-fn derive_trade_effects(
+fn derive_ranking(trade: &Trade) -> Result<Ranking, ValidationError> {
+    // The score of a single line is its price, whose encoding is at hand.
+    if let ([line], &[price]) = (&trade.order.body.lines[..], &trade.quote.body.prices[..]) {
+        return Ok(Ranking { side: line.assets.side, winner: price });
+    }
+    let (side, score) = compute_score(&trade.decompress_values()?.lines);
+    Ok(Ranking { side, winner: score.compress() })
+}
+
+/// Takes the trade's change commitments from the front of `change`.
+fn derive_trade_effects<'a>(
     reference: TradeReference,
     trade: &Trade,
-    values: &TradeValues<Point>,
+    change: &mut impl Iterator<Item = &'a Commitment>,
 ) -> TradeEffects {
-    let derive_party = |owner: PublicKey, inputs: &[InputNote], change: &[(AssetId, Point)], memo: &Memo| {
-        let change =
-            change.iter().map(|(asset, point)| Output { asset: *asset, commitment: point.compress() });
+    let mut derive_party = |owner: PublicKey, inputs: &[InputNote], memo: &Memo| {
+        let change = list_input_assets(inputs).into_iter().zip(&mut *change);
         PartyEffects {
             spent_notes: list_input_nullifiers(owner, inputs).collect(),
-            change: change.collect(),
+            change: change.map(|(asset, &commitment)| Output { asset, commitment }).collect(),
             memo: memo.clone(),
         }
     };
@@ -110,8 +135,8 @@ fn derive_trade_effects(
         lines: lines
             .map(|(line, &cash)| LineLegs { assets: line.assets, quantity: line.quantity, cash })
             .collect(),
-        client: derive_party(order.client, &order.inputs, &values.client_change, &trade.client_memo),
-        dealer: derive_party(quote.dealer, &quote.inputs, &values.dealer_change, &trade.dealer_memo),
+        client: derive_party(order.client, &order.inputs, &trade.client_memo),
+        dealer: derive_party(quote.dealer, &quote.inputs, &trade.dealer_memo),
     }
 }
 

@@ -10,7 +10,10 @@ use vireo_crypto::{InvalidCommitment, ProofBatch, ProofError, SignatureBatch};
 use vireo_protocol::{AssetId, Genesis, QuorumError, ShapeError, Submission, TradeError, VenueId};
 
 pub(crate) use self::verified::{Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
-use self::{derivation::derive_action, signatures::Digests};
+use self::{
+    derivation::{derive_action, derive_instructions},
+    signatures::Digests,
+};
 pub use self::{
     shape::check_shape,
     verified::{SubmissionClass, VerifiedSubmission},
@@ -33,6 +36,8 @@ pub enum ValidationError {
     UnusedCertificate { index: usize },
     #[error("the decision of instruction {index} is for another trade or another ranking")]
     DecisionMismatch { index: usize },
+    #[error("the listed change is not the inputs minus the legs")]
+    ChangeMismatch,
     #[error(transparent)]
     Quorum(#[from] QuorumError),
     #[error("the account is not the issuer of asset {0}")]
@@ -93,14 +98,19 @@ pub fn verify_submissions(
 
 /// Returns what [`verify_submissions`] returns for a valid `submission`, without checking signatures or proofs.
 ///
-/// Use it only for a submission that this node verified before a restart, or that a quorum has finalized.
+/// Use it only for a submission that this node verified before a restart, or that 11 nodes have verified.
 pub fn derive_submission(
     genesis: &Genesis,
     submission: &Submission,
 ) -> Result<VerifiedSubmission, ValidationError> {
     check_shape(genesis, submission)?;
-    let (action, _) = derive_action(genesis, submission, &Digests::compute(genesis, submission))?;
-    Ok(VerifiedSubmission(action))
+    let digests = Digests::compute(genesis, submission);
+    Ok(VerifiedSubmission(match submission {
+        Submission::Instructions(batch) => {
+            Action::Instructions(derive_instructions(genesis, batch, &digests)?)
+        }
+        _ => derive_action(genesis, submission, &digests)?.0,
+    }))
 }
 
 type Outcome<T> = Result<T, ValidationError>;

@@ -51,8 +51,8 @@ fn keep_the_encoding_of_submissions() {
     assert_eq!(
         submissions.each_ref().map(summarize_encoding),
         [
-            "1022 e8424fd7b683000e",
-            "1464 5a7dc915c6792855",
+            "1090 e245d1144f2ba6ca",
+            "1532 f911428b2416c49a",
             "473 98813485febbfc31",
             "146 cc1afc5cff8ff765",
             "141 e7f0484a4105d08a",

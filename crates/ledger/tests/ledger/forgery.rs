@@ -5,13 +5,14 @@ use std::{collections::BTreeMap, sync::Arc};
 use curve25519_dalek::Scalar;
 use frost_ed25519 as frost;
 use vireo_crypto::{
-    Blinding, Commitment, Digest, Opening, ProofError, ProofScheme, PublicKey, Relation, Signature, prove,
+    Blinding, Commitment, Digest, InvalidCommitment, Opening, ProofError, ProofScheme, PublicKey, Relation,
+    Signature, prove,
 };
 use vireo_ledger::{ValidationError, VerifiedSubmission, derive_submission, verify_submissions};
 use vireo_market::Auction;
 use vireo_protocol::{
-    BondChange, BondOperation, ChallengeBatch, Event, GenesisSpec, InstructionBatch, Mode, Parameters,
-    Payment, PaymentKind, QuorumError, Refusal, ShapeError, Side, Signed, Submission, Trade,
+    BondChange, BondOperation, ChallengeBatch, Event, GenesisSpec, InstructionBatch, Mode, Parameters, Party,
+    Payment, PaymentKind, QuorumError, Refusal, ShapeError, Side, Signed, Submission, Trade, TradeError,
 };
 use vireo_prover::{
     PaymentDraft, PayoutDraft, create_evidence_batch, create_payment, derive_trade,
@@ -167,6 +168,40 @@ fn refuse_false_arithmetic_although_everyone_signs_it() {
             shift_commitment(&mut trade.cash[0], 1 << 64);
             shift_commitment(&mut trade.order.body.inputs[0].commitment, 1 << 64);
         });
+    }
+}
+
+#[test]
+fn refuse_listed_change_that_is_not_inputs_minus_legs() {
+    for mut network in list_networks() {
+        let auction = network.create_bond_auction("order");
+        let valid = create_batch(&mut network, 0, &auction, Mode::Optimistic);
+        let alterations: [fn(&mut Vec<Commitment>); 4] = [
+            |change| shift_commitment(&mut change[1], 1),
+            |change| change.swap(0, 1),
+            |change| change.truncate(1),
+            |change| change.push(change[0]),
+        ];
+        for alter in alterations {
+            let mut batch = valid.clone();
+            alter(&mut batch.change);
+            assert_eq!(find_batch_error(&mut network, batch), Some(ValidationError::ChangeMismatch));
+        }
+    }
+}
+
+#[test]
+fn refuse_a_malformed_commitment_or_a_leg_without_an_input() {
+    for mut network in list_networks() {
+        let auction = network.create_bond_auction("order");
+        let batch = forge_claim(&mut network, &auction, true, |trade| trade.cash[0].0[31] |= 0x80);
+        assert_eq!(find_batch_error(&mut network, batch), Some(TradeError::from(InvalidCommitment).into()));
+        let batch = forge_claim(&mut network, &auction, true, |trade| {
+            trade.order.body.lines[0].assets.side = Side::Sell
+        });
+        let missing_input =
+            TradeError::MissingInput { payer: Party::Client, asset: network.get_asset_id(BOND_ID) };
+        assert_eq!(find_batch_error(&mut network, batch), Some(missing_input.into()));
     }
 }
 

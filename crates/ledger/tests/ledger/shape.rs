@@ -1,13 +1,13 @@
 //! Limits and structural rules, which apply before any signature or proof.
 
-use vireo_crypto::{Commitment, InvalidCommitment};
+use vireo_crypto::Commitment;
 use vireo_ledger::{
     ValidationError, derive_submission,
     testing::{BOND_ASSET, CASH_ASSET},
 };
 use vireo_protocol::{
     AssetId, Backing, BondChange, InputNote, InstructionBatch, Memo, Mode, NoteOrigin, Nullifier, Party,
-    Payment, PaymentKind, ProvedDecision, ShapeError, Side, Submission, Trade, TradeError, limits::*,
+    Payment, PaymentKind, ProvedDecision, ShapeError, Side, Submission, Trade, limits::*,
 };
 use vireo_prover::testing::derive_test_key;
 
@@ -80,9 +80,6 @@ fn check_the_structure_of_a_trade() {
     check(&|trade| trade.cash.clear(), describe_count("cash commitments"));
     check(&|trade| trade.client_memo.0.push(0), describe_count("bytes of client_memo"));
     check(&|trade| trade.dealer_memo.0.clear(), describe_count("bytes of dealer_memo"));
-    check(&|trade| trade.cash[0].0[31] |= 0x80, describe_error(InvalidCommitment));
-    let missing_input = TradeError::MissingInput { payer: Party::Client, asset: BOND_ASSET };
-    check(&|trade| trade.order.body.lines[0].assets.side = Side::Sell, describe_error(missing_input));
 }
 
 #[test]

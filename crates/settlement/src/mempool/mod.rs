@@ -1,13 +1,15 @@
 //! The life of a submission on one node: admitted, verified, synced, announced, finalized, certified, dropped.
 //!
 //! Invariants:
-//! - A submission is announced, voted for or reported as stored only after it is verified and synced.
+//! - A submission is announced, voted for or reported as stored only after it is synced, and verified by this
+//!   node or by 11 others.
 //! - A submission is proposed only while 11 nodes, this one included, have announced it.
 //! - A submission that a block names stays until that block's height is certified.
 
 mod fetcher;
 mod lane;
 mod queue;
+mod roster;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +23,7 @@ use vireo_ledger::VerifiedSubmission;
 use vireo_protocol::{EncodedSubmission, Submission, limits::SETTLEMENT_QUORUM, rpc::SubmitStatus};
 
 pub(crate) use self::fetcher::Requirement;
-use self::{fetcher::Fetcher, lane::BlockUsage, queue::Queue};
+use self::{fetcher::Fetcher, lane::BlockUsage, queue::Queue, roster::Roster};
 pub use self::{
     lane::Lane,
     queue::{Round, RoundItem},
@@ -150,6 +152,7 @@ pub(crate) struct Mempool {
     finalized_heights: HashMap<Digest, u64>,
     lane_bytes: [usize; Lane::ALL.len()],
     queue: Queue,
+    roster: Roster,
     fetcher: Fetcher,
     replies: Vec<(PublicKey, Digest, SubmitStatus)>,
 }
@@ -166,6 +169,7 @@ impl Mempool {
             finalized_heights: HashMap::new(),
             lane_bytes: Default::default(),
             queue: Queue::new(worker_count),
+            roster: Roster::new(own_index),
             fetcher: Fetcher::new(own_index),
             replies: Vec::new(),
         }
@@ -236,7 +240,7 @@ impl Mempool {
         } else if candidate.refusal.is_some() && self.fetcher.get(&digest).is_none() {
             candidate.refusal
         } else if self.has_capacity(now_ms, source, &candidate) {
-            self.enqueue(source, candidate);
+            self.enqueue(now_ms, source, candidate);
             None
         } else {
             Some(SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS })
@@ -261,11 +265,11 @@ impl Mempool {
             && !self.queue.is_source_throttled(now_ms, &source.get_key())
     }
 
-    fn enqueue(&mut self, source: Source, candidate: Candidate) {
+    fn enqueue(&mut self, now_ms: u64, source: Source, candidate: Candidate) {
         let Candidate { digest, encoded, submission, lane, deadline_ms, .. } = candidate;
         let rank = Rank { lane, deadline_ms, sequence: self.next_sequence };
         self.next_sequence += 1;
-        let item = RoundItem { digest, submission, is_finalized: false };
+        let item = RoundItem { digest, submission, is_attested: false };
         self.queue.push(rank, item, source.get_key(), get_charged_bytes(&encoded));
         let missing = self.fetcher.remove(&digest);
         let entry = Entry {
@@ -277,6 +281,11 @@ impl Mempool {
             admission_height: self.certified_height,
             named_height: 0,
         };
+        if entry.holders.len() >= SETTLEMENT_QUORUM {
+            self.queue.promote(rank, true);
+        } else if lane == Lane::Instructions && self.roster.is_standby(now_ms, &digest) {
+            self.queue.stand_by(now_ms, rank);
+        }
         self.insert(digest, entry);
         if let Some(requirement) = missing.and_then(|missing| missing.requirement) {
             self.pin_entry(&digest, requirement);
@@ -327,14 +336,17 @@ impl Mempool {
             entry.stage = Stage::Stored { verified: verified.clone(), stored_at_ms: now_ms };
             self.replies
                 .extend(entry.waiters.drain(..).map(|waiter| (waiter, *digest, SubmitStatus::Stored)));
+            // A quorum's announcements suffice. If some reached only this node, the retransmission follows.
+            let is_needed = entry.holders.len() < SETTLEMENT_QUORUM;
             self.add_holder(now_ms, *digest, self.own_index);
-            !self.is_finalized(digest)
+            is_needed && !self.is_finalized(digest)
         });
         digests
     }
 
     /// Records that node `holder` has announced `digest`.
     pub fn add_holder(&mut self, now_ms: u64, digest: Digest, holder: NodeIndex) {
+        self.roster.record_announcement(now_ms, holder);
         if self.is_finalized(&digest) {
             return;
         }
@@ -342,8 +354,13 @@ impl Mempool {
             return self.fetcher.add_holder(now_ms, digest, holder);
         };
         entry.holders.insert(holder);
-        if entry.holders.len() >= SETTLEMENT_QUORUM && entry.holders.contains(self.own_index) {
+        if entry.holders.len() < SETTLEMENT_QUORUM {
+            return;
+        }
+        if entry.holders.contains(self.own_index) {
             self.proposable.insert(entry.rank, digest);
+        } else {
+            self.queue.promote(entry.rank, true);
         }
     }
 

@@ -15,11 +15,14 @@ const MAX_QUEUED_BYTES_PER_SOURCE: usize = MAX_SUBMISSION_BYTES;
 /// How long a source is refused after an invalid submission, which costs a bisection of its round.
 pub(super) const PENALTY_MS: u64 = 1_000;
 
+/// How long a standby node waits for 11 announcements before it verifies a submission itself.
+pub(super) const STANDBY_DELAY_MS: u64 = 300;
+
 /// Submissions that one worker verifies as a batch.
 pub struct Round {
     /// Whether the round holds disputes, and therefore runs on the worker reserved for them.
     pub is_dispute: bool,
-    /// Whether a block names one of the items.
+    /// Whether the items are needed now, since a block names them or is about to.
     pub is_required: bool,
     pub items: Vec<RoundItem>,
 }
@@ -27,8 +30,8 @@ pub struct Round {
 pub struct RoundItem {
     pub digest: Digest,
     pub submission: Submission,
-    /// Whether a finalized block names the submission, which shows that 11 nodes verified it.
-    pub is_finalized: bool,
+    /// Whether 11 nodes have verified the submission, as their announcements or a finalized block show.
+    pub is_attested: bool,
 }
 
 struct Queued {
@@ -42,7 +45,7 @@ struct WorkerGroup {
     idle_count: usize,
     next_round_at_ms: u64,
     queued: BTreeMap<Rank, Queued>,
-    /// Submissions that a block names. They skip the queue and the round interval.
+    /// Submissions that a block names or a quorum has announced. They skip the queue and the round interval.
     urgent: BTreeMap<Rank, Queued>,
 }
 
@@ -70,6 +73,8 @@ impl WorkerGroup {
 pub(super) struct Queue {
     /// Indexed by [`Lane::is_dispute`].
     groups: [WorkerGroup; 2],
+    /// Instruction batches that other nodes verify, each with the time at which it joins the queue.
+    standby: BTreeMap<Rank, (u64, Queued)>,
     lane_bytes: [usize; Lane::ALL.len()],
     source_bytes: HashMap<PublicKey, usize>,
     penalized_until_ms: HashMap<PublicKey, u64>,
@@ -80,6 +85,7 @@ impl Queue {
     pub fn new(worker_count: usize) -> Self {
         Self {
             groups: [WorkerGroup::new(worker_count), WorkerGroup::new(1)],
+            standby: BTreeMap::new(),
             lane_bytes: Default::default(),
             source_bytes: HashMap::new(),
             penalized_until_ms: HashMap::new(),
@@ -110,20 +116,31 @@ impl Queue {
         self.get_group(rank.lane).queued.insert(rank, Queued { item, source, charged_bytes });
     }
 
+    /// Delays the verification of the queued instruction batch at `rank`.
+    pub fn stand_by(&mut self, now_ms: u64, rank: Rank) {
+        if let Some(queued) = self.take_queued(rank) {
+            self.standby.insert(rank, (now_ms + STANDBY_DELAY_MS, queued));
+        }
+    }
+
     /// Moves the submission at `rank`, if it is still queued, into the next round.
-    pub fn promote(&mut self, rank: Rank, is_finalized: bool) {
-        let group = self.get_group(rank.lane);
-        if let Some(mut queued) = group.queued.remove(&rank).or_else(|| group.urgent.remove(&rank)) {
-            queued.item.is_finalized |= is_finalized;
-            group.urgent.insert(rank, queued);
+    pub fn promote(&mut self, rank: Rank, is_attested: bool) {
+        if let Some(mut queued) = self.take_queued(rank) {
+            queued.item.is_attested |= is_attested;
+            self.get_group(rank.lane).urgent.insert(rank, queued);
         }
     }
 
     pub fn remove(&mut self, rank: Rank) {
-        let group = self.get_group(rank.lane);
-        if let Some(queued) = group.queued.remove(&rank).or_else(|| group.urgent.remove(&rank)) {
+        if let Some(queued) = self.take_queued(rank) {
             self.release_quota(rank.lane, &queued);
         }
+    }
+
+    fn take_queued(&mut self, rank: Rank) -> Option<Queued> {
+        let standby = self.standby.remove(&rank).map(|(_, queued)| queued);
+        let group = self.get_group(rank.lane);
+        standby.or_else(|| group.queued.remove(&rank)).or_else(|| group.urgent.remove(&rank))
     }
 
     fn release_quota(&mut self, lane: Lane, queued: &Queued) {
@@ -136,30 +153,38 @@ impl Queue {
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        self.groups.iter().filter_map(WorkerGroup::get_next_round_at_ms).min()
+        let standby_end_ms = self.standby.first_key_value().map(|(_, (end_ms, _))| *end_ms);
+        self.groups.iter().filter_map(WorkerGroup::get_next_round_at_ms).chain(standby_end_ms).min()
     }
 
     /// Returns a round if one is due and a worker is idle. [`Queue::finish_round`] frees the worker.
     pub fn take_round(&mut self, now_ms: u64) -> Option<Round> {
+        while let Some(first) = self.standby.first_entry().filter(|first| first.get().0 <= now_ms) {
+            let (rank, (_, queued)) = first.remove_entry();
+            self.get_group(rank.lane).queued.insert(rank, queued);
+        }
         let is_due = |group: &WorkerGroup| group.get_next_round_at_ms().is_some_and(|at_ms| at_ms <= now_ms);
         let group_index = self.groups.iter().rposition(is_due)?;
         let group = &mut self.groups[group_index];
         let is_required = !group.urgent.is_empty();
         let mut taken = Vec::new();
-        take_first_entries(&mut group.urgent, Rank::get_lowest(Lane::Evidence), &mut taken);
-        // Each lane fills its own share of the round, so that a backlog in one cannot starve the other.
-        for lane in Lane::ALL.into_iter().filter(|lane| usize::from(lane.is_dispute()) == group_index) {
-            take_first_entries(&mut group.queued, Rank::get_lowest(lane), &mut taken);
+        if is_required {
+            take_first_entries(&mut group.urgent, Rank::get_lowest(Lane::Evidence), &mut taken);
+        } else {
+            // Each lane fills its own share of the round, so that a backlog in one cannot starve the other.
+            for lane in Lane::ALL.into_iter().filter(|lane| usize::from(lane.is_dispute()) == group_index) {
+                take_first_entries(&mut group.queued, Rank::get_lowest(lane), &mut taken);
+            }
+            // A backlog gains nothing from waiting.
+            group.next_round_at_ms =
+                if group.queued.is_empty() { now_ms + ROUND_INTERVAL_MS } else { now_ms };
         }
+        group.idle_count -= 1;
         let mut items = Vec::new();
         for (rank, queued) in taken {
             self.release_quota(rank.lane, &queued);
             items.push(queued.item);
         }
-        let group = &mut self.groups[group_index];
-        group.idle_count -= 1;
-        // A backlog gains nothing from waiting.
-        group.next_round_at_ms = if group.queued.is_empty() { now_ms + ROUND_INTERVAL_MS } else { now_ms };
         Some(Round { is_dispute: group_index == 1, is_required, items })
     }
 

@@ -2,7 +2,7 @@ use vireo_ledger::derive_submission;
 
 use super::{
     fetcher::{FETCH_DELAY_MS, FETCH_RETRY_MS, FETCH_TIMEOUT_MS, MAX_MISSING_PER_PEER},
-    queue::{PENALTY_MS, ROUND_INTERVAL_MS},
+    queue::{PENALTY_MS, ROUND_INTERVAL_MS, STANDBY_DELAY_MS},
     *,
 };
 use crate::test_support::{create_candidate, create_digest, create_genesis};
@@ -156,7 +156,7 @@ fn refuse_overload_in_the_order_of_admission_classes() {
     mempool.mark_finalized(0, 1, &[digest]);
     mempool.admit(0, PEER, finalized);
     let first_item = &mempool.take_round(0).unwrap().items[0];
-    assert_eq!((first_item.digest, first_item.is_finalized), (digest, true));
+    assert_eq!((first_item.digest, first_item.is_attested), (digest, true));
 }
 
 #[test]
@@ -239,4 +239,19 @@ fn keep_a_submission_until_it_is_certified_or_expires() {
     mempool.admit(0, CLIENT, create_candidate(0));
     assert_eq!(list_statuses(&mut mempool), [SubmitStatus::Stored]);
     assert!(mempool.entries.is_empty());
+}
+
+#[test]
+fn stand_by_until_eleven_announcements_or_the_delay() {
+    for (announcement_count, expected_start_ms, is_attested) in [(11, 1, true), (10, STANDBY_DELAY_MS, false)]
+    {
+        let mut mempool = create_mempool();
+        (1..16).for_each(|peer| mempool.roster.record_announcement(0, peer));
+        let digest = Digest([0; 32]);
+        mempool.admit(0, CLIENT, Candidate { digest, ..create_ranked(0, Lane::Instructions, 0, 1) });
+        assert!(mempool.take_round(0).is_none());
+        (1..=announcement_count).for_each(|peer| mempool.add_holder(1, digest, peer));
+        let take_round = |now_ms| Some((now_ms, mempool.take_round(now_ms)?.items[0].is_attested));
+        assert_eq!((1..1_000).find_map(take_round), Some((expected_start_ms, is_attested)));
+    }
 }

@@ -160,6 +160,11 @@ impl Replica {
             return None;
         }
         *deadline_ms = ancestry.parent_added_at_ms + IDLE_BLOCK_INTERVAL_MS;
+        let next_index =
+            self.claim_wall_deadlines_ms.partition_point(|&due_ms| due_ms <= ancestry.parent_wall_time_ms);
+        if let Some(due_ms) = self.claim_wall_deadlines_ms.get(next_index) {
+            *deadline_ms = (*deadline_ms).min(now.monotonic_ms + due_ms.saturating_sub(now.wall_time_ms));
+        }
         let submissions = self.mempool.select_submissions(&ancestry.submissions);
         (!submissions.is_empty() || now.monotonic_ms >= *deadline_ms).then_some(submissions)
     }

@@ -93,11 +93,10 @@ impl Job {
 }
 
 fn verify_round(genesis: &Genesis, round: Round, rng: &mut impl CryptoRng) -> Input {
-    let (finalized, unfinalized): (Vec<_>, Vec<_>) =
-        round.items.into_iter().partition(|item| item.is_finalized);
-    let derived = finalized.iter().map(|item| (item.digest, derive_submission(genesis, &item.submission)));
+    let (attested, unattested): (Vec<_>, Vec<_>) = round.items.into_iter().partition(|item| item.is_attested);
+    let derived = attested.iter().map(|item| (item.digest, derive_submission(genesis, &item.submission)));
     let (digests, submissions): (Vec<Digest>, Vec<Submission>) =
-        unfinalized.into_iter().map(|item| (item.digest, item.submission)).unzip();
+        unattested.into_iter().map(|item| (item.digest, item.submission)).unzip();
     let verified = digests.into_iter().zip(verify_submissions(genesis, &submissions, rng));
     let results =
         derived.chain(verified).map(|(digest, result)| (digest, result.map_err(|error| error.to_string())));

@@ -10,7 +10,7 @@ mod recovery;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use rand::rngs::ChaCha12Rng;
 use vireo_protocol::{
@@ -43,6 +43,8 @@ pub struct Replica {
     certifier: Certifier,
     catch_up: CatchUp,
     duty: Option<Duty>,
+    /// When the claims of recent blocks are due, in ascending wall time. An idle leader proposes a block then.
+    claim_wall_deadlines_ms: VecDeque<u64>,
     /// The last height whose certificate the store has synced.
     certified_height: u64,
     /// The last height that the store has been told to execute or apply.
@@ -145,6 +147,10 @@ impl Replica {
         }
         for block in changes.finalized.into_iter().filter(|block| !block.submissions.is_empty()) {
             self.mempool.mark_finalized(now_ms, block.height, &block.submissions);
+            let deadlines_ms = &mut self.claim_wall_deadlines_ms;
+            deadlines_ms.drain(..deadlines_ms.partition_point(|&due_ms| due_ms <= block.wall_time_ms));
+            let due_ms = block.wall_time_ms + self.genesis.parameters.challenge_window_ms;
+            deadlines_ms.insert(deadlines_ms.partition_point(|&other_ms| other_ms <= due_ms), due_ms);
             effects.commands.push(Command::SubmissionLog(SubmissionLogCommand::ArchiveBlock(block)));
         }
     }

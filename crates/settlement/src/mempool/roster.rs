@@ -1,0 +1,60 @@
+//! Decides which nodes verify an instruction batch at once, and which stand by.
+//!
+//! A batch needs 11 verifiers, so 12 responsive nodes verify it and the others wait for 11 announcements. That is
+//! as safe as verifying: the first correct node to accept an invalid batch would need 11 lying announcers. Nodes
+//! may disagree on the roster, which costs only time, since a standby node verifies after a delay.
+
+use vireo_crypto::Digest;
+use vireo_protocol::limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM};
+
+use crate::node_set::{NodeIndex, NodeSet};
+
+/// One more than a quorum, so that the slowest verifier does not set the latency.
+const VERIFIER_COUNT: usize = SETTLEMENT_QUORUM + 1;
+/// How long a peer counts as responsive after it has announced a submission.
+const RESPONSIVE_MS: u64 = 400;
+
+pub(super) struct Roster {
+    own_index: NodeIndex,
+    responsive_until_ms: [u64; SETTLEMENT_NODE_COUNT],
+}
+
+impl Roster {
+    pub fn new(own_index: NodeIndex) -> Self {
+        Self { own_index, responsive_until_ms: Default::default() }
+    }
+
+    pub fn record_announcement(&mut self, now_ms: u64, peer: NodeIndex) {
+        self.responsive_until_ms[peer] = now_ms + RESPONSIVE_MS;
+    }
+
+    /// Returns whether enough responsive peers precede this node in the order that `digest` selects.
+    pub fn is_standby(&self, now_ms: u64, digest: &Digest) -> bool {
+        let order = NodeSet::ALL.iter_after(usize::from(digest.0[0]) % SETTLEMENT_NODE_COUNT);
+        let predecessors = order.take_while(|&index| index != self.own_index);
+        predecessors.filter(|&index| now_ms < self.responsive_until_ms[index]).count() >= VERIFIER_COUNT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_verifiers(responsive_nodes: &[NodeIndex], digest: &Digest) -> usize {
+        let is_verifier = |&&own_index: &&NodeIndex| {
+            let mut roster = Roster::new(own_index);
+            responsive_nodes.iter().for_each(|&peer| roster.record_announcement(0, peer));
+            !roster.is_standby(1, digest)
+        };
+        responsive_nodes.iter().filter(is_verifier).count()
+    }
+
+    #[test]
+    fn assign_twelve_verifiers_or_every_responsive_node() {
+        for (first_byte, silent_count) in (0..16).flat_map(|byte| (0..=5).map(move |count| (byte, count))) {
+            let responsive_nodes: Vec<_> = (silent_count..SETTLEMENT_NODE_COUNT).collect();
+            let expected_count = responsive_nodes.len().min(VERIFIER_COUNT);
+            assert_eq!(count_verifiers(&responsive_nodes, &Digest([first_byte; 32])), expected_count);
+        }
+    }
+}
