@@ -1,8 +1,13 @@
 //! The `vireo` executable.
 
+mod connection;
 mod demo;
+mod issuer;
+mod ledger;
+mod member;
 mod network;
 mod node;
+mod output;
 mod replay;
 mod workload;
 
@@ -42,6 +47,20 @@ enum Command {
     /// Create workload directories
     #[command(subcommand)]
     Workload(workload::WorkloadCommand),
+    /// Submit and follow a member's orders
+    #[command(subcommand)]
+    Order(member::orders::OrderCommand),
+    /// List or challenge trades
+    #[command(subcommand)]
+    Trade(member::trades::TradeCommand),
+    /// Show balances, pay, export keys, or restore a wallet from its seed
+    #[command(subcommand)]
+    Wallet(member::wallet::WalletCommand),
+    /// Write an account's blotter and statements at one ledger height, as CSV and ISO 20022
+    Statement(member::statement::StatementArguments),
+    /// Deposit assets, top up bonds, or reconcile the supply
+    #[command(subcommand)]
+    Issuer(issuer::IssuerCommand),
     /// Run one node until SIGTERM
     Node(node::NodeArguments),
     /// Run one node with injected faults until SIGTERM
@@ -58,6 +77,13 @@ fn main() -> ExitCode {
         Command::Network(command) => network::run_command(command),
         Command::Replay(arguments) => replay::run_replay(arguments).map(|()| ExitCode::SUCCESS),
         Command::Workload(command) => workload::run_command(command).map(|()| ExitCode::SUCCESS),
+        Command::Order(command) => member::orders::run_command(command),
+        Command::Trade(command) => member::trades::run_command(command).map(|()| ExitCode::SUCCESS),
+        Command::Wallet(command) => member::wallet::run_command(command).map(|()| ExitCode::SUCCESS),
+        Command::Statement(arguments) => {
+            member::statement::write_statement(arguments).map(|()| ExitCode::SUCCESS)
+        }
+        Command::Issuer(command) => issuer::run_command(command),
         Command::Node(arguments) => node::run_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::FaultyNode(arguments) => node::run_faulty_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::GenerateKeyShare(arguments) => {
@@ -66,8 +92,10 @@ fn main() -> ExitCode {
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        let is_invalid_input =
-            error.is::<InputError>() || error.is::<InvalidReplay>() || error.is::<GeneratorError>();
+        let is_invalid_input = error.is::<InputError>()
+            || error.is::<InvalidReplay>()
+            || error.is::<GeneratorError>()
+            || error.is::<output::InvalidArgument>();
         if is_invalid_input { INVALID_INPUT_STATUS.into() } else { ExitCode::FAILURE }
     })
 }

@@ -21,6 +21,11 @@ impl ViewingKey {
         self.0.derive_digest("vireo/payment-tag", payment_id)
     }
 
+    /// Returns the key to which payers encrypt this account's memos.
+    pub fn derive_encryption_key(&self) -> EncryptionKey {
+        EncryptionKey(x25519_dalek::PublicKey::from(&self.derive_decryption_key()).to_bytes())
+    }
+
     pub(crate) fn derive_decryption_key(&self) -> StaticSecret {
         StaticSecret::from(*self.0.derive_secret("vireo/decryption-key", &()).expose_bytes())
     }
@@ -38,10 +43,9 @@ impl AccountKeys {
     pub fn from_seed(seed: &Secret) -> Self {
         let signing_key = SigningKey::from_secret(seed);
         let viewing_key = ViewingKey(seed.derive_secret("vireo/viewing-key", &()));
-        let encryption_key = x25519_dalek::PublicKey::from(&viewing_key.derive_decryption_key());
         let address = Address {
             account: signing_key.get_public_key(),
-            encryption_key: EncryptionKey(encryption_key.to_bytes()),
+            encryption_key: viewing_key.derive_encryption_key(),
         };
         Self { signing_key, viewing_key, address }
     }

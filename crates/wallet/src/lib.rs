@@ -14,5 +14,5 @@ mod wallet;
 pub use allocator::{Allocation, Allocator, Need, Shortfall};
 pub use deposit::split_deposit;
 pub use funds::{Balance, Funds};
-pub use opening::{OpenedEvent, open_events};
+pub use opening::{OpenedEvent, open_account_events, open_events};
 pub use wallet::{EscrowTotals, GroupId, NoteChange, Wallet};

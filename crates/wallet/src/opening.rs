@@ -3,7 +3,7 @@
 use rand::CryptoRng;
 use vireo_crypto::{Commitment, Opening, OpeningBatch, PublicKey};
 use vireo_protocol::{Event, Party, PaymentEffects, TradeEffects, TradeReference};
-use vireo_prover::{AccountKeys, LineAmounts, TradeMemo, open_payout_memo};
+use vireo_prover::{AccountKeys, LineAmounts, TradeMemo, ViewingKey, open_payout_memo};
 
 /// The openings that one memo holds, each with the commitment that it must open.
 type Claims = Vec<(Commitment, Opening)>;
@@ -29,9 +29,13 @@ pub(crate) fn find_party(reference: &TradeReference, account: PublicKey) -> Opti
     [Party::Client, Party::Dealer].into_iter().find(|party| reference.get_account(*party) == account)
 }
 
-fn decrypt_trade(keys: &AccountKeys, effects: &TradeEffects) -> Option<(Claims, Vec<LineAmounts>)> {
-    let party = find_party(&effects.reference, keys.get_account())?;
-    let memo = TradeMemo::open(&effects.get_party(party).memo, &keys.viewing_key)
+fn decrypt_trade(
+    account: PublicKey,
+    viewing_key: &ViewingKey,
+    effects: &TradeEffects,
+) -> Option<(Claims, Vec<LineAmounts>)> {
+    let party = find_party(&effects.reference, account)?;
+    let memo = TradeMemo::open(&effects.get_party(party).memo, viewing_key)
         .filter(|memo| memo.lines.len() == effects.lines.len())?;
     let claims = (effects.lines.iter().zip(memo.list_openings()))
         .flat_map(|(line, (quantity, cash))| [(line.quantity, quantity), (line.cash, cash)])
@@ -39,24 +43,28 @@ fn decrypt_trade(keys: &AccountKeys, effects: &TradeEffects) -> Option<(Claims, 
     Some((claims, memo.lines))
 }
 
-fn decrypt_payment(keys: &AccountKeys, effects: &PaymentEffects) -> Vec<Option<Claims>> {
-    let own_payouts = effects.list_payout_notes().filter(|(payout, _)| payout.owner == keys.get_account());
+fn decrypt_payment(
+    account: PublicKey,
+    viewing_key: &ViewingKey,
+    effects: &PaymentEffects,
+) -> Vec<Option<Claims>> {
+    let own_payouts = effects.list_payout_notes().filter(|(payout, _)| payout.owner == account);
     own_payouts
         .map(|(payout, _)| {
-            let openings = open_payout_memo(&payout.memo, &keys.viewing_key)
+            let openings = open_payout_memo(&payout.memo, viewing_key)
                 .filter(|openings| openings.len() == payout.outputs.len())?;
             Some(payout.outputs.iter().map(|output| output.commitment).zip(openings).collect())
         })
         .collect()
 }
 
-fn decrypt_event<'a>(keys: &AccountKeys, event: &'a Event) -> OpenedEvent<'a> {
+fn decrypt_event<'a>(account: PublicKey, viewing_key: &ViewingKey, event: &'a Event) -> OpenedEvent<'a> {
     let (memos, lines) = match event {
         Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } => {
-            let (claims, lines) = decrypt_trade(keys, effects).unzip();
+            let (claims, lines) = decrypt_trade(account, viewing_key, effects).unzip();
             (vec![claims], lines.unwrap_or_default())
         }
-        Event::PaymentApplied(effects) => (decrypt_payment(keys, effects), Vec::new()),
+        Event::PaymentApplied(effects) => (decrypt_payment(account, viewing_key, effects), Vec::new()),
         _ => (Vec::new(), Vec::new()),
     };
     OpenedEvent { event, memos, lines }
@@ -85,7 +93,24 @@ pub fn open_events<'a, 'k>(
     events: impl IntoIterator<Item = (&'k AccountKeys, &'a Event)>,
     rng: &mut impl CryptoRng,
 ) -> Vec<OpenedEvent<'a>> {
-    let mut opened: Vec<_> = events.into_iter().map(|(keys, event)| decrypt_event(keys, event)).collect();
+    let events = events.into_iter();
+    check_openings(
+        events.map(|(keys, event)| decrypt_event(keys.get_account(), &keys.viewing_key, event)).collect(),
+        rng,
+    )
+}
+
+/// Opens the events of one account without its signing key.
+pub fn open_account_events<'a>(
+    account: PublicKey,
+    viewing_key: &ViewingKey,
+    events: impl IntoIterator<Item = &'a Event>,
+    rng: &mut impl CryptoRng,
+) -> Vec<OpenedEvent<'a>> {
+    check_openings(events.into_iter().map(|event| decrypt_event(account, viewing_key, event)).collect(), rng)
+}
+
+fn check_openings<'a>(mut opened: Vec<OpenedEvent<'a>>, rng: &mut impl CryptoRng) -> Vec<OpenedEvent<'a>> {
     let mut memos: Vec<_> = opened.iter_mut().flat_map(|event| &mut event.memos).collect();
     discard_invalid_memos(&mut memos, rng);
     opened

@@ -44,6 +44,14 @@ impl Layout {
         self.resolve_path(ENDPOINTS_FILE)
     }
 
+    pub fn get_genesis_file(&self) -> PathBuf {
+        self.resolve_path(GENESIS_FILE)
+    }
+
+    pub fn get_market_file(&self) -> PathBuf {
+        self.resolve_path(MARKET_FILE)
+    }
+
     pub fn get_node_directory(&self, name: &str) -> PathBuf {
         self.resolve_path(NODES_DIRECTORY).join(name)
     }

@@ -1,0 +1,131 @@
+//! How a command finds a network, and the keys with which it acts there.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use vireo_crypto::{Secret, SigningKey};
+use vireo_gateway::api::{ClientConfig, GatewayClient, MembersFile};
+use vireo_harness::network::{Endpoints, Layout, MemberEndpoint, NodeEndpoint};
+use vireo_market::{Market, MemberId};
+use vireo_protocol::Genesis;
+use vireo_reports::Viewer;
+use vireo_runtime::{NodeConfig, read_json, read_key_file, read_secret_json};
+
+use crate::{ledger::LedgerReader, output::InvalidArgument};
+
+#[derive(clap::Args)]
+pub struct NetworkArguments {
+    /// The network's directory, with its genesis.json, market.json and endpoints.json
+    #[arg(long, value_name = "DIR", env = "VIREO_NETWORK")]
+    network: PathBuf,
+    /// Fail if the network does not answer for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    timeout: u64,
+}
+
+impl NetworkArguments {
+    pub fn load_network(&self) -> Result<NetworkFiles> {
+        let endpoints = Endpoints::load(&self.network)?;
+        let layout = Layout::new(&self.network)?;
+        let genesis = Arc::new(read_json(layout.get_genesis_file())?);
+        Ok(NetworkFiles { endpoints, layout, genesis, timeout: Duration::from_secs(self.timeout) })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct MemberArguments {
+    #[command(flatten)]
+    pub network: NetworkArguments,
+    /// The member to act for
+    #[arg(long, value_name = "ID", env = "VIREO_MEMBER")]
+    pub member: MemberId,
+}
+
+/// Selects the account that a command reads.
+#[derive(clap::Args)]
+pub struct ViewerArguments {
+    #[command(flatten)]
+    pub network: NetworkArguments,
+    /// Take the viewing key from the files of this member's gateway
+    #[arg(long, value_name = "ID", env = "VIREO_MEMBER", required_unless_present = "viewing_key")]
+    member: Option<MemberId>,
+    /// Read the account of this file, from `vireo wallet export-viewing-key`. It overrides --member
+    #[arg(long, value_name = "FILE")]
+    viewing_key: Option<PathBuf>,
+}
+
+impl ViewerArguments {
+    pub fn load_viewer(&self, network: &NetworkFiles) -> Result<Viewer> {
+        match (&self.viewing_key, &self.member) {
+            (Some(path), _) => Ok(Viewer::read_file(path)?),
+            (None, member) => {
+                let member = member.as_ref().expect("clap requires one of the two");
+                Ok(Viewer::from_seed(&network.read_member_seed(member)?))
+            }
+        }
+    }
+}
+
+pub struct NetworkFiles {
+    pub endpoints: Endpoints,
+    pub layout: Layout,
+    pub genesis: Arc<Genesis>,
+    pub timeout: Duration,
+}
+
+impl NetworkFiles {
+    pub fn load_market(&self) -> Result<Market> {
+        Ok(read_json(self.layout.get_market_file())?)
+    }
+
+    pub fn get_member(&self, id: &MemberId) -> Result<&MemberEndpoint> {
+        let member = self.endpoints.members.iter().find(|member| member.id == *id);
+        Ok(member.ok_or_else(|| {
+            InvalidArgument::new("--member", format!("{id} is not a member of this network"))
+        })?)
+    }
+
+    pub fn load_gateway_config(&self, member: &MemberId) -> Result<NodeConfig> {
+        Ok(NodeConfig::load(self.layout.get_config_file(&self.get_member(member)?.gateway))?)
+    }
+
+    /// Requires access to the files of the member's gateway.
+    pub fn read_member_seed(&self, id: &MemberId) -> Result<Secret> {
+        let path = self.load_gateway_config(id)?.members_file.context("the gateway has no members_file")?;
+        let file: MembersFile = read_secret_json(&path)?;
+        let member = file.members.into_iter().find(|member| member.id == *id);
+        Ok(member.with_context(|| format!("{} does not list member {id}", path.display()))?.seed)
+    }
+
+    pub async fn connect_to_ledger(&self) -> Result<LedgerReader> {
+        LedgerReader::start(self.genesis.clone(), self.endpoints.create_address_book(), self.timeout).await
+    }
+
+    pub async fn connect_as_member(&self, id: &MemberId) -> Result<GatewayClient> {
+        let member = self.get_member(id)?;
+        self.connect_to_gateway(self.endpoints.get_node(&member.gateway)?, &member.api_key_file).await
+    }
+
+    /// Connects to the gateway of `id` with the key that may use that gateway's bond account.
+    pub async fn connect_as_operator(&self, id: &MemberId) -> Result<GatewayClient> {
+        let gateway = self.endpoints.get_node(&self.get_member(id)?.gateway)?;
+        self.connect_to_gateway(gateway, get_operator_key_file(gateway)?).await
+    }
+
+    async fn connect_to_gateway(&self, gateway: &NodeEndpoint, key_file: &Path) -> Result<GatewayClient> {
+        let config = ClientConfig::new(read_signing_key(key_file)?, gateway.key, gateway.address.clone());
+        GatewayClient::start(ClientConfig { call_timeout: self.timeout, ..config }).await
+    }
+}
+
+pub fn get_operator_key_file(node: &NodeEndpoint) -> Result<&Path> {
+    node.operator_key_file.as_deref().with_context(|| format!("node {} has no operator_key_file", node.name))
+}
+
+pub fn read_signing_key(path: &Path) -> Result<SigningKey> {
+    Ok(SigningKey::from_secret(&read_key_file(path)?))
+}

@@ -1,0 +1,203 @@
+//! `vireo issuer`: the commands of a custodian's or cash agent's operator.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use vireo_crypto::PublicKey;
+use vireo_issuer::{IssuerClient, IssuerClientError, api::Supply};
+use vireo_market::{Asset, Market, parse_amount};
+use vireo_reports::{
+    AssetFormat,
+    table::{
+        Column::{Decimal, Text},
+        Table,
+    },
+};
+use vireo_wallet::split_deposit;
+use vireo_workload::{
+    InputError,
+    table::{self, Column, ColumnKind},
+};
+
+use crate::{
+    connection::{NetworkArguments, NetworkFiles, get_operator_key_file, read_signing_key},
+    member::terms::{AmountArguments, find_asset, find_member, parse_id},
+    output::{InvalidArgument, OutputFormat},
+};
+
+#[derive(clap::Subcommand)]
+pub enum IssuerCommand {
+    /// Credit a member with an amount that the issuer has received, and wait until the deposit is final
+    Deposit(DepositArguments),
+    /// Add collateral to a bond account, and wait until the top-up is final
+    TopUpBond(TopUpArguments),
+    /// Show what is outstanding of each asset, and reconcile it with the issuer's own records
+    Supply(SupplyArguments),
+}
+
+#[derive(clap::Args)]
+pub struct OperationArguments {
+    /// Unique for the issuer. One id takes effect once
+    #[arg(long, value_parser = parse_id)]
+    id: String,
+    #[command(flatten)]
+    network: NetworkArguments,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+#[derive(clap::Args)]
+pub struct DepositArguments {
+    /// The member to credit
+    #[arg(long, value_name = "ID")]
+    to: String,
+    #[command(flatten)]
+    amount: AmountArguments,
+    #[command(flatten)]
+    operation: OperationArguments,
+}
+
+#[derive(clap::Args)]
+pub struct TopUpArguments {
+    /// The name of a gateway or a challenger, venue-N, or the key of a bond account
+    #[arg(long)]
+    account: String,
+    /// In the units of the genesis file's claim_bond
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    amount: u64,
+    #[command(flatten)]
+    operation: OperationArguments,
+}
+
+#[derive(clap::Args)]
+pub struct SupplyArguments {
+    /// A CSV file with the columns asset and amount: what the issuer holds. Any difference gives exit status 1
+    #[arg(long, value_name = "FILE")]
+    custody: Option<PathBuf>,
+    #[command(flatten)]
+    network: NetworkArguments,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run_command(command: IssuerCommand) -> Result<ExitCode> {
+    let (OperationArguments { id, format, .. }, height) = match command {
+        IssuerCommand::Deposit(DepositArguments { to, amount, operation }) => {
+            let network = operation.network.load_network()?;
+            let market = network.load_market()?;
+            let member = find_member(&market, &to).map_err(|reason| InvalidArgument::new("--to", reason))?;
+            let (asset, amount) = amount.parse_amount(&market)?;
+            let notes =
+                split_deposit(member.role, &asset, amount).into_iter().map(|note| (asset.clone(), note));
+            let deposit = async |client: &IssuerClient| {
+                client.deposit(&operation.id, &member.id, notes.collect()).await
+            };
+            let height = call_issuer(&network, deposit).await?;
+            (operation, height)
+        }
+        IssuerCommand::TopUpBond(TopUpArguments { account, amount, operation }) => {
+            let network = operation.network.load_network()?;
+            let account = find_bond_account(&network, &account)?;
+            let height = call_issuer(&network, async |client| {
+                client.top_up_bond(&operation.id, account, amount).await
+            })
+            .await?;
+            (operation, height)
+        }
+        IssuerCommand::Supply(arguments) => return reconcile_supply(arguments).await,
+    };
+    let text = format!("Operation {id:?} is final at height {height}");
+    format.print_result(&json!({ "operation_id": id, "height": height }), &text).map(|()| ExitCode::SUCCESS)
+}
+
+async fn call_issuer<T>(
+    network: &NetworkFiles,
+    call: impl AsyncFnOnce(&IssuerClient) -> Result<T, IssuerClientError>,
+) -> Result<T> {
+    let issuer = network.endpoints.get_issuer();
+    let operator_key = read_signing_key(get_operator_key_file(issuer)?)?;
+    let client = IssuerClient::connect(operator_key, issuer.key, issuer.address.clone()).await?;
+    let result = tokio::time::timeout(network.timeout, call(&client)).await.ok();
+    Ok(result.with_context(|| {
+        format!("the issuer did not answer within {:?}; repeating the same command is safe", network.timeout)
+    })??)
+}
+
+fn find_bond_account(network: &NetworkFiles, name: &str) -> Result<PublicKey, InvalidArgument> {
+    let venue = name.strip_prefix("venue-").and_then(|index| network.genesis.get_venue(index.parse().ok()?));
+    let node = network.endpoints.get_node(name).ok().filter(|node| node.operator_key_file.is_some());
+    (venue.map(|venue| venue.bond_account).or(node.map(|node| node.key)).or(name.parse().ok())).ok_or_else(
+        || {
+            InvalidArgument::new(
+                "--account",
+                format!("{name:?} is not a gateway, a challenger, a venue or a key"),
+            )
+        },
+    )
+}
+
+/// Returns the total of each asset. An asset may have several rows, such as one for each custody account.
+fn read_custody_file(path: &Path, market: &Market) -> Result<BTreeMap<Asset, u128>, InputError> {
+    const ASSET: Column = Column::required("asset", ColumnKind::Text);
+    const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
+    let mut totals = BTreeMap::new();
+    table::Table::open(path, &[ASSET, AMOUNT])?.visit_rows(|row| {
+        let asset = find_asset(market, row.parse_text(ASSET)?)
+            .map_err(|reason| row.create_value_error(ASSET, reason))?;
+        let minor_digits = market.get_minor_digits(&asset).unwrap_or(0);
+        *totals.entry(asset).or_default() +=
+            u128::from(row.parse_number(AMOUNT, |text| parse_amount(text, minor_digits))?);
+        Ok(())
+    })?;
+    Ok(totals)
+}
+
+async fn reconcile_supply(SupplyArguments { custody, network, format }: SupplyArguments) -> Result<ExitCode> {
+    let network = network.load_network()?;
+    let market = network.load_market()?;
+    let custody = custody.map(|path| read_custody_file(&path, &market)).transpose()?;
+    let supplies = call_issuer(&network, async |client| client.get_supply().await).await?;
+    let mut supplies: BTreeMap<_, Supply> = supplies.into_iter().collect();
+    for asset in custody.iter().flat_map(BTreeMap::keys) {
+        supplies.entry(asset.clone()).or_default();
+    }
+    let mut difference_count = 0;
+    let create_row = |(asset, supply): (&Asset, &Supply)| {
+        let asset_format = AssetFormat::from_asset(&market, asset);
+        let format_difference = |minuend: u128, subtrahend: u128| {
+            let sign = if minuend < subtrahend { "-" } else { "" };
+            format!("{sign}{}", asset_format.format_amount(minuend.abs_diff(subtrahend)))
+        };
+        let held = custody.as_ref().map(|totals| totals.get(asset).copied().unwrap_or(0));
+        difference_count += usize::from(held.is_some_and(|held| held + supply.withdrawn != supply.deposited));
+        [
+            asset.to_string(),
+            asset_format.format_amount(supply.deposited),
+            asset_format.format_amount(supply.withdrawn),
+            format_difference(supply.deposited, supply.withdrawn),
+            held.map(|held| asset_format.format_amount(held)).unwrap_or_default(),
+            held.map(|held| format_difference(held + supply.withdrawn, supply.deposited)).unwrap_or_default(),
+        ]
+    };
+    let rows: Vec<_> = supplies.iter().map(create_row).collect();
+    let columns = [
+        Text("asset"),
+        Decimal("deposited"),
+        Decimal("withdrawn"),
+        Decimal("outstanding"),
+        Decimal("custody"),
+        Decimal("difference"),
+    ];
+    format.print_table(Table::new(columns, rows), &[])?;
+    if difference_count > 0 {
+        eprintln!("error: custody differs from the outstanding amount for {difference_count} assets");
+        return Ok(ExitCode::FAILURE);
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,216 @@
+//! Reads a blotter of orders. A file with any error yields no order at all.
+
+use std::{collections::HashMap, path::Path};
+
+use vireo_gateway::api::{NewOrder, NewOrderLine};
+use vireo_market::{Market, MemberId};
+use vireo_protocol::{Mode, limits::MAX_LINES_PER_ORDER};
+use vireo_workload::{
+    InputError,
+    table::{Column, ColumnKind, Row, RowPosition, Table},
+};
+
+use super::terms::{find_member, find_tradable_instrument, parse_id, select_dealers};
+
+const MAX_ORDERS_PER_FILE: usize = 1_000_000;
+
+const ORDER_ID: Column = Column::required("order_id", ColumnKind::Text);
+const INSTRUMENT_ID: Column = Column::required("instrument_id", ColumnKind::Text);
+const SIDE: Column = Column::required("side", ColumnKind::Text);
+const QUANTITY: Column = Column::required("quantity", ColumnKind::Amount);
+/// Its cells may be empty. The column is required so that a misspelled header cannot drop every limit.
+const LIMIT_PRICE: Column = Column::required("limit_price", ColumnKind::Rate);
+/// Required for the same reason: an empty cell shows the order to every dealer.
+const DEALERS: Column = Column::required("dealers", ColumnKind::Text);
+const LINE: Column = Column::optional("line", ColumnKind::Amount);
+const MODE: Column = Column::optional("mode", ColumnKind::Text);
+const CLIENT_ID: Column = Column::optional("client_id", ColumnKind::Text);
+const COLUMNS: [Column; 9] =
+    [ORDER_ID, INSTRUMENT_ID, SIDE, QUANTITY, LIMIT_PRICE, DEALERS, LINE, MODE, CLIENT_ID];
+
+struct NumberedLine {
+    line_number: usize,
+    position: RowPosition,
+    line: NewOrderLine,
+}
+
+pub fn create_order(
+    order_id: String,
+    lines: Vec<NewOrderLine>,
+    dealers: Vec<MemberId>,
+    mode: Mode,
+) -> NewOrder {
+    NewOrder { order_id, reference: String::new(), lines, dealers, mode, path_count: 1 }
+}
+
+/// Returns the orders of `client` in order of first appearance. The rows of a package share its `order_id`.
+pub fn read_orders(path: &Path, market: &Market, client: &MemberId) -> Result<Vec<NewOrder>, InputError> {
+    let table = Table::open(path, &COLUMNS)?;
+    let mut orders: Vec<(NewOrder, Vec<NumberedLine>)> = Vec::new();
+    let mut order_indexes = HashMap::new();
+    table.visit_rows(|row| {
+        let (order, numbered_line) = parse_row(row, market, client)?;
+        let order_index = *order_indexes.entry(order.order_id.clone()).or_insert(orders.len());
+        let Some((first_row, lines)) = orders.get_mut(order_index) else {
+            if orders.len() == MAX_ORDERS_PER_FILE {
+                return Err(
+                    row.create_error(ORDER_ID, format!("the file exceeds {MAX_ORDERS_PER_FILE} orders"))
+                );
+            }
+            orders.push((order, vec![numbered_line]));
+            return Ok(());
+        };
+        let describe_row =
+            |line: &NumberedLine| format!("the row on line {}", table.find_line(line.position));
+        if let Some(earlier) = lines.iter().find(|line| line.line_number == numbered_line.line_number) {
+            let reason = format!(
+                "it repeats {}; number the rows of a package from 1 in a column named line",
+                describe_row(earlier)
+            );
+            return Err(row.create_value_error(ORDER_ID, reason));
+        }
+        for (column, is_equal) in
+            [(DEALERS, order.dealers == first_row.dealers), (MODE, order.mode == first_row.mode)]
+        {
+            if !is_equal {
+                let reason = format!("it differs from {} of the same order", describe_row(&lines[0]));
+                return Err(row.create_value_error(column, reason));
+            }
+        }
+        lines.push(numbered_line);
+        Ok(())
+    })?;
+    let complete_order = |(order, mut lines): (NewOrder, Vec<NumberedLine>)| {
+        lines.sort_unstable_by_key(|line| line.line_number);
+        if let Some((line, expected)) =
+            lines.iter().zip(1..).find(|(line, expected)| line.line_number != *expected)
+        {
+            return Err(table.create_error(line.position, LINE, format!("the order has no line {expected}")));
+        }
+        Ok(NewOrder { lines: lines.into_iter().map(|numbered| numbered.line).collect(), ..order })
+    };
+    orders.into_iter().map(complete_order).collect()
+}
+
+/// Reads the `order_id` column of any table.
+pub fn read_order_ids(path: &Path) -> Result<Vec<String>, InputError> {
+    let mut order_ids = Vec::new();
+    Table::open(path, &COLUMNS.map(|column| Column { is_required: column == ORDER_ID, ..column }))?
+        .visit_rows(|row| row.parse_text(ORDER_ID).map(|order_id| order_ids.push(order_id.to_owned())))?;
+    Ok(order_ids)
+}
+
+/// Returns the row's order without lines, and its line.
+fn parse_row(row: &Row, market: &Market, client: &MemberId) -> Result<(NewOrder, NumberedLine), InputError> {
+    let order_id =
+        parse_id(row.parse_text(ORDER_ID)?).map_err(|reason| row.create_value_error(ORDER_ID, reason))?;
+    let client_id = row.get_cell(CLIENT_ID);
+    if !client_id.is_empty() && !find_member(market, client_id).is_ok_and(|member| member.id == *client) {
+        return Err(row.create_value_error(CLIENT_ID, format!("--member is {client}")));
+    }
+    let instrument = find_tradable_instrument(market, row.parse_text(INSTRUMENT_ID)?)
+        .map_err(|reason| row.create_value_error(INSTRUMENT_ID, reason))?;
+    let line = NewOrderLine {
+        instrument: instrument.id.clone(),
+        side: row.parse_keyword(SIDE)?,
+        quantity: row.parse_number(QUANTITY, |text| instrument.parse_quantity(text))?,
+        limit_price: row.parse_optional(LIMIT_PRICE, |column| {
+            row.parse_number(column, |text| instrument.parse_price(text))
+        })?,
+    };
+    let dealers = select_dealers(market, client, &split_names(market, row.get_cell(DEALERS)))
+        .map_err(|reason| row.create_error(DEALERS, reason))?;
+    let mode = row.parse_optional(MODE, |column| row.parse_keyword(column))?.unwrap_or(Mode::Optimistic);
+    let line_number =
+        row.parse_optional(LINE, |column| row.parse_integer(column, 1..=MAX_LINES_PER_ORDER as u64))?;
+    let line_number = line_number.unwrap_or(1) as usize;
+    Ok((
+        create_order(order_id, Vec::new(), dealers, mode),
+        NumberedLine { line_number, position: row.get_position(), line },
+    ))
+}
+
+/// Splits at commas, semicolons and bars, and also at spaces unless they are part of a member's id.
+fn split_names<'a>(market: &Market, cell: &'a str) -> Vec<&'a str> {
+    let split_at_spaces = |part: &'a str| {
+        if find_member(market, part).is_ok() { vec![part] } else { part.split_whitespace().collect() }
+    };
+    cell.split([',', ';', '|'])
+        .map(str::trim)
+        .filter(|part| !part.is_empty())
+        .flat_map(split_at_spaces)
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_market::MarketSpec;
+    use vireo_prover::testing::create_market_spec;
+
+    use super::*;
+
+    const HEADER: &str = "order_id,line,instrument_id,side,quantity,limit_price,dealers,mode\n";
+    const ROWS: &str = "A1,,US91282CLF67,buy,1000000,99-16+,dealer-0 dealer-1,\n\
+                        P1,2,EURUSD,sell,2500.50,1.0825,,proven\n\
+                        P1,1,US91282CLF67,sell,5000,,,proven\n";
+
+    fn read_text(text: &str, market: MarketSpec) -> Result<Vec<NewOrder>, InputError> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        read_orders(file.path(), &market.try_into().unwrap(), &"client-0".parse().unwrap())
+    }
+
+    #[test]
+    fn read_a_spreadsheet_export_as_the_clean_file() {
+        let orders = read_text(&[HEADER, ROWS].concat(), create_market_spec()).unwrap();
+        let list_terms =
+            |order: &NewOrder| order.lines.iter().map(|line| (line.quantity, line.limit_price)).collect();
+        let terms: Vec<Vec<_>> = orders.iter().map(list_terms).collect();
+        assert_eq!(
+            terms,
+            [
+                vec![(100_000_000, Some(995_156_250_000))],
+                vec![(500_000, None), (250_050, Some(1_082_500_000_000))]
+            ]
+        );
+        assert_eq!([orders[0].dealers.len(), orders[1].dealers.len()], [2, 4]);
+
+        let export = "\u{feff}Orders for Friday\r\n\r\nOrder ID;Line;Instrument ID;Side;Quantity;Limit Price;Dealers;Mode\r\n\
+                      A1;;us91282clf67;BUY;1.000.000,00;99-16+;Dealer-1, DEALER-0;\r\n;;;;;;;\r\n\
+                      P1;1;US91282CLF67;Sell;5000;;;Proven\r\nP1;2;eurusd;Sell;2.500,50;1,0825;;Proven\r\n";
+        assert_eq!(read_text(export, create_market_spec()).unwrap(), orders);
+    }
+
+    #[test]
+    fn name_the_line_the_column_and_the_cause() {
+        for (old, new, line, column, cause) in [
+            ("US91282CLF67,buy", "US91282CLF68,buy", 2, Some(3), "not a valid ISIN"),
+            ("US91282CLF67,buy", "US0378331005,buy", 2, Some(3), "not listed"),
+            ("99-16+", "99-32", 2, Some(6), "expected 32nds"),
+            ("1000000", "\"1,000\"", 2, Some(5), "ambiguous"),
+            ("dealer-1", "client-1", 2, Some(7), "not a dealer"),
+            ("P1,2", "P1,", 4, Some(1), "repeats the row on line 3"),
+            ("P1,2", "P1,3", 3, Some(2), "no line 2"),
+            (",,,proven", ",,,optimistic", 4, Some(8), "differs from the row on line 3"),
+            ("limit_price", "limit", 1, None, "lacks the required column limit_price"),
+        ] {
+            let error =
+                read_text(&[HEADER, ROWS].concat().replacen(old, new, 1), create_market_spec()).unwrap_err();
+            assert_eq!((error.line, error.column), (Some(line), column), "{error}");
+            assert!(error.message.contains(cause), "{error}");
+        }
+    }
+
+    #[test]
+    fn refuse_a_matured_bond() {
+        let market = MarketSpec { settlement_date: "2034-08-15".parse().unwrap(), ..create_market_spec() };
+        let error = read_text(&[HEADER, ROWS].concat(), market).unwrap_err();
+        assert!(error.message.contains("has matured"), "{error}");
+    }
+
+    #[test]
+    fn refuse_the_order_of_another_client() {
+        let text = "client_id,order_id,instrument_id,side,quantity,limit_price,dealers\nclient-1,A1,EURUSD,buy,1,,\n";
+        assert_eq!(read_text(text, create_market_spec()).unwrap_err().field, Some("client_id"));
+    }
+}

@@ -1,0 +1,104 @@
+//! Resolves the names and amounts that a user types against the market file.
+
+use vireo_gateway::api::MAX_ID_BYTES;
+use vireo_market::{Asset, Instrument, Market, Member, MemberId, MemberRole, parse_amount};
+use vireo_protocol::limits::MAX_QUOTES_PER_ORDER;
+
+use crate::output::InvalidArgument;
+
+const ISIN_LENGTH: usize = 12;
+
+/// Returns the only one of `items` whose name differs from `text` at most in letter case.
+fn find_ignoring_case<'a, T>(items: &'a [T], text: &str, get_name: impl Fn(&T) -> &str) -> Option<&'a T> {
+    let mut matches = items.iter().filter(|item| get_name(item).eq_ignore_ascii_case(text));
+    matches.next().filter(|_| matches.next().is_none())
+}
+
+fn find_instrument<'a>(market: &'a Market, text: &str) -> Result<&'a Instrument, String> {
+    let exact_match = text.parse().ok().and_then(|id| market.get_instrument(&id));
+    let instrument =
+        exact_match.or_else(|| find_ignoring_case(&market.instruments, text, |item| item.id.as_str()));
+    instrument.ok_or_else(|| match isin::parse_loose(text) {
+        Err(error) if text.len() == ISIN_LENGTH => format!("it is not a valid ISIN ({error})"),
+        _ => "it is not listed in the market file".to_owned(),
+    })
+}
+
+/// Refuses an unlisted instrument, an invalid ISIN and a matured bond.
+pub fn find_tradable_instrument<'a>(market: &'a Market, text: &str) -> Result<&'a Instrument, String> {
+    let instrument = find_instrument(market, text)?;
+    instrument.check_tradable(market.settlement_date).map_err(|error| error.to_string())?;
+    Ok(instrument)
+}
+
+/// Returns a currency or a bond that the market file lists.
+pub fn find_asset(market: &Market, text: &str) -> Result<Asset, String> {
+    let asset = match text.parse() {
+        Ok(currency) => Asset::Currency(currency),
+        Err(_) => Asset::Bond(find_instrument(market, text)?.id.clone()),
+    };
+    market.get_asset_id(&asset).map(|_| asset).ok_or_else(|| "it is not a listed currency or bond".to_owned())
+}
+
+pub fn find_member<'a>(market: &'a Market, text: &str) -> Result<&'a Member, String> {
+    let exact_match = text.parse().ok().and_then(|id| market.get_member(&id));
+    let member =
+        exact_match.or_else(|| find_ignoring_case(&market.members, text, |member| member.id.as_str()));
+    member.ok_or_else(|| format!("{text:?} is not a member of this network"))
+}
+
+/// Returns the dealers of `names` in order of id, or every dealer other than `client` if there is no name.
+pub fn select_dealers(market: &Market, client: &MemberId, names: &[&str]) -> Result<Vec<MemberId>, String> {
+    let is_other_dealer = |member: &Member| member.role == MemberRole::Dealer && member.id != *client;
+    let find_dealer = |name: &&str| match find_member(market, name)? {
+        member if is_other_dealer(member) => Ok(member.id.clone()),
+        _ => Err(format!("{name:?} is not a dealer, or is the order's own client")),
+    };
+    let mut dealers: Vec<_> = match names {
+        [] => market
+            .members
+            .iter()
+            .filter(|member| is_other_dealer(member))
+            .map(|member| member.id.clone())
+            .collect(),
+        _ => names.iter().map(find_dealer).collect::<Result<_, _>>()?,
+    };
+    dealers.sort_unstable();
+    dealers.dedup();
+    match dealers.len() {
+        1..=MAX_QUOTES_PER_ORDER => Ok(dealers),
+        count => Err(format!("an order must name 1 to {MAX_QUOTES_PER_ORDER} dealers, got {count}")),
+    }
+}
+
+/// Parses an order id, a payment id or an operation id.
+pub fn parse_id(text: &str) -> Result<String, String> {
+    if (1..=MAX_ID_BYTES).contains(&text.len()) && !text.contains(char::is_control) {
+        Ok(text.to_owned())
+    } else {
+        Err(format!("an id must have 1 to {MAX_ID_BYTES} bytes and no control character"))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct AmountArguments {
+    /// A currency code, or a bond's ISIN or instrument id
+    #[arg(long)]
+    asset: String,
+    /// In major units, or a bond's face, without a thousands separator
+    #[arg(long)]
+    amount: String,
+}
+
+impl AmountArguments {
+    /// Returns the asset and a positive amount in its minor units.
+    pub fn parse_amount(&self, market: &Market) -> Result<(Asset, u64), InvalidArgument> {
+        let asset =
+            find_asset(market, &self.asset).map_err(|reason| InvalidArgument::new("--asset", reason))?;
+        match parse_amount(&self.amount, market.get_minor_digits(&asset).unwrap_or(0)) {
+            Ok(0) => Err(InvalidArgument::new("--amount", "the value must be greater than zero")),
+            Ok(amount) => Ok((asset, amount)),
+            Err(error) => Err(InvalidArgument::new("--amount", error)),
+        }
+    }
+}

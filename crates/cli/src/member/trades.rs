@@ -1,0 +1,82 @@
+//! `vireo trade`: lists and challenges trades.
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use vireo_protocol::Nullifier;
+use vireo_reports::create_blotter_table;
+
+use super::{
+    retry_call,
+    statement::{OrderFiles, Period, read_statement},
+};
+use crate::{
+    connection::{MemberArguments, ViewerArguments},
+    output::OutputFormat,
+};
+
+/// The columns that a table leaves to `--json` and to the blotter file.
+pub const BLOTTER_DETAIL_COLUMNS: [&str; 7] =
+    ["reference", "trade_time", "settlement_date", "account", "principal", "mode", "accepted_height"];
+
+#[derive(clap::Subcommand)]
+pub enum TradeCommand {
+    /// List an account's trades, pending claims included, as the ledger has them
+    List(ListArguments),
+    /// Challenge pending claims. Each locks a challenge bond of the member's gateway, which is lost if the venue answers
+    Challenge(ChallengeArguments),
+}
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    #[command(flatten)]
+    period: Period,
+    #[command(flatten)]
+    order_files: OrderFiles,
+    #[command(flatten)]
+    account: ViewerArguments,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+#[derive(clap::Args)]
+pub struct ChallengeArguments {
+    /// The nullifier of each claim, as `vireo trade list` shows it
+    #[arg(required = true, value_name = "NULLIFIER")]
+    claims: Vec<Nullifier>,
+    #[command(flatten)]
+    caller: MemberArguments,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+#[tokio::main]
+pub async fn run_command(command: TradeCommand) -> Result<()> {
+    match command {
+        TradeCommand::List(arguments) => list_trades(arguments).await,
+        TradeCommand::Challenge(arguments) => challenge_claims(arguments).await,
+    }
+}
+
+async fn list_trades(ListArguments { period, order_files, account, format }: ListArguments) -> Result<()> {
+    let network = account.network.load_network()?;
+    let (market, viewer) = (network.load_market()?, account.load_viewer(&network)?);
+    let order_ids = order_files.load_order_ids(&network, &viewer)?;
+    let statement = read_statement(&network, &market, &viewer, &period).await?;
+    format.print_table(create_blotter_table(&statement, &market, &order_ids), &BLOTTER_DETAIL_COLUMNS)
+}
+
+async fn challenge_claims(
+    ChallengeArguments { mut claims, caller, format }: ChallengeArguments,
+) -> Result<()> {
+    claims.sort_unstable();
+    claims.dedup();
+    let client = caller.network.load_network()?.connect_as_operator(&caller.member).await?;
+    retry_call(async || client.challenge_claims(claims.clone()).await).await.context(
+        "the ledger did not store the challenges, which need a pending claim and a funded bond account",
+    )?;
+    let text = format!(
+        "The ledger has stored {} challenges. One takes effect only if its claim is pending and unchallenged.",
+        claims.len()
+    );
+    format.print_result(&json!({ "stored_challenges": claims }), &text)
+}

@@ -1,0 +1,310 @@
+//! Folds an account's receipts into a statement.
+//!
+//! Balances come from the [`Wallet`], which sums notes, and the movements of trades from their legs. The two are
+//! computed separately, and a statement is returned only if they agree.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use rayon::prelude::*;
+use vireo_crypto::PublicKey;
+use vireo_market::{Asset, Market};
+use vireo_protocol::{
+    AssetId, Event, Mode, Nullifier, Party, PaymentEffects, PaymentKind, Receipt, Stream, TradeEffects,
+};
+use vireo_wallet::{GroupId, NoteChange, OpenedEvent, Wallet, open_account_events};
+
+use crate::{BlockTime, Holding, Movement, MovementKind, Statement, Trade, TradeLine, TradeState, Viewer};
+
+/// The number of events whose openings share one batch verification, and so one thread.
+const EVENTS_PER_BATCH: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StatementError {
+    #[error("the viewing key does not belong to account {0}")]
+    WrongViewingKey(PublicKey),
+    #[error("opening height {opening_height} is above closing height {closing_height}")]
+    InvalidPeriod { opening_height: u64, closing_height: u64 },
+    #[error("the receipt at height {height} is not record {expected_sequence} of the account's stream")]
+    MissingReceipt { height: u64, expected_sequence: u64 },
+    #[error("the movements of asset {0} do not lead from its opening to its closing balance")]
+    Unreconciled(AssetId),
+}
+
+/// The net change of the account's notes in one event.
+type NoteDeltas = BTreeMap<AssetId, i128>;
+
+struct PendingClaim {
+    /// The position of its acceptance in the account's stream.
+    sequence: u64,
+    trade: Trade,
+    /// What the acceptance did to the notes. Kept only if the trade's lines are unknown.
+    funding_deltas: NoteDeltas,
+}
+
+pub struct StatementBuilder<'a> {
+    viewer: &'a Viewer,
+    market: &'a Market,
+    opening: BlockTime,
+    closing: BlockTime,
+    wallet: Wallet,
+    group_amounts: HashMap<GroupId, u64>,
+    /// `None` until an event after the opening height is applied.
+    opening_balances: Option<BTreeMap<AssetId, u128>>,
+    pending_claims: HashMap<Nullifier, PendingClaim>,
+    /// Each with the position of its acceptance in the account's stream.
+    final_trades: Vec<(u64, Trade)>,
+    movements: Vec<Movement>,
+}
+
+impl<'a> StatementBuilder<'a> {
+    pub fn new(
+        viewer: &'a Viewer,
+        market: &'a Market,
+        opening: BlockTime,
+        closing: BlockTime,
+    ) -> Result<Self, StatementError> {
+        let member = market.get_member_by_account(&viewer.account);
+        if member
+            .is_some_and(|member| member.address.encryption_key != viewer.viewing_key.derive_encryption_key())
+        {
+            return Err(StatementError::WrongViewingKey(viewer.account));
+        }
+        if opening.height > closing.height {
+            return Err(StatementError::InvalidPeriod {
+                opening_height: opening.height,
+                closing_height: closing.height,
+            });
+        }
+        Ok(Self {
+            viewer,
+            market,
+            opening,
+            closing,
+            wallet: Wallet::new(viewer.account),
+            group_amounts: HashMap::new(),
+            opening_balances: None,
+            pending_claims: HashMap::new(),
+            final_trades: Vec::new(),
+            movements: Vec::new(),
+        })
+    }
+
+    /// Applies the next verified receipts of the account's stream, which must be given from its first on.
+    /// Those above the closing height are ignored. Long slices are opened in parallel.
+    pub fn apply_receipts(&mut self, receipts: &[Arc<Receipt>]) -> Result<(), StatementError> {
+        let receipts = &receipts
+            [..receipts.partition_point(|receipt| receipt.get_header().height <= self.closing.height)];
+        let Viewer { account, viewing_key } = self.viewer;
+        let opened_batches: Vec<_> = (receipts.par_chunks(EVENTS_PER_BATCH))
+            .map(|batch| {
+                let events = batch.iter().map(|receipt| receipt.get_event());
+                open_account_events(*account, viewing_key, events, &mut rand::rng())
+            })
+            .collect();
+        let mut events = receipts.iter().zip(opened_batches.iter().flatten());
+        events.try_for_each(|(receipt, opened)| self.apply_event(receipt, opened))
+    }
+
+    /// The caller must know from a certified record count, or from a later receipt, that none is missing at the end.
+    pub fn finish(mut self) -> Result<Statement, StatementError> {
+        let mut holdings = BTreeMap::<_, Holding>::new();
+        for (asset, balance) in self.opening_balances.take().unwrap_or_else(|| self.sum_balances()) {
+            holdings.entry(asset).or_default().opening = balance;
+        }
+        for (asset, balance) in self.sum_balances() {
+            holdings.entry(asset).or_default().closing = balance;
+        }
+        for (asset, escrow) in self.wallet.sum_escrows() {
+            let holding = holdings.entry(asset).or_default();
+            (holding.outgoing, holding.incoming) = (escrow.outgoing, escrow.incoming);
+        }
+        for movement in &self.movements {
+            let holding = holdings.entry(movement.asset).or_default();
+            *if movement.amount > 0 { &mut holding.credits } else { &mut holding.debits } +=
+                movement.amount.unsigned_abs();
+        }
+        holdings.retain(|_, holding| *holding != Holding::default());
+        for (asset, holding) in &holdings {
+            if holding.opening + holding.credits != holding.closing + holding.debits {
+                return Err(StatementError::Unreconciled(*asset));
+            }
+        }
+        let mut trades = self.final_trades;
+        trades.extend(self.pending_claims.into_values().map(|claim| (claim.sequence, claim.trade)));
+        trades.sort_unstable_by_key(|(sequence, _)| *sequence);
+        Ok(Statement {
+            account: self.viewer.account,
+            opening: self.opening,
+            closing: self.closing,
+            holdings,
+            trades: trades.into_iter().map(|(_, trade)| trade).collect(),
+            movements: self.movements,
+            unreadable_note_count: self.wallet.get_unreadable_note_count(),
+        })
+    }
+
+    /// Returns the account's notes plus its legs in escrow.
+    fn sum_balances(&self) -> BTreeMap<AssetId, u128> {
+        let mut balances = self.wallet.sum_notes();
+        for (asset, escrow) in self.wallet.sum_escrows() {
+            *balances.entry(asset).or_default() += escrow.outgoing;
+        }
+        balances
+    }
+
+    fn apply_event(&mut self, receipt: &Receipt, opened: &OpenedEvent) -> Result<(), StatementError> {
+        let (block, sequence) = (BlockTime::from(receipt.get_header()), self.wallet.get_event_count());
+        let expected_position = (Stream::Account(self.viewer.account), sequence);
+        if !receipt.proved.record.list_positions().any(|position| position == expected_position) {
+            return Err(StatementError::MissingReceipt { height: block.height, expected_sequence: sequence });
+        }
+        if block.height > self.opening.height && self.opening_balances.is_none() {
+            self.opening_balances = Some(self.sum_balances());
+        }
+        let deltas = self.update_wallet(opened);
+        match receipt.get_event() {
+            Event::TradeSettled(effects) => {
+                self.accept_trade(effects, opened, Mode::Proven, sequence, block, deltas);
+                self.update_claim(&effects.reference.nullifier, TradeState::Settled(block));
+            }
+            Event::ClaimAccepted { effects, .. } => {
+                self.accept_trade(effects, opened, Mode::Optimistic, sequence, block, deltas);
+            }
+            Event::ClaimChallenged { reference, .. } => {
+                self.update_claim(&reference.nullifier, TradeState::Challenged)
+            }
+            Event::ClaimDefended { reference, .. } => {
+                self.update_claim(&reference.nullifier, TradeState::Defended)
+            }
+            Event::ClaimSettled { reference, .. } => {
+                self.update_claim(&reference.nullifier, TradeState::Settled(block))
+            }
+            Event::ClaimRejected { reference, .. } => {
+                self.update_claim(&reference.nullifier, TradeState::Rejected(block))
+            }
+            Event::PaymentApplied(effects) if block.height > self.opening.height => {
+                self.record_payment(effects, block, deltas);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn update_wallet(&mut self, opened: &OpenedEvent) -> NoteDeltas {
+        let mut deltas = NoteDeltas::new();
+        for change in self.wallet.apply_event(opened) {
+            let (asset, delta) = match change {
+                NoteChange::Added { asset, group, amount } => {
+                    self.group_amounts.insert(group, amount);
+                    (asset, i128::from(amount))
+                }
+                NoteChange::Removed { asset, group } => {
+                    (asset, -i128::from(self.group_amounts.remove(&group).unwrap_or(0)))
+                }
+            };
+            *deltas.entry(asset).or_default() += delta;
+        }
+        deltas.retain(|_, delta| *delta != 0);
+        deltas
+    }
+
+    fn accept_trade(
+        &mut self,
+        effects: &TradeEffects,
+        opened: &OpenedEvent,
+        mode: Mode,
+        sequence: u64,
+        accepted: BlockTime,
+        deltas: NoteDeltas,
+    ) {
+        let reference = &effects.reference;
+        let party = if reference.client == self.viewer.account { Party::Client } else { Party::Dealer };
+        let lines: Vec<_> = (effects.lines.iter().zip(opened.get_trade_lines().unwrap_or_default()))
+            .map(|(legs, amounts)| TradeLine::new(self.market, legs.assets, amounts))
+            .collect();
+        let funding_deltas = if lines.is_empty() { deltas } else { NoteDeltas::new() };
+        let trade = Trade {
+            nullifier: reference.nullifier,
+            party,
+            counterparty: reference.get_account(party.get_counterparty()),
+            venue: reference.venue,
+            mode,
+            accepted,
+            state: TradeState::Pending,
+            lines,
+        };
+        self.pending_claims.insert(trade.nullifier, PendingClaim { sequence, trade, funding_deltas });
+    }
+
+    /// Ignores a claim that the account has challenged without being a party to it.
+    fn update_claim(&mut self, nullifier: &Nullifier, state: TradeState) {
+        let Some(claim) = self.pending_claims.get_mut(nullifier) else { return };
+        claim.trade.state = state;
+        let Some(block) = state.get_final_block() else { return };
+        let Some(claim) =
+            self.pending_claims.remove(nullifier).filter(|_| block.height > self.opening.height)
+        else {
+            return;
+        };
+        if matches!(state, TradeState::Settled(_)) {
+            self.record_settlement(&claim, block);
+        }
+        self.final_trades.push((claim.sequence, claim.trade));
+    }
+
+    fn record_settlement(&mut self, claim: &PendingClaim, block: BlockTime) {
+        let Trade { nullifier, party, counterparty, .. } = claim.trade;
+        let mut add_movement = |kind, line_number, asset, amount| {
+            if amount != 0 {
+                self.movements.push(Movement {
+                    kind,
+                    block,
+                    nullifier,
+                    line_number,
+                    counterparty,
+                    asset,
+                    amount,
+                });
+            }
+        };
+        for (line, line_number) in claim.trade.lines.iter().zip(1..) {
+            let kind = match self.market.get_asset(&line.assets.traded_asset) {
+                Some(Asset::Currency(_)) => MovementKind::FxTrade,
+                Some(Asset::Bond(_)) | None => MovementKind::BondTrade,
+            };
+            for (payer, sign) in [(party, -1), (party.get_counterparty(), 1)] {
+                let (asset, amount) = line.assets.select_leg(payer, line.quantity, line.cash);
+                add_movement(kind, Some(line_number), asset, sign * i128::from(amount));
+            }
+        }
+        for (&asset, &amount) in &claim.funding_deltas {
+            add_movement(MovementKind::Unreadable, None, asset, amount);
+        }
+    }
+
+    /// A split has no delta, and so no movement.
+    fn record_payment(&mut self, effects: &PaymentEffects, block: BlockTime, deltas: NoteDeltas) {
+        let account = self.viewer.account;
+        let mut others =
+            [effects.sender].into_iter().chain(effects.payouts.iter().map(|payout| payout.owner));
+        let counterparty = others.find(|other| *other != account).unwrap_or(account);
+        let kind = match effects.kind {
+            PaymentKind::Deposit => MovementKind::Deposit,
+            PaymentKind::Withdrawal if effects.sender == account => MovementKind::Withdrawal,
+            PaymentKind::Withdrawal | PaymentKind::Transfer => MovementKind::Transfer,
+        };
+        let nullifier = effects.nullifier;
+        self.movements.extend(deltas.into_iter().map(|(asset, amount)| Movement {
+            kind,
+            block,
+            nullifier,
+            line_number: None,
+            counterparty,
+            asset,
+            amount,
+        }));
+    }
+}

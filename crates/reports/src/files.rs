@@ -1,0 +1,103 @@
+//! The directory of files that makes up a statement.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, BufWriter, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use rayon::prelude::*;
+use vireo_market::{Asset, Market};
+
+use crate::{
+    Movement, OrderIds, Statement, create_balance_table, create_blotter_table, create_movement_table,
+    format::format_reference, iso20022,
+};
+
+const WRITE_BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write {path}")]
+pub struct WriteError {
+    pub path: PathBuf,
+    pub source: io::Error,
+}
+
+type WriteContent<'a> = Box<dyn Fn(&mut BufWriter<File>) -> io::Result<()> + Send + Sync + 'a>;
+
+/// Creates `output_directory` with mode 0700 and all its files, or nothing. It must be absent or empty.
+///
+/// `with_confirmations` adds a sese.025 for each settled bond line, and a camt.054 for each trade or payment that
+/// moved cash. Returns the number of files.
+pub fn write_statement_files(
+    statement: &Statement,
+    market: &Market,
+    order_ids: &OrderIds,
+    with_confirmations: bool,
+    output_directory: &Path,
+) -> Result<usize, WriteError> {
+    let mut files: Vec<(String, WriteContent)> = vec![
+        // A spreadsheet would read a price such as 9-16 as a date.
+        (
+            "blotter.csv".into(),
+            Box::new(|file| {
+                create_blotter_table(statement, market, order_ids)
+                    .remove_columns(&["price_32nds"])
+                    .write_csv(file)
+            }),
+        ),
+        ("balances.csv".into(), Box::new(|file| create_balance_table(statement, market).write_csv(file))),
+        ("movements.csv".into(), Box::new(|file| create_movement_table(statement, market).write_csv(file))),
+        ("semt.002.xml".into(), Box::new(|file| iso20022::write_holdings_report(statement, market, file))),
+    ];
+    if iso20022::has_cash_holdings(statement, market) {
+        files.push((
+            "camt.053.xml".into(),
+            Box::new(|file| iso20022::write_cash_statement(statement, market, file)),
+        ));
+    }
+    if with_confirmations {
+        for settlement in iso20022::list_bond_settlements(statement, market) {
+            files.push((
+                format!("sese.025-{}.xml", settlement.get_reference()),
+                Box::new(move |file| {
+                    iso20022::write_settlement_confirmation(&settlement, market, order_ids, file)
+                }),
+            ));
+        }
+        let is_cash =
+            |movement: &Movement| matches!(market.get_asset(&movement.asset), Some(Asset::Currency(_)));
+        let operations = statement.movements.chunk_by(|left, right| left.nullifier == right.nullifier);
+        for movements in operations.filter(|movements| movements.iter().any(is_cash)) {
+            files.push((
+                format!("camt.054-{}.xml", format_reference(&movements[0].nullifier, None)),
+                Box::new(|file| {
+                    iso20022::write_cash_notification(&statement.account, movements, market, file)
+                }),
+            ));
+        }
+    }
+    write_directory(output_directory, &files).map(|()| files.len())
+}
+
+fn write_directory(output_directory: &Path, files: &[(String, WriteContent)]) -> Result<(), WriteError> {
+    let create_error = |source| WriteError { path: output_directory.to_owned(), source };
+    let absolute_path = std::path::absolute(output_directory).map_err(create_error)?;
+    let parent = absolute_path.parent().unwrap_or(&absolute_path);
+    fs::create_dir_all(parent).map_err(create_error)?;
+    let staging = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(parent);
+    let mut staging = staging.map_err(create_error)?;
+    files.par_iter().try_for_each(|(name, write_content)| {
+        let write_file = || {
+            let mut file =
+                BufWriter::with_capacity(WRITE_BUFFER_BYTES, File::create_new(staging.path().join(name))?);
+            write_content(&mut file)?;
+            file.flush()
+        };
+        write_file().map_err(|source| WriteError { path: output_directory.join(name), source })
+    })?;
+    fs::rename(staging.path(), output_directory).map_err(create_error)?;
+    staging.disable_cleanup(true);
+    Ok(())
+}

@@ -1,0 +1,187 @@
+//! camt.053 statements and camt.054 notifications. Each currency of an account is a cash account of its own.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, Write},
+};
+
+use vireo_crypto::{PublicKey, hash};
+use vireo_market::{Asset, Market};
+use vireo_protocol::AssetId;
+
+use super::{compute_statement_id, format_account_id, get_direction_code, writer::XmlWriter};
+use crate::{
+    AssetFormat, BlockTime, Movement, MovementKind, Statement, format::format_reference, format_time,
+    get_account_name,
+};
+
+fn is_currency(market: &Market, asset: &AssetId) -> bool {
+    matches!(market.get_asset(asset), Some(Asset::Currency(_)))
+}
+
+/// Returns whether the statement has a currency, without which a camt.053 is not valid.
+pub fn has_cash_holdings(statement: &Statement, market: &Market) -> bool {
+    statement.holdings.keys().any(|asset| is_currency(market, asset))
+}
+
+/// Returns the currencies among `assets` in order of code, each with its `movements`.
+fn group_by_currency<'a>(
+    market: &Market,
+    assets: impl Iterator<Item = AssetId>,
+    movements: &'a [Movement],
+) -> Vec<(AssetFormat, AssetId, Vec<&'a Movement>)> {
+    let currencies = assets.filter(|asset| is_currency(market, asset));
+    let mut groups: BTreeMap<_, Vec<_>> = currencies.map(|asset| (asset, Vec::new())).collect();
+    for movement in movements {
+        groups.entry(movement.asset).and_modify(|group| group.push(movement));
+    }
+    let groups =
+        groups.into_iter().map(|(asset, group)| (AssetFormat::from_id(market, &asset), asset, group));
+    let mut groups: Vec<_> = groups.collect();
+    groups.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    groups
+}
+
+/// Writes a camt.053.001.14 with one `Stmt` for each currency. It requires [`has_cash_holdings`].
+pub fn write_cash_statement(statement: &Statement, market: &Market, output: impl Write) -> io::Result<()> {
+    let Statement { opening, closing, .. } = *statement;
+    XmlWriter::write_document(output, "camt.053.001.14", "BkToCstmrStmt", |writer| {
+        write_group_header(writer, &compute_statement_id(statement, "camt.053"), closing)?;
+        let assets = statement.holdings.keys().copied();
+        for (currency, asset, movements) in group_by_currency(market, assets, &statement.movements) {
+            let holding = &statement.holdings[&asset];
+            let credit_count = movements.iter().filter(|movement| movement.amount > 0).count();
+            writer.write_group("Stmt", |writer| {
+                writer.write_text("Id", &compute_statement_id(statement, &currency.name))?;
+                writer.write_group("FrToDt", |writer| {
+                    writer.write_text("FrDtTm", &format_time(opening.wall_time_ms))?;
+                    writer.write_text("ToDtTm", &format_time(closing.wall_time_ms))
+                })?;
+                write_account(writer, market, &statement.account, &currency)?;
+                write_balance(writer, "OPBD", &currency, holding.opening, opening)?;
+                write_balance(writer, "CLBD", &currency, holding.closing, closing)?;
+                write_balance(writer, "CLAV", &currency, holding.get_spendable(), closing)?;
+                writer.write_group("TxsSummry", |writer| {
+                    let debit_count = movements.len() - credit_count;
+                    write_total(writer, "TtlCdtNtries", credit_count, &currency, holding.credits)?;
+                    write_total(writer, "TtlDbtNtries", debit_count, &currency, holding.debits)
+                })?;
+                movements.iter().try_for_each(|movement| write_entry(writer, &currency, movement))?;
+                let period = format!("Ledger heights after {} up to {}", opening.height, closing.height);
+                writer.write_text("AddtlStmtInf", &period)
+            })?;
+        }
+        Ok(())
+    })
+}
+
+/// Writes a camt.054.001.14 for the `movements` of one trade or payment, of which at least one must be in cash.
+pub fn write_cash_notification(
+    account: &PublicKey,
+    movements: &[Movement],
+    market: &Market,
+    output: impl Write,
+) -> io::Result<()> {
+    let Movement { nullifier, block, .. } = movements[0];
+    let compute_id =
+        |subject: &str| format!("{:.32}", hash("vireo/notification-id", &(account, nullifier, subject)));
+    XmlWriter::write_document(output, "camt.054.001.14", "BkToCstmrDbtCdtNtfctn", |writer| {
+        write_group_header(writer, &compute_id("camt.054"), block)?;
+        let assets = movements.iter().map(|movement| movement.asset);
+        for (currency, _, movements) in group_by_currency(market, assets, movements) {
+            writer.write_group("Ntfctn", |writer| {
+                writer.write_text("Id", &compute_id(&currency.name))?;
+                write_account(writer, market, account, &currency)?;
+                movements.iter().try_for_each(|movement| write_entry(writer, &currency, movement))
+            })?;
+        }
+        Ok(())
+    })
+}
+
+fn write_group_header(
+    writer: &mut XmlWriter<impl Write>,
+    message_id: &str,
+    block: BlockTime,
+) -> io::Result<()> {
+    writer.write_group("GrpHdr", |writer| {
+        writer.write_text("MsgId", message_id)?;
+        writer.write_text("CreDtTm", &format_time(block.wall_time_ms))
+    })
+}
+
+fn write_account(
+    writer: &mut XmlWriter<impl Write>,
+    market: &Market,
+    account: &PublicKey,
+    currency: &AssetFormat,
+) -> io::Result<()> {
+    writer.write_group("Acct", |writer| {
+        writer.write_text("Id/Othr/Id", &format_account_id(account))?;
+        writer.write_text("Ccy", &currency.name)?;
+        writer.write_name("Ownr/Nm", &get_account_name(market, account))
+    })
+}
+
+/// A balance is never negative, so it is always a credit.
+fn write_balance(
+    writer: &mut XmlWriter<impl Write>,
+    type_code: &str,
+    currency: &AssetFormat,
+    amount: u128,
+    block: BlockTime,
+) -> io::Result<()> {
+    writer.write_group("Bal", |writer| {
+        writer.write_text("Tp/CdOrPrtry/Cd", type_code)?;
+        writer.write_amount(currency, amount)?;
+        writer.write_text("CdtDbtInd", get_direction_code(true))?;
+        writer.write_text("Dt/DtTm", &format_time(block.wall_time_ms))
+    })
+}
+
+fn write_total(
+    writer: &mut XmlWriter<impl Write>,
+    name: &str,
+    entry_count: usize,
+    currency: &AssetFormat,
+    amount: u128,
+) -> io::Result<()> {
+    writer.write_group(name, |writer| {
+        writer.write_text("NbOfNtries", &entry_count.to_string())?;
+        writer.write_decimal("Sum", currency, amount)
+    })
+}
+
+/// The amount is unsigned, and `CdtDbtInd` gives its direction from the account owner's side.
+fn write_entry(
+    writer: &mut XmlWriter<impl Write>,
+    currency: &AssetFormat,
+    movement: &Movement,
+) -> io::Result<()> {
+    let is_credit = movement.amount > 0;
+    let transfer_family = if is_credit { "RCDT" } else { "ICDT" };
+    let [domain, family, subfamily] = match movement.kind {
+        MovementKind::BondTrade => ["SECU", "SETT", "TRAD"],
+        MovementKind::FxTrade => ["FORX", "SPOT", "OTHR"],
+        MovementKind::Transfer => ["PMNT", transfer_family, "BOOK"],
+        MovementKind::Deposit | MovementKind::Withdrawal => ["PMNT", transfer_family, "OTHR"],
+        MovementKind::Unreadable => ["ACMT", "MDOP", "ADJT"],
+    };
+    let time = format_time(movement.block.wall_time_ms);
+    writer.write_group("Ntry", |writer| {
+        writer.write_amount(currency, movement.amount.unsigned_abs())?;
+        writer.write_text("CdtDbtInd", get_direction_code(is_credit))?;
+        writer.write_text("Sts/Cd", "BOOK")?;
+        writer.write_text("BookgDt/DtTm", &time)?;
+        writer.write_text("ValDt/DtTm", &time)?;
+        writer.write_text("AcctSvcrRef", &format_reference(&movement.nullifier, movement.line_number))?;
+        writer.write_group("BkTxCd/Domn", |writer| {
+            writer.write_text("Cd", domain)?;
+            writer.write_group("Fmly", |writer| {
+                writer.write_text("Cd", family)?;
+                writer.write_text("SubFmlyCd", subfamily)
+            })
+        })?;
+        writer.write_text("AddtlNtryInf", &hex::encode(movement.nullifier.0))
+    })
+}

@@ -1,0 +1,180 @@
+//! semt.002 holdings reports and sese.025 settlement confirmations.
+
+use std::io::{self, Write};
+
+use vireo_crypto::PublicKey;
+use vireo_market::{Asset, Market};
+use vireo_protocol::{AssetId, Side};
+
+use super::{
+    SCHEME_NAME, compute_statement_id, format_account_id, get_direction_code,
+    writer::{XmlWriter, count_digits},
+};
+use crate::{
+    AssetFormat, BlockTime, OrderIds, Statement, Trade, TradeLine, TradeState, format::format_reference,
+    format_time,
+};
+
+const MAX_REFERENCE_CHARACTERS: usize = 35;
+/// The `totalDigits` of a percentage price.
+const MAX_PRICE_DIGITS: usize = 11;
+/// Stands for a mandatory reference that the account owner did not supply.
+const NO_REFERENCE: &str = "NONREF";
+
+fn is_bond(market: &Market, asset: &AssetId) -> bool {
+    matches!(market.get_asset(asset), Some(Asset::Bond(_)))
+}
+
+fn is_valid_reference(text: &str) -> bool {
+    (1..=MAX_REFERENCE_CHARACTERS).contains(&text.chars().count()) && !text.contains(char::is_control)
+}
+
+/// Writes a semt.002.001.12 of the settled bond holdings at the closing height.
+pub fn write_holdings_report(statement: &Statement, market: &Market, output: impl Write) -> io::Result<()> {
+    let mut holdings: Vec<_> = (statement.holdings.iter())
+        .filter(|(asset, holding)| is_bond(market, asset) && holding.closing > 0)
+        .map(|(asset, holding)| (AssetFormat::from_id(market, asset), asset, holding))
+        .collect();
+    holdings.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    XmlWriter::write_document(output, "semt.002.001.12", "SctiesBalCtdyRpt", |writer| {
+        writer.write_group("Pgntn", |writer| {
+            writer.write_text("PgNb", "1")?;
+            writer.write_text("LastPgInd", "true")
+        })?;
+        writer.write_group("StmtGnlDtls", |writer| {
+            writer.write_text("StmtId", &compute_statement_id(statement, "semt.002"))?;
+            writer.write_text("StmtDtTm/DtTm", &format_time(statement.closing.wall_time_ms))?;
+            writer.write_text("Frqcy/Cd", "ADHO")?;
+            writer.write_text("UpdTp/Cd", "COMP")?;
+            writer.write_text("StmtBsis/Cd", "SETT")?;
+            writer.write_text("ActvtyInd", &(!holdings.is_empty()).to_string())?;
+            writer.write_text("SubAcctInd", "false")
+        })?;
+        writer.write_text("SfkpgAcct/Id", &format_account_id(&statement.account))?;
+        holdings.iter().try_for_each(|(bond, asset, holding)| {
+            writer.write_group("BalForAcct", |writer| {
+                write_instrument(writer, bond, asset)?;
+                writer.write_group("AggtBal", |writer| {
+                    writer.write_text("ShrtLngInd", "LONG")?;
+                    writer.write_decimal("Qty/Qty/Qty/FaceAmt", bond, holding.closing)
+                })?;
+                writer.write_decimal("AvlblBal/Qty/Qty/FaceAmt", bond, holding.get_spendable())?;
+                writer.write_decimal("NotAvlblBal/Qty/FaceAmt", bond, holding.outgoing)
+            })
+        })
+    })
+}
+
+/// One settled line of a bond trade.
+pub struct BondSettlement<'a> {
+    account: &'a PublicKey,
+    trade: &'a Trade,
+    line: &'a TradeLine,
+    line_number: u16,
+    settled: BlockTime,
+}
+
+impl BondSettlement<'_> {
+    pub fn get_reference(&self) -> String {
+        format_reference(&self.trade.nullifier, Some(self.line_number))
+    }
+}
+
+pub fn list_bond_settlements<'a>(statement: &'a Statement, market: &Market) -> Vec<BondSettlement<'a>> {
+    let mut settlements = Vec::new();
+    for trade in &statement.trades {
+        let TradeState::Settled(settled) = trade.state else { continue };
+        let lines = trade.lines.iter().zip(1..).filter(|(line, _)| {
+            is_bond(market, &line.assets.traded_asset)
+                && matches!(market.get_asset(&line.assets.cash_asset), Some(Asset::Currency(_)))
+        });
+        let account = &statement.account;
+        settlements.extend(lines.map(|(line, line_number)| BondSettlement {
+            account,
+            trade,
+            line,
+            line_number,
+            settled,
+        }));
+    }
+    settlements
+}
+
+/// Writes a sese.025.001.13. It omits a price that has more digits than the schema allows, instead of rounding it.
+pub fn write_settlement_confirmation(
+    settlement: &BondSettlement,
+    market: &Market,
+    order_ids: &OrderIds,
+    output: impl Write,
+) -> io::Result<()> {
+    let BondSettlement { account, trade, line, settled, .. } = *settlement;
+    let [bond, currency] =
+        [line.assets.traded_asset, line.assets.cash_asset].map(|asset| AssetFormat::from_id(market, &asset));
+    let is_buyer = line.get_side(trade.party) == Side::Buy;
+    let (seller, buyer) =
+        if is_buyer { (&trade.counterparty, account) } else { (account, &trade.counterparty) };
+    let order_id = order_ids.get(&trade.nullifier).filter(|order_id| is_valid_reference(order_id));
+    let price = (market.get_instrument_by_assets(&line.assets).zip(line.pricing))
+        .map(|(instrument, pricing)| instrument.format_price(pricing.price))
+        .filter(|price| count_digits(price) <= MAX_PRICE_DIGITS);
+    XmlWriter::write_document(output, "sese.025.001.13", "SctiesSttlmTxConf", |writer| {
+        writer.write_group("TxIdDtls", |writer| {
+            writer.write_name("AcctOwnrTxId", order_id.map_or(NO_REFERENCE, String::as_str))?;
+            writer.write_text("AcctSvcrTxId", &settlement.get_reference())?;
+            writer.write_text("SctiesMvmntTp", if is_buyer { "RECE" } else { "DELI" })?;
+            writer.write_text("Pmt", "APMT")
+        })?;
+        writer.write_group("TradDtls", |writer| {
+            writer.write_text("TradDt/Dt/DtTm", &format_time(trade.accepted.wall_time_ms))?;
+            writer.write_text("FctvSttlmDt/Dt/DtTm", &format_time(settled.wall_time_ms))?;
+            let Some(price) = &price else { return Ok(()) };
+            writer.write_group("DealPric", |writer| {
+                writer.write_text("Tp/Yldd", "false")?;
+                writer.write_text("Val/Rate", price)
+            })
+        })?;
+        write_instrument(writer, &bond, &line.assets.traded_asset)?;
+        writer.write_group("QtyAndAcctDtls", |writer| {
+            writer.write_decimal("SttldQty/Qty/FaceAmt", &bond, line.quantity.into())?;
+            writer.write_text("SfkpgAcct/Id", &format_account_id(account))
+        })?;
+        writer.write_text("SttlmParams/SctiesTxTp/Cd", "TRAD")?;
+        for (path, party) in
+            [("DlvrgSttlmPties/Pty1/Id/PrtryId", seller), ("RcvgSttlmPties/Pty1/Id/PrtryId", buyer)]
+        {
+            writer.write_group(path, |writer| {
+                writer.write_text("Id", &format_account_id(party))?;
+                writer.write_text("Issr", SCHEME_NAME)
+            })?;
+        }
+        writer.write_group("SttldAmt", |writer| {
+            writer.write_amount(&currency, line.cash.into())?;
+            writer.write_text("CdtDbtInd", get_direction_code(!is_buyer))
+        })?;
+        let Some(pricing) = line.pricing else { return Ok(()) };
+        writer.write_group("OthrAmts", |writer| {
+            writer.write_group("AcrdIntrstAmt", |writer| {
+                writer.write_amount(&currency, pricing.accrued.into())
+            })?;
+            writer.write_group("TradAmt", |writer| writer.write_amount(&currency, pricing.principal.into()))
+        })
+    })
+}
+
+/// A bond without an ISIN is identified by its asset id, and described by its instrument id.
+fn write_instrument(
+    writer: &mut XmlWriter<impl Write>,
+    bond: &AssetFormat,
+    asset: &AssetId,
+) -> io::Result<()> {
+    writer.write_group("FinInstrmId", |writer| {
+        if isin::validate(&bond.name).is_ok() {
+            return writer.write_text("ISIN", &bond.name);
+        }
+        writer.write_group("OthrId", |writer| {
+            writer.write_text("Id", &asset.to_string())?;
+            writer.write_text("Tp/Prtry", SCHEME_NAME)
+        })?;
+        writer.write_name("Desc", &bond.name)
+    })
+}

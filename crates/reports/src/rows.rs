@@ -1,0 +1,168 @@
+//! The tables of a statement.
+
+use std::collections::HashMap;
+
+use vireo_market::Market;
+use vireo_protocol::Nullifier;
+use vireo_workload::table::Keyword;
+
+use crate::{
+    AssetFormat, Movement, Statement, Trade, TradeLine,
+    format::format_reference,
+    format_thirty_seconds, format_time, get_account_name,
+    table::{
+        Column::{Decimal, Integer, Text},
+        Table,
+    },
+};
+
+/// The ledger holds only a keyed hash of an order id, so a blotter shows those that the member supplies.
+pub type OrderIds = HashMap<Nullifier, String>;
+
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map(|value| value.to_string()).unwrap_or_default()
+}
+
+/// Returns a row for each line of each trade. A trade whose lines are unknown has one row without amounts.
+pub fn create_blotter_table<'a>(
+    statement: &'a Statement,
+    market: &'a Market,
+    order_ids: &'a OrderIds,
+) -> Table<'a> {
+    let columns = [
+        Text("order_id"),
+        Integer("line"),
+        Text("reference"),
+        Text("trade_time"),
+        Text("settlement_date"),
+        Text("account"),
+        Text("counterparty"),
+        Text("instrument"),
+        Text("side"),
+        Decimal("quantity"),
+        Decimal("price"),
+        Decimal("price_32nds"),
+        Decimal("principal"),
+        Decimal("accrued"),
+        Decimal("net"),
+        Text("currency"),
+        Text("mode"),
+        Text("status"),
+        Integer("accepted_height"),
+        Integer("final_height"),
+        Text("nullifier"),
+    ];
+    let create_row = move |trade: &Trade, numbered_line: Option<(&TradeLine, u16)>| {
+        let (line, line_number) = numbered_line.unzip();
+        let instrument = line.and_then(|line| market.get_instrument_by_assets(&line.assets));
+        let traded =
+            line.map(|line| (AssetFormat::from_id(market, &line.assets.traded_asset), line.quantity));
+        let cash = line.map(|line| (AssetFormat::from_id(market, &line.assets.cash_asset), line.cash));
+        let priced = instrument.zip(line.and_then(|line| line.pricing));
+        let format_leg = |leg: &Option<(AssetFormat, u64)>| {
+            format_optional(leg.as_ref().map(|(asset, amount)| asset.format_amount((*amount).into())))
+        };
+        [
+            order_ids.get(&trade.nullifier).cloned().unwrap_or_default(),
+            format_optional(line_number),
+            format_reference(&trade.nullifier, line_number),
+            format_time(trade.accepted.wall_time_ms),
+            format_optional(priced.map(|_| market.settlement_date)),
+            get_account_name(market, &statement.account),
+            get_account_name(market, &trade.counterparty),
+            format_optional(
+                instrument
+                    .map(|instrument| instrument.id.as_str())
+                    .or(traded.as_ref().map(|(asset, _)| &*asset.name)),
+            ),
+            format_optional(line.map(|line| line.get_side(trade.party).get_keyword())),
+            format_leg(&traded),
+            format_optional(priced.map(|(instrument, pricing)| instrument.format_price(pricing.price))),
+            format_optional(
+                priced.and_then(|(instrument, pricing)| format_thirty_seconds(instrument, pricing.price)),
+            ),
+            format_optional(priced.map(|(instrument, pricing)| instrument.format_cash(pricing.principal))),
+            format_optional(priced.map(|(instrument, pricing)| instrument.format_cash(pricing.accrued))),
+            format_leg(&cash),
+            format_optional(cash.as_ref().map(|(asset, _)| &asset.name)),
+            trade.mode.get_keyword().to_owned(),
+            trade.state.get_name().to_owned(),
+            trade.accepted.height.to_string(),
+            format_optional(trade.state.get_final_block().map(|block| block.height)),
+            hex::encode(trade.nullifier.0),
+        ]
+    };
+    let rows = statement.trades.iter().flat_map(move |trade| {
+        let lines = trade.lines.iter().zip(1..).map(Some).chain(trade.lines.is_empty().then_some(None));
+        lines.map(move |line| create_row(trade, line))
+    });
+    Table::new(columns, rows)
+}
+
+/// Returns a row for each asset, in order of name.
+pub fn create_balance_table(statement: &Statement, market: &Market) -> Table<'static> {
+    let columns = [
+        Text("asset"),
+        Decimal("opening"),
+        Decimal("credits"),
+        Decimal("debits"),
+        Decimal("closing"),
+        Decimal("spendable"),
+        Decimal("outgoing"),
+        Decimal("incoming"),
+        Integer("opening_height"),
+        Integer("closing_height"),
+    ];
+    let mut rows: Vec<_> = (statement.holdings.iter())
+        .map(|(asset_id, holding)| {
+            let asset = AssetFormat::from_id(market, asset_id);
+            [
+                asset.name.clone(),
+                asset.format_amount(holding.opening),
+                asset.format_amount(holding.credits),
+                asset.format_amount(holding.debits),
+                asset.format_amount(holding.closing),
+                asset.format_amount(holding.get_spendable()),
+                asset.format_amount(holding.outgoing),
+                asset.format_amount(holding.incoming),
+                statement.opening.height.to_string(),
+                statement.closing.height.to_string(),
+            ]
+        })
+        .collect();
+    rows.sort_unstable();
+    Table::new(columns, rows)
+}
+
+/// Returns a row for each movement. Amounts are unsigned, and are a credit or a debit from the account's side.
+pub fn create_movement_table<'a>(statement: &'a Statement, market: &'a Market) -> Table<'a> {
+    let columns = [
+        Integer("height"),
+        Text("time"),
+        Text("kind"),
+        Text("reference"),
+        Text("counterparty"),
+        Text("asset"),
+        Decimal("credit"),
+        Decimal("debit"),
+        Text("nullifier"),
+    ];
+    let create_row = |movement: &Movement| {
+        let asset = AssetFormat::from_id(market, &movement.asset);
+        let amount = asset.format_amount(movement.amount.unsigned_abs());
+        let (credit, debit) =
+            if movement.amount > 0 { (amount, String::new()) } else { (String::new(), amount) };
+        [
+            movement.block.height.to_string(),
+            format_time(movement.block.wall_time_ms),
+            movement.kind.get_name().to_owned(),
+            format_reference(&movement.nullifier, movement.line_number),
+            get_account_name(market, &movement.counterparty),
+            asset.name,
+            credit,
+            debit,
+            hex::encode(movement.nullifier.0),
+        ]
+    };
+    Table::new(columns, statement.movements.iter().map(create_row))
+}

@@ -1,0 +1,188 @@
+//! What an account held, traded and moved between two ledger heights. Amounts are in minor units.
+
+use std::collections::BTreeMap;
+
+use vireo_crypto::{PublicKey, impl_redacted_debug};
+use vireo_market::{Market, compute_principal};
+use vireo_protocol::{AssetId, Header, LineAssets, Mode, Nullifier, Party, Side, VenueId};
+use vireo_prover::LineAmounts;
+
+/// The block in which something happened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockTime {
+    pub height: u64,
+    /// The certified Unix time.
+    pub wall_time_ms: u64,
+}
+
+impl From<&Header> for BlockTime {
+    fn from(header: &Header) -> Self {
+        Self { height: header.height, wall_time_ms: header.wall_time_ms }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Pricing {
+    pub price: u64,
+    pub principal: u64,
+    pub accrued: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct TradeLine {
+    /// Its side is the client's.
+    pub assets: LineAssets,
+    pub quantity: u64,
+    /// Principal plus accrued interest.
+    pub cash: u64,
+    /// `None` unless the memo's price explains `cash` at the market file's settlement date. Commitments on the
+    /// ledger cover `quantity` and `cash`, but not that price.
+    pub pricing: Option<Pricing>,
+}
+
+impl TradeLine {
+    pub fn new(market: &Market, assets: LineAssets, amounts: &LineAmounts) -> Self {
+        let LineAmounts { quantity, price, cash } = *amounts;
+        let compute_pricing = || {
+            let instrument = market.get_instrument_by_assets(&assets)?;
+            let principal = compute_principal(quantity, price).ok()?;
+            let accrued = instrument.compute_accrued(quantity, market.settlement_date).ok()?;
+            (principal.checked_add(accrued) == Some(cash)).then_some(Pricing { price, principal, accrued })
+        };
+        Self { assets, quantity, cash, pricing: compute_pricing() }
+    }
+
+    /// Returns whether `party` buys or sells the traded asset.
+    pub fn get_side(&self, party: Party) -> Side {
+        match (self.assets.side, party) {
+            (Side::Buy, Party::Client) | (Side::Sell, Party::Dealer) => Side::Buy,
+            (Side::Sell, Party::Client) | (Side::Buy, Party::Dealer) => Side::Sell,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TradeState {
+    Pending,
+    Challenged,
+    Defended,
+    Settled(BlockTime),
+    Rejected(BlockTime),
+}
+
+impl TradeState {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Pending => "pending",
+            Self::Challenged => "challenged",
+            Self::Defended => "defended",
+            Self::Settled(_) => "settled",
+            Self::Rejected(_) => "rejected",
+        }
+    }
+
+    pub fn get_final_block(self) -> Option<BlockTime> {
+        match self {
+            Self::Settled(block) | Self::Rejected(block) => Some(block),
+            Self::Pending | Self::Challenged | Self::Defended => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trade {
+    pub nullifier: Nullifier,
+    /// The side of the statement's account.
+    pub party: Party,
+    pub counterparty: PublicKey,
+    pub venue: VenueId,
+    pub mode: Mode,
+    /// The block that accepted the claim, or settled the proven trade.
+    pub accepted: BlockTime,
+    pub state: TradeState,
+    /// Empty if the memo does not open the trade's commitments, which only a false claim causes.
+    pub lines: Vec<TradeLine>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MovementKind {
+    /// A leg of a settled bond trade.
+    BondTrade,
+    /// A leg of a settled FX trade.
+    FxTrade,
+    Deposit,
+    Transfer,
+    Withdrawal,
+    /// The funding of a false claim that settled with a memo that opens none of its notes.
+    Unreadable,
+}
+
+impl MovementKind {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::BondTrade => "bond_trade",
+            Self::FxTrade => "fx_trade",
+            Self::Deposit => "deposit",
+            Self::Transfer => "transfer",
+            Self::Withdrawal => "withdrawal",
+            Self::Unreadable => "unreadable",
+        }
+    }
+}
+
+/// A final change of one holding.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Movement {
+    pub kind: MovementKind,
+    pub block: BlockTime,
+    /// Of the order or the payment.
+    pub nullifier: Nullifier,
+    /// Counted from 1. `None` for a payment.
+    pub line_number: Option<u16>,
+    pub counterparty: PublicKey,
+    pub asset: AssetId,
+    /// Positive for a credit to the account, and never zero.
+    pub amount: i128,
+}
+
+/// `opening + credits - debits` equals `closing`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Holding {
+    pub opening: u128,
+    pub credits: u128,
+    pub debits: u128,
+    /// Includes `outgoing`, since an escrowed leg belongs to its payer until the claim settles.
+    pub closing: u128,
+    /// What pending claims hold in escrow at the closing height.
+    pub outgoing: u128,
+    /// What pending claims deliver if they settle.
+    pub incoming: u128,
+}
+
+impl Holding {
+    /// Returns the total of the account's unspent notes.
+    pub fn get_spendable(&self) -> u128 {
+        self.closing - self.outgoing
+    }
+}
+
+/// Covers the blocks after `opening`, up to and including `closing`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Statement {
+    pub account: PublicKey,
+    /// Has height 0 if the statement starts at genesis.
+    pub opening: BlockTime,
+    pub closing: BlockTime,
+    pub holdings: BTreeMap<AssetId, Holding>,
+    /// The trades that became final in the period or are pending at its end, in order of acceptance.
+    pub trades: Vec<Trade>,
+    /// In ledger order. The movements of one trade or payment are adjacent.
+    pub movements: Vec<Movement>,
+    /// The number of notes that no holding includes, because their memos do not open them.
+    pub unreadable_note_count: u64,
+}
+
+impl_redacted_debug!(Pricing);
+impl_redacted_debug!(TradeLine);
+impl_redacted_debug!(Movement);
+impl_redacted_debug!(Holding);

@@ -1,0 +1,65 @@
+//! Read access to one account, and the file in which a member hands it over.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use vireo_crypto::{PublicKey, Secret, bytes::parse_hex};
+use vireo_protocol::{NetworkId, Nullifier, compute_order_nullifier, compute_payment_nullifier};
+use vireo_prover::{AccountKeys, ViewingKey};
+use vireo_runtime::{FileError, read_secret_json, write_secret_json};
+use zeroize::ZeroizeOnDrop;
+
+const VIEWING_KEY_FILE_VERSION: u32 = 1;
+
+/// Opens every past and future memo of `account`. The signing key cannot be derived from it.
+#[derive(Clone, Debug)]
+pub struct Viewer {
+    pub account: PublicKey,
+    pub viewing_key: ViewingKey,
+}
+
+#[derive(Serialize, Deserialize, ZeroizeOnDrop)]
+#[serde(deny_unknown_fields)]
+struct ViewingKeyFile {
+    version: u32,
+    #[zeroize(skip)]
+    account: PublicKey,
+    viewing_key: String,
+}
+
+impl Viewer {
+    pub fn from_seed(seed: &Secret) -> Self {
+        let keys = AccountKeys::from_seed(seed);
+        Self { account: keys.get_account(), viewing_key: keys.viewing_key }
+    }
+
+    /// Refuses a file that anyone but its owner may access.
+    pub fn read_file(path: &Path) -> Result<Self, FileError> {
+        let file: ViewingKeyFile = read_secret_json(path)?;
+        let create_error = |reason| FileError::Invalid { path: path.to_owned(), reason };
+        if file.version != VIEWING_KEY_FILE_VERSION {
+            return Err(create_error(format!(
+                "version {} is not supported, expected {VIEWING_KEY_FILE_VERSION}",
+                file.version
+            )));
+        }
+        let key =
+            parse_hex("viewing_key", &file.viewing_key).map_err(|error| create_error(error.to_string()))?;
+        Ok(Self { account: file.account, viewing_key: ViewingKey(Secret::from_bytes(key)) })
+    }
+
+    /// Writes a file of mode 0600.
+    pub fn write_file(&self, path: &Path) -> Result<(), FileError> {
+        let viewing_key = hex::encode(self.viewing_key.0.expose_bytes());
+        let file = ViewingKeyFile { version: VIEWING_KEY_FILE_VERSION, account: self.account, viewing_key };
+        write_secret_json(path, &file)
+    }
+
+    pub fn compute_order_nullifier(&self, network_id: &NetworkId, order_id: &str) -> Nullifier {
+        compute_order_nullifier(network_id, &self.account, &self.viewing_key.derive_order_tag(order_id))
+    }
+
+    pub fn compute_payment_nullifier(&self, network_id: &NetworkId, payment_id: &str) -> Nullifier {
+        compute_payment_nullifier(network_id, &self.account, &self.viewing_key.derive_payment_tag(payment_id))
+    }
+}
