@@ -13,7 +13,7 @@ use vireo_prover::{AccountKeys, Funding};
 use vireo_wallet::{Allocation, Allocator, Funds, GroupId, Wallet};
 
 use crate::{
-    api::{ApiError, ErrorCode, MEMBERS_FILE_VERSION, MembersFile},
+    api::{ApiError, Controls, ErrorCode, MEMBERS_FILE_VERSION, MembersFile},
     trades::PendingTrade,
 };
 
@@ -39,13 +39,14 @@ pub(crate) struct Account {
     /// A change to it goes through [`Accounts::update_funds`].
     funds: Funds<Holder>,
     pub pending_trades: BTreeMap<Nullifier, PendingTrade>,
+    pub controls: Controls,
 }
 
 impl Account {
     fn new(member: Option<MemberId>, seed: &Secret, api_keys: Vec<PublicKey>) -> Self {
         let keys = AccountKeys::from_seed(seed);
         let funds = Funds::new(Wallet::new(keys.get_account()));
-        Self { member, keys, api_keys, funds, pending_trades: BTreeMap::new() }
+        Self { member, keys, api_keys, funds, pending_trades: BTreeMap::new(), controls: Controls::default() }
     }
 
     pub fn get_funds(&self) -> &Funds<Holder> {

@@ -13,9 +13,11 @@ use vireo_runtime::Effects;
 use crate::{
     accounts::{AccountIndex, Accounts},
     api::{
-        ApiError, ErrorCode, EventKind, GatewayResponse, LedgerPosition, MAX_ID_BYTES, MemberEvent, Reply,
+        ApiError, ErrorCode, EventKind, FailedOrder, GatewayResponse, LedgerPosition, MAX_ID_BYTES,
+        MemberEvent, Reply,
     },
     event_buffer::EventBuffer,
+    failures::FailureLog,
     finished::FinishedIndex,
     storage::LogWriter,
     venues::Venues,
@@ -39,7 +41,7 @@ pub(crate) type CallResult = Result<Option<Reply>, ApiError>;
 /// Something that must wait until the changes logged before it are synced.
 pub(crate) enum SyncAction {
     Reply(Caller, Reply),
-    Emit(AccountIndex, EventKind),
+    ReportFailure(AccountIndex, FailedOrder),
     ConfirmOrder(Nullifier),
     /// By order digest.
     SendAttempt(Digest),
@@ -73,6 +75,7 @@ pub(crate) struct Context {
     pub accounts: Accounts,
     pub venues: Venues,
     pub finished: FinishedIndex,
+    pub failures: FailureLog,
     pub log: LogWriter,
     pub events: EventBuffer,
     pub responses: BTreeMap<PublicKey, GatewayResponse>,

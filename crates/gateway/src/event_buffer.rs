@@ -80,6 +80,11 @@ impl EventBuffer {
         answers
     }
 
+    /// Returns the cursor of the next event.
+    pub fn get_end_cursor(&self) -> EventCursor {
+        EventCursor { epoch: self.epoch, sequence: self.first_sequence + self.events.len() as u64 }
+    }
+
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
         self.next_deadline_ms
     }

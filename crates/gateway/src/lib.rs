@@ -8,6 +8,7 @@ pub mod api;
 mod context;
 mod dealers;
 mod event_buffer;
+mod failures;
 mod finished;
 pub mod front_end;
 mod gateway;

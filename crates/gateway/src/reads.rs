@@ -14,7 +14,7 @@ use crate::{
     accounts::AccountIndex,
     api::{
         ApiError, AssetBalance, Balances, BondReport, Call, ErrorCode, LedgerPosition, MAX_RECEIPTS_PER_CALL,
-        OrderReport, OrderState, OrderStatus, Reply, TradeStatus, VenueReport,
+        OrderReport, OrderState, OrderStatus, Reply, StreamHead, TradeStatus, VenueReport,
     },
     context::{CallResult, Caller, Context, create_argument_error},
     trades::{create_trade_status, update_trade_status},
@@ -77,6 +77,16 @@ pub(crate) fn get_balances(context: &Context, account: AccountIndex) -> Balances
         assets,
         unreadable_note_count: u32::try_from(account.get_wallet().get_unreadable_note_count())
             .unwrap_or(u32::MAX),
+    }
+}
+
+pub(crate) fn get_stream_head(context: &Context, account: AccountIndex) -> StreamHead {
+    let account = &context.accounts[account];
+    StreamHead {
+        complete: context.complete.unwrap_or_default(),
+        event_count: account.get_wallet().get_event_count(),
+        last_failure_tag: context.failures.get_last_tag(&account.keys.get_account()),
+        live_cursor: context.events.get_end_cursor(),
     }
 }
 

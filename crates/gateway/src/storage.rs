@@ -12,15 +12,16 @@ use vireo_protocol::{NetworkId, Nullifier, wire::encode};
 use vireo_wallet::{Funds, Wallet};
 
 use crate::{
-    api::NewOrder,
+    api::{Controls, FailedOrder, NewOrder},
     context::{Completed, Completion, Context, SyncAction},
-    finished::{Finished, FinishedIndex},
+    failures::FailureLog,
+    finished::{Finished, FinishedIndex, Outcome},
     orders::Orders,
     trades::PendingTrade,
     watcher::{Claim, Watcher},
 };
 
-const LOG_VERSION: u32 = 1;
+const LOG_VERSION: u32 = 2;
 /// A checkpoint is written after this many changes and events, or after one for each
 /// [`CHECKPOINT_BYTES_PER_CHANGE`] of the previous checkpoint if that is more.
 const MIN_CHECKPOINT_CHANGES: usize = 20_000;
@@ -45,6 +46,7 @@ pub(crate) enum Change {
     Finished(Nullifier, Finished),
     /// A certified decision backs these claims. Losing this change costs only a fetch.
     ClaimsBacked(Vec<Nullifier>),
+    ControlsSet(PublicKey, Controls),
 }
 
 /// Precedes the body of each log entry: a [`Checkpoint`], or a list of [`Change`].
@@ -59,9 +61,16 @@ struct EntryHeader {
 
 /// The parameters are owned values when it is read, and references when it is written.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Checkpoint<W = Wallet, T = BTreeMap<Nullifier, PendingTrade>, F = FinishedIndex, O = StoredOrder> {
-    accounts: Vec<(PublicKey, W, T)>,
+struct Checkpoint<
+    W = Wallet,
+    T = BTreeMap<Nullifier, PendingTrade>,
+    F = FinishedIndex,
+    O = StoredOrder,
+    L = FailureLog,
+> {
+    accounts: Vec<(PublicKey, W, T, Controls)>,
     finished: F,
+    failures: L,
     orders: Vec<O>,
     claims: Vec<(Nullifier, Claim)>,
 }
@@ -117,9 +126,17 @@ pub(crate) fn write_checkpoint(context: &mut Context, orders: &Orders, watcher: 
     context.log.generation += 1;
     let checkpoint = Checkpoint {
         accounts: (context.accounts.iter())
-            .map(|account| (account.keys.get_account(), account.get_wallet(), &account.pending_trades))
+            .map(|account| {
+                (
+                    account.keys.get_account(),
+                    account.get_wallet(),
+                    &account.pending_trades,
+                    account.controls.clone(),
+                )
+            })
             .collect(),
         finished: &context.finished,
+        failures: &context.failures,
         orders: orders.list_stored_orders(),
         claims: watcher.list_claims(),
     };
@@ -165,10 +182,22 @@ pub(crate) fn recover_state(
             Change::OrderAccepted(order) => orders.restore_order(context, order),
             Change::AttemptSigned { nullifier, expiry_ms } => orders.restore_attempt(&nullifier, expiry_ms),
             Change::Finished(nullifier, finished) => {
-                orders.remove_order(context, &nullifier);
+                if let Some((_, StoredOrder { client, order, .. })) = orders.remove_order(context, &nullifier)
+                    && let Outcome::Failed(failure) = finished.outcome
+                {
+                    context
+                        .failures
+                        .push_failure(client, FailedOrder { order_id: order.order_id, nullifier, failure });
+                    context.failures.confirm_failure();
+                }
                 context.finished.insert(&nullifier, finished);
             }
             Change::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
+            Change::ControlsSet(key, controls) => {
+                if let Some(index) = context.accounts.find_account(&key) {
+                    context.accounts[index].controls = controls;
+                }
+            }
         }
     }
     Ok(())
@@ -185,12 +214,14 @@ fn restore_checkpoint(
     orders: &mut Orders,
     watcher: &mut Watcher,
 ) {
-    for (key, wallet, pending_trades) in checkpoint.accounts {
+    for (key, wallet, pending_trades, controls) in checkpoint.accounts {
         let Some(index) = context.accounts.find_account(&key) else { continue };
         *context.accounts.update_funds(index) = Funds::new(wallet);
         context.accounts[index].pending_trades = pending_trades;
+        context.accounts[index].controls = controls;
     }
     context.finished = checkpoint.finished;
+    context.failures = checkpoint.failures;
     checkpoint.orders.into_iter().for_each(|order| orders.restore_order(context, order));
     checkpoint.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));
 }

@@ -11,11 +11,15 @@ use vireo_protocol::{
     wire::{Channel, Message},
 };
 
-use super::{ApiError, Balances, EventBatch, EventPoll, LedgerPosition, OrderStatus, QuoteState};
+use super::{
+    ApiError, Balances, Controls, DealerLimits, EventBatch, EventPoll, FailedOrder, LedgerPosition,
+    OrderStatus, QuoteState, StreamHead,
+};
 
 /// The length limit of an order id, a payment id and an operation id.
 pub const MAX_ID_BYTES: usize = 128;
 pub const MAX_CALLS_PER_MESSAGE: usize = 256;
+pub const MAX_FAILURES_PER_CALL: usize = 1024;
 pub const MAX_RECEIPTS_PER_CALL: u32 = 1024;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -71,7 +75,7 @@ pub struct NewPayment {
 pub enum Call {
     SubmitOrder { member: MemberId, order: NewOrder },
     GetOrder { member: MemberId, order_id: String },
-    Quote { member: MemberId, request_id: Digest, prices: Vec<u64> },
+    Quote { member: MemberId, request_id: Digest, prices: Vec<u64>, lifetime_ms: Option<u64> },
     Decline { member: MemberId, request_id: Digest },
     GetBalances { member: MemberId, min_height: u64 },
     SubmitPayment { member: MemberId, payment: NewPayment },
@@ -81,6 +85,11 @@ pub enum Call {
     GetBond { account: PublicKey, min_height: u64 },
     GetVenue { venue: VenueId, min_height: u64 },
     PollEvents(EventPoll),
+    GetStreamHead { member: MemberId, min_height: u64 },
+    ListFailures { member: MemberId, after_tag: Option<u64> },
+    GetControls { member: MemberId },
+    SetDealerLimits { member: MemberId, limits: DealerLimits },
+    SetKillSwitch { member: MemberId, is_on: bool },
 }
 
 impl_redacted_debug!(Call);
@@ -118,6 +127,9 @@ pub enum Reply {
     Bond(BondReport),
     Venue(VenueReport),
     Events(EventBatch),
+    StreamHead(StreamHead),
+    Failures(Vec<FailedOrder>),
+    Controls(Controls),
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id that the caller chooses.

@@ -13,8 +13,9 @@ use vireo_protocol::{Nullifier, Receipt, VenueId};
 use vireo_transport::{Endpoint, EndpointConfig, LocalPeer};
 
 use super::{
-    ApiError, Balances, BondReport, Call, ErrorCode, EventKind, EventPoll, MemberEvent, NewOrder, NewPayment,
-    OrderReport, QuoteState, Reply, StreamItem, VenueReport,
+    ApiError, Balances, BondReport, Call, Controls, DealerLimits, ErrorCode, EventBatch, EventKind,
+    EventPoll, FailedOrder, MemberEvent, NewOrder, NewPayment, OrderReport, QuoteState, Reply, StreamHead,
+    StreamItem, VenueReport,
     connection::{Command, Connection, Link},
 };
 
@@ -134,7 +135,37 @@ impl GatewayClient {
         request_id: Digest,
         prices: Vec<u64>,
     ) -> Result<QuoteState, ApiError> {
-        call!(self, Call::Quote { member, request_id, prices }, Reply::Quote(state) => state)
+        self.submit_expiring_quote(member, request_id, prices, None).await
+    }
+
+    /// Like [`Self::submit_quote`], but the ledger honours the quote for at most `lifetime_ms`, which must exceed
+    /// the quote timeout by [`super::MIN_QUOTE_MARGIN_MS`].
+    pub async fn submit_expiring_quote(
+        &self,
+        member: MemberId,
+        request_id: Digest,
+        prices: Vec<u64>,
+        lifetime_ms: Option<u64>,
+    ) -> Result<QuoteState, ApiError> {
+        call!(self, Call::Quote { member, request_id, prices, lifetime_ms }, Reply::Quote(state) => state)
+    }
+
+    pub async fn get_controls(&self, member: MemberId) -> Result<Controls, ApiError> {
+        call!(self, Call::GetControls { member }, Reply::Controls(controls) => controls)
+    }
+
+    /// Replaces all the member's limits, and returns once that is durable.
+    pub async fn set_dealer_limits(
+        &self,
+        member: MemberId,
+        limits: DealerLimits,
+    ) -> Result<Controls, ApiError> {
+        call!(self, Call::SetDealerLimits { member, limits }, Reply::Controls(controls) => controls)
+    }
+
+    /// Returns once the change is durable. It also works while the gateway cannot reach the ledger.
+    pub async fn set_kill_switch(&self, member: MemberId, is_on: bool) -> Result<Controls, ApiError> {
+        call!(self, Call::SetKillSwitch { member, is_on }, Reply::Controls(controls) => controls)
     }
 
     pub async fn decline_request(
@@ -190,6 +221,26 @@ impl GatewayClient {
         call!(self, Call::GetVenue { venue, min_height }, Reply::Venue(report) => report)
     }
 
+    /// Returns once the member's events are certified complete at `min_height` or later.
+    pub async fn get_stream_head(&self, member: MemberId, min_height: u64) -> Result<StreamHead, ApiError> {
+        call!(self, Call::GetStreamHead { member, min_height }, Reply::StreamHead(head) => head)
+    }
+
+    /// Returns a page of the member's finally failed orders, oldest first. It starts after the one that has
+    /// `after_tag`, or at the oldest that the gateway retains.
+    pub async fn list_failures(
+        &self,
+        member: MemberId,
+        after_tag: Option<u64>,
+    ) -> Result<Vec<FailedOrder>, ApiError> {
+        call!(self, Call::ListFailures { member, after_tag }, Reply::Failures(orders) => orders)
+    }
+
+    /// Waits for one batch of events. A key has one poll at a time, so do not also call [`Self::subscribe_events`].
+    pub async fn poll_events(&self, poll: EventPoll) -> Result<EventBatch, ApiError> {
+        call!(self, Call::PollEvents(poll), Reply::Events(batch) => batch)
+    }
+
     /// Returns the events of every member for which the key may act, from the oldest that the gateway retains.
     /// Call it once, before submitting orders.
     pub fn subscribe_events(&self, with_receipts: bool) -> EventStream {
@@ -223,11 +274,10 @@ impl GatewayClient {
         loop {
             let poll =
                 EventPoll { cursor, with_receipts, cached_heights: certificates.keys().copied().collect() };
-            let batch =
-                match async { call!(self, Call::PollEvents(poll), Reply::Events(batch) => batch) }.await {
-                    Err(ApiError { code: ErrorCode::Timeout, .. }) => continue,
-                    batch => batch?,
-                };
+            let batch = match self.poll_events(poll).await {
+                Err(ApiError { code: ErrorCode::Timeout, .. }) => continue,
+                batch => batch?,
+            };
             cursor = Some(batch.next_cursor);
             let is_reset = batch.is_reset;
             if is_reset {

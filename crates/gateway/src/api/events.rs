@@ -7,7 +7,7 @@ use vireo_crypto::Digest;
 use vireo_market::MemberId;
 use vireo_protocol::{CertifiedHeader, Nullifier, PaymentKind, ProvedRecord, Receipt};
 
-use super::{OrderStatus, QuoteRequest, QuoteState, TradeStatus};
+use super::{LedgerPosition, OrderStatus, QuoteRequest, QuoteState, TradeStatus};
 
 /// The number of certified headers that a reader keeps between polls.
 pub const MAX_CACHED_HEADERS: usize = 8;
@@ -51,6 +51,17 @@ pub struct EventCursor {
     /// Identifies one run of the gateway.
     pub epoch: u64,
     pub sequence: u64,
+}
+
+/// One instant in a member's events: the durable ones before it can be listed, and all later ones can be polled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StreamHead {
+    pub complete: LedgerPosition,
+    /// The number of the account's ledger events.
+    pub event_count: u64,
+    /// The [`super::FailedOrder::get_tag`] of the member's latest failure.
+    pub last_failure_tag: Option<u64>,
+    pub live_cursor: EventCursor,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

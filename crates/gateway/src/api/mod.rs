@@ -6,6 +6,7 @@
 mod calls;
 mod client;
 mod connection;
+mod controls;
 mod error;
 mod events;
 mod members;
@@ -13,6 +14,7 @@ mod status;
 
 pub use calls::*;
 pub use client::*;
+pub use controls::*;
 pub use error::*;
 pub use events::*;
 pub use members::*;

@@ -123,6 +123,27 @@ pub struct OrderStatus {
     pub state: OrderState,
 }
 
+/// An order whose failure is final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FailedOrder {
+    pub order_id: String,
+    pub nullifier: Nullifier,
+    pub failure: Failure,
+}
+
+impl FailedOrder {
+    /// Returns a short name of the order. Unlike an index, it cannot name another order after a loss of the disk.
+    pub fn get_tag(&self) -> u64 {
+        u64::from_be_bytes(std::array::from_fn(|index| self.nullifier.0[index]))
+    }
+}
+
+impl From<FailedOrder> for OrderStatus {
+    fn from(FailedOrder { order_id, nullifier, failure }: FailedOrder) -> Self {
+        Self { order_id, nullifier, state: OrderState::Failed { failure, is_final: true } }
+    }
+}
+
 impl OrderStatus {
     pub fn is_final(&self) -> bool {
         match &self.state {
@@ -161,6 +182,12 @@ pub enum DeclineReason {
     Insufficient,
     /// The holdings suffice, but other quotes held them until the auction closed.
     Reserved,
+    /// See [`super::Controls`].
+    KillSwitch,
+    /// A quantity is above its limit, or the dealer does not quote an instrument.
+    SizeLimit,
+    /// A price is outside its band.
+    PriceBand,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

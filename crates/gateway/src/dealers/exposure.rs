@@ -17,20 +17,22 @@ pub(super) struct Exposures(HashMap<(AccountIndex, PublicKey, AssetId), (usize, 
 
 impl Exposures {
     /// Adds `needs`, and returns whether the client is still within its cap: [`MAX_QUOTES_PER_CLIENT`] quotes
-    /// that together need no more than the dealer holds.
+    /// that together need no more than `max_percent` of what the dealer holds.
     pub fn add_needs(
         &mut self,
         dealer: AccountIndex,
         client: PublicKey,
         needs: &[Need],
         allocator: &Allocator<Holder>,
+        max_percent: u8,
     ) -> bool {
         let mut is_within_cap = true;
         for need in needs {
             let (count, amount) = self.0.entry((dealer, client, need.asset)).or_default();
             *count += 1;
             *amount += u128::from(need.amount);
-            is_within_cap &= *count <= MAX_QUOTES_PER_CLIENT && *amount <= allocator.get_total(&need.asset);
+            is_within_cap &= *count <= MAX_QUOTES_PER_CLIENT
+                && *amount * 100 <= allocator.get_total(&need.asset) * u128::from(max_percent);
         }
         is_within_cap
     }

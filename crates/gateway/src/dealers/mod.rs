@@ -3,13 +3,16 @@
 //! Nothing here is logged. A dealer's signature is harmless without the gateway: the ledger spends its notes once,
 //! and the watcher finds any claim on it in the account's stream.
 
+mod controls;
 mod exposure;
 mod quotes;
 mod requests;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
+pub(crate) use controls::{get_controls, set_limits};
 use exposure::Exposures;
+pub(crate) use quotes::QuoteCall;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Request, Response, messages::ToVenue};
 use vireo_protocol::{Nullifier, VenueId};
@@ -33,10 +36,12 @@ struct Answer {
     open_venues: Vec<VenueId>,
     /// `None` until the dealer answers.
     state: Option<QuoteState>,
-    /// Whether a reply has told the dealer that the quote waits, so that an event must follow.
+    /// Whether the dealer takes the request as unanswered or its quote as waiting, so that an event must follow.
     is_wait_reported: bool,
     /// Empty for a decline.
     prices: Vec<u64>,
+    /// The expiry of the quote, which is no later than that of the request.
+    expiry_ms: u64,
     /// What the quote holds or waits for.
     needs: Vec<Need>,
     response: Option<Response>,
@@ -76,6 +81,8 @@ pub(crate) struct Dealers {
     /// The requests in order of arrival, until their auctions must have ended.
     arrivals: VecDeque<(u64, Digest)>,
     expiries: BTreeSet<(u64, Digest)>,
+    /// The quotes that expire before their requests.
+    quote_expiries: BTreeSet<(u64, Digest, AccountIndex)>,
     /// When each waiting quote stops waiting and shares notes.
     share_times: BTreeSet<(u64, Digest, AccountIndex)>,
     exposures: Exposures,
@@ -160,15 +167,18 @@ impl Dealers {
                 self.release_notes(context, &digest, dealer);
             }
         }
+        while let Some(&(_, digest, dealer)) =
+            self.quote_expiries.first().filter(|(expiry_ms, ..)| *expiry_ms <= ledger_time_ms)
+        {
+            self.quote_expiries.pop_first();
+            self.expire_quote(context, &digest, dealer);
+        }
         while let Some(&(_, digest)) =
             self.expiries.first().filter(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms)
         {
             self.expiries.pop_first();
-            for (dealer, state) in self.list_states(&digest) {
-                self.release_notes(context, &digest, dealer);
-                if !matches!(state, QuoteState::Declined(_)) {
-                    self.report_state(context, &digest, dealer, QuoteState::Expired);
-                }
+            for (dealer, _) in self.list_states(&digest) {
+                self.expire_quote(context, &digest, dealer);
             }
             let nullifier =
                 self.requests.remove(&digest).expect("an expiry belongs to an open request").nullifier;
@@ -177,6 +187,13 @@ impl Dealers {
             if digests.is_empty() {
                 self.digests.remove(&nullifier);
             }
+        }
+    }
+
+    fn expire_quote(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
+        self.release_notes(context, digest, dealer);
+        if !matches!(self.get_state(digest, dealer), Some(QuoteState::Declined(_) | QuoteState::Expired)) {
+            self.report_state(context, digest, dealer, QuoteState::Expired);
         }
     }
 

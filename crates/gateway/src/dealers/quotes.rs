@@ -6,7 +6,10 @@ use vireo_protocol::Party;
 use vireo_prover::{create_decline, create_quote};
 use vireo_wallet::{GroupId, Need, Shortfall};
 
-use super::Dealers;
+use super::{
+    Dealers,
+    controls::{check_lifetime, find_broken_limit},
+};
 use crate::{
     accounts::{AccountIndex, Holder},
     api::{ApiError, DeclineReason, ErrorCode, QuoteState, Reply},
@@ -16,17 +19,22 @@ use crate::{
 /// The share of the quote timeout, from the arrival of its request, for which a quote waits for notes of its own.
 const MAX_WAIT_PERCENT: u64 = 40;
 
+pub(crate) struct QuoteCall {
+    pub prices: Vec<u64>,
+    pub lifetime_ms: Option<u64>,
+}
+
 impl Dealers {
-    /// Starts to fund a quote, or declines if `prices` is `None`. A repeated call has no effect.
+    /// Starts to fund a quote, or declines if `quote` is `None`. A repeated call has no effect.
     pub fn handle_call(
         &mut self,
         context: &mut Context,
         caller: Caller,
         dealer: AccountIndex,
         digest: Digest,
-        prices: Option<Vec<u64>>,
+        quote: Option<QuoteCall>,
     ) -> CallResult {
-        self.answer_request(context, dealer, digest, prices)?;
+        self.answer_request(context, dealer, digest, quote)?;
         self.callers.push((caller, digest, dealer));
         Ok(None)
     }
@@ -36,16 +44,21 @@ impl Dealers {
         context: &mut Context,
         dealer: AccountIndex,
         digest: Digest,
-        prices: Option<Vec<u64>>,
+        quote: Option<QuoteCall>,
     ) -> Result<(), ApiError> {
         let answer = (self.find_answer(&digest, dealer))
             .ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("request_id {digest} is not open")))?;
-        if answer.state.is_some() {
-            return (answer.prices == prices.unwrap_or_default()).then_some(()).ok_or_else(|| {
-                ApiError::new(ErrorCode::Conflict, format!("request_id {digest} has another answer"))
-            });
+        if answer.state == Some(QuoteState::Declined(DeclineReason::KillSwitch)) {
+            return Ok(());
         }
-        let Some(prices) = prices else {
+        if answer.state.is_some() {
+            return (answer.prices == quote.map(|quote| quote.prices).unwrap_or_default())
+                .then_some(())
+                .ok_or_else(|| {
+                    ApiError::new(ErrorCode::Conflict, format!("request_id {digest} has another answer"))
+                });
+        }
+        let Some(QuoteCall { prices, lifetime_ms }) = quote else {
             self.decline_request(context, &digest, dealer, DeclineReason::Dealer);
             return Ok(());
         };
@@ -54,6 +67,16 @@ impl Dealers {
         if prices.len() != line_count || prices.contains(&0) {
             return Err(create_argument_error(format!("prices must be {line_count} positive values")));
         }
+        check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
+        let limits = &context.accounts[dealer].controls.limits;
+        if let Some(reason) = find_broken_limit(limits, &open.request.terms.lines, &prices) {
+            self.find_answer(&digest, dealer).expect("the answer was just found").prices = prices;
+            self.decline_request(context, &digest, dealer, reason);
+            return Ok(());
+        }
+        let lifetime_ms = lifetime_ms.into_iter().chain(limits.quote_lifetime_ms).min().unwrap_or(u64::MAX);
+        let expiry_ms = open.expiry_ms.min(context.estimate_ledger_time_ms().saturating_add(lifetime_ms));
+        let max_reserved_percent = limits.max_client_reserved_percent;
         let cash = (open.request.compute_cash(&prices)).ok_or_else(|| {
             create_argument_error("the total cash at these prices exceeds the largest amount")
         })?;
@@ -61,6 +84,9 @@ impl Dealers {
         let needs: Vec<_> = legs.into_iter().map(|(asset, amount)| Need::new(asset, amount)).collect();
         let (client, share_ms) =
             (open.request.authorization.body.client, get_share_time_ms(context, open.received_ms));
+        if expiry_ms < open.expiry_ms {
+            self.quote_expiries.insert((expiry_ms, digest, dealer));
+        }
         // The ledger honours one attempt of an order at most, so this one takes over the notes of the others.
         for other in self.digests[&open.nullifier].clone() {
             if self.get_state(&other, dealer) != Some(QuoteState::Waiting) {
@@ -68,10 +94,11 @@ impl Dealers {
             }
         }
         let allocator = context.accounts.update_allocator(dealer);
-        let is_within_cap = self.exposures.add_needs(dealer, client, &needs, allocator);
+        let is_within_cap = self.exposures.add_needs(dealer, client, &needs, allocator, max_reserved_percent);
         let reservation = allocator.request(context.now_ms, Holder::Quote(digest), &needs);
         let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
         (answer.state, answer.prices, answer.needs) = (Some(QuoteState::Waiting), prices, needs);
+        answer.expiry_ms = expiry_ms;
         if let Err(shortfall) = reservation {
             self.handle_shortfall(context, &digest, dealer, shortfall);
         } else if is_within_cap {
@@ -115,10 +142,8 @@ impl Dealers {
         dealer: AccountIndex,
         inputs: &[GroupId],
     ) {
-        let Some(expiry_ms) = self.requests.get(digest).map(|open| open.expiry_ms) else { return };
-        let Some(prices) = self.find_answer(digest, dealer).map(|answer| answer.prices.clone()) else {
-            return;
-        };
+        let Some(answer) = self.find_answer(digest, dealer) else { return };
+        let (prices, expiry_ms) = (answer.prices.clone(), answer.expiry_ms);
         let account = &context.accounts[dealer];
         let quote = create_quote(
             &account.keys,
@@ -153,7 +178,7 @@ impl Dealers {
         }
     }
 
-    fn decline_request(
+    pub(super) fn decline_request(
         &mut self,
         context: &mut Context,
         digest: &Digest,

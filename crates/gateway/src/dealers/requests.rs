@@ -7,7 +7,7 @@ use vireo_protocol::VenueId;
 use super::{Answer, Ask, Dealers, OpenRequest};
 use crate::{
     accounts::AccountIndex,
-    api::{EventKind, QuoteRequest, RequestedLine},
+    api::{DeclineReason, EventKind, QuoteRequest, RequestedLine},
     context::Context,
 };
 
@@ -120,10 +120,14 @@ impl Dealers {
                 state: None,
                 is_wait_reported: false,
                 prices: Vec::new(),
+                expiry_ms: open.expiry_ms,
                 needs: Vec::new(),
                 response: None,
                 has_traded: false,
             });
+            if context.accounts[dealer].controls.is_kill_switch_on {
+                return self.decline_request(context, &digest, dealer, DeclineReason::KillSwitch);
+            }
             return context.emit_event(dealer, open.create_event(context, digest), None);
         };
         if !answer.askers.contains(&sender) {

@@ -8,7 +8,8 @@ use crate::{
     accounts::{AccountIndex, Accounts, BOND_ACCOUNT},
     api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, Reply},
     context::{CallResult, Caller, create_argument_error},
-    reads::get_balances,
+    dealers::{QuoteCall, get_controls, set_limits},
+    reads::{get_balances, get_stream_head},
 };
 
 /// Returns the account that `call` acts for, which is the bond account unless it names a member.
@@ -19,6 +20,11 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         | Call::Quote { member, .. }
         | Call::Decline { member, .. }
         | Call::GetBalances { member, .. }
+        | Call::GetStreamHead { member, .. }
+        | Call::ListFailures { member, .. }
+        | Call::GetControls { member }
+        | Call::SetDealerLimits { member, .. }
+        | Call::SetKillSwitch { member, .. }
         | Call::SubmitPayment { member, .. }
         | Call::ListReceipts { member, .. } => accounts.authorize_member(key, member),
         Call::Challenge { .. } | Call::WithdrawBond { .. } => {
@@ -51,26 +57,40 @@ impl GatewayCore {
     fn execute_call(&mut self, caller: Caller, call: Call) -> CallResult {
         let Self { context, orders, dealers, payments, watcher, reads } = self;
         let account = authorize_call(&context.accounts, &caller.key, &call)?;
-        let complete = context
-            .complete
-            .ok_or_else(|| ApiError::new(ErrorCode::Unavailable, "the gateway is catching up"))?;
         match call {
+            // The controls do not depend on the ledger, so they also work while it is unreachable.
+            Call::GetControls { .. } => get_controls(context, caller, account),
+            Call::SetDealerLimits { limits, .. } => set_limits(context, caller, account, limits),
+            Call::SetKillSwitch { is_on, .. } => dealers.set_kill_switch(context, caller, account, is_on),
+            _ if context.complete.is_none() => {
+                Err(ApiError::new(ErrorCode::Unavailable, "the gateway is catching up"))
+            }
             Call::GetBalances { min_height, .. }
+            | Call::GetStreamHead { min_height, .. }
             | Call::GetBond { min_height, .. }
             | Call::GetVenue { min_height, .. }
-                if min_height > complete.height =>
+                if context.complete.is_some_and(|complete| min_height > complete.height) =>
             {
                 reads.defer_call(context, caller, call, min_height)
             }
             Call::SubmitOrder { order, .. } => orders.submit_order(context, reads, caller, account, order),
             Call::GetOrder { order_id, .. } => orders.get_order(context, reads, caller, account, order_id),
-            Call::Quote { request_id, prices, .. } => {
-                dealers.handle_call(context, caller, account, request_id, Some(prices))
-            }
+            Call::Quote { request_id, prices, lifetime_ms, .. } => dealers.handle_call(
+                context,
+                caller,
+                account,
+                request_id,
+                Some(QuoteCall { prices, lifetime_ms }),
+            ),
             Call::Decline { request_id, .. } => {
                 dealers.handle_call(context, caller, account, request_id, None)
             }
             Call::GetBalances { .. } => Ok(Some(Reply::Balances(get_balances(context, account)))),
+            Call::GetStreamHead { .. } => Ok(Some(Reply::StreamHead(get_stream_head(context, account)))),
+            Call::ListFailures { after_tag, .. } => {
+                let client = context.accounts[account].keys.get_account();
+                Ok(Some(Reply::Failures(context.failures.list_failures(&client, after_tag))))
+            }
             Call::SubmitPayment { payment, .. } => {
                 payments.submit_payment(context, reads, caller, account, payment)
             }

@@ -20,7 +20,7 @@ use vireo_wallet::{Allocation, Shortfall};
 
 use crate::{
     accounts::{Accounts, Holder},
-    api::{Failure, MembersFile, Reply},
+    api::{EventKind, Failure, MembersFile, Reply},
     context::{Completed, Completion, Context, SyncAction},
     dealers::Dealers,
     event_buffer::EventBuffer,
@@ -58,6 +58,7 @@ impl GatewayCore {
             accounts: Accounts::new(&node.secret, &market, members)?,
             venues: Venues::new(&node.genesis, rng.random::<u16>().into()),
             finished: Default::default(),
+            failures: Default::default(),
             log: Default::default(),
             events: EventBuffer::new(rng.random()),
             responses: BTreeMap::new(),
@@ -149,7 +150,10 @@ impl GatewayCore {
         match completed {
             Completed::Synced(actions) => actions.into_iter().for_each(|action| match action {
                 SyncAction::Reply(caller, reply) => context.send_reply(caller, Ok(reply)),
-                SyncAction::Emit(account, kind) => context.emit_event(account, kind, None),
+                SyncAction::ReportFailure(account, order) => {
+                    context.failures.confirm_failure();
+                    context.emit_event(account, EventKind::Order(order.into()), None);
+                }
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::SendAttempt(digest) => orders.send_attempt(context, &digest),
             }),

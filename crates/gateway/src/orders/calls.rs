@@ -34,6 +34,8 @@ impl Orders {
             )
         } else if let Some(finished) = context.finished.get(&nullifier) {
             finished.fingerprint
+        } else if context.accounts[account].controls.is_kill_switch_on {
+            return Err(ApiError::new(ErrorCode::Refused, "the member's kill switch is on"));
         } else {
             validate_order(&context.market, context.accounts[account].member.as_ref(), &order)?;
             self.admission.check_capacity(context.now_ms, self.orders.len())?;

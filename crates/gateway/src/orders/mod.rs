@@ -26,7 +26,7 @@ use vireo_wallet::GroupId;
 
 use crate::{
     accounts::{AccountIndex, Holder},
-    api::{DealerPrices, EventKind, Failure, OrderState, OrderStatus, TradeStatus},
+    api::{DealerPrices, EventKind, FailedOrder, Failure, OrderState, OrderStatus, TradeStatus},
     context::{Context, SyncAction},
     finished::{Fingerprint, Finished, Outcome},
     storage::{Change, StoredOrder},
@@ -319,16 +319,17 @@ impl Orders {
     }
 
     fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
-        let Some((account, StoredOrder { order, .. })) = self.remove_order(context, &nullifier) else {
+        let Some((account, StoredOrder { client, order, .. })) = self.remove_order(context, &nullifier)
+        else {
             return;
         };
         let finished =
             Finished { fingerprint: Some(Fingerprint::new(&order)), outcome: Outcome::Failed(failure) };
         context.finished.insert(&nullifier, finished);
         context.log.append_change(Change::Finished(nullifier, finished));
-        let state = OrderState::Failed { failure, is_final: true };
-        let event = EventKind::Order(OrderStatus { order_id: order.order_id, nullifier, state });
-        context.log.run_after_sync(SyncAction::Emit(account, event));
+        let order = FailedOrder { order_id: order.order_id, nullifier, failure };
+        context.failures.push_failure(client, order.clone());
+        context.log.run_after_sync(SyncAction::ReportFailure(account, order));
     }
 
     fn insert_order(

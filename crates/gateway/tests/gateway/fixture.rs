@@ -344,6 +344,7 @@ impl Fixture {
                                 member: event.member.clone(),
                                 request_id: request.request_id,
                                 prices,
+                                lifetime_ms: None,
                             },
                         );
                     }

@@ -1,6 +1,7 @@
 //! Gateways in the simulator, with production decision nodes, the production issuer and a real ledger.
 
 mod client;
+mod controls;
 mod faults;
 mod fixture;
 mod orders;

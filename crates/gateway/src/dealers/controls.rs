@@ -1,0 +1,119 @@
+//! Sets and enforces a member's [`Controls`], whichever front end its calls come through.
+
+use vireo_market::{Market, RequestLine};
+
+use super::Dealers;
+use crate::{
+    accounts::AccountIndex,
+    api::{
+        ApiError, Controls, DealerLimits, DeclineReason, InstrumentLimits, MIN_QUOTE_MARGIN_MS, QuoteState,
+        Reply,
+    },
+    context::{CallResult, Caller, Context, SyncAction, create_argument_error},
+    storage::Change,
+};
+
+pub(super) fn check_lifetime(market: &Market, field: &str, lifetime_ms: Option<u64>) -> Result<(), ApiError> {
+    let min_ms = market.quote_timeout_ms + MIN_QUOTE_MARGIN_MS;
+    match lifetime_ms {
+        Some(lifetime_ms) if lifetime_ms < min_ms => {
+            Err(create_argument_error(format!("{field} must be at least {min_ms}, got {lifetime_ms}")))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn validate_limits(market: &Market, limits: &DealerLimits) -> Result<(), ApiError> {
+    check_lifetime(market, "quote_lifetime_ms", limits.quote_lifetime_ms)?;
+    let percent = limits.max_client_reserved_percent;
+    if percent > 100 {
+        return Err(create_argument_error(format!(
+            "max_client_reserved_percent must be from 0 to 100, got {percent}"
+        )));
+    }
+    for (id, InstrumentLimits { min_price, max_price, .. }) in &limits.instruments {
+        if market.get_instrument(id).is_none() {
+            return Err(create_argument_error(format!("instrument {id} is not listed")));
+        }
+        if min_price.zip(*max_price).is_some_and(|(min_price, max_price)| min_price > max_price) {
+            return Err(create_argument_error(format!(
+                "min_price of instrument {id} is above its max_price"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the first limit that a quote of `prices` for `lines` breaks.
+pub(super) fn find_broken_limit(
+    limits: &DealerLimits,
+    lines: &[RequestLine],
+    prices: &[u64],
+) -> Option<DeclineReason> {
+    lines.iter().zip(prices).find_map(|(line, price)| {
+        let Some(bounds) = limits.instruments.get(&line.instrument) else {
+            return limits.is_restricted_to_instruments.then_some(DeclineReason::SizeLimit);
+        };
+        let equal_lines = lines.iter().filter(|other| other.instrument == line.instrument);
+        let quantity: u128 = equal_lines.map(|other| u128::from(other.quantity)).sum();
+        if bounds.max_quantity.is_some_and(|max_quantity| quantity > max_quantity.into()) {
+            return Some(DeclineReason::SizeLimit);
+        }
+        let band = bounds.min_price.unwrap_or(0)..=bounds.max_price.unwrap_or(u64::MAX);
+        (!band.contains(price)).then_some(DeclineReason::PriceBand)
+    })
+}
+
+/// Replies once every change so far is synced, so that no caller sees controls that a crash could undo.
+pub(crate) fn get_controls(context: &mut Context, caller: Caller, account: AccountIndex) -> CallResult {
+    let reply = Reply::Controls(context.accounts[account].controls.clone());
+    context.log.run_after_sync(SyncAction::Reply(caller, reply));
+    Ok(None)
+}
+
+fn update_controls(
+    context: &mut Context,
+    caller: Caller,
+    index: AccountIndex,
+    update: impl FnOnce(&mut Controls),
+) -> CallResult {
+    let account = &mut context.accounts[index];
+    update(&mut account.controls);
+    context.log.append_change(Change::ControlsSet(account.keys.get_account(), account.controls.clone()));
+    get_controls(context, caller, index)
+}
+
+pub(crate) fn set_limits(
+    context: &mut Context,
+    caller: Caller,
+    account: AccountIndex,
+    limits: DealerLimits,
+) -> CallResult {
+    validate_limits(&context.market, &limits)?;
+    update_controls(context, caller, account, |controls| controls.limits = limits)
+}
+
+impl Dealers {
+    /// Turning the switch on also declines each open request for which no quote is signed yet.
+    pub fn set_kill_switch(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        dealer: AccountIndex,
+        is_on: bool,
+    ) -> CallResult {
+        if is_on && !context.accounts[dealer].controls.is_kill_switch_on {
+            for (_, digest) in self.expiries.clone() {
+                let answer = self.find_answer(&digest, dealer);
+                if let Some(answer) =
+                    answer.filter(|answer| matches!(answer.state, None | Some(QuoteState::Waiting)))
+                {
+                    answer.is_wait_reported = true;
+                    self.release_notes(context, &digest, dealer);
+                    self.decline_request(context, &digest, dealer, DeclineReason::KillSwitch);
+                }
+            }
+        }
+        update_controls(context, caller, dealer, |controls| controls.is_kill_switch_on = is_on)
+    }
+}

@@ -1,0 +1,218 @@
+//! Dealer limits, the kill switch, and the record of failed orders.
+
+use vireo_gateway::api::*;
+use vireo_protocol::Mode;
+use vireo_prover::testing::BOND_ID;
+
+use crate::fixture::*;
+
+/// The dealer that quotes the best price.
+const BEST_DEALER: &str = DEALERS[1];
+
+fn set_limits(fixture: &mut Fixture, limits: DealerLimits) -> Result<Reply, ApiError> {
+    fixture.send_call(BEST_DEALER, Call::SetDealerLimits { member: parse_member(BEST_DEALER), limits })
+}
+
+fn set_bond_limits(fixture: &mut Fixture, bounds: InstrumentLimits) -> Result<Reply, ApiError> {
+    let instruments = [(BOND_ID.parse().unwrap(), bounds)].into();
+    set_limits(fixture, DealerLimits { instruments, ..Default::default() })
+}
+
+fn set_kill_switch(fixture: &mut Fixture, member: &'static str, is_on: bool) {
+    fixture.send_call(member, Call::SetKillSwitch { member: parse_member(member), is_on }).unwrap();
+}
+
+fn restart_gateway(fixture: &mut Fixture, member: &'static str) {
+    fixture.simulation.crash_node(get_gateway(member));
+    fixture.simulation.restart_node(get_gateway(member));
+    fixture.get_balances(member);
+    // The fixture repeats its lost poll after this time.
+    fixture.run_for(3_000);
+}
+
+#[track_caller]
+fn check_winner(fixture: &mut Fixture, order_id: &str, quantity: u64, expected_dealer: &str) {
+    fixture.submit_order(&create_order(order_id, quantity, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement(order_id, expected_dealer);
+}
+
+/// Submits `order`, and returns the id of the request that reaches [`BEST_DEALER`], which does not answer it.
+fn wait_for_request(fixture: &mut Fixture, order: &NewOrder) -> vireo_crypto::Digest {
+    fixture.prices.remove(BEST_DEALER);
+    fixture.submit_order(order).unwrap();
+    let find_request = |fixture: &Fixture| {
+        fixture.events.iter().find_map(|event| match &event.kind {
+            EventKind::Request(request)
+                if request.reference == order.reference && event.member.as_str() == BEST_DEALER =>
+            {
+                Some(request.request_id)
+            }
+            _ => None,
+        })
+    };
+    fixture.run_until(|fixture| find_request(fixture).is_some());
+    find_request(fixture).unwrap()
+}
+
+fn send_quote(
+    fixture: &mut Fixture,
+    request_id: vireo_crypto::Digest,
+    prices: &[&str],
+    lifetime_ms: Option<u64>,
+) -> Result<Reply, ApiError> {
+    let prices = prices.iter().map(|price| fixture.get_bond().parse_price(price).unwrap()).collect();
+    fixture.send_call(
+        BEST_DEALER,
+        Call::Quote { member: parse_member(BEST_DEALER), request_id, prices, lifetime_ms },
+    )
+}
+
+#[test]
+fn decline_a_quote_past_its_size_limit_also_when_lines_are_split() {
+    let mut fixture = Fixture::new_funded(1);
+    set_bond_limits(&mut fixture, InstrumentLimits { max_quantity: Some(MILLION), ..Default::default() })
+        .unwrap();
+
+    check_winner(&mut fixture, "at-limit", MILLION, BEST_DEALER);
+    check_winner(&mut fixture, "past-limit", MILLION + 1, DEALERS[0]);
+    let mut package = create_order("package", MILLION, Mode::Proven);
+    package.lines.push(package.lines[0].clone());
+    let request_id = wait_for_request(&mut fixture, &package);
+
+    let expected = Ok(Reply::Quote(QuoteState::Declined(DeclineReason::SizeLimit)));
+    assert_eq!(send_quote(&mut fixture, request_id, &["99", "99"], None), expected);
+    assert_eq!(send_quote(&mut fixture, request_id, &["99", "99"], None), expected);
+}
+
+#[test]
+fn decline_a_price_outside_its_band_after_a_restart() {
+    let mut fixture = Fixture::new_funded(2);
+    let [min_price, max_price] = ["99.5", "99.6"].map(|price| fixture.get_bond().parse_price(price).ok());
+    set_bond_limits(&mut fixture, InstrumentLimits { max_quantity: None, min_price, max_price }).unwrap();
+    restart_gateway(&mut fixture, BEST_DEALER);
+
+    for (price, expected_dealer) in [("99.5", BEST_DEALER), ("9.95", DEALERS[0]), ("99.61", DEALERS[0])] {
+        fixture.prices.insert(BEST_DEALER, price);
+        check_winner(&mut fixture, price, MILLION, expected_dealer);
+    }
+}
+
+#[test]
+fn quote_only_listed_instruments_when_restricted() {
+    let mut fixture = Fixture::new_funded(3);
+    set_limits(&mut fixture, DealerLimits { is_restricted_to_instruments: true, ..Default::default() })
+        .unwrap();
+
+    check_winner(&mut fixture, "a", MILLION, DEALERS[0]);
+}
+
+#[test]
+fn refuse_invalid_limits() {
+    let mut fixture = Fixture::new(4);
+    let inverted_band = InstrumentLimits { max_quantity: None, min_price: Some(2), max_price: Some(1) };
+
+    for limits in [
+        DealerLimits { quote_lifetime_ms: Some(1), ..Default::default() },
+        DealerLimits { max_client_reserved_percent: 101, ..Default::default() },
+        DealerLimits {
+            instruments: [(BOND_ID.parse().unwrap(), inverted_band)].into(),
+            ..Default::default()
+        },
+        DealerLimits {
+            instruments: [("absent".parse().unwrap(), Default::default())].into(),
+            ..Default::default()
+        },
+    ] {
+        assert_eq!(set_limits(&mut fixture, limits).unwrap_err().code, ErrorCode::InvalidArgument);
+    }
+}
+
+#[test]
+fn keep_the_kill_switch_on_across_a_restart_until_it_is_turned_off() {
+    let mut fixture = Fixture::new_funded(5);
+    set_kill_switch(&mut fixture, BEST_DEALER, true);
+    restart_gateway(&mut fixture, BEST_DEALER);
+
+    check_winner(&mut fixture, "a", MILLION, DEALERS[0]);
+    set_kill_switch(&mut fixture, BEST_DEALER, false);
+    check_winner(&mut fixture, "b", MILLION, BEST_DEALER);
+}
+
+#[test]
+fn decline_open_requests_and_refuse_new_orders_with_the_kill_switch() {
+    let mut fixture = Fixture::new_funded(6);
+    let order = create_order("a", MILLION, Mode::Proven);
+    let request_id = wait_for_request(&mut fixture, &order);
+
+    set_kill_switch(&mut fixture, BEST_DEALER, true);
+    set_kill_switch(&mut fixture, CLIENT, true);
+
+    let declined = QuoteState::Declined(DeclineReason::KillSwitch);
+    assert_eq!(send_quote(&mut fixture, request_id, &["99"], None), Ok(Reply::Quote(declined)));
+    fixture.wait_for_settlement("a", DEALERS[0]);
+    assert_eq!(fixture.list_quote_states(BEST_DEALER), [declined]);
+    assert!(fixture.submit_order(&order).unwrap().status.is_final());
+    let error = fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap_err();
+    assert_eq!(error.code, ErrorCode::Refused);
+}
+
+#[test]
+fn sign_and_report_the_shorter_expiry_of_a_quote() {
+    let mut fixture = Fixture::new_funded(7);
+    let lifetime_ms = fixture.network.market.quote_timeout_ms + MIN_QUOTE_MARGIN_MS;
+    let request_id = wait_for_request(&mut fixture, &create_order("a", MILLION, Mode::Proven));
+
+    let error = send_quote(&mut fixture, request_id, &["100"], Some(lifetime_ms - 1)).unwrap_err();
+    send_quote(&mut fixture, request_id, &["100"], Some(lifetime_ms)).unwrap();
+    let quoted_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
+    fixture.run_until(|fixture| fixture.list_quote_states(BEST_DEALER).contains(&QuoteState::Expired));
+
+    assert_eq!(error.code, ErrorCode::InvalidArgument);
+    let auction = &fixture.auctions[0].1;
+    let quotes = auction.responses.iter().filter_map(|response| response.as_quote());
+    let expiry_ms = quotes.map(|quote| quote.authorization.body.expiry_ms).min().unwrap();
+    let reported_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
+    assert!(expiry_ms.abs_diff(quoted_ms + lifetime_ms) < 500);
+    assert!((expiry_ms..auction.order.get_authorization().expiry_ms).contains(&reported_ms));
+    fixture.run_for(10_000);
+    assert_eq!(fixture.list_quote_states(BEST_DEALER), [QuoteState::Lost, QuoteState::Expired]);
+}
+
+#[test]
+fn reserve_nothing_for_a_client_past_its_cap() {
+    for (percent, expected_reserved) in [(10, 10 * MILLION), (9, 0)] {
+        let mut fixture = Fixture::new_funded(8);
+        fixture.is_instructing = false;
+        set_limits(&mut fixture, DealerLimits { max_client_reserved_percent: percent, ..Default::default() })
+            .unwrap();
+
+        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+        fixture.run_until(|fixture| fixture.list_quote_states(BEST_DEALER) == [QuoteState::Matched]);
+
+        assert_eq!(fixture.get_balance(BEST_DEALER, BOND_ID)[1], expected_reserved, "{percent}%");
+    }
+}
+
+#[test]
+fn list_failed_orders_after_a_restart() {
+    let mut fixture = Fixture::new(9);
+    for order_id in ["a", "b"] {
+        let mut order = create_order(order_id, MILLION, Mode::Proven);
+        order.lines[0].side = vireo_protocol::Side::Sell;
+        fixture.submit_order(&order).unwrap();
+        fixture.wait_for_state(order_id, OrderStatus::is_final);
+    }
+    restart_gateway(&mut fixture, CLIENT);
+    let mut list_failures = |after_tag| match fixture
+        .send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag })
+    {
+        Ok(Reply::Failures(orders)) => orders,
+        reply => panic!("unexpected reply {reply:?}"),
+    };
+
+    let orders = list_failures(None);
+
+    assert_eq!(orders.iter().map(|order| order.order_id.as_str()).collect::<Vec<_>>(), ["a", "b"]);
+    assert_eq!(list_failures(Some(orders[0].get_tag())), orders[1..]);
+    assert_eq!(list_failures(Some(orders[1].get_tag())), []);
+}
