@@ -95,7 +95,9 @@ impl Replica {
                 Step::AwaitInterval { parent, ancestry, deadline_ms } => {
                     self.select_submissions(now, ancestry, deadline_ms).map(|submissions| {
                         let height = ancestry.parent_height + 1;
-                        let wall_time_ms = now.wall_time_ms.max(ancestry.parent_wall_time_ms + 1);
+                        let wall_time_ms = self
+                            .claim_windows
+                            .select_timestamp_ms(now.wall_time_ms, ancestry.parent_wall_time_ms);
                         let block =
                             Arc::new(Block { view, parent: *parent, height, wall_time_ms, submissions });
                         self.broadcast(ReplicaMessage::Proposal(block.clone()), effects);
@@ -160,10 +162,8 @@ impl Replica {
             return None;
         }
         *deadline_ms = ancestry.parent_added_at_ms + IDLE_BLOCK_INTERVAL_MS;
-        let next_index =
-            self.claim_wall_deadlines_ms.partition_point(|&due_ms| due_ms <= ancestry.parent_wall_time_ms);
-        if let Some(due_ms) = self.claim_wall_deadlines_ms.get(next_index) {
-            *deadline_ms = (*deadline_ms).min(now.monotonic_ms + due_ms.saturating_sub(now.wall_time_ms));
+        if let Some(release_ms) = self.claim_windows.get_next_release_ms(ancestry.parent_wall_time_ms) {
+            *deadline_ms = (*deadline_ms).min(now.monotonic_ms + release_ms.saturating_sub(now.wall_time_ms));
         }
         let submissions = self.mempool.select_submissions(&ancestry.submissions);
         (!submissions.is_empty() || now.monotonic_ms >= *deadline_ms).then_some(submissions)

@@ -3,6 +3,7 @@
 //! Each block passes through a pipeline whose stages overlap: consensus finalizes it, the store executes and syncs
 //! it, the nodes exchange signatures of its header, and the store syncs the certificate and then serves it.
 
+mod claim_windows;
 mod duty;
 mod io;
 mod peers;
@@ -10,7 +11,7 @@ mod recovery;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use rand::rngs::ChaCha12Rng;
 use vireo_protocol::{
@@ -19,7 +20,10 @@ use vireo_protocol::{
     rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest},
 };
 
-use self::duty::{Duty, Step};
+use self::{
+    claim_windows::ClaimWindows,
+    duty::{Duty, Step},
+};
 pub use self::{
     duty::{BLOCK_INTERVAL_MS, IDLE_BLOCK_INTERVAL_MS, MAX_CLOCK_SKEW_MS},
     io::{BlockLogCommand, Command, Effects, Input, Job, Now, StoreCommand, SubmissionLogCommand},
@@ -43,8 +47,7 @@ pub struct Replica {
     certifier: Certifier,
     catch_up: CatchUp,
     duty: Option<Duty>,
-    /// When the claims of recent blocks are due, in ascending wall time. An idle leader proposes a block then.
-    claim_wall_deadlines_ms: VecDeque<u64>,
+    claim_windows: ClaimWindows,
     /// The last height whose certificate the store has synced.
     certified_height: u64,
     /// The last height that the store has been told to execute or apply.
@@ -98,7 +101,7 @@ impl Replica {
             }
             Input::BlocksSynced(digests) => digests.iter().for_each(|digest| self.chain.mark_synced(digest)),
             Input::StoreSynced { executed, certified } => {
-                self.record_certified(now_ms, &certified, effects);
+                self.record_certified(now, &certified, effects);
                 let signatures: Vec<_> =
                     executed.into_iter().filter_map(|header| self.certifier.sign_header(header)).collect();
                 if !signatures.is_empty() {
@@ -147,10 +150,6 @@ impl Replica {
         }
         for block in changes.finalized.into_iter().filter(|block| !block.submissions.is_empty()) {
             self.mempool.mark_finalized(now_ms, block.height, &block.submissions);
-            let deadlines_ms = &mut self.claim_wall_deadlines_ms;
-            deadlines_ms.drain(..deadlines_ms.partition_point(|&due_ms| due_ms <= block.wall_time_ms));
-            let due_ms = block.wall_time_ms + self.genesis.parameters.challenge_window_ms;
-            deadlines_ms.insert(deadlines_ms.partition_point(|&other_ms| other_ms <= due_ms), due_ms);
             effects.commands.push(Command::SubmissionLog(SubmissionLogCommand::ArchiveBlock(block)));
         }
     }
@@ -167,7 +166,8 @@ impl Replica {
     }
 
     /// Releases what only uncertified heights need.
-    fn record_certified(&mut self, now_ms: u64, headers: &[Header], effects: &mut Effects) {
+    fn record_certified(&mut self, now: Now, headers: &[Header], effects: &mut Effects) {
+        let now_ms = now.monotonic_ms;
         let Some(last_header) = headers.last() else { return };
         self.certified_height = last_header.height;
         tracing::debug!(
@@ -180,6 +180,10 @@ impl Replica {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);
             if let Some((_, block)) = self.chain.get_finalized_block(header.height) {
                 self.mempool.drop_certified(&block.submissions);
+                if !block.submissions.is_empty() {
+                    let window_ms = self.genesis.parameters.challenge_window_ms;
+                    self.claim_windows.add_block(now.wall_time_ms, header.wall_time_ms, window_ms);
+                }
             }
         }
         self.apply_chain_changes(now_ms, effects);

@@ -75,7 +75,7 @@ impl ReplicaRecovery {
             certifier,
             catch_up: CatchUp::new(own_index),
             duty: None,
-            claim_wall_deadlines_ms: Default::default(),
+            claim_windows: Default::default(),
             certified_height,
             scheduled_height,
             catch_up_heights: [0; 2],
