@@ -1,0 +1,43 @@
+#!/usr/bin/env bash
+# Generates the workload of each scenario file, replays it on real processes and checks the output.
+#
+#   scenarios/run.sh scenarios/kill-all.toml ...     (default: every scenario)
+#
+# A scenario's "# workload:" line holds its options for `vireo workload generate`. The files of a failed run are kept.
+# VIREO names the executable (default: a release build), and PROFILE the network's size (default: small).
+set -euo pipefail
+repository=$(realpath "$(dirname "$0")/..")
+reference_checker=$repository/../shared/tools/check_replay.py
+if [[ -z ${VIREO:-} ]]; then
+    cargo build --release --manifest-path "$repository/Cargo.toml" --package vireo-cli
+    VIREO=$repository/target/release/vireo
+fi
+(($# > 0)) || set -- "$repository"/scenarios/*.toml
+
+run_scenario() {
+    local scenario=$1 workload=$2/workload output=$2/output options status=0
+    read -ra options < <(sed -n 's/^# workload: //p' "$scenario")
+    "$VIREO" workload generate "$workload" --dealers 10 --clients 200 --instruments 300 "${options[@]}" || return
+    cp "$scenario" "$workload/scenario.toml"
+    "$VIREO" replay "$workload" --output "$output" --profile "${PROFILE:-small}" || return
+    grep -q '"recovery_error": null' "$output/summary.json" || status=1
+    # The reference checker counts every forfeit as a violation.
+    if [[ -f $reference_checker ]] && ! grep -q '^\[\[false_claims\]\]' "$scenario"; then
+        python3 "$reference_checker" "$workload" "$output" || status=1
+    fi
+    return $status
+}
+
+failure_count=0
+for scenario in "$@"; do
+    directory=$(mktemp -d --tmpdir "vireo-$(basename "$scenario" .toml)-XXXX")
+    echo "== $scenario"
+    if run_scenario "$scenario" "$directory"; then
+        echo "== PASSED $scenario"
+        rm -r "$directory"
+    else
+        echo "== FAILED $scenario, see $directory"
+        failure_count=$((failure_count + 1))
+    fi
+done
+exit $((failure_count > 0))
