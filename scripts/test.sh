@@ -7,6 +7,10 @@ cd "$(dirname "$0")/.."
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest
+if ! command -v xmllint >/dev/null; then
+  as_root=$([ "$(id -u)" = 0 ] || echo sudo)
+  $as_root apt-get update && $as_root apt-get install -y libxml2-utils
+fi
 
 cargo fmt --all --check
 cargo clippy --locked --workspace --all-targets -- -D warnings

@@ -3,6 +3,8 @@
 //! It validates and executes with the production ledger and speaks the production RPC, but one shared ledger
 //! takes the place of consensus: a block is final as soon as any running node creates it.
 
+mod chain;
+
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
@@ -10,6 +12,7 @@ use std::{
     sync::Arc,
 };
 
+pub use chain::TestChain;
 use vireo_crypto::{Digest, MerkleTree, PublicKey, hash};
 use vireo_ledger::{BlockInput, Ledger, MemoryStorage, VerifiedSubmission, verify_submissions};
 use vireo_protocol::{

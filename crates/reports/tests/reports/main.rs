@@ -1,0 +1,5 @@
+//! Statements of accounts on a real ledger, and their files.
+
+mod files;
+mod fixture;
+mod statements;
