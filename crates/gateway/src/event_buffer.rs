@@ -94,7 +94,9 @@ impl EventBuffer {
         let cursor = poll
             .cursor
             .filter(|cursor| cursor.epoch == self.epoch && retained_sequences.contains(&cursor.sequence));
-        let start = cursor.unwrap_or(EventCursor { epoch: self.epoch, sequence: self.first_sequence });
+        let is_skipping = poll.cursor == Some(EventCursor::END);
+        let sequence = if is_skipping { *retained_sequences.end() } else { self.first_sequence };
+        let start = cursor.unwrap_or(EventCursor { epoch: self.epoch, sequence });
         let mut batch = EventBatch::new(start, cursor != poll.cursor);
         let mut byte_count = 0;
         for (_, account, event) in self.events.range((start.sequence - self.first_sequence) as usize..) {

@@ -17,7 +17,7 @@ use crate::{
         OrderReport, OrderState, OrderStatus, Reply, StreamHead, TradeStatus, VenueReport,
     },
     context::{CallResult, Caller, Context, create_argument_error},
-    trades::{create_trade_status, update_trade_status},
+    trades::{create_trade_status, create_trade_updates, update_trade_status},
 };
 
 const MAX_LEDGER_READS: usize = 256;
@@ -32,6 +32,10 @@ enum Purpose {
     Receipt,
     Receipts {
         max_count: usize,
+    },
+    TradeUpdates {
+        account: AccountIndex,
+        first_sequence: u64,
     },
     /// The first event of a finished trade, and then its final event if that is another.
     Trade {
@@ -164,6 +168,25 @@ impl Reads {
         self.start_read(context, caller, query, Purpose::Receipts { max_count: max_count as usize })
     }
 
+    pub fn list_trade_updates(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        account: AccountIndex,
+        first_sequence: u64,
+    ) -> CallResult {
+        if first_sequence >= context.accounts[account].get_wallet().get_event_count() {
+            return Ok(Some(Reply::TradeUpdates(create_trade_updates(
+                context,
+                account,
+                first_sequence,
+                &[],
+            ))));
+        }
+        let query = create_records_query(context, account, first_sequence, MAX_RECEIPTS_PER_CALL);
+        self.start_read(context, caller, query, Purpose::TradeUpdates { account, first_sequence })
+    }
+
     /// Rebuilds the report of a finished order from the events of its trade.
     pub fn read_trade(
         &mut self,
@@ -219,6 +242,10 @@ impl Reads {
             Purpose::Receipts { max_count } => {
                 receipts.truncate(max_count);
                 return Ok(Some(Reply::Receipts(receipts)));
+            }
+            Purpose::TradeUpdates { account, first_sequence } => {
+                let page = create_trade_updates(context, account, first_sequence, &receipts);
+                return Ok(Some(Reply::TradeUpdates(page)));
             }
             _ => return Ok(Some(Reply::Receipt(receipt))),
         };

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_market::{Market, compute_principal};
-use vireo_protocol::{Event, LineLegs, Mode, Party, Receipt};
+use vireo_protocol::{Event, LineLegs, Mode, Nullifier, Party, Receipt};
 use vireo_prover::LineAmounts;
-use vireo_wallet::OpenedEvent;
+use vireo_wallet::{OpenedEvent, open_events};
 
 use crate::{
     accounts::AccountIndex,
-    api::{EventKind, LedgerPosition, OrderState, OrderStatus, TradeLine, TradeStage, TradeStatus},
+    api::{
+        EventKind, LedgerPosition, OrderState, OrderStatus, TradeChange, TradeLine, TradeStage, TradeStatus,
+        TradeUpdate, TradeUpdates,
+    },
     context::Context,
     finished::{Fingerprint, Finished, Outcome},
 };
@@ -99,18 +102,58 @@ pub(crate) fn create_trade_status(
     })
 }
 
+/// Returns the claim that `receipt` advances, its new stage, and whether it has been challenged.
+fn find_claim_stage(receipt: &Receipt) -> Option<(Nullifier, TradeStage, bool)> {
+    let position = LedgerPosition::from(receipt.get_header());
+    let (reference, stage, was_challenged) = match *receipt.get_event() {
+        Event::ClaimChallenged { reference, response_deadline_ms, .. } => {
+            (reference, TradeStage::Challenged { response_deadline_ledger_ms: response_deadline_ms }, true)
+        }
+        Event::ClaimDefended { reference, .. } => (reference, TradeStage::Defended, true),
+        Event::ClaimSettled { reference, was_challenged, .. } => {
+            (reference, TradeStage::Settled(position), was_challenged)
+        }
+        Event::ClaimRejected { reference, .. } => (reference, TradeStage::Rejected(position), true),
+        _ => return None,
+    };
+    Some((reference.nullifier, stage, was_challenged))
+}
+
 /// Applies a later event of the trade's claim to `status`.
 pub(crate) fn update_trade_status(status: &mut TradeStatus, receipt: &Receipt) {
-    let position = LedgerPosition::from(receipt.get_header());
-    (status.stage, status.was_challenged) = match *receipt.get_event() {
-        Event::ClaimChallenged { response_deadline_ms, .. } => {
-            (TradeStage::Challenged { response_deadline_ledger_ms: response_deadline_ms }, true)
-        }
-        Event::ClaimDefended { .. } => (TradeStage::Defended, true),
-        Event::ClaimSettled { was_challenged, .. } => (TradeStage::Settled(position), was_challenged),
-        Event::ClaimRejected { .. } => (TradeStage::Rejected(position), true),
-        _ => return,
-    };
+    if let Some((_, stage, was_challenged)) = find_claim_stage(receipt) {
+        (status.stage, status.was_challenged) = (stage, was_challenged);
+    }
+}
+
+/// Opens the trade events among `receipts`, which are consecutive in the account's stream from `first_sequence` on.
+pub(crate) fn create_trade_updates(
+    context: &mut Context,
+    account: AccountIndex,
+    first_sequence: u64,
+    receipts: &[Arc<Receipt>],
+) -> TradeUpdates {
+    let account = &context.accounts[account];
+    let events = receipts.iter().map(|receipt| (&account.keys, receipt.get_event()));
+    let opened_events = open_events(events, &mut context.rng);
+    let updates = receipts.iter().zip(opened_events).enumerate().filter_map(|(index, (receipt, opened))| {
+        let change = match find_claim_stage(receipt) {
+            Some((nullifier, stage, _)) => TradeChange::Advanced { nullifier, stage },
+            None => TradeChange::Started(create_trade_status(
+                &context.market,
+                account.keys.get_account(),
+                receipt,
+                &opened,
+            )?),
+        };
+        let (sequence, wall_time_ms) = (first_sequence + index as u64, receipt.get_header().wall_time_ms);
+        Some(TradeUpdate { sequence, wall_time_ms, change })
+    });
+    TradeUpdates {
+        updates: updates.collect(),
+        next_sequence: first_sequence + receipts.len() as u64,
+        event_count: account.get_wallet().get_event_count(),
+    }
 }
 
 /// Reports the status that `trade` has after `receipt`, and files the trade as pending or finished.

@@ -19,6 +19,7 @@ pub use files::*;
 pub use log::{
     Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, MAX_ENTRY_BYTES, RecoveredEntries,
 };
+pub use log_thread::{CommandSender, ExitReceiver, start_log_thread};
 pub use machine::*;
 pub use process::{initialize_node_process, raise_open_file_limit, wait_for_termination};
 pub use status::{Status, StatusRequest};

@@ -9,11 +9,11 @@ use crate::{Log, LogCommand, LogError};
 /// The driver blocks once this many bursts of commands wait for the disk.
 const MAX_QUEUED_BURSTS: usize = 16_384;
 
-pub(crate) type CommandSender<C> = mpsc::SyncSender<Vec<LogCommand<C>>>;
-pub(crate) type ExitReceiver = oneshot::Receiver<Result<(), LogError>>;
+pub type CommandSender<C> = mpsc::SyncSender<Vec<LogCommand<C>>>;
+pub type ExitReceiver = oneshot::Receiver<Result<(), LogError>>;
 
 /// Starts the thread. It exits on a storage error, or after a final sync once the command sender is dropped.
-pub(crate) fn start_log_thread<C: Send + 'static>(
+pub fn start_log_thread<C: Send + 'static>(
     log: Log,
     completion_sender: UnboundedSender<C>,
 ) -> io::Result<(CommandSender<C>, ExitReceiver)> {

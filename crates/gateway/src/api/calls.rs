@@ -13,7 +13,7 @@ use vireo_protocol::{
 
 use super::{
     ApiError, Balances, Controls, DealerLimits, EventBatch, EventPoll, FailedOrder, LedgerPosition,
-    OrderStatus, QuoteState, StreamHead,
+    OrderStatus, QuoteState, StreamHead, TradeUpdates,
 };
 
 /// The length limit of an order id, a payment id and an operation id.
@@ -84,6 +84,7 @@ pub enum Call {
     WithdrawBond { operation_id: String, amount: u64 },
     GetBond { account: PublicKey, min_height: u64 },
     GetVenue { venue: VenueId, min_height: u64 },
+    ListTradeUpdates { member: MemberId, first_sequence: u64 },
     PollEvents(EventPoll),
     GetStreamHead { member: MemberId, min_height: u64 },
     ListFailures { member: MemberId, after_tag: Option<u64> },
@@ -126,6 +127,7 @@ pub enum Reply {
     ChallengesStored,
     Bond(BondReport),
     Venue(VenueReport),
+    TradeUpdates(TradeUpdates),
     Events(EventBatch),
     StreamHead(StreamHead),
     Failures(Vec<FailedOrder>),

@@ -15,7 +15,7 @@ use vireo_transport::{Endpoint, EndpointConfig, LocalPeer};
 use super::{
     ApiError, Balances, BondReport, Call, Controls, DealerLimits, ErrorCode, EventBatch, EventKind,
     EventPoll, FailedOrder, MemberEvent, NewOrder, NewPayment, OrderReport, QuoteState, Reply, StreamHead,
-    StreamItem, VenueReport,
+    StreamItem, TradeUpdates, VenueReport,
     connection::{Command, Connection, Link},
 };
 
@@ -199,6 +199,16 @@ impl GatewayClient {
         max_count: u32,
     ) -> Result<Vec<Arc<Receipt>>, ApiError> {
         call!(self, Call::ListReceipts { member, first_sequence, max_count }, Reply::Receipts(list) => list)
+    }
+
+    /// Returns a page of the member's trade events from the zero-based `first_sequence` of its account on. The
+    /// ledger keeps them, so a reader that stores `next_sequence` misses none, across any restart.
+    pub async fn list_trade_updates(
+        &self,
+        member: MemberId,
+        first_sequence: u64,
+    ) -> Result<TradeUpdates, ApiError> {
+        call!(self, Call::ListTradeUpdates { member, first_sequence }, Reply::TradeUpdates(page) => page)
     }
 
     /// Challenges any claims from the gateway's bond account, and returns once the ledger has stored the

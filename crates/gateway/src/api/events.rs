@@ -53,6 +53,11 @@ pub struct EventCursor {
     pub sequence: u64,
 }
 
+impl EventCursor {
+    /// Skips the retained events. A poll with it is answered at once, with a reset and the current cursor.
+    pub const END: Self = Self { epoch: 0, sequence: u64::MAX };
+}
+
 /// One instant in a member's events: the durable ones before it can be listed, and all later ones can be polled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StreamHead {

@@ -78,6 +78,33 @@ impl TradeStatus {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TradeChange {
+    /// The ledger accepted the claim, or settled the proven trade.
+    Started(TradeStatus),
+    /// The claim of an earlier [`TradeChange::Started`] moved to `stage`.
+    Advanced { nullifier: Nullifier, stage: TradeStage },
+}
+
+/// One ledger event of one of a member's trades.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TradeUpdate {
+    /// The event's position in the account's stream, which also holds other events.
+    pub sequence: u64,
+    /// The Unix time of the event's block.
+    pub wall_time_ms: u64,
+    pub change: TradeChange,
+}
+
+/// Every trade event of an account from the call's `first_sequence` up to `next_sequence`, in order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TradeUpdates {
+    pub updates: Vec<TradeUpdate>,
+    pub next_sequence: u64,
+    /// The number of the account's events that the gateway has applied. Later ones arrive in its event stream.
+    pub event_count: u64,
+}
+
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct DealerPrices {
     pub dealer: MemberId,

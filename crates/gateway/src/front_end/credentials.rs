@@ -3,16 +3,27 @@
 use std::{collections::HashMap, sync::Arc};
 
 use anyhow::{Context, ensure};
-use vireo_crypto::Digest;
+use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Market, MemberId, MemberRole};
+use vireo_protocol::{NetworkId, Nullifier, compute_order_nullifier};
+use vireo_prover::{AccountKeys, ViewingKey};
 
 use crate::api::{MembersFile, hash_token};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Identity {
     pub member: MemberId,
     pub role: MemberRole,
     pub may_challenge: bool,
+    pub account: PublicKey,
+    pub viewing_key: ViewingKey,
+}
+
+impl Identity {
+    /// Returns the nullifier that names the member's order `order_id` on the ledger.
+    pub fn compute_order_nullifier(&self, network_id: &NetworkId, order_id: &str) -> Nullifier {
+        compute_order_nullifier(network_id, &self.account, &self.viewing_key.derive_order_tag(order_id))
+    }
 }
 
 pub struct Credentials {
@@ -27,7 +38,9 @@ impl Credentials {
             let member = hosted.id.clone();
             let listed = market.get_member(&member);
             let role = listed.with_context(|| format!("member {member} is not in the market file"))?.role;
-            let identity = Arc::new(Identity { member, role, may_challenge: hosted.may_challenge });
+            let AccountKeys { address, viewing_key, .. } = AccountKeys::from_seed(&hosted.seed);
+            let (may_challenge, account) = (hosted.may_challenge, address.account);
+            let identity = Arc::new(Identity { member, role, may_challenge, account, viewing_key });
             for hash in &hosted.token_hashes {
                 ensure!(*hash != hash_token(""), "member {} has the hash of an empty token", hosted.id);
                 let previous = identities_by_hash.insert(*hash, identity.clone());

@@ -26,6 +26,7 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         | Call::SetDealerLimits { member, .. }
         | Call::SetKillSwitch { member, .. }
         | Call::SubmitPayment { member, .. }
+        | Call::ListTradeUpdates { member, .. }
         | Call::ListReceipts { member, .. } => accounts.authorize_member(key, member),
         Call::Challenge { .. } | Call::WithdrawBond { .. } => {
             accounts.authorize_operator(key).map(|()| BOND_ACCOUNT)
@@ -96,6 +97,9 @@ impl GatewayCore {
             }
             Call::ListReceipts { first_sequence, max_count, .. } => {
                 reads.list_receipts(context, caller, account, first_sequence, max_count)
+            }
+            Call::ListTradeUpdates { first_sequence, .. } => {
+                reads.list_trade_updates(context, caller, account, first_sequence)
             }
             Call::Challenge { claims } => watcher.challenge_claims(context, caller, claims),
             Call::WithdrawBond { operation_id, amount } => {
