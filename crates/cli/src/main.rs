@@ -1,5 +1,6 @@
 //! The `vireo` executable.
 
+mod check;
 mod connection;
 mod demo;
 mod issuer;
@@ -44,6 +45,8 @@ enum Command {
     Network(network::NetworkCommand),
     /// Drive a network from a workload directory, and write what the clients observed
     Replay(replay::ReplayArguments),
+    /// Verify a replay's history and the settlement nodes' logs against each promise
+    Check(check::CheckArguments),
     /// Create workload directories
     #[command(subcommand)]
     Workload(workload::WorkloadCommand),
@@ -76,6 +79,7 @@ fn main() -> ExitCode {
         Command::Demo => demo::run_demo(),
         Command::Network(command) => network::run_command(command),
         Command::Replay(arguments) => replay::run_replay(arguments).map(|()| ExitCode::SUCCESS),
+        Command::Check(arguments) => Ok(check::run_check(&arguments)),
         Command::Workload(command) => workload::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Order(command) => member::orders::run_command(command),
         Command::Trade(command) => member::trades::run_command(command).map(|()| ExitCode::SUCCESS),

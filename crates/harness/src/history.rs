@@ -42,6 +42,8 @@ pub enum HistoryRecord {
     /// The first entry.
     Start {
         version: u32,
+        /// The system clock at this entry, which relates the history's clock to the wall times of headers.
+        unix_time_ms: u64,
         genesis: Box<Genesis>,
         accounts: BTreeMap<MemberId, PublicKey>,
     },

@@ -44,6 +44,15 @@ impl SetHash {
         self.combine(element, u16::wrapping_sub);
     }
 
+    /// Returns the hash of the union of two disjoint sets.
+    #[must_use]
+    pub fn merge(mut self, other: Self) -> Self {
+        for (lane, other_lane) in self.0.iter_mut().zip(*other.0) {
+            *lane = lane.wrapping_add(other_lane);
+        }
+        self
+    }
+
     pub fn compute_digest(&self) -> Digest {
         hash("vireo/set", self)
     }

@@ -10,7 +10,7 @@ use crate::error::{Result, StoreError, decode};
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Format {
+pub struct Format {
     version: u32,
     network_id: NetworkId,
 }
@@ -33,7 +33,7 @@ impl Format {
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Entry {
+pub enum Entry {
     /// The first entry of a log.
     Format(Format),
     Block {
@@ -55,7 +55,7 @@ impl Entry {
 
 /// A block's records in the LZ4 block format, which removes repeated keys, asset ids and zero bytes.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct CompressedRecords {
+pub struct CompressedRecords {
     pub uncompressed_bytes: u32,
     bytes: Vec<u8>,
 }

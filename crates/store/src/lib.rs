@@ -22,6 +22,7 @@ mod store;
 mod tables;
 mod writer;
 
+pub use entry::{CompressedRecords, Entry as LedgerLogEntry, Format};
 pub use error::StoreError;
 pub use query::MAX_RESULT_BYTES;
 pub use reader::StoreReader;

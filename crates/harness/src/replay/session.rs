@@ -6,6 +6,7 @@ use anyhow::Context;
 use vireo_gateway::api::{ApiError, ClientConfig, ErrorCode, EventStream, GatewayClient};
 use vireo_market::{Market, MemberId, MemberRole};
 use vireo_protocol::Genesis;
+use vireo_runtime::{SystemClock, WallClock};
 use vireo_workload::Workload;
 
 use super::{Progress, ReplayPlan};
@@ -72,6 +73,7 @@ impl<'a> Session<'a> {
             .with_context(|| format!("cannot create {}", history_path.display()))?;
         history.append_record(HistoryRecord::Start {
             version: HISTORY_VERSION,
+            unix_time_ms: SystemClock.get_unix_time_ms(),
             genesis: Box::new(Genesis::clone(&genesis)),
             accounts: listed_members
                 .iter()

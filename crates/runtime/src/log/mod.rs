@@ -82,6 +82,25 @@ pub struct LogReader {
 }
 
 impl LogReader {
+    /// Streams the entries of the log in `directory` through `visit_entry` without changing any file, and makes
+    /// them readable. After an error, the entries visited so far stay readable.
+    pub fn scan_directory<E: From<LogError>>(
+        &self,
+        directory: &Path,
+        mut visit_entry: impl FnMut(LogEntry) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let indexes = list_segment_indexes(directory).map_err(LogError::from_io(directory))?;
+        for &index in &indexes {
+            let segment = Arc::new(Segment::open(&get_segment_path(directory, index), false)?);
+            self.segments.write().insert(index, segment.clone());
+            segment.scan_records(Some(&index) == indexes.last(), |offset, retention_key, bytes| {
+                let position = LogPosition { segment_index: index, offset: offset as u32 };
+                visit_entry(LogEntry { position, retention_key, bytes })
+            })?;
+        }
+        Ok(())
+    }
+
     /// Returns the entry at `position`, or `None` if it has been pruned.
     pub fn read(&self, position: LogPosition) -> Result<Option<Vec<u8>>, LogError> {
         let segment = self.segments.read().get(&position.segment_index).cloned();
@@ -143,6 +162,7 @@ impl Log {
         mut visit_entry: impl FnMut(LogEntry) -> Result<(), E>,
     ) -> Result<Self, E> {
         let directory = directory.as_ref().to_owned();
+        create_private_directory(&directory).map_err(LogError::from_io(&directory))?;
         let indexes = list_segment_indexes(&directory).map_err(LogError::from_io(&directory))?;
         let first_position =
             options.first_recovered_position.unwrap_or(LogPosition { segment_index: 0, offset: 0 });
@@ -150,7 +170,7 @@ impl Log {
         let mut sealed_segments = BTreeMap::new();
         let mut active = None;
         for &index in &indexes {
-            let segment = Arc::new(Segment::open(&get_segment_path(&directory, index))?);
+            let segment = Arc::new(Segment::open(&get_segment_path(&directory, index), true)?);
             reader.segments.write().insert(index, segment.clone());
             let is_last = Some(&index) == indexes.last();
             if index < first_position.segment_index && !is_last {
@@ -267,7 +287,6 @@ fn get_segment_path(directory: &Path, index: u32) -> PathBuf {
 }
 
 fn list_segment_indexes(directory: &Path) -> io::Result<Vec<u32>> {
-    create_private_directory(directory)?;
     let mut indexes = Vec::new();
     for file in fs::read_dir(directory)? {
         let name = file?.file_name();

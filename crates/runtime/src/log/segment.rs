@@ -49,8 +49,9 @@ impl Segment {
         Ok(Self { path, file, salt })
     }
 
-    pub(super) fn open(path: &Path) -> Result<Self, LogError> {
-        let file = File::options().read(true).write(true).open(path).map_err(LogError::from_io(path))?;
+    pub(super) fn open(path: &Path, is_writable: bool) -> Result<Self, LogError> {
+        let file =
+            File::options().read(true).write(is_writable).open(path).map_err(LogError::from_io(path))?;
         let mut header = [0; SEGMENT_HEADER_BYTES as usize];
         file.read_exact_at(&mut header, 0).map_err(LogError::from_io(path))?;
         let version = u32::from_le_bytes(get_field(&header, 8));

@@ -20,8 +20,9 @@ use crate::{Block, Input, NodeIndex, SubmissionLogCommand, SubmissionRecord};
 const ARCHIVE_COPY_COUNT: usize = SETTLEMENT_FAULT_BOUND + 1;
 const SEGMENT_BYTES: u32 = if cfg!(test) { 4 << 10 } else { 16 << 20 };
 
+/// An entry of the `pending` or the `archive` log.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Entry {
+pub enum Entry {
     Submission(SubmissionRecord),
     Block(Arc<Block>),
 }

@@ -1,0 +1,232 @@
+//! Indexes the logs of all settlement nodes, and checks that they form one certified chain.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    path::Path,
+    sync::Arc,
+};
+
+use anyhow::{Context as _, Result, bail};
+use rayon::prelude::*;
+use vireo_crypto::{Digest, SignatureBatch};
+use vireo_harness::network::Layout;
+use vireo_protocol::{
+    CertifiedHeader, EncodedSubmission, Genesis, Header, Record,
+    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+};
+use vireo_runtime::{LogPosition, LogReader};
+use vireo_settlement::{Block, SubmissionLogEntry};
+use vireo_store::LedgerLogEntry;
+
+use crate::{Context, Promise, report::require};
+
+pub(crate) fn get_settlement_node_name(node_index: usize) -> String {
+    format!("settlement-{node_index}")
+}
+
+/// Returns whether at least 11 distinct settlement nodes have signed the header.
+pub(crate) fn is_certified(genesis: &Genesis, certificate: &CertifiedHeader) -> bool {
+    let CertifiedHeader { header, signatures } = certificate;
+    let (digest, mut batch) = (header.compute_digest(genesis.get_network_id()), SignatureBatch::new());
+    for (signer_index, signature) in signatures {
+        let Some(key) = genesis.settlement_nodes.get(usize::from(*signer_index)) else { return false };
+        batch.add(key, &digest, signature);
+    }
+    signatures.len() >= SETTLEMENT_QUORUM
+        && signatures.is_sorted_by(|left, right| left.0 < right.0)
+        && batch.verify(&mut rand::rng()).is_ok()
+}
+
+/// Locates an entry in any node's log.
+#[derive(Clone)]
+pub(crate) struct EntryLocation(LogReader, LogPosition);
+
+impl EntryLocation {
+    fn read_bytes(&self) -> Result<Vec<u8>> {
+        self.0.read(self.1)?.context("a log segment disappeared during the check")
+    }
+
+    pub fn read_records(&self) -> Result<Vec<Record>> {
+        match LedgerLogEntry::decode(&self.read_bytes()?)? {
+            LedgerLogEntry::Block { records, .. } => Ok(records.decompress()?),
+            _ => bail!("a ledger log changed during the check"),
+        }
+    }
+}
+
+/// One node's copy of a block.
+pub(crate) struct BlockCopy {
+    pub node_index: usize,
+    pub header: Header,
+    /// Equal for byte-identical copies, of which only one needs decoding.
+    pub entry_digest: Digest,
+    pub location: EntryLocation,
+    pub record_bytes: usize,
+    has_certificate: bool,
+}
+
+/// A certified header, with the copies of its block.
+pub(crate) struct ChainBlock {
+    pub header: Header,
+    pub copies: Vec<BlockCopy>,
+}
+
+#[derive(Default)]
+pub(crate) struct Logs {
+    /// The certified blocks from height 1 on, without a gap.
+    pub chain: Vec<ChainBlock>,
+    consensus_blocks: HashMap<Digest, Arc<Block>>,
+    submissions: HashMap<Digest, Vec<EntryLocation>>,
+}
+
+#[derive(Default)]
+struct NodeLogs {
+    copies: Vec<BlockCopy>,
+    certificates: Vec<CertifiedHeader>,
+    consensus_blocks: Vec<(Digest, Arc<Block>)>,
+    submissions: Vec<(Digest, EntryLocation)>,
+}
+
+impl NodeLogs {
+    /// A damaged log counts up to the damage, since the promises tolerate the loss of disks.
+    fn read(context: Context, layout: &Layout, node_index: usize) -> Self {
+        let (mut logs, name) = (Self::default(), get_settlement_node_name(node_index));
+        let directory = layout.get_data_directory(&name);
+        let results = [
+            (Promise::P1, logs.scan_ledger(context, &directory.join("ledger/log"), node_index)),
+            (Promise::P9, logs.scan_submissions(context, &directory.join("archive"))),
+            (Promise::P9, logs.scan_submissions(context, &directory.join("pending"))),
+        ];
+        for (promise, result) in results {
+            if let Err(error) = result {
+                context.findings.add_remark(promise, format!("a log of {name} is incomplete: {error:#}"));
+            }
+        }
+        logs.certificates.par_iter().for_each(|certificate| {
+            let (is_valid, height) = (is_certified(context.genesis, certificate), certificate.header.height);
+            require!(context, P1, is_valid, "{name} logged an invalid certificate at height {height}");
+        });
+        context.findings.add_count(Promise::P1, "logged certificates", logs.certificates.len());
+        context.findings.add_count(Promise::P6, "node logs", usize::from(!logs.copies.is_empty()));
+        logs
+    }
+
+    fn scan_ledger(&mut self, context: Context, directory: &Path, node_index: usize) -> Result<()> {
+        let (reader, name) = (LogReader::default(), get_settlement_node_name(node_index));
+        reader.scan_directory(directory, |entry| {
+            match LedgerLogEntry::decode(&entry.bytes)? {
+                LedgerLogEntry::Format(format) => format.check(context.genesis)?,
+                LedgerLogEntry::Block { header, records } => {
+                    let (height, previous) = (header.height, self.copies.last());
+                    let is_next =
+                        previous.is_none_or(|copy| copy.header.height.checked_add(1) == Some(height));
+                    require!(context, P6, is_next, "{name} logged height {height} out of order");
+                    self.copies.push(BlockCopy {
+                        node_index,
+                        header,
+                        entry_digest: Digest(blake3::hash(&entry.bytes).into()),
+                        location: EntryLocation(reader.clone(), entry.position),
+                        record_bytes: records.uncompressed_bytes as usize,
+                        has_certificate: false,
+                    });
+                }
+                LedgerLogEntry::Certificate { height, signatures } => {
+                    let copy = self.copies.iter_mut().rfind(|copy| copy.header.height == height);
+                    let copy =
+                        copy.with_context(|| format!("the certificate at height {height} has no block"))?;
+                    copy.has_certificate = true;
+                    self.certificates.push(CertifiedHeader { header: copy.header, signatures });
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn scan_submissions(&mut self, context: Context, directory: &Path) -> Result<()> {
+        let reader = LogReader::default();
+        reader.scan_directory(directory, |entry| {
+            match borsh::from_slice(&entry.bytes)? {
+                SubmissionLogEntry::Submission(record) => {
+                    self.submissions.push((record.digest, EntryLocation(reader.clone(), entry.position)));
+                }
+                SubmissionLogEntry::Block(block) => {
+                    self.consensus_blocks
+                        .push((block.compute_digest(context.genesis.get_network_id()), block));
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+impl Logs {
+    pub fn read(context: Context, layout: &Layout) -> Self {
+        let read_node = |node_index| NodeLogs::read(context, layout, node_index);
+        let nodes: Vec<_> = (0..SETTLEMENT_NODE_COUNT).into_par_iter().map(read_node).collect();
+        let (mut logs, mut copies_by_height) = (Self::default(), BTreeMap::<u64, Vec<BlockCopy>>::new());
+        for node in nodes {
+            logs.consensus_blocks.extend(node.consensus_blocks);
+            for (digest, location) in node.submissions {
+                logs.submissions.entry(digest).or_default().push(location);
+            }
+            for copy in node.copies {
+                copies_by_height.entry(copy.header.height).or_default().push(copy);
+            }
+        }
+        for (height, copies) in copies_by_height {
+            logs.append_height(context, height, copies);
+        }
+        context.findings.add_count(Promise::P6, "certified blocks", logs.chain.len());
+        logs
+    }
+
+    /// Nodes execute only finalized blocks, so even their uncertified headers must agree.
+    fn append_height(&mut self, context: Context, height: u64, mut copies: Vec<BlockCopy>) {
+        let count_equal =
+            |copy: &BlockCopy| copies.iter().filter(|other| other.header == copy.header).count();
+        let Some(common) = copies.iter().max_by_key(|copy| (copy.has_certificate, count_equal(copy))) else {
+            return;
+        };
+        let (header, has_certificate) = (common.header, common.has_certificate);
+        copies.retain(|copy| {
+            let (is_equal, index) = (copy.header == header, copy.node_index);
+            require!(context, P6, is_equal, "settlement-{index} logged a different header at height {height}")
+        });
+        let next_height = self.chain.len() as u64 + 1;
+        if has_certificate
+            && require!(
+                context,
+                P1,
+                height == next_height,
+                "no log certifies height {next_height}, below {height}"
+            )
+        {
+            let parent =
+                self.chain.last().map(|block| block.header.compute_digest(context.genesis.get_network_id()));
+            let is_child = header.parent == parent.unwrap_or_default();
+            require!(context, P6, is_child, "the header at height {height} does not extend its predecessor");
+            self.chain.push(ChainBlock { header, copies });
+        }
+    }
+
+    pub fn get_header(&self, height: u64) -> Option<&Header> {
+        self.chain.get(usize::try_from(height.checked_sub(1)?).ok()?).map(|block| &block.header)
+    }
+
+    /// Returns the digests of the submissions that `header` executed, if some archive retains that list.
+    pub fn list_submission_digests(&self, header: &Header) -> Option<&[Digest]> {
+        self.consensus_blocks.get(&header.block_digest).map(|block| &block.submissions[..])
+    }
+
+    /// Returns the submission with `digest`, if some node retains an intact copy.
+    pub fn read_submission(&self, digest: &Digest) -> Option<EncodedSubmission> {
+        self.submissions.get(digest)?.iter().find_map(|location| {
+            match borsh::from_slice(&location.read_bytes().ok()?).ok()? {
+                SubmissionLogEntry::Submission(record) => {
+                    Some(record.encoded).filter(|encoded| encoded.compute_digest() == *digest)
+                }
+                SubmissionLogEntry::Block(_) => None,
+            }
+        })
+    }
+}

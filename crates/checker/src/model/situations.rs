@@ -1,0 +1,182 @@
+//! The figures of S1 to S3, and the outcomes that depend on who was honest.
+
+use std::collections::HashSet;
+
+use vireo_crypto::PublicKey;
+use vireo_protocol::{
+    Nullifier, Refusal, TradeReference,
+    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
+};
+
+use crate::{Context, Promise, observations::Observations, report::require};
+
+/// S1 is exercised once this many claims are pending.
+const S1_PENDING_CLAIMS: usize = 50_000;
+
+#[derive(Default)]
+struct Counts {
+    max_pending: usize,
+    throttled: usize,
+    contended: usize,
+    settled: usize,
+    challenged: usize,
+    defended: usize,
+    rejected: usize,
+    forfeited_by_honest_venues: usize,
+    forfeited_by_watchers: usize,
+    settled_false_claims: usize,
+    max_answer_ms: u64,
+}
+
+pub(super) struct Situations<'a> {
+    context: Context<'a>,
+    observations: &'a Observations,
+    /// The bond accounts of the members' claim watchers.
+    watchers: HashSet<PublicKey>,
+    /// For each venue, whether one of its committees had more faults at a time than it tolerates.
+    is_beyond_bound: Vec<bool>,
+    /// A false claim can settle while the gateways that would challenge it are down.
+    has_gateway_fault: bool,
+    duplicate_orders: HashSet<Nullifier>,
+    counts: Counts,
+}
+
+impl<'a> Situations<'a> {
+    pub fn new(context: Context<'a>, observations: &'a Observations) -> Self {
+        let is_beyond_bound = |venue| {
+            ["decision", "instruction"].iter().any(|committee| {
+                observations.count_concurrent_faults(&format!("{committee}-{venue}-"))
+                    > VENUE_COMMITTEE_SIZE - DECISION_QUORUM
+            })
+        };
+        let mut faulty_nodes = observations.faults.values().flat_map(|fault| &fault.nodes);
+        Self {
+            context,
+            observations,
+            watchers: context.market.members.iter().map(|member| member.gateway).collect(),
+            is_beyond_bound: (0..context.genesis.venues.len()).map(is_beyond_bound).collect(),
+            has_gateway_fault: faulty_nodes.any(|name| name.contains("gateway")),
+            duplicate_orders: HashSet::new(),
+            counts: Counts::default(),
+        }
+    }
+
+    fn is_false_claim(&self, reference: &TradeReference) -> bool {
+        self.observations.false_claims.contains(&reference.trade_digest)
+    }
+
+    fn is_excused(&self, reference: &TradeReference) -> bool {
+        self.is_beyond_bound.get(usize::from(reference.venue)) == Some(&true)
+    }
+
+    pub fn record_pending_count(&mut self, claim_count: usize) {
+        self.counts.max_pending = self.counts.max_pending.max(claim_count);
+    }
+
+    pub fn record_refusal(&mut self, reference: &TradeReference, refusal: Refusal) {
+        match refusal {
+            Refusal::DuplicateNullifier => _ = self.duplicate_orders.insert(reference.nullifier),
+            Refusal::InputSpent | Refusal::DealerInputSpent => self.counts.contended += 1,
+            _ => {}
+        }
+    }
+
+    pub fn record_batch_refusals(&mut self, refusals: &[(u16, Refusal)]) {
+        self.counts.throttled += refusals.iter().filter(|(_, refusal)| refusal.is_claim_throttled()).count();
+    }
+
+    pub fn record_challenge(&mut self) {
+        self.counts.challenged += 1;
+    }
+
+    pub fn record_defence(&mut self, reference: &TradeReference, challenger: PublicKey, answer_ms: u64) {
+        self.counts.defended += 1;
+        self.counts.max_answer_ms = self.counts.max_answer_ms.max(answer_ms);
+        if self.watchers.contains(&challenger) {
+            self.counts.forfeited_by_watchers += 1;
+            let nullifier = reference.nullifier;
+            require!(
+                self.context,
+                S2,
+                self.is_excused(reference),
+                "a watcher lost its bond on the honest claim {nullifier:.16}"
+            );
+        }
+    }
+
+    pub fn record_settlement(&mut self, reference: &TradeReference) {
+        self.counts.settled += 1;
+        if self.is_false_claim(reference) {
+            self.counts.settled_false_claims += 1;
+            require!(
+                self.context,
+                P5,
+                self.has_gateway_fault,
+                "the false claim {:.16} settled",
+                reference.nullifier
+            );
+        }
+    }
+
+    pub fn record_rejection(&mut self, reference: &TradeReference) {
+        self.counts.rejected += 1;
+        if !self.is_false_claim(reference) {
+            self.counts.forfeited_by_honest_venues += 1;
+            let TradeReference { venue, nullifier, .. } = reference;
+            require!(
+                self.context,
+                S2,
+                self.is_excused(reference),
+                "venue {venue} lost the bond of the honest claim {nullifier:.16}"
+            );
+        }
+    }
+
+    pub fn finish<'b>(self, open_claims: impl Iterator<Item = &'b TradeReference>) {
+        let (findings, counts) = (self.context.findings, &self.counts);
+        findings.add_count(Promise::P4, "settled claims", counts.settled);
+        findings.add_count(Promise::P5, "challenges", counts.challenged);
+        findings.add_count(Promise::P5, "defences", counts.defended);
+        findings.add_count(Promise::P5, "rejections", counts.rejected);
+        if !self.observations.false_claims.is_empty() {
+            let open_count = open_claims.filter(|reference| self.is_false_claim(reference)).count();
+            let remark = format!(
+                "{} false claims: {} rejected, {} settled, {open_count} still open",
+                self.observations.false_claims.len(),
+                counts.rejected - counts.forfeited_by_honest_venues,
+                counts.settled_false_claims,
+            );
+            findings.add_remark(Promise::P5, remark);
+        }
+        if counts.max_pending >= S1_PENDING_CLAIMS {
+            findings.add_count(Promise::S1, "claims", counts.settled + counts.rejected);
+        }
+        let remark = format!(
+            "at most {} claims pending; {} throttled by bond, cap or suspension; {} instructions refused for a spent note",
+            counts.max_pending, counts.throttled, counts.contended
+        );
+        findings.add_remark(Promise::S1, remark);
+        findings.add_count(Promise::S2, "challenges", counts.challenged);
+        if counts.challenged > 0 {
+            let remark = format!(
+                "slowest answer {} ms of {} ms; honest bonds lost: {} by venues, {} by watchers",
+                counts.max_answer_ms,
+                self.context.genesis.parameters.response_window_ms,
+                counts.forfeited_by_honest_venues,
+                counts.forfeited_by_watchers,
+            );
+            findings.add_remark(Promise::S2, remark);
+        }
+        for venue in (0..self.is_beyond_bound.len()).filter(|&venue| self.is_beyond_bound[venue]) {
+            findings.add_remark(
+                Promise::S2,
+                format!("venue {venue} exceeded its fault bound, so its losses are no violation"),
+            );
+        }
+        findings.add_count(
+            Promise::S3,
+            "orders with a second instruction, which was refused",
+            self.duplicate_orders.len(),
+        );
+    }
+}

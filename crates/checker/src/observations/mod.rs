@@ -1,0 +1,275 @@
+//! What the members sent and saw. Checks that need only the history run here; the rest is kept for the chain.
+
+mod parse;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    fs::File,
+    io::BufReader,
+    iter,
+    path::Path,
+};
+
+use anyhow::{Result, ensure};
+use vireo_crypto::{Digest, PublicKey};
+use vireo_gateway::api::{Balances, BondReport};
+use vireo_harness::history::HistoryRecord;
+use vireo_protocol::{CertifiedHeader, Nullifier, Party};
+use vireo_workload::FaultAction;
+
+pub(crate) use self::parse::{
+    Fingerprint, ReportedTrade, SentOrder, compute_acceptance, compute_fingerprint, get_final_outcome,
+};
+use self::parse::{Observation, Progress, StatusObservation, get_account, read_chunks};
+use crate::{Context, Promise, pipeline::process_windows, privacy::PlaintextSample, report::require};
+
+const CHUNKS_PER_WINDOW: usize = 128;
+
+/// All that members sent and saw concerning one order.
+#[derive(Default)]
+pub(crate) struct ObservedOrder {
+    pub sent: Option<SentOrder>,
+    /// The fingerprints of each quoting dealer's account and of its prices.
+    pub quotes: Vec<(Fingerprint, Fingerprint)>,
+    /// The final status that the client saw and the one that the dealer saw.
+    pub reports: [Option<ReportedTrade>; 2],
+    /// When the client first held the final receipt.
+    pub final_us: Option<u64>,
+    /// Whether the client was told that the order has finally failed.
+    pub has_failed: bool,
+    progress: Progress,
+}
+
+pub(crate) struct Fault {
+    pub action: FaultAction,
+    pub nodes: BTreeSet<String>,
+    pub offset_ms: i64,
+    pub started_us: u64,
+    pub ended_us: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Observations {
+    /// The Unix time at which the history's clock was zero.
+    start_unix_ms: u64,
+    /// The highest height seen before trading began. Earlier trades are those of other replays.
+    pub opening_height: u64,
+    /// Each certificate that a client held, with the time at which it first did.
+    pub certificates: Vec<(u64, CertifiedHeader)>,
+    pub orders: HashMap<Nullifier, ObservedOrder>,
+    /// The fingerprints of each deposit's height, account and notes.
+    pub deposits: Vec<(u64, Fingerprint)>,
+    pub balance_reads: Vec<(PublicKey, Balances)>,
+    pub bond_reads: Vec<(PublicKey, BondReport)>,
+    pub faults: BTreeMap<usize, Fault>,
+    /// The trade digests of the claims that corrupt signers forged.
+    pub false_claims: HashSet<Digest>,
+    pub plaintext_sample: PlaintextSample,
+}
+
+enum OrderBinding {
+    Unbound(Box<SentOrder>),
+    Bound(Nullifier),
+}
+
+struct HistoryReader<'a> {
+    context: Context<'a>,
+    observations: Observations,
+    bindings: HashMap<Fingerprint, OrderBinding>,
+    record_roots: HashMap<u64, Digest>,
+    /// For each client, the times at which the height of its highest receipt rose, with that height.
+    held_heights: HashMap<PublicKey, Vec<(u64, u64)>>,
+    receipt_count: u64,
+    ordered_status_count: u64,
+    is_trading: bool,
+    is_complete: bool,
+}
+
+impl Observations {
+    pub fn read(context: Context, path: &Path) -> Result<Self> {
+        let mut chunks = read_chunks(BufReader::new(File::open(path)?));
+        let windows = iter::from_fn(move || {
+            let window: Result<Vec<_>> = chunks.by_ref().take(CHUNKS_PER_WINDOW).collect();
+            (!window.as_ref().is_ok_and(Vec::is_empty)).then_some(window)
+        });
+        let mut reader = HistoryReader {
+            context,
+            observations: Self::default(),
+            bindings: HashMap::new(),
+            record_roots: HashMap::new(),
+            held_heights: HashMap::new(),
+            receipt_count: 0,
+            ordered_status_count: 0,
+            is_trading: false,
+            is_complete: false,
+        };
+        process_windows(
+            windows,
+            |chunk| {
+                let mut sample = PlaintextSample::default();
+                Ok((chunk.parse_lines(context, |record| sample.add_record(context.market, record))?, sample))
+            },
+            |window| {
+                for (observations, sample) in window {
+                    reader.observations.plaintext_sample.merge(sample);
+                    observations
+                        .into_iter()
+                        .for_each(|(time_us, item)| reader.add_observation(time_us, item));
+                }
+            },
+        )?;
+        ensure!(reader.observations.start_unix_ms > 0, "the history has no start record");
+        let findings = context.findings;
+        findings.add_count(Promise::P1, "receipts held by clients", reader.receipt_count);
+        findings.add_count(Promise::P6, "order statuses", reader.ordered_status_count);
+        if !reader.is_complete {
+            findings.add_remark(
+                Promise::P1,
+                "the history has no end record: the replay did not finish".to_owned(),
+            );
+        }
+        Ok(reader.observations)
+    }
+
+    pub fn compute_unix_ms(&self, time_us: u64) -> u64 {
+        self.start_unix_ms.saturating_add(time_us / 1000)
+    }
+
+    /// Returns the most nodes whose name starts with `prefix` that were faulty at one time.
+    pub fn count_concurrent_faults(&self, prefix: &str) -> usize {
+        let count_faulty_nodes = |time_us: u64| {
+            let faults =
+                self.faults.values().filter(|fault| (fault.started_us..=fault.ended_us).contains(&time_us));
+            let nodes = faults.flat_map(|fault| &fault.nodes).filter(|name| name.starts_with(prefix));
+            nodes.collect::<BTreeSet<_>>().len()
+        };
+        self.faults.values().map(|fault| count_faulty_nodes(fault.started_us)).max().unwrap_or(0)
+    }
+}
+
+impl HistoryReader<'_> {
+    fn add_observation(&mut self, time_us: u64, observation: Observation) {
+        match observation {
+            Observation::Order { order_key, order } => {
+                self.bindings.entry(order_key).or_insert_with(|| OrderBinding::Unbound(Box::new(order)));
+            }
+            Observation::Status(status) => self.add_status(time_us, status),
+            Observation::Quote { nullifier, dealer, prices } => {
+                self.observations.orders.entry(nullifier).or_default().quotes.push((dealer, prices));
+            }
+            Observation::Trade { nullifier, party, trade } => self.add_report(nullifier, party, trade),
+            Observation::Other(record) => self.add_record(time_us, *record),
+        }
+    }
+
+    fn add_report(&mut self, nullifier: Nullifier, party: Party, trade: ReportedTrade) {
+        let report = &mut self.observations.orders.entry(nullifier).or_default().reports[party as usize];
+        let is_equal = *report.get_or_insert(trade) == trade;
+        require!(self.context, P3, is_equal, "order {nullifier:.16} has two different final statuses");
+    }
+
+    fn add_status(&mut self, time_us: u64, status: StatusObservation) {
+        let StatusObservation { order_key, client, nullifier, progress, .. } = status;
+        let (context, order) = (self.context, self.observations.orders.entry(nullifier).or_default());
+        match self.bindings.insert(order_key, OrderBinding::Bound(nullifier)) {
+            Some(OrderBinding::Unbound(sent)) => order.sent = Some(*sent),
+            Some(OrderBinding::Bound(other)) => {
+                require!(
+                    context,
+                    P3,
+                    other == nullifier,
+                    "one order id has nullifiers {other:.16} and {nullifier:.16}"
+                );
+            }
+            None => {}
+        }
+        order.has_failed |= status.has_failed;
+        // A reply is concurrent with the events that arrive while its call is open, so only events are ordered.
+        if !status.is_reply {
+            let held = order.progress;
+            require!(
+                context,
+                P6,
+                progress >= held,
+                "order {nullifier:.16} went back from {held:?} to {progress:?}"
+            );
+            order.progress = progress;
+            self.ordered_status_count += 1;
+        }
+        if let Some((height, root)) = status.receipt {
+            let is_included = root.is_some() && root.as_ref() == self.record_roots.get(&height);
+            require!(
+                context,
+                P1,
+                is_included,
+                "a receipt of order {nullifier:.16} is not in the block at height {height}"
+            );
+            let heights = self.held_heights.entry(client).or_default();
+            if heights.last().is_none_or(|&(_, held_height)| held_height < height) {
+                heights.push((time_us, height));
+            }
+            self.receipt_count += 1;
+        }
+        if let Some(trade) = status.trade {
+            order.final_us.get_or_insert(time_us);
+            self.add_report(nullifier, Party::Client, trade);
+        }
+    }
+
+    fn check_read(&mut self, reader: Option<PublicKey>, sent_us: u64, min_height: u64, height: u64) {
+        let heights =
+            reader.and_then(|account| self.held_heights.get(&account)).map_or(&[][..], Vec::as_slice);
+        let held = heights[..heights.partition_point(|&(time_us, _)| time_us <= sent_us)].last();
+        let held_height = held.map_or(0, |&(_, height)| height).max(min_height);
+        let is_fresh = height >= held_height;
+        require!(
+            self.context,
+            P6,
+            is_fresh,
+            "a read returned height {height} to a client that held height {held_height}"
+        );
+        self.context.findings.add_count(Promise::P6, "reads", 1);
+        if !self.is_trading {
+            self.observations.opening_height = self.observations.opening_height.max(height);
+        }
+    }
+
+    fn add_record(&mut self, time_us: u64, record: HistoryRecord) {
+        let (context, observations) = (self.context, &mut self.observations);
+        match record {
+            HistoryRecord::Start { unix_time_ms, .. } => {
+                observations.start_unix_ms = unix_time_ms.saturating_sub(time_us / 1000);
+            }
+            HistoryRecord::Deposit { member, notes, height, .. } => {
+                let notes = notes.iter().map(|(asset, amount)| (context.market.get_asset_id(asset), *amount));
+                let deposit = (height, get_account(context, &member), notes.collect::<Vec<_>>());
+                observations.deposits.push((height, compute_fingerprint(&deposit)));
+            }
+            HistoryRecord::Balances { sent_us, member, min_height, balances } => {
+                let (account, height) = (get_account(context, &member), balances.complete.height);
+                observations.balance_reads.extend(account.map(|account| (account, balances)));
+                self.check_read(account, sent_us, min_height, height);
+            }
+            HistoryRecord::Bond { sent_us, account, min_height, report } => {
+                observations.bond_reads.push((account, report));
+                self.check_read(None, sent_us, min_height, report.position.height);
+            }
+            HistoryRecord::Certificate { height, certificate } => {
+                self.record_roots.insert(height, certificate.0.header.record_root);
+                observations.certificates.push((time_us, certificate.0));
+            }
+            HistoryRecord::FaultStarted { fault_index, action, nodes, offset_ms, .. } => {
+                let (nodes, offset_ms) = (nodes.into_iter().collect(), offset_ms.unwrap_or(0));
+                let fault = Fault { action, nodes, offset_ms, started_us: time_us, ended_us: u64::MAX };
+                observations.faults.insert(fault_index, fault);
+            }
+            HistoryRecord::FaultEnded { fault_index } => {
+                observations.faults.entry(fault_index).and_modify(|fault| fault.ended_us = time_us);
+            }
+            HistoryRecord::FalseClaim { claim } => _ = observations.false_claims.insert(claim.trade_digest),
+            HistoryRecord::TimeZero { .. } => self.is_trading = true,
+            HistoryRecord::End => self.is_complete = true,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! Reduces the lines of a history to compact observations. Each line is independent, so this runs in parallel.
+
+use std::{
+    io::{BufRead, Read},
+    iter,
+};
+
+use anyhow::{Context as _, Result, ensure};
+use borsh::BorshSerialize;
+use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_gateway::api::{
+    Failure, LedgerPosition, NewOrder, OrderState, OrderStatus, TradeStage, TradeStatus,
+};
+use vireo_harness::history::{HistoryEntry, HistoryRecord, ReceiptRecord};
+use vireo_market::MemberId;
+use vireo_protocol::{Event, LineAssets, Mode, Nullifier, Party, TradeReference};
+
+use crate::{
+    Context,
+    logs::is_certified,
+    report::{require, violate},
+};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+const MAX_LINE_BYTES: u64 = 256 << 20;
+
+/// Stands for a value that is only compared for equality.
+pub(crate) type Fingerprint = u128;
+
+pub(crate) fn compute_fingerprint(value: &impl BorshSerialize) -> Fingerprint {
+    let digest = hash("vireo/checker-fingerprint", value);
+    Fingerprint::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
+}
+
+/// Returns the fingerprint of all that the first event of a trade fixes in public.
+pub(crate) fn compute_acceptance(
+    (client, dealer): (PublicKey, PublicKey),
+    venue: u16,
+    accepted: LedgerPosition,
+    challenge_deadline_ms: Option<u64>,
+) -> Fingerprint {
+    compute_fingerprint(&(client, dealer, venue, accepted, challenge_deadline_ms))
+}
+
+pub(crate) struct SentLine {
+    /// `None` for an unlisted instrument.
+    pub assets: Option<LineAssets>,
+    pub quantity: u64,
+    pub limit_price: Option<u64>,
+}
+
+pub(crate) struct SentOrder {
+    pub sent_us: u64,
+    pub client: PublicKey,
+    pub mode: Mode,
+    pub lines: Box<[SentLine]>,
+}
+
+/// The final status of a trade, as one party saw it.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct ReportedTrade {
+    pub acceptance: Fingerprint,
+    /// The quantity, price and cash of each line, if the status had lines.
+    pub amounts: Option<Fingerprint>,
+    pub stage: TradeStage,
+    pub was_challenged: bool,
+}
+
+/// How far an order has come. Each stage from `Pending` on rests on a receipt, and none is ever left backwards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Progress {
+    #[default]
+    OffLedger,
+    Pending,
+    Challenged,
+    Defended,
+    Final,
+}
+
+pub(crate) struct StatusObservation {
+    pub order_key: Fingerprint,
+    pub client: PublicKey,
+    pub nullifier: Nullifier,
+    pub is_reply: bool,
+    pub progress: Progress,
+    pub has_failed: bool,
+    pub trade: Option<ReportedTrade>,
+    /// The height of the receipt, and the record root that its path implies.
+    pub receipt: Option<(u64, Option<Digest>)>,
+}
+
+pub(crate) enum Observation {
+    Order {
+        order_key: Fingerprint,
+        order: SentOrder,
+    },
+    Status(StatusObservation),
+    Quote {
+        nullifier: Nullifier,
+        dealer: Fingerprint,
+        prices: Fingerprint,
+    },
+    Trade {
+        nullifier: Nullifier,
+        party: Party,
+        trade: ReportedTrade,
+    },
+    /// The records that are few for each block or each member.
+    Other(Box<HistoryRecord>),
+}
+
+/// Whole lines of a history.
+pub(super) struct Chunk {
+    first_line_number: usize,
+    bytes: Vec<u8>,
+}
+
+/// Splits `reader` into chunks. An unterminated last line, which an interrupted replay leaves, is dropped.
+pub(super) fn read_chunks(mut reader: impl BufRead) -> impl Iterator<Item = Result<Chunk>> {
+    let mut next_line_number = 1;
+    let mut read_chunk = move || {
+        let mut bytes = Vec::with_capacity(CHUNK_BYTES as usize * 9 / 8);
+        reader.by_ref().take(CHUNK_BYTES).read_to_end(&mut bytes)?;
+        let rest_bytes = reader.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut bytes)? as u64;
+        ensure!(
+            rest_bytes < MAX_LINE_BYTES,
+            "a line after line {next_line_number} exceeds {MAX_LINE_BYTES} bytes"
+        );
+        bytes.truncate(memchr::memrchr(b'\n', &bytes).map_or(0, |index| index + 1));
+        let first_line_number = next_line_number;
+        next_line_number += memchr::memchr_iter(b'\n', &bytes).count();
+        Ok((!bytes.is_empty()).then_some(Chunk { first_line_number, bytes }))
+    };
+    iter::from_fn(move || read_chunk().transpose())
+}
+
+impl Chunk {
+    /// Returns each observation with its time, after passing its record to `inspect_record`.
+    pub fn parse_lines(
+        &self,
+        context: Context,
+        mut inspect_record: impl FnMut(&HistoryRecord),
+    ) -> Result<Vec<(u64, Observation)>> {
+        let text =
+            str::from_utf8(&self.bytes).with_context(|| format!("after line {}", self.first_line_number))?;
+        let mut parse_line = |line| {
+            let HistoryEntry { time_us, record } = serde_json::from_str(line)?;
+            inspect_record(&record);
+            anyhow::Ok((time_us, reduce_record(context, time_us, record)?))
+        };
+        let lines = text.lines().zip(self.first_line_number..);
+        lines.map(|(line, number)| parse_line(line).with_context(|| format!("line {number}"))).collect()
+    }
+}
+
+pub(super) fn get_account(context: Context, member: &MemberId) -> Option<PublicKey> {
+    context.market.get_member(member).map(|member| member.address.account)
+}
+
+fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Result<Observation> {
+    let find_account = |member: &MemberId| {
+        get_account(context, member).with_context(|| format!("member {member} is not in the market file"))
+    };
+    Ok(match record {
+        HistoryRecord::OrderSent { member, order } => Observation::Order {
+            order_key: compute_fingerprint(&(&member, &order.order_id)),
+            order: reduce_order(context, time_us, find_account(&member)?, &order),
+        },
+        HistoryRecord::OrderStatus { member, is_reply, status, receipt } => {
+            let order_key = compute_fingerprint(&(&member, &status.order_id));
+            Observation::Status(reduce_status(
+                context,
+                order_key,
+                find_account(&member)?,
+                is_reply,
+                &status,
+                receipt,
+            ))
+        }
+        HistoryRecord::Quote { member, nullifier, prices: Some(prices), .. } => Observation::Quote {
+            nullifier,
+            dealer: compute_fingerprint(&find_account(&member)?),
+            prices: compute_fingerprint(&prices),
+        },
+        HistoryRecord::Trade { member, status } => Observation::Trade {
+            nullifier: status.nullifier,
+            party: status.party,
+            trade: reduce_trade(context, find_account(&member)?, &status),
+        },
+        record => {
+            match &record {
+                HistoryRecord::Start { version, genesis, .. } => {
+                    let expected = vireo_harness::history::HISTORY_VERSION;
+                    ensure!(*version == expected, "version {version} is not supported, expected {expected}");
+                    ensure!(**genesis == *context.genesis, "the history belongs to another network");
+                }
+                HistoryRecord::Certificate { height, certificate } => {
+                    let is_valid = is_certified(context.genesis, &certificate.0)
+                        && certificate.0.header.height == *height;
+                    require!(
+                        context,
+                        P1,
+                        is_valid,
+                        "a client holds an invalid certificate at height {height}"
+                    );
+                }
+                HistoryRecord::Deposit { member, .. } | HistoryRecord::Balances { member, .. } => {
+                    find_account(member)?;
+                }
+                _ => {}
+            }
+            Observation::Other(Box::new(record))
+        }
+    })
+}
+
+fn reduce_order(context: Context, sent_us: u64, client: PublicKey, order: &NewOrder) -> SentOrder {
+    let lines = order.lines.iter().map(|line| SentLine {
+        assets: context.market.get_line_assets(&line.instrument, line.side),
+        quantity: line.quantity,
+        limit_price: line.limit_price,
+    });
+    SentOrder { sent_us, client, mode: order.mode, lines: lines.collect() }
+}
+
+fn reduce_trade(context: Context, account: PublicKey, trade: &TradeStatus) -> ReportedTrade {
+    let counterparty = trade.counterparty.as_ref().and_then(|member| get_account(context, member));
+    let counterparty = counterparty.unwrap_or(PublicKey([0; 32]));
+    let accounts =
+        if trade.party == Party::Client { (account, counterparty) } else { (counterparty, account) };
+    let amounts: Vec<_> = trade.lines.iter().map(|line| (line.quantity, line.price, line.cash)).collect();
+    ReportedTrade {
+        acceptance: compute_acceptance(
+            accounts,
+            trade.venue,
+            trade.accepted,
+            trade.challenge_deadline_ledger_ms,
+        ),
+        amounts: (!amounts.is_empty()).then(|| compute_fingerprint(&amounts)),
+        stage: trade.stage,
+        was_challenged: trade.was_challenged,
+    }
+}
+
+/// Returns the trade that `event` finalizes, and whether it settles.
+pub(crate) fn get_final_outcome(event: &Event) -> Option<(&TradeReference, bool)> {
+    match event {
+        Event::TradeSettled(effects) => Some((&effects.reference, true)),
+        Event::ClaimSettled { reference, .. } => Some((reference, true)),
+        Event::ClaimRejected { reference, .. } => Some((reference, false)),
+        _ => None,
+    }
+}
+
+fn reduce_status(
+    context: Context,
+    order_key: Fingerprint,
+    client: PublicKey,
+    is_reply: bool,
+    status: &OrderStatus,
+    receipt: Option<ReceiptRecord>,
+) -> StatusObservation {
+    let (nullifier, mut progress, mut final_trade) = (status.nullifier, Progress::OffLedger, None);
+    if let OrderState::Traded(trade) = &status.state {
+        progress = match trade.stage {
+            TradeStage::Pending => Progress::Pending,
+            TradeStage::Challenged { .. } => Progress::Challenged,
+            TradeStage::Defended => Progress::Defended,
+            TradeStage::Settled(position) | TradeStage::Rejected(position) => {
+                let outcome = receipt.as_ref().filter(|receipt| receipt.height == position.height);
+                let outcome = outcome.and_then(|receipt| get_final_outcome(&receipt.proved.0.record.event));
+                let outcome = outcome.map(|(reference, is_settled)| (reference.nullifier, is_settled));
+                if outcome != Some((nullifier, matches!(trade.stage, TradeStage::Settled(_)))) {
+                    violate!(context, P1, "order {nullifier:.16} was reported final without its receipt");
+                }
+                final_trade = Some(reduce_trade(context, client, trade));
+                Progress::Final
+            }
+        };
+    }
+    let has_failed = matches!(status.state, OrderState::Failed { failure, is_final: true } if failure != Failure::Duplicate);
+    let receipt = receipt.map(|ReceiptRecord { height, proved }| {
+        (height, proved.0.path.compute_root(&proved.0.record.compute_digest()))
+    });
+    StatusObservation {
+        order_key,
+        client,
+        nullifier,
+        is_reply,
+        progress,
+        has_failed,
+        trade: final_trade,
+        receipt,
+    }
+}

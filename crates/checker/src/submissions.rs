@@ -1,0 +1,450 @@
+//! Verifies the retained submissions of a block again, and checks that they authorize exactly its events.
+
+use std::collections::{BTreeMap, HashMap};
+
+use rayon::prelude::*;
+use vireo_crypto::{Digest, Point, Proof, ProofBatch, PublicKey, Relation, Signature, SignatureBatch};
+use vireo_protocol::{
+    Backing, BondChange, ChallengeBatch, DecisionCertificate, Event, EvidenceBatch, Header, Instruction,
+    InstructionBatch, LineLegs, Nullifier, Output, Party, PartyEffects, Payment, PaymentEffects, PaymentKind,
+    ProvedDecision, Ranking, Record, Submission, Trade, TradeEffects, TradeReference, TradeValues, VenueId,
+    append_ranking, compute_batch_context, compute_batch_digest, compute_evidence_context, compute_score,
+    limits::DECISION_QUORUM, list_input_nullifiers,
+};
+
+use crate::{
+    Context, Promise,
+    logs::Logs,
+    report::{require, violate},
+};
+
+/// Why a submission is invalid, and the promise that a ledger breaks by executing it.
+type Defect = (Promise, &'static str);
+
+const MALFORMED: Defect = (Promise::P9, "has a malformed commitment, or a leg without an input");
+
+fn check_condition(condition: bool, promise: Promise, cause: &'static str) -> Result<(), Defect> {
+    if condition { Ok(()) } else { Err((promise, cause)) }
+}
+
+struct AuthorizedTrade {
+    effects: TradeEffects,
+    /// The ranking and the evidence weight of a claim.
+    claim: Option<(Ranking, u16)>,
+    expiry_ms: u64,
+}
+
+/// A certified decision whose ranking is proved.
+pub(crate) struct ValidEvidence {
+    pub claim: Nullifier,
+    pub venue: VenueId,
+    pub trade_digest: Digest,
+    pub ranking: Ranking,
+    pub weight: u16,
+}
+
+/// What one valid submission allows.
+enum Authorization {
+    Trades { batch_digest: Digest, trades: Vec<AuthorizedTrade> },
+    Operation { digest: Digest, event: Event, expiry_ms: u64 },
+    Challenges(ChallengeBatch),
+    Evidence(Vec<ValidEvidence>),
+}
+
+/// The valid moves of the challenge game in one block. Whether they take effect depends on the state.
+#[derive(Default)]
+pub(crate) struct Moves {
+    /// Whether every submission of the block is retained, so that an event without a move is a violation.
+    pub is_complete: bool,
+    /// The challengers of each claim, in unexpired batches.
+    pub challenges: HashMap<Nullifier, Vec<PublicKey>>,
+    pub evidence: HashMap<Nullifier, Vec<ValidEvidence>>,
+}
+
+struct Verifier<'a> {
+    context: Context<'a>,
+    owner_signatures: SignatureBatch,
+    owner_signature_count: usize,
+    relation: Relation<Point>,
+}
+
+impl Verifier<'_> {
+    fn verify_submission(context: Context, submission: Submission) -> Result<Authorization, Defect> {
+        let (owner_signatures, relation) = (SignatureBatch::new(), Relation::default());
+        let mut verifier = Verifier { context, owner_signatures, owner_signature_count: 0, relation };
+        let (genesis, network_id) = (context.genesis, context.genesis.get_network_id());
+        let authorization = match submission {
+            Submission::Instructions(batch) => verifier.verify_instructions(&batch)?,
+            Submission::Payment(payment) => verifier.verify_payment(payment)?,
+            Submission::Evidence(batch) => {
+                verifier.verify_evidence(&batch).map_err(|(_, cause)| (Promise::P5, cause))?
+            }
+            Submission::Challenges(batch) => {
+                let result =
+                    batch.body.challenger.verify(&batch.body.compute_digest(network_id), &batch.signature);
+                check_condition(result.is_ok(), Promise::P5, "has an invalid challenger's signature")?;
+                Authorization::Challenges(batch.body)
+            }
+            Submission::Bond(signed) => {
+                let (operation, bond_issuer) = (signed.body, genesis.bond_issuer);
+                let (digest, account, change) =
+                    (operation.compute_digest(network_id), operation.account, operation.change);
+                let signer = if matches!(change, BondChange::TopUp(_)) { bond_issuer } else { account };
+                verifier.add_owner_signature(&signer, &digest, &signed.signature);
+                let nullifier = operation.compute_nullifier(network_id);
+                let event = Event::BondChanged { nullifier, digest, account, change, bond_issuer };
+                Authorization::Operation { digest, event, expiry_ms: operation.expiry_ms }
+            }
+        };
+        let result = verifier.owner_signatures.verify(&mut rand::rng());
+        check_condition(result.is_ok(), Promise::P10, "has an invalid owner's signature")?;
+        context.findings.add_count(Promise::P10, "owner signatures", verifier.owner_signature_count);
+        Ok(authorization)
+    }
+
+    fn add_owner_signature(&mut self, owner: &PublicKey, digest: &Digest, signature: &Signature) {
+        self.owner_signatures.add(owner, digest, signature);
+        self.owner_signature_count += 1;
+    }
+
+    fn verify_proof(&self, proof_context: &Digest, proof: &Proof) -> Result<(), Defect> {
+        let mut batch = ProofBatch::new(self.context.genesis.parameters.proof_scheme);
+        let result =
+            batch.add(proof_context, &self.relation, proof).and_then(|()| batch.verify(&mut rand::rng()));
+        self.context.findings.add_count(Promise::P9, "proofs", 1);
+        check_condition(result.is_ok(), Promise::P9, "has an invalid proof")
+    }
+
+    /// Returns the venue of each certified root.
+    fn verify_certificates(
+        &self,
+        certificates: &[DecisionCertificate],
+    ) -> Result<HashMap<Digest, VenueId>, Defect> {
+        const INVALID: Defect = (Promise::P9, "has an invalid decision certificate");
+        let (genesis, mut batch) = (self.context.genesis, SignatureBatch::new());
+        for DecisionCertificate { venue, root, signatures } in certificates {
+            let members = &genesis.get_venue(*venue).ok_or(INVALID)?.decision_nodes;
+            let digest = DecisionCertificate::compute_signing_digest(genesis.get_network_id(), *venue, root);
+            if signatures.len() < DECISION_QUORUM || !signatures.is_sorted_by(|left, right| left.0 < right.0)
+            {
+                return Err(INVALID);
+            }
+            for (signer_index, signature) in signatures {
+                batch.add(members.get(usize::from(*signer_index)).ok_or(INVALID)?, &digest, signature);
+            }
+        }
+        batch.verify(&mut rand::rng()).map_err(|_| INVALID)?;
+        Ok(certificates.iter().rev().map(|certificate| (certificate.root, certificate.venue)).collect())
+    }
+
+    /// Requires that the winner is no worse than each rival, and returns the venue that certified `proved`.
+    fn add_decision(
+        &mut self,
+        proved: &ProvedDecision,
+        venues: &HashMap<Digest, VenueId>,
+    ) -> Result<VenueId, Defect> {
+        let Ranking { side, winner } = proved.decision.ranking;
+        let rivals: Result<Vec<_>, _> =
+            proved.decision.rivals.iter().map(|rival| rival.decompress()).collect();
+        let (winner, rivals) = (winner.decompress().map_err(|_| MALFORMED)?, rivals.map_err(|_| MALFORMED)?);
+        append_ranking(&mut self.relation, side, winner, rivals);
+        let venue = proved.compute_root().and_then(|root| venues.get(&root).copied());
+        venue.ok_or((Promise::P9, "has a decision without a certificate"))
+    }
+
+    fn verify_instructions(&mut self, batch: &InstructionBatch) -> Result<Authorization, Defect> {
+        let (genesis, venue) = (self.context.genesis, batch.venue);
+        let summaries: Vec<_> = batch.instructions.iter().map(Instruction::compute_summary).collect();
+        let batch_digest = compute_batch_digest(genesis.get_network_id(), venue, &summaries);
+        let quorum_key = genesis.get_venue(venue).map(|venue| venue.instruction_key);
+        let is_signed = quorum_key.is_some_and(|key| key.verify(&batch_digest, &batch.signature).is_ok());
+        check_condition(is_signed, Promise::P9, "has an invalid threshold signature")?;
+        self.context.findings.add_count(Promise::P9, "threshold signatures", 1);
+
+        let (venues, mut trades) = (self.verify_certificates(&batch.certificates)?, Vec::new());
+        for (Instruction { trade, backing }, summary) in batch.instructions.iter().zip(summaries) {
+            let (order, quote) = (&trade.order.body, &trade.quote.body);
+            let order_digest = order.compute_digest(genesis.get_network_id());
+            self.add_owner_signature(&order.client, &order_digest, &trade.order.signature);
+            self.add_owner_signature(
+                &quote.dealer,
+                &quote.compute_digest(&order_digest),
+                &trade.quote.signature,
+            );
+            check_condition(
+                order.venues.contains(&venue),
+                Promise::P10,
+                "comes from a venue that an order excludes",
+            )?;
+
+            let values =
+                trade.decompress_values().ok().filter(|values| !values.lines.is_empty()).ok_or(MALFORMED)?;
+            values.append_to(&mut self.relation);
+            let (side, score) = compute_score(&values.lines);
+            let ranking = Ranking { side, winner: score.compress() };
+            let claim = match backing {
+                Backing::Claim { evidence_weight } => {
+                    check_condition(
+                        order.is_claim_allowed,
+                        Promise::P10,
+                        "claims an order that forbids claims",
+                    )?;
+                    Some((ranking, *evidence_weight))
+                }
+                Backing::Evidence(proved) => {
+                    let decided = (
+                        self.add_decision(proved, &venues)?,
+                        proved.decision.trade_digest,
+                        proved.decision.ranking,
+                    );
+                    let is_equal = decided == (venue, summary.trade_digest, ranking);
+                    check_condition(is_equal, Promise::P9, "has a decision for another trade")?;
+                    None
+                }
+            };
+            let reference = TradeReference {
+                nullifier: order.compute_nullifier(genesis.get_network_id()),
+                trade_digest: summary.trade_digest,
+                client: order.client,
+                dealer: quote.dealer,
+                venue,
+            };
+            let (effects, expiry_ms) =
+                (derive_effects(reference, trade, &values), order.expiry_ms.min(quote.expiry_ms));
+            trades.push(AuthorizedTrade { effects, claim, expiry_ms });
+        }
+        self.verify_proof(&compute_batch_context(&batch_digest, &batch.instructions), &batch.proof)?;
+        Ok(Authorization::Trades { batch_digest, trades })
+    }
+
+    fn verify_evidence(&mut self, batch: &EvidenceBatch) -> Result<Authorization, Defect> {
+        let (venues, mut items) = (self.verify_certificates(&batch.certificates)?, Vec::new());
+        for evidence in &batch.evidence {
+            let decision = &evidence.decision.decision;
+            items.push(ValidEvidence {
+                claim: evidence.claim,
+                venue: self.add_decision(&evidence.decision, &venues)?,
+                trade_digest: decision.trade_digest,
+                ranking: decision.ranking,
+                weight: decision.get_evidence_weight(),
+            });
+        }
+        let network_id = self.context.genesis.get_network_id();
+        self.verify_proof(&compute_evidence_context(network_id, &batch.evidence), &batch.proof)?;
+        Ok(Authorization::Evidence(items))
+    }
+
+    fn verify_payment(&mut self, payment: Payment) -> Result<Authorization, Defect> {
+        let (genesis, body) = (self.context.genesis, payment.body);
+        let digest = body.compute_digest(genesis.get_network_id());
+        self.add_owner_signature(&body.sender, &digest, &payment.signature);
+        let is_issuer =
+            |account, output: &Output| genesis.issuers.get(output.asset.get_issuer_index()) == Some(account);
+        let outputs = || body.payouts.iter().flat_map(|payout| &payout.outputs);
+
+        let mut residues = BTreeMap::<_, Point>::new();
+        for input in &body.inputs {
+            *residues.entry(input.asset).or_default() +=
+                input.commitment.decompress().map_err(|_| MALFORMED)?;
+        }
+        for output in outputs() {
+            let point = output.commitment.decompress().map_err(|_| MALFORMED)?;
+            self.relation.values.push(point);
+            *residues.entry(output.asset).or_default() -= point;
+        }
+        if body.kind == PaymentKind::Deposit {
+            let is_issued = outputs().all(|output| is_issuer(&body.sender, output));
+            check_condition(is_issued, Promise::P10, "mints an asset without its issuer")?;
+        } else {
+            let is_balanced = residues.values().all(|residue| *residue == Point::default());
+            check_condition(is_balanced, Promise::P9, "has inputs and outputs that do not balance")?;
+        }
+        if body.kind == PaymentKind::Withdrawal {
+            let payout = body.payouts.first();
+            let payout =
+                payout.filter(|payout| payout.outputs.iter().all(|output| is_issuer(&payout.owner, output)));
+            let (payout, signature) =
+                payout.zip(payment.issuer_signature).ok_or((Promise::P10, "withdraws without the issuer"))?;
+            self.add_owner_signature(&payout.owner, &digest, &signature);
+        }
+        self.verify_proof(&digest, &payment.proof)?;
+        let effects = PaymentEffects {
+            kind: body.kind,
+            nullifier: body.compute_nullifier(genesis.get_network_id()),
+            digest,
+            sender: body.sender,
+            spent_notes: list_input_nullifiers(body.sender, &body.inputs).collect(),
+            payouts: body.payouts,
+        };
+        Ok(Authorization::Operation {
+            digest,
+            event: Event::PaymentApplied(effects),
+            expiry_ms: body.expiry_ms,
+        })
+    }
+}
+
+fn derive_effects(reference: TradeReference, trade: &Trade, values: &TradeValues<Point>) -> TradeEffects {
+    let parties = [
+        (Party::Client, &values.client_change, &trade.client_memo),
+        (Party::Dealer, &values.dealer_change, &trade.dealer_memo),
+    ];
+    let [client, dealer] = parties.map(|(party, change, memo)| PartyEffects {
+        spent_notes: list_input_nullifiers(reference.get_account(party), trade.get_inputs(party)).collect(),
+        change: change.iter().map(|&(asset, point)| Output { asset, commitment: point.compress() }).collect(),
+        memo: memo.clone(),
+    });
+    let lines = trade.order.body.lines.iter().zip(&trade.cash);
+    let lines = lines.map(|(line, &cash)| LineLegs { assets: line.assets, quantity: line.quantity, cash });
+    TradeEffects { reference, attempt: trade.order.body.attempt, lines: lines.collect(), client, dealer }
+}
+
+/// The outcome of comparing one block with its submissions.
+#[derive(Default)]
+pub(crate) struct SubmissionAudit {
+    pub moves: Moves,
+    /// The trades, payments and bond operations that match a valid submission.
+    pub verified_event_count: usize,
+    /// Those whose submission no node retains.
+    pub unverified_event_count: usize,
+}
+
+pub(crate) fn audit_submissions(
+    context: Context,
+    logs: &Logs,
+    header: &Header,
+    records: &[Record],
+) -> SubmissionAudit {
+    let (height, now_ms, digests) =
+        (header.height, header.ledger_time_ms, logs.list_submission_digests(header));
+    let verify_retained = |digest: &Digest| {
+        let submission =
+            logs.read_submission(digest)?.decode().map_err(|_| (Promise::P9, "cannot be decoded"));
+        let result = submission.and_then(|submission| Verifier::verify_submission(context, submission));
+        if let Err((promise, cause)) = result {
+            context
+                .findings
+                .add_violation(promise, format_args!("submission {digest:.16} at height {height} {cause}"));
+        }
+        result.ok()
+    };
+    let authorizations: Vec<_> = digests.unwrap_or_default().par_iter().filter_map(verify_retained).collect();
+
+    let mut audit = SubmissionAudit::default();
+    audit.moves.is_complete = digests.is_some_and(|digests| digests.len() == authorizations.len());
+    let (mut batches, mut operations) = (HashMap::new(), HashMap::new());
+    for authorization in authorizations {
+        match authorization {
+            Authorization::Trades { batch_digest, trades } => _ = batches.insert(batch_digest, trades),
+            Authorization::Operation { digest, event, expiry_ms } => {
+                _ = operations.insert(digest, (event, expiry_ms))
+            }
+            Authorization::Challenges(batch) => {
+                for claim in batch.claims.into_iter().filter(|_| now_ms < batch.expiry_ms) {
+                    audit.moves.challenges.entry(claim).or_default().push(batch.challenger);
+                }
+            }
+            Authorization::Evidence(items) => {
+                items
+                    .into_iter()
+                    .for_each(|item| audit.moves.evidence.entry(item.claim).or_default().push(item));
+            }
+        }
+    }
+
+    // The events of a batch's trades precede its `BatchExecuted`.
+    let mut batch_events = Vec::new();
+    for event in records.iter().map(|record| &record.event) {
+        let (event_count, is_retained) = match event {
+            Event::TradeSettled(effects) => {
+                batch_events.push((effects, None));
+                continue;
+            }
+            Event::ClaimAccepted { effects, ranking, evidence_weight, .. } => {
+                batch_events.push((effects, Some((*ranking, *evidence_weight))));
+                continue;
+            }
+            Event::BatchExecuted { batch_digest, refusals, .. } => {
+                let (events, trades) = (std::mem::take(&mut batch_events), batches.get(batch_digest));
+                if let Some(trades) = trades {
+                    let is_applied =
+                        |index: &u16| refusals.binary_search_by_key(index, |refusal| refusal.0).is_err();
+                    let applied = (0..=u16::MAX).zip(trades).filter(|(index, _)| is_applied(index));
+                    compare_trades(
+                        context,
+                        header,
+                        &applied.map(|(_, trade)| trade).collect::<Vec<_>>(),
+                        &events,
+                    );
+                }
+                (events.len(), trades.is_some())
+            }
+            Event::PaymentApplied(PaymentEffects { digest, .. }) | Event::BondChanged { digest, .. } => {
+                let operation = operations.get(digest);
+                let is_valid =
+                    operation.is_none_or(|(expected, expiry_ms)| expected == event && now_ms < *expiry_ms);
+                require!(
+                    context,
+                    P10,
+                    is_valid,
+                    "operation {digest:.16} is expired or differs from what was signed"
+                );
+                (1, operation.is_some())
+            }
+            _ => continue,
+        };
+        if is_retained {
+            audit.verified_event_count += event_count;
+        } else if require!(
+            context,
+            P10,
+            !audit.moves.is_complete,
+            "an event at height {height} has no submission"
+        ) {
+            audit.unverified_event_count += event_count;
+        }
+    }
+    if !batch_events.is_empty() {
+        violate!(context, P10, "a trade at height {height} belongs to no instruction batch");
+    }
+    audit
+}
+
+fn compare_trades(
+    context: Context,
+    header: &Header,
+    trades: &[&AuthorizedTrade],
+    events: &[(&TradeEffects, Option<(Ranking, u16)>)],
+) {
+    let (height, trade_count, event_count) = (header.height, trades.len(), events.len());
+    let is_equal = trade_count == event_count;
+    if !require!(
+        context,
+        P2,
+        is_equal,
+        "a batch at height {height} has {event_count} events for {trade_count} trades"
+    ) {
+        return;
+    }
+    for (trade, &(effects, claim)) in trades.iter().zip(events) {
+        let nullifier = effects.reference.nullifier;
+        require!(
+            context,
+            P2,
+            trade.effects == *effects,
+            "the legs of order {nullifier:.16} differ from its instruction"
+        );
+        require!(
+            context,
+            P9,
+            trade.claim == claim,
+            "the backing of order {nullifier:.16} differs from its instruction"
+        );
+        require!(
+            context,
+            P10,
+            header.ledger_time_ms < trade.expiry_ms,
+            "order {nullifier:.16} traded after its expiry"
+        );
+    }
+}
