@@ -69,7 +69,7 @@ fn run_role(config: &NodeConfig, clock: Arc<dyn WallClock>) -> Result<()> {
 async fn serve_front_end(front_end: FrontEnd) -> Result<()> {
     match front_end.protocol {
         Protocol::Rest => Ok(()),
-        Protocol::Fix => Ok(()),
+        Protocol::Fix => vireo_fix::serve(front_end).await,
     }
 }
 

@@ -40,6 +40,11 @@ impl BondInstrument {
         )
     }
 
+    /// Returns the days of accrued interest at `settlement_date`, under the bond's day count.
+    pub fn count_accrued_days(&self, settlement_date: Date) -> u32 {
+        self.compute_year_fraction(settlement_date).map_or(0, |(days, _)| days)
+    }
+
     /// Returns the accrual period as a numerator and a non-zero denominator, or `None` if nothing accrues.
     fn compute_year_fraction(&self, settlement_date: Date) -> Option<(u32, u32)> {
         if settlement_date <= self.issue_date || settlement_date >= self.maturity_date {

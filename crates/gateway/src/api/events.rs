@@ -105,7 +105,7 @@ impl EventBatch {
         self.events.is_empty()
     }
 
-    pub(crate) fn push_event(&mut self, event: &MemberEvent, poll: &EventPoll) {
+    pub fn push_event(&mut self, event: &MemberEvent, poll: &EventPoll) {
         let record = event.receipt.as_ref().filter(|_| poll.with_receipts).map(|receipt| {
             let height = receipt.get_header().height;
             if !poll.cached_heights.contains(&height) {

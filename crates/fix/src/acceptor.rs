@@ -1,0 +1,338 @@
+//! The acceptor's core, which routes each input to its member and commits their output in groups.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use vireo_gateway::{
+    api::{ApiError, Call, EventCursor, EventPoll, Reply},
+    front_end::Credentials,
+};
+use vireo_market::{Market, MemberId, MemberRole};
+use vireo_protocol::{CertifiedHeader, NetworkId};
+
+use crate::{
+    ACCEPTOR_COMP_ID, Action, ConnectionId, Effects, Time,
+    codec::{Body, Header, Message, MessageType, find_frame_length, tag},
+    context::Context,
+    instruments::Instruments,
+    member::{Member, RETRY_DELAY_MS},
+    storage::LogWriter,
+};
+
+const LOGON_TIMEOUT_MS: u64 = 10_000;
+
+#[derive(Clone)]
+pub struct AcceptorConfig {
+    pub network_id: NetworkId,
+    pub market: Arc<Market>,
+    pub credentials: Arc<Credentials>,
+    /// The log keeps eight generations of this size, and with them the confirmed reports that it can resend.
+    pub generation_bytes: usize,
+}
+
+pub enum Input {
+    Connected(ConnectionId),
+    Received(ConnectionId, Vec<u8>),
+    /// The socket has accepted this many bytes.
+    Written(ConnectionId, usize),
+    Disconnected(ConnectionId),
+    Reply(u64, Result<Reply, ApiError>),
+}
+
+struct Connection {
+    /// The start of an incomplete frame.
+    input: Vec<u8>,
+    /// `None` until the Logon.
+    member_index: Option<usize>,
+    logon_deadline_ms: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Logon(ConnectionId),
+    Member(usize),
+}
+
+/// Reads the gateway's events while a member needs them, so a gateway without FIX members pays nothing.
+struct EventReader {
+    cursor: EventCursor,
+    certificates: BTreeMap<u64, Arc<CertifiedHeader>>,
+    call_id: Option<u64>,
+    retry_ms: Option<u64>,
+    active_members: BTreeSet<usize>,
+}
+
+pub struct Acceptor {
+    context: Context,
+    credentials: Arc<Credentials>,
+    members: Vec<Member>,
+    member_indexes: HashMap<MemberId, usize>,
+    connections: HashMap<ConnectionId, Connection>,
+    timers: BTreeSet<(u64, Timer)>,
+    /// The members that have had an input since the last [`Acceptor::advance`].
+    changed_members: BTreeSet<usize>,
+    events: EventReader,
+}
+
+impl Acceptor {
+    /// Recovers the sessions in `entries`, the content of the acceptor's log.
+    pub fn new(config: AcceptorConfig, entries: &[Vec<u8>]) -> anyhow::Result<Self> {
+        let AcceptorConfig { network_id, market, credentials, generation_bytes } = config;
+        let identities = credentials.list_identities();
+        let mut members: Vec<_> = identities
+            .iter()
+            .enumerate()
+            .map(|(index, identity)| Member::new(index, identity.clone()))
+            .collect();
+        let member_indexes: HashMap<_, _> =
+            identities.iter().map(|identity| identity.member.clone()).zip(0..).collect();
+        let mut changed_members = BTreeSet::new();
+        let log = LogWriter::recover(network_id, generation_bytes, entries, |member, change, generation| {
+            if let Some(&index) = member_indexes.get(member) {
+                changed_members.insert(index);
+                Member::restore_change(&mut members[index], change, generation);
+            }
+        })?;
+        members.iter_mut().for_each(|member| member.session.count_unconfirmed_reports());
+        let dealers = market.members.iter().filter(|member| member.role == MemberRole::Dealer);
+        let context = Context {
+            time: Time::default(),
+            network_id,
+            instruments: Instruments::new(&market),
+            dealers: dealers.map(|dealer| dealer.id.clone()).collect(),
+            market,
+            log,
+            calls: BTreeMap::new(),
+            last_call_id: 0,
+            immediate_actions: Vec::new(),
+            synced_actions: Vec::new(),
+            writes: BTreeMap::new(),
+        };
+        let events = EventReader {
+            cursor: EventCursor::END,
+            certificates: BTreeMap::new(),
+            call_id: None,
+            retry_ms: None,
+            active_members: BTreeSet::new(),
+        };
+        let (connections, timers) = Default::default();
+        Ok(Self {
+            context,
+            credentials,
+            members,
+            member_indexes,
+            connections,
+            timers,
+            changed_members,
+            events,
+        })
+    }
+
+    pub fn handle_input(&mut self, time: Time, input: Input) {
+        self.context.time = time;
+        match input {
+            Input::Connected(id) => {
+                let logon_deadline_ms = time.monotonic_ms + LOGON_TIMEOUT_MS;
+                self.connections
+                    .insert(id, Connection { input: Vec::new(), member_index: None, logon_deadline_ms });
+                self.timers.insert((logon_deadline_ms, Timer::Logon(id)));
+            }
+            Input::Received(id, bytes) => self.handle_bytes(id, &bytes),
+            Input::Written(id, byte_count) => {
+                if let Some(index) = self.find_logged_on_member(id) {
+                    self.members[index].session.handle_written(byte_count);
+                }
+            }
+            Input::Disconnected(id) => {
+                self.close_connection(id, "the connection has closed");
+                self.connections.remove(&id);
+            }
+            Input::Reply(call_id, reply) if self.events.call_id == Some(call_id) => self.handle_events(reply),
+            Input::Reply(call_id, reply) => {
+                if let Some((index, purpose)) = self.context.calls.remove(&call_id) {
+                    self.changed_members.insert(index);
+                    self.members[index].handle_reply(&mut self.context, call_id, purpose, reply);
+                }
+            }
+        }
+    }
+
+    /// Runs the due timers, and commits what the preceding inputs have changed as one log entry.
+    ///
+    /// It must run at start, after each burst of inputs, and when [`Acceptor::get_next_deadline_ms`] passes.
+    pub fn advance(&mut self, time: Time) -> Effects {
+        self.context.time = time;
+        while let Some(&(_, timer)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= time.monotonic_ms) {
+            self.timers.pop_first();
+            match timer {
+                Timer::Logon(id) => self.close_connection(id, "logon timeout"),
+                Timer::Member(index) => self.changed_members.extend([index]),
+            }
+        }
+        for index in std::mem::take(&mut self.changed_members) {
+            self.advance_member(index);
+        }
+        self.poll_events();
+
+        let Context { log, immediate_actions, synced_actions, writes, .. } = &mut self.context;
+        let mut effects = Effects { actions: std::mem::take(immediate_actions), log_commands: Vec::new() };
+        let writes = std::mem::take(writes).into_iter().map(|(id, bytes)| Action::Write(id, bytes));
+        log.flush_entry(writes.chain(synced_actions.drain(..)).collect(), &mut effects.log_commands);
+        if let Some(first_generation) = log.start_generation() {
+            for member in &mut self.members {
+                member.renew_records(log, first_generation);
+                log.flush_entry(Vec::new(), &mut effects.log_commands);
+            }
+            log.delete_generations(first_generation, &mut effects.log_commands);
+        }
+        effects
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.timers.first().map(|(due_ms, _)| *due_ms).into_iter().chain(self.events.retry_ms).min()
+    }
+
+    fn advance_member(&mut self, index: usize) {
+        let member = &mut self.members[index];
+        member.advance(&mut self.context);
+        member.deadline_ms.map(|due_ms| self.timers.remove(&(due_ms, Timer::Member(index))));
+        member.deadline_ms = member.get_next_deadline_ms();
+        self.timers.extend(member.deadline_ms.map(|due_ms| (due_ms, Timer::Member(index))));
+        if member.needs_events() {
+            self.events.active_members.insert(index);
+        } else {
+            self.events.active_members.remove(&index);
+        }
+    }
+
+    /// Returns the member whose session runs on connection `id`, and marks it as changed.
+    fn find_logged_on_member(&mut self, id: ConnectionId) -> Option<usize> {
+        let index = self.connections.get(&id)?.member_index?;
+        self.changed_members.insert(index);
+        (self.members[index].session.get_connection() == Some(id)).then_some(index)
+    }
+
+    fn close_connection(&mut self, id: ConnectionId, reason: &str) {
+        if let Some(index) = self.find_logged_on_member(id) {
+            self.members[index].session.close_connection(&mut self.context, reason);
+        } else if let Some(&Connection { member_index: None, logon_deadline_ms, .. }) =
+            self.connections.get(&id)
+        {
+            tracing::debug!(reason, "closing a FIX connection without a session");
+            self.connections.remove(&id);
+            self.timers.remove(&(logon_deadline_ms, Timer::Logon(id)));
+            self.context.immediate_actions.push(Action::Close(id));
+        }
+    }
+
+    fn handle_bytes(&mut self, id: ConnectionId, bytes: &[u8]) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let mut input = std::mem::take(&mut connection.input);
+        input.extend_from_slice(bytes);
+        let mut rest = &input[..];
+        while let Some(connection) = self.connections.get(&id) {
+            let (has_logon, member_index) =
+                (connection.member_index.is_some(), self.find_logged_on_member(id));
+            if has_logon && member_index.is_none() {
+                return;
+            }
+            let frame = match (find_frame_length(rest), member_index) {
+                (Ok(Some(length)), _) => rest.split_off(..length).expect("the frame is complete"),
+                (Ok(None), _) => break,
+                (Err(error), Some(index)) => {
+                    return self.members[index].session.log_out(&mut self.context, &error.to_string());
+                }
+                (Err(error), None) => return self.close_connection(id, &error.to_string()),
+            };
+            match (Message::parse(frame), member_index) {
+                (Some(message), Some(index)) => {
+                    self.members[index].handle_message(&mut self.context, &message)
+                }
+                (Some(message), None) => self.handle_logon(id, &message),
+                // The next message reveals the gap, and the garbled one is resent.
+                (None, Some(_)) => {}
+                (None, None) => self.close_connection(id, "the first message is garbled"),
+            }
+        }
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.input = rest.to_vec();
+        }
+    }
+
+    fn handle_logon(&mut self, id: ConnectionId, logon: &Message) {
+        let sender = logon.find_echo(tag::SENDER_COMP_ID).unwrap_or_default();
+        let identity =
+            (logon.get_text(tag::PASSWORD).ok().and_then(|token| self.credentials.authenticate(token)))
+                .filter(|identity| identity.member.as_str() == sender);
+        let reason = match identity.map(|identity| self.member_indexes[&identity.member]) {
+            _ if logon.get_type() != Some(MessageType::Logon) => "the first message must be a Logon",
+            None => "Password (554) is not a token of the member in SenderCompID (49)",
+            Some(index) if self.members[index].session.get_connection().is_some() => {
+                "the session is already logged on"
+            }
+            Some(index) => {
+                let connection = self.connections.get_mut(&id).expect("the connection is open");
+                connection.member_index = Some(index);
+                self.timers.remove(&(connection.logon_deadline_ms, Timer::Logon(id)));
+                self.changed_members.insert(index);
+                return self.members[index].log_on(&mut self.context, id, logon);
+            }
+        };
+        // A sender that is not a hosted member may be a mistyped token, so it is not logged.
+        let member = self.member_indexes.contains_key(sender).then_some(sender);
+        tracing::warn!(member, reason, "refusing a FIX logon");
+        // An engine counts a Logout against the session's numbers, so only one that resets them is told why.
+        if logon.get_flag(tag::RESET_SEQ_NUM_FLAG) == Ok(true) {
+            let header = Header {
+                sender: ACCEPTOR_COMP_ID,
+                target: sender,
+                sequence: 1,
+                sending_time: self.context.time.utc,
+                original_sending_time: None,
+                is_possible_resend: false,
+            };
+            let mut frame = Vec::new();
+            Body::new(MessageType::Logout).add_field(tag::TEXT, reason).encode_frame(&header, &mut frame);
+            self.context.immediate_actions.push(Action::Write(id, frame));
+        }
+        self.close_connection(id, reason);
+    }
+
+    fn poll_events(&mut self) {
+        let events = &mut self.events;
+        events.retry_ms.take_if(|retry_ms| *retry_ms <= self.context.time.monotonic_ms);
+        if events.call_id.is_some() || events.retry_ms.is_some() {
+            return;
+        }
+        if events.active_members.is_empty() {
+            events.cursor = EventCursor::END;
+            return;
+        }
+        let (call_id, cached_heights) =
+            (self.context.allocate_call_id(), events.certificates.keys().copied().collect());
+        let poll = EventPoll { cursor: Some(events.cursor), with_receipts: true, cached_heights };
+        events.call_id = Some(call_id);
+        self.context.immediate_actions.push(Action::Call(call_id, Call::PollEvents(poll)));
+    }
+
+    fn handle_events(&mut self, reply: Result<Reply, ApiError>) {
+        self.events.call_id = None;
+        let Ok(Reply::Events(batch)) = reply else {
+            self.events.retry_ms = Some(self.context.time.monotonic_ms + RETRY_DELAY_MS);
+            return;
+        };
+        self.events.cursor = batch.next_cursor;
+        if batch.is_reset {
+            self.members.iter_mut().for_each(Member::handle_event_gap);
+            self.changed_members.extend(&self.events.active_members);
+        }
+        for event in batch.unpack_events(&mut self.events.certificates) {
+            if let Some(&index) = self.member_indexes.get(&event.member) {
+                self.changed_members.insert(index);
+                self.members[index].handle_event(&mut self.context, event);
+            }
+        }
+    }
+}

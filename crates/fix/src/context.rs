@@ -1,0 +1,82 @@
+//! The acceptor's effects, and the state that all of its sessions share.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use vireo_crypto::Digest;
+use vireo_gateway::api::Call;
+use vireo_market::{Market, MemberId};
+use vireo_protocol::{NetworkId, Nullifier};
+use vireo_runtime::LogCommand;
+
+use crate::{codec::UtcTimestamp, instruments::Instruments, reports::Subject, storage::LogWriter};
+
+/// The driver never reuses one.
+pub type ConnectionId = u64;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Time {
+    /// For timeouts.
+    pub monotonic_ms: u64,
+    /// For the fields of messages.
+    pub utc: UtcTimestamp,
+}
+
+pub enum Action {
+    /// Answered by [`crate::Input::Written`].
+    Write(ConnectionId, Vec<u8>),
+    /// Closes the connection after its earlier writes.
+    Close(ConnectionId),
+    /// A call to the gateway's core, answered once by [`crate::Input::Reply`] with the same id.
+    Call(u64, Call),
+}
+
+#[derive(Default)]
+pub struct Effects {
+    /// To be performed at once.
+    pub actions: Vec<Action>,
+    /// The completion of each append is the actions to perform once it is synced.
+    pub log_commands: Vec<LogCommand<Vec<Action>>>,
+}
+
+/// What the reply to a member's call is for.
+pub(crate) enum Purpose {
+    Order(Nullifier),
+    Status { order_id: String, request_id: Option<String>, subject: Subject },
+    Quote { request_id: Digest, quote_id: String },
+    Decline,
+    Trades { first_sequence: Option<u64> },
+}
+
+pub(crate) struct Context {
+    pub time: Time,
+    pub network_id: NetworkId,
+    pub market: Arc<Market>,
+    pub instruments: Instruments,
+    /// Every listed dealer.
+    pub dealers: Vec<MemberId>,
+    pub log: LogWriter,
+    /// The unanswered calls, each with the index of its member.
+    pub calls: BTreeMap<u64, (usize, Purpose)>,
+    pub last_call_id: u64,
+    pub immediate_actions: Vec<Action>,
+    /// What waits for the sync of the next log entry. `writes` go first.
+    pub synced_actions: Vec<Action>,
+    pub writes: BTreeMap<ConnectionId, Vec<u8>>,
+}
+
+impl Context {
+    pub fn allocate_call_id(&mut self) -> u64 {
+        self.last_call_id += 1;
+        self.last_call_id
+    }
+
+    /// Returns the call's id. An order waits for the sync, so the gateway holds none that the log lacks.
+    pub fn start_call(&mut self, member_index: usize, purpose: Purpose, call: Call) -> u64 {
+        let call_id = self.allocate_call_id();
+        let is_order = matches!(purpose, Purpose::Order(_));
+        let actions = if is_order { &mut self.synced_actions } else { &mut self.immediate_actions };
+        actions.push(Action::Call(call_id, call));
+        self.calls.insert(call_id, (member_index, purpose));
+        call_id
+    }
+}

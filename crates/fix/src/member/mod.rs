@@ -1,0 +1,178 @@
+//! One hosted member: its session, and the application state behind it.
+
+mod orders;
+mod quotes;
+mod trades;
+
+use std::sync::Arc;
+
+pub(crate) use orders::StoredOrder;
+pub(crate) use trades::{PendingTrade, TradeCursor};
+use vireo_gateway::{
+    api::{ApiError, Call, EventKind, MemberEvent, OrderState, OrderStatus, Reply},
+    front_end::Identity,
+};
+
+use self::{orders::Orders, quotes::Requests, trades::Trades};
+use crate::{
+    ConnectionId,
+    codec::{Message, MessageType, tag},
+    context::{Context, Purpose},
+    session::{BusinessRejectReason, Session},
+    storage::{Change, LogWriter, Logged},
+};
+
+/// Requests are refused while this many of the member's calls are unanswered.
+const MAX_OPEN_CALLS: usize = 16_384;
+/// The delay before a call that has failed for a transient reason is repeated.
+pub(crate) const RETRY_DELAY_MS: u64 = 250;
+
+pub(crate) struct Member {
+    index: usize,
+    identity: Arc<Identity>,
+    pub session: Session,
+    orders: Orders,
+    trades: Trades,
+    requests: Requests,
+    open_call_count: usize,
+    /// The member's entry in the acceptor's timers.
+    pub deadline_ms: Option<u64>,
+}
+
+impl Member {
+    pub fn new(index: usize, identity: Arc<Identity>) -> Self {
+        let (session, (orders, trades, requests)) =
+            (Session::new(identity.member.clone()), Default::default());
+        Self { index, identity, session, orders, trades, requests, open_call_count: 0, deadline_ms: None }
+    }
+
+    pub fn restore_change(&mut self, change: Change, generation: u64) {
+        match change {
+            Change::Sequences(numbers) => self.session.restore_numbers(numbers),
+            Change::SequencesReset => self.session.restore_reset(),
+            Change::Message(sequence, value) => {
+                self.session.restore_report(sequence, Logged { value, generation })
+            }
+            Change::Cursor(cursor) => self.trades.restore_cursor(cursor),
+            Change::Order(nullifier, order) => {
+                self.orders.restore_order(nullifier, order.map(|value| Logged { value, generation }))
+            }
+            Change::Trade(nullifier, trade) => {
+                self.trades.restore_trade(nullifier, trade.map(|value| Logged { value, generation }))
+            }
+        }
+    }
+
+    /// Logs again each record that must outlive the generations below `first_generation`.
+    pub fn renew_records(&mut self, log: &mut LogWriter, first_generation: u64) {
+        self.session.renew_records(log, first_generation);
+        self.orders.renew_records(log, &self.identity.member, first_generation);
+        self.trades.renew_records(log, &self.identity.member, first_generation);
+    }
+
+    pub fn log_on(&mut self, context: &mut Context, id: ConnectionId, logon: &Message) {
+        self.session.log_on(context, id, logon);
+        if self.session.get_connection().is_some() && logon.get_flag(tag::REPLAY_TRADES) == Ok(true) {
+            self.trades.rewind_cursor();
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, message: &Message) {
+        if !self.session.receive_message(context, message) {
+            return;
+        }
+        let result = match message.get_type() {
+            _ if self.session.is_full() => {
+                return self.refuse_request(context, message, "too many reports are unconfirmed");
+            }
+            _ if self.open_call_count >= MAX_OPEN_CALLS => {
+                return self.refuse_request(context, message, "too many requests are open");
+            }
+            Some(MessageType::NewOrderSingle | MessageType::NewOrderMultileg) => {
+                self.handle_order(context, message)
+            }
+            Some(MessageType::OrderStatusRequest) => self.handle_status_request(context, message),
+            Some(MessageType::Quote) => self.handle_quote(context, message),
+            Some(MessageType::QuoteRequestReject) => self.handle_decline(context, message),
+            _ => {
+                let reason = BusinessRejectReason::UnsupportedMessageType;
+                return self.session.reject_request(context, message, reason, "unsupported MsgType");
+            }
+        };
+        if let Err(error) = result {
+            self.session.reject_field(context, message, error);
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        call_id: u64,
+        purpose: Purpose,
+        reply: Result<Reply, ApiError>,
+    ) {
+        self.open_call_count -= 1;
+        match purpose {
+            Purpose::Order(nullifier) => self.handle_order_reply(context, call_id, nullifier, reply),
+            Purpose::Status { order_id, request_id, subject } => {
+                self.handle_status_reply(context, &order_id, request_id, subject, reply)
+            }
+            Purpose::Quote { request_id, quote_id } => {
+                self.handle_quote_reply(context, request_id, &quote_id, reply)
+            }
+            Purpose::Decline => {}
+            Purpose::Trades { first_sequence } => self.handle_trade_page(context, first_sequence, reply),
+        }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: MemberEvent) {
+        match event.kind {
+            EventKind::Order(OrderStatus { state: OrderState::Traded(trade), .. })
+            | EventKind::Trade(trade) => {
+                // An event without a receipt repeats a status, and has no position in the account's stream.
+                if let Some(receipt) = event.receipt {
+                    self.handle_trade_event(context, trade, &receipt);
+                }
+            }
+            EventKind::Order(status) => self.update_order(context, status.nullifier, status.state),
+            EventKind::Request(request) => self.forward_request(context, request),
+            EventKind::Quote { request_id, state, .. } => self.report_quote_state(context, request_id, state),
+            EventKind::Payment { .. } => {}
+        }
+    }
+
+    /// Events may have been missed, so trades are read from the ledger and open orders are submitted again.
+    pub fn handle_event_gap(&mut self) {
+        self.trades.require_ledger_read();
+        self.orders.require_submission();
+    }
+
+    pub fn needs_events(&self) -> bool {
+        self.session.get_connection().is_some() || !self.orders.is_empty()
+    }
+
+    /// Starts what the preceding inputs have made due, and logs the counters that they have changed.
+    pub fn advance(&mut self, context: &mut Context) {
+        self.submit_orders(context);
+        self.request_trade_page(context);
+        self.session.advance(context);
+        self.session.log_numbers(&mut context.log);
+        self.trades.log_cursor(&mut context.log, &self.identity.member);
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        [self.session.get_next_deadline_ms(), self.orders.retry_ms, self.trades.retry_ms]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn refuse_request(&mut self, context: &mut Context, message: &Message, text: &str) {
+        self.session.reject_request(context, message, BusinessRejectReason::Unavailable, text);
+    }
+
+    fn start_call(&mut self, context: &mut Context, purpose: Purpose, call: Call) -> u64 {
+        self.open_call_count += 1;
+        context.start_call(self.index, purpose, call)
+    }
+}

@@ -1,0 +1,316 @@
+//! A dealer's requests for quote, its answers and their outcomes.
+//!
+//! None of this is logged or resent: an auction ends before a session could recover. The dealer's fills come
+//! from the ledger, and name the order that the QuoteRequest named.
+
+use std::collections::{HashMap, VecDeque};
+
+use vireo_crypto::Digest;
+use vireo_gateway::api::{
+    ApiError, Call, DeclineReason, ErrorCode, QuoteRequest, QuoteState, Reply, RequestedLine,
+};
+use vireo_market::Market;
+use vireo_protocol::Side;
+
+use super::Member;
+use crate::{
+    codec::{Body, FieldError, Message, MessageType, UtcTimestamp, tag},
+    context::{Context, Purpose},
+    instruments::{
+        LEG_TAGS, NO_SYMBOL, PACKAGE_SIDE, SINGLE_TAGS, format_date, format_side, get_dealt_currency,
+        get_price_type,
+    },
+};
+
+/// Past this count the oldest request is forgotten.
+const MAX_OPEN_REQUESTS: usize = 65_536;
+/// How long after the quote timeout a request is remembered, for its outcome.
+const OUTCOME_TIMEOUT_MS: u64 = 20_000;
+
+/// Values of QuoteStatus (297).
+#[derive(Clone, Copy)]
+enum QuoteStatus {
+    Rejected = 5,
+    NotFound = 9,
+}
+
+enum QuoteError {
+    Field(FieldError),
+    Refused(QuoteStatus, String),
+}
+
+impl From<FieldError> for QuoteError {
+    fn from(error: FieldError) -> Self {
+        Self::Field(error)
+    }
+}
+
+fn create_refusal(text: impl Into<String>) -> QuoteError {
+    QuoteError::Refused(QuoteStatus::Rejected, text.into())
+}
+
+struct OpenRequest {
+    request: QuoteRequest,
+    /// The QuoteID of the first valid answer.
+    quote_id: Option<String>,
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    open: HashMap<Digest, OpenRequest>,
+    /// Each request with its time of arrival, oldest first.
+    arrivals: VecDeque<(u64, Digest)>,
+}
+
+impl Member {
+    pub(super) fn forward_request(&mut self, context: &mut Context, request: QuoteRequest) {
+        let Requests { open, arrivals } = &mut self.requests;
+        let (now_ms, max_age_ms) =
+            (context.time.monotonic_ms, context.market.quote_timeout_ms + OUTCOME_TIMEOUT_MS);
+        while let Some(&(arrival_ms, request_id)) = arrivals.front()
+            && (arrival_ms + max_age_ms <= now_ms || arrivals.len() >= MAX_OPEN_REQUESTS)
+        {
+            arrivals.pop_front();
+            open.remove(&request_id);
+        }
+        if self.session.get_connection().is_some() && self.trades.has_cursor() {
+            self.session.send_transient(context, &create_quote_request(context, &request));
+            arrivals.push_back((now_ms, request.request_id));
+            open.insert(request.request_id, OpenRequest { request, quote_id: None });
+        }
+    }
+
+    pub(super) fn handle_quote(
+        &mut self,
+        context: &mut Context,
+        message: &Message,
+    ) -> Result<(), FieldError> {
+        let quote_id = message.get_identifier(tag::QUOTE_ID)?;
+        let request_id = message.get_identifier(tag::QUOTE_REQ_ID)?;
+        let open =
+            request_id.parse().ok().and_then(|request_id: Digest| self.requests.open.get_mut(&request_id));
+        let result = open
+            .ok_or_else(|| QuoteError::Refused(QuoteStatus::NotFound, "QuoteReqID is not open".to_owned()))
+            .and_then(|open| {
+                let lifetime_ms = decode_lifetime_ms(context, message)?;
+                let prices = decode_prices(context, &open.request.lines, message)?;
+                open.quote_id.get_or_insert_with(|| quote_id.to_owned());
+                Ok((open.request.request_id, prices, lifetime_ms))
+            });
+        match result {
+            Ok((request_id, prices, lifetime_ms)) => {
+                let call =
+                    Call::Quote { member: self.identity.member.clone(), request_id, prices, lifetime_ms };
+                self.start_call(context, Purpose::Quote { request_id, quote_id: quote_id.to_owned() }, call);
+            }
+            Err(QuoteError::Field(error)) => return Err(error),
+            Err(QuoteError::Refused(status, text)) => {
+                self.refuse_quote(context, request_id, quote_id, status, &text)
+            }
+        }
+        Ok(())
+    }
+
+    /// A decline of a request that is closed, or already answered, has no effect.
+    pub(super) fn handle_decline(
+        &mut self,
+        context: &mut Context,
+        message: &Message,
+    ) -> Result<(), FieldError> {
+        if let Ok(request_id) = message.get_identifier(tag::QUOTE_REQ_ID)?.parse()
+            && self.requests.open.contains_key(&request_id)
+        {
+            self.start_call(
+                context,
+                Purpose::Decline,
+                Call::Decline { member: self.identity.member.clone(), request_id },
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_quote_reply(
+        &mut self,
+        context: &mut Context,
+        request_id: Digest,
+        quote_id: &str,
+        reply: Result<Reply, ApiError>,
+    ) {
+        let error = match reply {
+            Ok(Reply::Quote(state @ QuoteState::Declined(_))) => {
+                return self.report_quote_state(context, request_id, state);
+            }
+            // After a timeout the quote may be live, so it is not reported as refused.
+            Ok(_) | Err(ApiError { code: ErrorCode::Timeout, .. }) => return,
+            Err(error) => error,
+        };
+        if let Some(open) =
+            self.requests.open.get_mut(&request_id).filter(|_| error.code == ErrorCode::InvalidArgument)
+        {
+            open.quote_id.take_if(|first_quote_id| first_quote_id == quote_id);
+        }
+        let status =
+            if error.code == ErrorCode::NotFound { QuoteStatus::NotFound } else { QuoteStatus::Rejected };
+        self.refuse_quote(context, &request_id.to_string(), quote_id, status, &error.message);
+    }
+
+    pub(super) fn report_quote_state(
+        &mut self,
+        context: &mut Context,
+        request_id: Digest,
+        state: QuoteState,
+    ) {
+        let Some(OpenRequest { request, quote_id: Some(quote_id) }) = self.requests.open.get(&request_id)
+        else {
+            return;
+        };
+        // The values of QuoteRespType (694) are "done away" and "expired".
+        let response_type = match state {
+            QuoteState::Waiting | QuoteState::Sent | QuoteState::Matched => return,
+            QuoteState::Declined(reason) => {
+                let (quote_id, text) = (quote_id.clone(), describe_decline(reason));
+                return self.refuse_quote(
+                    context,
+                    &request_id.to_string(),
+                    &quote_id,
+                    QuoteStatus::Rejected,
+                    text,
+                );
+            }
+            QuoteState::Lost => 5,
+            QuoteState::Expired => 3,
+        };
+        let body = Body::new(MessageType::QuoteResponse)
+            .add_field(tag::QUOTE_RESP_ID, self.session.create_unique_id(context))
+            .add_field(tag::QUOTE_ID, quote_id)
+            .add_field(tag::QUOTE_RESP_TYPE, response_type)
+            .add_field(tag::CL_ORD_ID, request.nullifier);
+        self.session.send_transient(context, &add_subject(body, &context.market, &request.lines));
+        if state == QuoteState::Expired {
+            self.requests.open.remove(&request_id);
+        }
+    }
+
+    fn refuse_quote(
+        &mut self,
+        context: &mut Context,
+        request_id: &str,
+        quote_id: &str,
+        status: QuoteStatus,
+        text: &str,
+    ) {
+        let open = request_id.parse().ok().and_then(|request_id: Digest| self.requests.open.get(&request_id));
+        let body = Body::new(MessageType::QuoteStatusReport)
+            .add_field(tag::QUOTE_REQ_ID, request_id)
+            .add_field(tag::QUOTE_ID, quote_id);
+        let body = add_subject(body, &context.market, open.map_or(&[], |open| &open.request.lines))
+            .add_field(tag::QUOTE_STATUS, status as u8)
+            .add_field(tag::TEXT, text);
+        self.session.send_transient(context, &body);
+    }
+}
+
+fn describe_decline(reason: DeclineReason) -> &'static str {
+    match reason {
+        DeclineReason::Dealer => "dealer",
+        DeclineReason::Insufficient => "insufficient",
+        DeclineReason::Reserved => "reserved",
+        DeclineReason::KillSwitch => "kill_switch",
+        DeclineReason::SizeLimit => "size_limit",
+        DeclineReason::PriceBand => "price_band",
+    }
+}
+
+fn add_subject(body: Body, market: &Market, lines: &[RequestedLine]) -> Body {
+    match lines {
+        [line] => body.add_instrument(market, SINGLE_TAGS, &line.instrument),
+        _ => body.add_field(tag::SYMBOL, NO_SYMBOL),
+    }
+}
+
+/// Every side is the client's. The fields of each group are in the order of the specification.
+fn create_quote_request(context: &Context, request: &QuoteRequest) -> Body {
+    let market = &context.market;
+    let get_instrument =
+        |line: &RequestedLine| market.get_instrument(&line.instrument).expect("the request is verified");
+    let body = Body::new(MessageType::QuoteRequest)
+        .add_field(tag::QUOTE_REQ_ID, request.request_id)
+        .add_field(tag::CL_ORD_ID, request.nullifier)
+        .add_field(tag::NO_RELATED_SYM, 1);
+    let body = add_subject(body, market, &request.lines).add_field(tag::QUOTE_TYPE, 1);
+    let body = match &request.lines[..] {
+        [line] => (body.add_field(tag::SIDE, format_side(line.side)))
+            .add_field(tag::ORDER_QTY, get_instrument(line).format_quantity(line.quantity))
+            .add_field(tag::SETTL_DATE, format_date(market.settlement_date))
+            .add_field(tag::CURRENCY, get_dealt_currency(get_instrument(line))),
+        lines => {
+            let body = (body.add_field(tag::SIDE, PACKAGE_SIDE))
+                .add_field(tag::SETTL_DATE, format_date(market.settlement_date))
+                .add_field(tag::NO_LEGS, lines.len());
+            lines.iter().fold(body, |body, line| {
+                body.add_instrument(market, LEG_TAGS, &line.instrument)
+                    .add_field(tag::LEG_SIDE, format_side(line.side))
+                    .add_field(tag::LEG_QTY, get_instrument(line).format_quantity(line.quantity))
+            })
+        }
+    };
+    body.add_field(tag::EXPIRE_TIME, UtcTimestamp(context.time.utc.0 + market.quote_timeout_ms))
+        .add_counterparty(&request.client)
+        .add_field(tag::TEXT, &request.reference)
+}
+
+fn decode_lifetime_ms(context: &Context, quote: &Message) -> Result<Option<u64>, FieldError> {
+    let compute_lifetime = |time: UtcTimestamp| time.0.saturating_sub(context.time.utc.0);
+    quote
+        .find_text(tag::VALID_UNTIL_TIME)?
+        .map(|_| quote.get_timestamp(tag::VALID_UNTIL_TIME).map(compute_lifetime))
+        .transpose()
+}
+
+fn decode_prices(
+    context: &Context,
+    lines: &[RequestedLine],
+    quote: &Message,
+) -> Result<Vec<u64>, QuoteError> {
+    if let [line] = lines {
+        return Ok(vec![decode_price(context, line, quote, false)?]);
+    }
+    let legs = quote.list_entries(tag::NO_LEGS, tag::LEG_SYMBOL)?;
+    if legs.len() != lines.len() {
+        return Err(create_refusal(format!("NoLegs (555) must be {}", lines.len())));
+    }
+    lines.iter().zip(&legs).map(|(line, leg)| decode_price(context, line, leg, true)).collect()
+}
+
+/// Returns the dealer's price for the client's side, if `fields` are for the instrument and the size of `line`.
+fn decode_price(
+    context: &Context,
+    line: &RequestedLine,
+    fields: &Message,
+    is_leg: bool,
+) -> Result<u64, QuoteError> {
+    let ([symbol_tag, security_id_tag, _], price_tag, size_tag) = match (is_leg, line.side) {
+        (false, Side::Buy) => (SINGLE_TAGS, tag::OFFER_PX, tag::OFFER_SIZE),
+        (false, Side::Sell) => (SINGLE_TAGS, tag::BID_PX, tag::BID_SIZE),
+        (true, Side::Buy) => (LEG_TAGS, tag::LEG_OFFER_PX, tag::LEG_QTY),
+        (true, Side::Sell) => (LEG_TAGS, tag::LEG_BID_PX, tag::LEG_QTY),
+    };
+    let name = fields.find_text(security_id_tag)?.map_or_else(|| fields.get_text(symbol_tag), Ok)?;
+    let instrument = (context.instruments.find_instrument(&context.market, name))
+        .filter(|instrument| instrument.id == line.instrument)
+        .ok_or_else(|| create_refusal(format!("the request is for instrument {}", line.instrument)))?;
+    let (price_type_tag, price_type) =
+        (if is_leg { tag::LEG_PRICE_TYPE } else { tag::PRICE_TYPE }, get_price_type(instrument));
+    if fields.find_text(price_type_tag)?.is_some_and(|value| value != price_type) {
+        return Err(create_refusal(format!("tag {price_type_tag} must be {price_type}")));
+    }
+    if fields
+        .find_text(size_tag)?
+        .is_some_and(|size| !instrument.parse_quantity(size).is_ok_and(|size| size >= line.quantity))
+    {
+        return Err(create_refusal(format!("tag {size_tag} must cover the requested quantity")));
+    }
+    let price =
+        fields.find_text(price_tag)?.ok_or_else(|| create_refusal(format!("tag {price_tag} is required")))?;
+    instrument.parse_price(price).map_err(|error| create_refusal(format!("tag {price_tag}: {error}")))
+}

@@ -1,0 +1,220 @@
+//! Reports each ledger event of the member's trades once, in the order of its account's stream.
+//!
+//! The gateway's events are the fast path. Whenever one may have been missed, the events from the cursor on are
+//! read from the ledger, which is also where they wait while the member is away or slow.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_gateway::api::{ApiError, Call, Reply, TradeChange, TradeStage, TradeStatus, TradeUpdate};
+use vireo_market::MemberId;
+use vireo_protocol::{Mode, Nullifier, Party, Receipt, Stream};
+
+use super::{Member, RETRY_DELAY_MS};
+use crate::{
+    codec::UtcTimestamp,
+    context::{Context, Purpose},
+    reports::TradeReporter,
+    storage::{Change, LogWriter, Logged},
+};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TradeCursor {
+    /// The first event of the account that is not reported. `None` until the first logon has set it.
+    next_sequence: Option<u64>,
+    /// Whether a replay is in progress, whose reports are marked PossResend.
+    is_replaying: bool,
+}
+
+/// A trade whose fills are reported, and whose final event is not.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PendingTrade {
+    /// The ClOrdID of its reports. `None` for a client's order that did not come through FIX.
+    pub order_id: Option<String>,
+    pub status: TradeStatus,
+    pub trade_time: UtcTimestamp,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Feed {
+    /// The ledger may hold unreported events.
+    #[default]
+    Behind,
+    /// A page is being read. It is stale if the gateway has reported anything since the request.
+    Reading { is_stale: bool },
+    /// Every unreported event is yet to arrive from the gateway.
+    Live,
+}
+
+#[derive(Default)]
+pub(super) struct Trades {
+    cursor: TradeCursor,
+    logged_cursor: TradeCursor,
+    feed: Feed,
+    /// Bounded by the ledger's limit on pending claims.
+    pending: BTreeMap<Nullifier, Logged<PendingTrade>>,
+    pub retry_ms: Option<u64>,
+}
+
+impl Trades {
+    pub fn has_cursor(&self) -> bool {
+        self.cursor.next_sequence.is_some()
+    }
+
+    pub fn restore_cursor(&mut self, cursor: TradeCursor) {
+        (self.cursor, self.logged_cursor) = (cursor, cursor);
+    }
+
+    pub fn restore_trade(&mut self, nullifier: Nullifier, trade: Option<Logged<PendingTrade>>) {
+        match trade {
+            Some(trade) => self.pending.insert(nullifier, trade),
+            None => self.pending.remove(&nullifier),
+        };
+    }
+
+    pub fn renew_records(&mut self, log: &mut LogWriter, member: &MemberId, first_generation: u64) {
+        if self.has_cursor() {
+            log.append_change(member, Change::Cursor(self.cursor));
+        }
+        for (&nullifier, trade) in &mut self.pending {
+            if let Some(trade) = trade.renew_record(log, first_generation) {
+                log.append_change(member, Change::Trade(nullifier, Some(trade)));
+            }
+        }
+    }
+
+    pub fn log_cursor(&mut self, log: &mut LogWriter, member: &MemberId) {
+        if self.logged_cursor != self.cursor {
+            self.logged_cursor = self.cursor;
+            log.append_change(member, Change::Cursor(self.cursor));
+        }
+    }
+
+    pub fn rewind_cursor(&mut self) {
+        self.cursor = TradeCursor { next_sequence: Some(0), is_replaying: true };
+        self.require_ledger_read();
+    }
+
+    pub fn require_ledger_read(&mut self) {
+        self.feed = match self.feed {
+            Feed::Reading { .. } => Feed::Reading { is_stale: true },
+            Feed::Behind | Feed::Live => Feed::Behind,
+        };
+    }
+}
+
+impl Member {
+    pub(super) fn request_trade_page(&mut self, context: &mut Context) {
+        self.trades.retry_ms.take_if(|retry_ms| *retry_ms <= context.time.monotonic_ms);
+        let first_sequence = self.trades.cursor.next_sequence;
+        let is_needed = self.session.is_receiving() || (first_sequence.is_none() && self.needs_events());
+        if is_needed && self.trades.feed == Feed::Behind && self.trades.retry_ms.is_none() {
+            self.trades.feed = Feed::Reading { is_stale: false };
+            // A page past the end is empty, and gives the event count at which a new session starts.
+            let call = Call::ListTradeUpdates {
+                member: self.identity.member.clone(),
+                first_sequence: first_sequence.unwrap_or(u64::MAX),
+            };
+            self.start_call(context, Purpose::Trades { first_sequence }, call);
+        }
+    }
+
+    pub(super) fn handle_trade_page(
+        &mut self,
+        context: &mut Context,
+        first_sequence: Option<u64>,
+        reply: Result<Reply, ApiError>,
+    ) {
+        let is_stale = std::mem::take(&mut self.trades.feed) != Feed::Reading { is_stale: false };
+        let Ok(Reply::TradeUpdates(page)) = reply else {
+            self.trades.retry_ms = Some(context.time.monotonic_ms + RETRY_DELAY_MS);
+            return;
+        };
+        if first_sequence != self.trades.cursor.next_sequence {
+            return;
+        }
+        for update in page.updates {
+            if !self.session.is_receiving() {
+                return;
+            }
+            self.report_update(context, update);
+        }
+        self.trades.cursor.next_sequence =
+            Some(first_sequence.map_or(page.event_count, |_| page.next_sequence));
+        if !is_stale && page.next_sequence >= page.event_count {
+            (self.trades.feed, self.trades.cursor.is_replaying) = (Feed::Live, false);
+            self.finish_duplicate_orders(context);
+        }
+    }
+
+    pub(super) fn handle_trade_event(
+        &mut self,
+        context: &mut Context,
+        status: TradeStatus,
+        receipt: &Receipt,
+    ) {
+        let own_stream = Stream::Account(self.identity.account);
+        let Some((_, sequence)) =
+            receipt.proved.record.list_positions().find(|(stream, _)| *stream == own_stream)
+        else {
+            return;
+        };
+        if self.trades.cursor.next_sequence.is_some_and(|next_sequence| sequence < next_sequence) {
+            return;
+        }
+        if self.trades.feed != Feed::Live || !self.session.is_receiving() {
+            return self.trades.require_ledger_read();
+        }
+        let change = if status.stage == TradeStage::Pending || status.mode == Mode::Proven {
+            TradeChange::Started(status)
+        } else {
+            TradeChange::Advanced { nullifier: status.nullifier, stage: status.stage }
+        };
+        self.report_update(
+            context,
+            TradeUpdate { sequence, wall_time_ms: receipt.get_header().wall_time_ms, change },
+        );
+    }
+
+    fn report_update(&mut self, context: &mut Context, update: TradeUpdate) {
+        self.trades.cursor.next_sequence = Some(update.sequence + 1);
+        let time = UtcTimestamp(update.wall_time_ms);
+        let reports = match update.change {
+            TradeChange::Started(status) => {
+                let nullifier = status.nullifier;
+                let order_id = match status.party {
+                    Party::Client => (self.close_order(context, nullifier))
+                        .or_else(|| self.trades.pending.get(&nullifier)?.value.order_id.clone()),
+                    Party::Dealer => Some(nullifier.to_string()),
+                };
+                let (member, trade) =
+                    (&self.identity.member, PendingTrade { order_id, status, trade_time: time });
+                let reports = TradeReporter { market: &context.market, member, trade: &trade, time }
+                    .list_first_reports();
+                if !trade.status.is_final() {
+                    let trade = context
+                        .log
+                        .append_record(member, trade, |trade| Change::Trade(nullifier, Some(trade)));
+                    self.trades.pending.insert(nullifier, trade);
+                }
+                reports
+            }
+            TradeChange::Advanced { nullifier, stage } => {
+                // A trade that started before the first logon has no reports.
+                let Some(trade) = self.trades.pending.get(&nullifier).map(|trade| trade.value.clone()) else {
+                    return;
+                };
+                let member = &self.identity.member;
+                if matches!(stage, TradeStage::Settled(_) | TradeStage::Rejected(_)) {
+                    self.trades.pending.remove(&nullifier);
+                    context.log.append_change(member, Change::Trade(nullifier, None));
+                }
+                TradeReporter { market: &context.market, member, trade: &trade, time }
+                    .list_stage_reports(stage)
+            }
+        };
+        for report in reports {
+            self.session.send_report(context, report, self.trades.cursor.is_replaying);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Runs the acceptor behind sockets, the gateway's API and a durable log.
+
+use std::{collections::HashMap, io, pin::pin, time::Duration};
+
+use anyhow::{Context, anyhow};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::mpsc,
+    time::{Instant, sleep_until, timeout},
+};
+use vireo_gateway::{
+    api::GatewayClient,
+    front_end::{Connection, FrontEnd},
+};
+use vireo_runtime::{Log, SystemClock, WallClock, start_log_thread};
+
+use crate::{Acceptor, AcceptorConfig, Action, ConnectionId, Input, Time, codec::UtcTimestamp};
+
+const GENERATION_BYTES: usize = 16 << 20;
+/// Sockets are not read while this many inputs wait. It is also the length of the longest burst.
+const MAX_QUEUED_INPUTS: usize = 1024;
+const READ_BUFFER_BYTES: usize = 16 << 10;
+/// A connection is dropped if its socket does not accept one group of messages within this time.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Serves FIX on `front_end` until its log fails.
+pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
+    let FrontEnd { mut listener, client, credentials, market, genesis, data_directory, .. } = front_end;
+    let config = AcceptorConfig {
+        network_id: *genesis.get_network_id(),
+        market,
+        credentials,
+        generation_bytes: GENERATION_BYTES,
+    };
+    let recover_state = move || {
+        let (log, entries) = Log::open(data_directory.join("fix"))?;
+        anyhow::Ok((log, Acceptor::new(config, entries.as_slice())?))
+    };
+    let (log, mut acceptor) = tokio::task::spawn_blocking(recover_state).await??;
+    let (synced_sender, mut synced_actions) = mpsc::unbounded_channel();
+    let (log_sender, mut log_exit) = start_log_thread(log, synced_sender)?;
+    let (input_sender, mut input_receiver) = mpsc::channel(MAX_QUEUED_INPUTS);
+    let mut driver = Driver { client, input_sender, writers: HashMap::new() };
+
+    let started_at = Instant::now();
+    let get_time = || Time {
+        monotonic_ms: started_at.elapsed().as_millis() as u64,
+        utc: UtcTimestamp(SystemClock.get_unix_time_ms()),
+    };
+    let (mut timer, mut inputs, mut last_id) = (pin!(sleep_until(started_at)), Vec::new(), 0);
+    loop {
+        let effects = acceptor.advance(get_time());
+        if !effects.log_commands.is_empty() {
+            // If the log thread has failed, its exit ends the loop.
+            let _ = log_sender.send(effects.log_commands);
+        }
+        driver.perform_actions(effects.actions);
+        let deadline = acceptor
+            .get_next_deadline_ms()
+            .map(|deadline_ms| started_at + Duration::from_millis(deadline_ms));
+        if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
+            timer.as_mut().reset(deadline);
+        }
+        tokio::select! {
+            biased;
+            result = &mut log_exit => {
+                result?.context("the FIX log has failed")?;
+                return Err(anyhow!("the FIX log has stopped"));
+            }
+            Some(actions) = synced_actions.recv() => driver.perform_actions(actions),
+            (connection, _) = listener.accept_connection() => {
+                last_id += 1;
+                acceptor.handle_input(get_time(), Input::Connected(last_id));
+                driver.start_connection(last_id, connection);
+            }
+            _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_INPUTS) => {
+                let time = get_time();
+                inputs.drain(..).for_each(|input| acceptor.handle_input(time, input));
+            }
+            () = &mut timer, if deadline.is_some() => {}
+        }
+    }
+}
+
+struct Driver {
+    client: GatewayClient,
+    input_sender: mpsc::Sender<Input>,
+    /// The acceptor bounds each queue by [`Input::Written`]. Dropping a sender closes its connection.
+    writers: HashMap<ConnectionId, mpsc::UnboundedSender<Vec<u8>>>,
+}
+
+impl Driver {
+    fn perform_actions(&mut self, actions: Vec<Action>) {
+        for action in actions {
+            match action {
+                Action::Write(id, bytes) => drop(self.writers.get(&id).map(|writer| writer.send(bytes))),
+                Action::Close(id) => drop(self.writers.remove(&id)),
+                Action::Call(call_id, call) => {
+                    let (client, input_sender) = (self.client.clone(), self.input_sender.clone());
+                    tokio::spawn(async move {
+                        let reply = client.send_call(call).await;
+                        drop(input_sender.send(Input::Reply(call_id, reply)).await);
+                    });
+                }
+            }
+        }
+    }
+
+    fn start_connection(&mut self, id: ConnectionId, connection: Connection) {
+        let (writer, output) = mpsc::unbounded_channel();
+        self.writers.insert(id, writer);
+        let input_sender = self.input_sender.clone();
+        tokio::spawn(async move {
+            if let Err(error) = transfer_bytes(id, connection, output, &input_sender).await {
+                tracing::debug!(%error, "a FIX connection has failed");
+            }
+            drop(input_sender.send(Input::Disconnected(id)).await);
+        });
+    }
+}
+
+/// Runs until either side closes the connection.
+async fn transfer_bytes(
+    id: ConnectionId,
+    connection: Connection,
+    mut output: mpsc::UnboundedReceiver<Vec<u8>>,
+    input_sender: &mpsc::Sender<Input>,
+) -> io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(connection);
+    let read_input = async {
+        let mut buffer = vec![0; READ_BUFFER_BYTES];
+        while let byte_count @ 1.. = reader.read(&mut buffer).await? {
+            drop(input_sender.send(Input::Received(id, buffer[..byte_count].to_vec())).await);
+        }
+        Ok(())
+    };
+    let write_output = async {
+        while let Some(bytes) = output.recv().await {
+            timeout(WRITE_TIMEOUT, async { writer.write_all(&bytes).await.and(writer.flush().await) })
+                .await??;
+            drop(input_sender.send(Input::Written(id, bytes.len())).await);
+        }
+        timeout(WRITE_TIMEOUT, writer.shutdown()).await?
+    };
+    tokio::select! {
+        result = read_input => result,
+        result = write_output => result,
+    }
+}

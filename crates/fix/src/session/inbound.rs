@@ -1,0 +1,247 @@
+//! Checks the header and the sequence number of each message, and handles the administrative ones.
+
+use super::{Link, REQUEST_TIMEOUT_MS, SequenceNumbers, Session};
+use crate::{
+    ACCEPTOR_COMP_ID, ConnectionId,
+    codec::{Body, FieldError, Message, MessageType, RejectReason, tag},
+    context::Context,
+    storage::Change,
+};
+
+const MAX_CLOCK_SKEW_MS: u64 = 120_000;
+const MAX_HEARTBEAT_SECONDS: u64 = 3_600;
+
+impl Session {
+    /// Starts the session on connection `id`, whose Logon is authenticated. An invalid one ends it again.
+    pub fn log_on(&mut self, context: &mut Context, id: ConnectionId, logon: &Message) {
+        let now_ms = context.time.monotonic_ms;
+        self.link = Some(Link {
+            id,
+            heartbeat_ms: 0,
+            last_received_ms: now_ms,
+            last_sent_ms: now_ms,
+            unwritten_bytes: 0,
+            last_test_request_ms: now_ms,
+            is_test_request_open: false,
+            first_valid_test_request: 0,
+            inbound_gap: None,
+            resend_range: None,
+        });
+        if let Err(error) =
+            self.check_header(context, logon).and_then(|sequence| self.answer_logon(context, logon, sequence))
+        {
+            self.log_out(context, &error.to_string());
+        }
+    }
+
+    /// Returns whether `message` is an application message in sequence, which the caller then handles.
+    pub fn receive_message(&mut self, context: &mut Context, message: &Message) -> bool {
+        let Some(link) = &mut self.link else { return false };
+        link.last_received_ms = context.time.monotonic_ms;
+        let result = match self.check_header(context, message) {
+            Ok(sequence) => self.order_message(context, message, sequence),
+            Err(error) => {
+                if let Ok(sequence) = message.get_number(tag::MSG_SEQ_NUM) {
+                    self.numbers.next_inbound += u64::from(sequence == self.numbers.next_inbound);
+                    self.reject_field(context, message, error);
+                }
+                self.log_out(context, &error.to_string());
+                Ok(false)
+            }
+        };
+        result.unwrap_or_else(|error| {
+            self.reject_field(context, message, error);
+            false
+        })
+    }
+
+    /// Returns the message's sequence number. An error ends the connection.
+    fn check_header(&self, context: &Context, message: &Message) -> Result<u64, FieldError> {
+        for (tag, expected) in
+            [(tag::SENDER_COMP_ID, self.member.as_str()), (tag::TARGET_COMP_ID, ACCEPTOR_COMP_ID)]
+        {
+            if message.get_text(tag)? != expected {
+                return Err(FieldError::new(tag, RejectReason::WrongCompId));
+            }
+        }
+        if message.get_timestamp(tag::SENDING_TIME)?.0.abs_diff(context.time.utc.0) > MAX_CLOCK_SKEW_MS {
+            return Err(FieldError::new(tag::SENDING_TIME, RejectReason::InaccurateTime));
+        }
+        message.get_identifier(tag::MSG_TYPE)?;
+        message.get_number(tag::MSG_SEQ_NUM)
+    }
+
+    fn answer_logon(
+        &mut self,
+        context: &mut Context,
+        logon: &Message,
+        sequence: u64,
+    ) -> Result<(), FieldError> {
+        let (heartbeat_seconds, is_reset) =
+            (logon.get_number(tag::HEART_BT_INT)?, logon.get_flag(tag::RESET_SEQ_NUM_FLAG)?);
+        for (tag, is_valid) in [
+            (tag::HEART_BT_INT, (1..=MAX_HEARTBEAT_SECONDS).contains(&heartbeat_seconds)),
+            (tag::ENCRYPT_METHOD, logon.get_number(tag::ENCRYPT_METHOD)? == 0),
+            (tag::MSG_SEQ_NUM, !is_reset || sequence == 1),
+        ] {
+            is_valid.then_some(()).ok_or(FieldError::new(tag, RejectReason::OutOfRange))?;
+        }
+        let mut unconfirmed_reports = Default::default();
+        if is_reset {
+            unconfirmed_reports =
+                std::mem::take(&mut self.reports).split_off(&self.numbers.first_unconfirmed);
+            (self.numbers, self.unconfirmed_count) = (SequenceNumbers::INITIAL, 0);
+            context.log.append_change(&self.member, Change::SequencesReset);
+        } else if sequence < self.numbers.next_inbound {
+            self.refuse_low_sequence(context, sequence);
+        }
+        let Some(link) = &mut self.link else { return Ok(()) };
+        (link.heartbeat_ms, link.first_valid_test_request) =
+            (heartbeat_seconds * 1000, self.numbers.next_outbound);
+        (link.inbound_gap, link.resend_range) = (None, None);
+        tracing::info!(member = %self.member, sequence, is_reset, "a FIX session has logged on");
+        let body = Body::new(MessageType::Logon)
+            .add_field(tag::ENCRYPT_METHOD, 0)
+            .add_field(tag::HEART_BT_INT, heartbeat_seconds)
+            .add_optional_field(tag::RESET_SEQ_NUM_FLAG, is_reset.then_some('Y'));
+        self.send_transient(context, &body);
+        if sequence == self.numbers.next_inbound {
+            self.numbers.next_inbound += 1;
+        } else {
+            self.request_resend(context, sequence);
+        }
+        for report in unconfirmed_reports.into_values() {
+            // A Reject names a sequence number, which the reset has made meaningless.
+            if report.value.body.get_message_type() != MessageType::Reject {
+                self.send_report(context, report.value.body.clone(), true);
+            }
+        }
+        Ok(())
+    }
+
+    fn order_message(
+        &mut self,
+        context: &mut Context,
+        message: &Message,
+        sequence: u64,
+    ) -> Result<bool, FieldError> {
+        let message_type = message.get_type();
+        let has_flag = |tag| message.get_flag(tag) == Ok(true);
+        match message_type {
+            Some(MessageType::Logon) if has_flag(tag::RESET_SEQ_NUM_FLAG) => {
+                self.answer_logon(context, message, sequence)?
+            }
+            Some(MessageType::SequenceReset) if !has_flag(tag::GAP_FILL_FLAG) => {
+                self.skip_inbound_numbers(message)?
+            }
+            _ if sequence == self.numbers.next_inbound => return self.handle_message(context, message),
+            _ if sequence < self.numbers.next_inbound && has_flag(tag::POSS_DUP_FLAG) => {}
+            _ if sequence < self.numbers.next_inbound => self.refuse_low_sequence(context, sequence),
+            Some(MessageType::Logout) => self.log_out(context, "logout requested"),
+            _ => {
+                // The message is dropped, since the resend extends to it. A ResendRequest is served all the same,
+                // or two sides with gaps would wait for each other.
+                self.request_resend(context, sequence);
+                if message_type == Some(MessageType::ResendRequest) {
+                    self.start_resend(message)?;
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Consumes the expected sequence number, also if the message is invalid.
+    fn handle_message(&mut self, context: &mut Context, message: &Message) -> Result<bool, FieldError> {
+        self.numbers.next_inbound += 1;
+        if let Some((progress_ms, _)) = self.link.as_mut().and_then(|link| link.inbound_gap.as_mut()) {
+            *progress_ms = context.time.monotonic_ms;
+        }
+        let message_type = message.get_type();
+        if message_type != Some(MessageType::SequenceReset)
+            && message.get_flag(tag::POSS_DUP_FLAG)?
+            && message.get_timestamp(tag::ORIG_SENDING_TIME)? > message.get_timestamp(tag::SENDING_TIME)?
+        {
+            return Err(FieldError::new(tag::ORIG_SENDING_TIME, RejectReason::InaccurateTime));
+        }
+        match message_type {
+            Some(MessageType::Heartbeat) => self.confirm_reports(message),
+            Some(MessageType::TestRequest) => {
+                let body = Body::new(MessageType::Heartbeat)
+                    .add_field(tag::TEST_REQ_ID, message.get_text(tag::TEST_REQ_ID)?);
+                self.send_transient(context, &body);
+            }
+            Some(MessageType::ResendRequest) => self.start_resend(message)?,
+            Some(MessageType::SequenceReset) => self.skip_inbound_numbers(message)?,
+            Some(MessageType::Logout) => self.log_out(context, "logout requested"),
+            Some(MessageType::Logon) => self.log_out(context, "the session is already logged on"),
+            Some(MessageType::Reject | MessageType::BusinessMessageReject) => {
+                let sequence = message.get_number(tag::REF_SEQ_NUM).ok();
+                tracing::warn!(member = %self.member, sequence, "a FIX member has rejected a message");
+            }
+            _ => return Ok(true),
+        }
+        Ok(false)
+    }
+
+    fn refuse_low_sequence(&mut self, context: &mut Context, sequence: u64) {
+        let expected = self.numbers.next_inbound;
+        self.log_out(context, &format!("MsgSeqNum too low, expecting {expected} but received {sequence}"));
+    }
+
+    fn skip_inbound_numbers(&mut self, message: &Message) -> Result<(), FieldError> {
+        let sequence = message.get_number(tag::NEW_SEQ_NO)?;
+        if sequence < self.numbers.next_inbound {
+            return Err(FieldError::new(tag::NEW_SEQ_NO, RejectReason::OutOfRange));
+        }
+        self.numbers.next_inbound = sequence;
+        Ok(())
+    }
+
+    /// Asks for everything from the expected number on, unless an earlier request is still being served.
+    fn request_resend(&mut self, context: &mut Context, seen_sequence: u64) {
+        let Some(link) = &mut self.link else { return };
+        let (now_ms, expected) = (context.time.monotonic_ms, self.numbers.next_inbound);
+        match &mut link.inbound_gap {
+            Some((progress_ms, last)) if expected <= *last && now_ms < *progress_ms + REQUEST_TIMEOUT_MS => {
+                *last = seen_sequence.max(*last);
+            }
+            gap => {
+                *gap = Some((now_ms, seen_sequence));
+                let body = Body::new(MessageType::ResendRequest)
+                    .add_field(tag::BEGIN_SEQ_NO, expected)
+                    .add_field(tag::END_SEQ_NO, 0);
+                self.send_transient(context, &body);
+            }
+        }
+    }
+
+    fn start_resend(&mut self, request: &Message) -> Result<(), FieldError> {
+        let (first, last_sent) = (request.get_number(tag::BEGIN_SEQ_NO)?, self.numbers.next_outbound - 1);
+        let last = match request.get_number(tag::END_SEQ_NO)? {
+            0 => last_sent,
+            last => last.min(last_sent),
+        };
+        if !(1..=last).contains(&first) {
+            return Err(FieldError::new(tag::BEGIN_SEQ_NO, RejectReason::OutOfRange));
+        }
+        if let Some(link) = &mut self.link {
+            let (open_first, open_last) = link.resend_range.unwrap_or((first, last));
+            link.resend_range = Some((first.min(open_first), last.max(open_last)));
+            (link.first_valid_test_request, link.is_test_request_open) = (self.numbers.next_outbound, false);
+        }
+        if first < self.numbers.first_unconfirmed {
+            self.set_first_unconfirmed(first);
+        }
+        Ok(())
+    }
+
+    fn confirm_reports(&mut self, heartbeat: &Message) {
+        if let Some(link) = &mut self.link
+            && let Ok(sequence) = heartbeat.get_number(tag::TEST_REQ_ID)
+            && (link.first_valid_test_request..self.numbers.next_outbound).contains(&sequence)
+        {
+            (link.first_valid_test_request, link.is_test_request_open) = (sequence + 1, false);
+            self.set_first_unconfirmed(sequence);
+        }
+    }
+}

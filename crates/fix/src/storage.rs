@@ -1,0 +1,153 @@
+//! The acceptor's log: changes to each member's records, in generations.
+//!
+//! There is no checkpoint. When a generation is about to be deleted, the records in it that are still needed are
+//! appended again. Few records live that long, so the log writes most of them once.
+
+use anyhow::{Context as _, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
+use vireo_market::MemberId;
+use vireo_protocol::{NetworkId, Nullifier, wire::encode};
+use vireo_runtime::LogCommand;
+
+use crate::{
+    Action,
+    member::{PendingTrade, StoredOrder, TradeCursor},
+    session::{SentMessage, SequenceNumbers},
+};
+
+const LOG_VERSION: u32 = 1;
+const RETAINED_GENERATION_COUNT: u64 = 8;
+
+/// A value of `None` deletes the record.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Change {
+    Sequences(SequenceNumbers),
+    /// Deletes every sent message.
+    SequencesReset,
+    Message(u64, Arc<SentMessage>),
+    Cursor(TradeCursor),
+    Order(Nullifier, Option<Arc<StoredOrder>>),
+    Trade(Nullifier, Option<Arc<PendingTrade>>),
+}
+
+/// A record with the generation of its latest copy in the log.
+pub(crate) struct Logged<T> {
+    pub value: Arc<T>,
+    pub generation: u64,
+}
+
+impl<T> Logged<T> {
+    /// Returns the value if it must be appended again to outlive the generations below `first_generation`.
+    pub fn renew_record(&mut self, log: &LogWriter, first_generation: u64) -> Option<Arc<T>> {
+        (self.generation < first_generation).then(|| {
+            self.generation = log.header.generation;
+            self.value.clone()
+        })
+    }
+}
+
+/// Precedes the changes of each entry.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct EntryHeader {
+    version: u32,
+    network_id: NetworkId,
+    /// Also the entry's retention key.
+    generation: u64,
+    /// The generations from this one on hold every record that is still needed.
+    first_generation: u64,
+}
+
+pub(crate) struct LogWriter {
+    header: EntryHeader,
+    changes: Vec<(MemberId, Change)>,
+    generation_bytes: usize,
+    /// The size of the current generation, without the records that it renews.
+    written_bytes: usize,
+}
+
+impl LogWriter {
+    /// Passes each retained change in `entries` to `restore_change`, oldest first, with its generation.
+    pub fn recover(
+        network_id: NetworkId,
+        generation_bytes: usize,
+        entries: &[Vec<u8>],
+        mut restore_change: impl FnMut(&MemberId, Change, u64),
+    ) -> anyhow::Result<Self> {
+        let header = match entries.last() {
+            Some(entry) => split_entry(entry, network_id)?.0,
+            None => EntryHeader { version: LOG_VERSION, network_id, generation: 0, first_generation: 0 },
+        };
+        let mut written_bytes = 0;
+        for entry in entries {
+            let (EntryHeader { generation, .. }, body) = split_entry(entry, network_id)?;
+            if generation < header.first_generation {
+                continue;
+            }
+            // The decoder's own message is omitted, as it can quote the entry.
+            let changes: Vec<(MemberId, Change)> = (borsh::from_slice(body).ok())
+                .with_context(|| format!("a FIX log entry of {} bytes is malformed", entry.len()))?;
+            changes.into_iter().for_each(|(member, change)| restore_change(&member, change, generation));
+            written_bytes += if generation == header.generation { entry.len() } else { 0 };
+        }
+        Ok(Self { header, changes: Vec::new(), generation_bytes, written_bytes })
+    }
+
+    pub fn append_change(&mut self, member: &MemberId, change: Change) {
+        self.changes.push((member.clone(), change));
+    }
+
+    /// Appends the change that `create_change` makes of `value`.
+    pub fn append_record<T>(
+        &mut self,
+        member: &MemberId,
+        value: T,
+        create_change: impl FnOnce(Arc<T>) -> Change,
+    ) -> Logged<T> {
+        let value = Arc::new(value);
+        self.append_change(member, create_change(value.clone()));
+        Logged { value, generation: self.header.generation }
+    }
+
+    /// Writes the appended changes as one entry, whose sync releases `actions`.
+    pub fn flush_entry(&mut self, actions: Vec<Action>, commands: &mut Vec<LogCommand<Vec<Action>>>) {
+        if !self.changes.is_empty() || !actions.is_empty() {
+            self.write_entry((!actions.is_empty()).then_some(actions), commands);
+        }
+    }
+
+    /// Starts a generation if the current one is full, and returns the first generation to retain. The caller
+    /// renews the older records and then calls [`LogWriter::delete_generations`].
+    pub fn start_generation(&mut self) -> Option<u64> {
+        (self.written_bytes >= self.generation_bytes).then(|| {
+            self.header.generation += 1;
+            (self.header.generation + 1).saturating_sub(RETAINED_GENERATION_COUNT)
+        })
+    }
+
+    pub fn delete_generations(&mut self, first_generation: u64, commands: &mut Vec<LogCommand<Vec<Action>>>) {
+        self.header.first_generation = first_generation;
+        self.write_entry(None, commands);
+        self.written_bytes = 0;
+        commands.push(LogCommand::Prune { below_retention_key: first_generation });
+    }
+
+    fn write_entry(&mut self, on_synced: Option<Vec<Action>>, commands: &mut Vec<LogCommand<Vec<Action>>>) {
+        let entry = encode(&(self.header, &self.changes));
+        self.changes.clear();
+        self.written_bytes += entry.len();
+        commands.push(LogCommand::Append { entry, retention_key: self.header.generation, on_synced });
+    }
+}
+
+fn split_entry(mut entry: &[u8], network_id: NetworkId) -> anyhow::Result<(EntryHeader, &[u8])> {
+    let header = EntryHeader::deserialize(&mut entry).context("a FIX log entry has no header")?;
+    let version = header.version;
+    ensure!(version == LOG_VERSION, "FIX log version {version} is not supported, expected {LOG_VERSION}");
+    ensure!(
+        header.network_id == network_id,
+        "the FIX log is of network {}, expected {network_id}",
+        header.network_id
+    );
+    Ok((header, entry))
+}
