@@ -3,6 +3,7 @@
 use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use anyhow::{Context, anyhow};
+use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, LocalOptions},
     sync::mpsc,
@@ -18,6 +19,7 @@ use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
 use crate::{
     Core, Effects, Input, Log, NodeConfig, RecoveredEntries, Status, StatusRequest,
+    linger::Linger,
     log_thread::{CommandSender, start_log_thread},
     wait_for_termination,
     workers::Workers,
@@ -78,7 +80,14 @@ pub fn run_node_with_services<C: Core + 'static>(
     let seed = Secret::generate(&mut rand::rng());
     let core = create_core(NodeContext { secret, signing_key, genesis, seed, entries })?;
 
-    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    let linger = Arc::new(Mutex::new(Linger::new(std::time::Instant::now())));
+    let sleep_if_busy = {
+        let linger = linger.clone();
+        move || std::thread::sleep(linger.lock().take_delay(std::time::Instant::now()))
+    };
+    let runtime = (Builder::new_current_thread().enable_all())
+        .on_thread_park(sleep_if_busy)
+        .build_local(LocalOptions::default())?;
     runtime.block_on(async {
         let termination = wait_for_termination()?;
         let (endpoint, event_receiver) = Endpoint::start(endpoint_config).await?;
@@ -94,6 +103,7 @@ pub fn run_node_with_services<C: Core + 'static>(
             completion_receiver,
             workers,
             log_sender,
+            linger,
         };
         // As a task, the driver queues behind the sockets that are already readable, which lengthens its bursts.
         let mut driver_task = spawn_local(driver.run());
@@ -122,6 +132,7 @@ struct Driver<C: Core> {
     completion_receiver: mpsc::UnboundedReceiver<C::Completion>,
     workers: Workers<C::Completion>,
     log_sender: CommandSender<C::Completion>,
+    linger: Arc<Mutex<Linger>>,
 }
 
 impl<C: Core> Driver<C> {
@@ -161,6 +172,7 @@ impl<C: Core> Driver<C> {
         let burst_started_at = Instant::now();
         let mut now = burst_started_at;
         for input_count in 1.. {
+            self.linger.lock().record_input(now.into_std());
             self.handle_input(self.get_time_ms(now), input);
             now = Instant::now();
             if input_count == MAX_BURST_INPUTS || now - burst_started_at >= MAX_BURST_DURATION {

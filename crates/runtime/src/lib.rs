@@ -4,6 +4,7 @@ mod clock;
 mod config;
 mod driver;
 mod files;
+mod linger;
 mod log;
 mod log_thread;
 mod machine;
