@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
-use vireo_crypto::{Digest, MerkleTree, PublicKey};
+use vireo_crypto::{Commitment, Digest, MerkleTree, Opening, OpeningBatch, PublicKey};
 use vireo_market::{
-    Auction, Quote, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
+    Auction, Match, Quote, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
 };
 use vireo_protocol::Decision;
-use vireo_prover::{RankingWitness, derive_trade};
+use vireo_prover::{RankingWitness, derive_matched_trade};
 
 use crate::committee::Committee;
 
@@ -67,6 +67,7 @@ pub(crate) struct TradeRecord {
     /// The ledger time from which the trade can no longer be executed.
     pub expiry_ms: u64,
     pub decision: Decision,
+    pub cash: Vec<Commitment>,
     /// Absent if the order allows no claim.
     pub witness: Option<RankingWitness>,
     pub winner: QuotedPrices,
@@ -102,9 +103,11 @@ pub(crate) struct VerifiedBatch {
     pub invalid_parts: Vec<InvalidPart>,
 }
 
+/// `proposed_cash` is the coordinator's list of cash commitments, or empty. It never changes the result.
 pub(crate) fn verify_batch(
     committee: &Committee,
-    entries: Vec<BatchEntry>,
+    mut entries: Vec<BatchEntry>,
+    proposed_cash: &[Commitment],
     rng: &mut impl CryptoRng,
 ) -> VerifiedBatch {
     let parts: Vec<_> = entries
@@ -114,14 +117,40 @@ pub(crate) fn verify_batch(
     let mut invalid_parts = Vec::new();
     find_invalid_parts(committee, &parts, rng, &mut invalid_parts);
 
+    entries.retain(|entry| invalid_parts.iter().all(|invalid| invalid.order_digest != entry.order_digest));
+    let outcomes: Vec<_> = entries.iter().map(|entry| entry.auction.select_winner()).collect();
+    let mut cash = list_cash_commitments(outcomes.iter().flatten(), proposed_cash, rng).into_iter();
+
     let (mut auctions, mut trades) = (Vec::with_capacity(entries.len()), Vec::with_capacity(entries.len()));
-    for BatchEntry { order_digest, auction, .. } in entries {
-        if invalid_parts.iter().all(|invalid| invalid.order_digest != order_digest) {
-            let verdict = derive_record(order_digest, &auction).map(|trade| trades.push(trade)).err();
-            auctions.push(VerifiedAuction { order_digest, auction, verdict });
-        }
+    for (entry, outcome) in entries.iter().zip(outcomes) {
+        let record = outcome.and_then(|matched| {
+            derive_record(entry, &matched, cash.by_ref().take(matched.winner.lines.len()).collect())
+        });
+        let verdict = record.map(|trade| trades.push(trade)).err();
+        auctions.push(VerifiedAuction {
+            order_digest: entry.order_digest,
+            auction: entry.auction.clone(),
+            verdict,
+        });
     }
     VerifiedBatch { auctions, root: build_decision_tree(&trades).get_root(), trades, invalid_parts }
+}
+
+/// Returns the cash commitment of each line of `matches`, and computes them only if `proposed_cash` is wrong.
+fn list_cash_commitments<'a>(
+    matches: impl Iterator<Item = &'a Match<'a>>,
+    proposed_cash: &[Commitment],
+    rng: &mut impl CryptoRng,
+) -> Vec<Commitment> {
+    let openings: Vec<_> = matches.flat_map(|matched| &matched.winner.lines).map(|line| &line.cash).collect();
+    if proposed_cash.len() == openings.len() {
+        let mut batch = OpeningBatch::new();
+        proposed_cash.iter().zip(&openings).for_each(|(commitment, opening)| batch.add(commitment, opening));
+        if batch.verify(rng).is_ok() {
+            return proposed_cash.to_vec();
+        }
+    }
+    openings.into_iter().map(Opening::commit).collect()
 }
 
 /// Verifies one response by itself, for the rare response that a proposal omits.
@@ -175,8 +204,13 @@ fn verify_parts(
     verifier.verify(rng)
 }
 
-fn derive_record(order_digest: Digest, auction: &Auction) -> Result<TradeRecord, Unmatched> {
-    let (derived, matched) = (derive_trade(auction)?, auction.select_winner()?);
+fn derive_record(
+    entry: &BatchEntry,
+    matched: &Match,
+    cash: Vec<Commitment>,
+) -> Result<TradeRecord, Unmatched> {
+    let auction = &entry.auction;
+    let derived = derive_matched_trade(&auction.order, matched, cash)?;
     let (order, winner) = (auction.order.get_authorization(), matched.winner.quote);
     let mut losers: Vec<&Quote> = matched.rivals.iter().map(|rival| rival.quote).collect();
     for quote in auction.responses.iter().filter_map(Response::as_quote) {
@@ -189,10 +223,11 @@ fn derive_record(order_digest: Digest, auction: &Auction) -> Result<TradeRecord,
         prices: quote.terms.prices.clone(),
     };
     Ok(TradeRecord {
-        order_digest,
+        order_digest: entry.order_digest,
         client: order.client,
         expiry_ms: order.expiry_ms.min(winner.authorization.body.expiry_ms),
         decision: derived.decision,
+        cash: derived.trade.cash,
         witness: order.is_claim_allowed.then_some(derived.witness),
         winner: to_prices(winner),
         losers: losers.into_iter().map(to_prices).collect(),

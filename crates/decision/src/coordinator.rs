@@ -10,7 +10,7 @@ use std::{
 };
 
 use rand::RngExt;
-use vireo_crypto::{Digest, Signature};
+use vireo_crypto::{Commitment, Digest, Signature};
 use vireo_market::{
     Auction, Response,
     messages::{OrderRefusal, ToMember},
@@ -55,6 +55,7 @@ struct Objectors {
 struct Proposal {
     root: Digest,
     auctions: Vec<VerifiedAuction>,
+    cash: Vec<Commitment>,
     asked: MemberSet,
     signatures: Signatures,
     objectors: MemberSet,
@@ -144,7 +145,7 @@ impl Proposal {
             members.iter().for_each(|member| self.asked.insert(*member));
             let auctions = self.auctions.iter().map(|verified| verified.auction.clone()).collect();
             let keys = members.into_iter().map(|member| committee.get_key(member));
-            outbox.broadcast(keys, &PeerMessage::Proposal { batch_id, auctions });
+            outbox.broadcast(keys, &PeerMessage::Proposal { batch_id, auctions, cash: self.cash.clone() });
         }
     }
 
@@ -219,7 +220,7 @@ impl DecisionCore {
             self.coordinator
                 .batches
                 .insert(batch_id, Batch { started_ms: now_ms, is_contested, proposal: None });
-            self.spawn_verification(self.committee.own_index, batch_id, entries, effects);
+            self.spawn_verification(self.committee.own_index, batch_id, entries, Vec::new(), effects);
         }
     }
 
@@ -245,6 +246,7 @@ impl DecisionCore {
         let mut proposal = Proposal {
             root: batch.root,
             auctions: batch.auctions.clone(),
+            cash: batch.trades.iter().flat_map(|trade| &trade.cash).copied().collect(),
             asked: MemberSet::default(),
             signatures: Signatures::new(),
             objectors: MemberSet::default(),

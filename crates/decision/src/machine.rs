@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
-use vireo_crypto::{Digest, Secret, SigningKey};
+use vireo_crypto::{Commitment, Digest, Secret, SigningKey};
 use vireo_market::Market;
 use vireo_protocol::{
     Genesis,
@@ -88,11 +88,12 @@ impl DecisionCore {
         coordinator: MemberIndex,
         batch_id: u64,
         entries: Vec<BatchEntry>,
+        proposed_cash: Vec<Commitment>,
         effects: &mut Effects,
     ) {
         let (committee, mut rng) = (self.committee.clone(), ChaCha12Rng::from_rng(&mut self.rng));
         effects.spawn_job(Priority::Normal, move || {
-            let batch = verify_batch(&committee, entries, &mut rng);
+            let batch = verify_batch(&committee, entries, &proposed_cash, &mut rng);
             Completion(CompletionKind::Verified { coordinator, batch_id, batch })
         });
     }
@@ -136,8 +137,8 @@ impl DecisionCore {
             return;
         }
         match message {
-            PeerMessage::Proposal { batch_id, auctions } => {
-                self.handle_proposal(now_ms, sender, batch_id, auctions, byte_count, effects);
+            PeerMessage::Proposal { batch_id, auctions, cash } => {
+                self.handle_proposal(now_ms, (sender, batch_id), auctions, cash, byte_count, effects);
             }
             PeerMessage::Endorsement { batch_id, signature } => {
                 self.handle_endorsement(now_ms, sender, batch_id, signature, effects);

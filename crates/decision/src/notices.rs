@@ -173,6 +173,7 @@ impl DecisionCore {
                 certificate: certificate.clone(),
                 decisions: trades.iter().map(|trade| trade.decision.clone()).collect(),
                 auctions: auctions.cloned().collect(),
+                cash: trades.iter().map(|trade| trade.cash.clone()).collect(),
             };
             effects.outbox.broadcast(self.committee.get_venue().instruction_nodes, &batch);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Digest, Signature};
+use vireo_crypto::{Commitment, Digest, Signature};
 use vireo_market::{Auction, Response};
 use vireo_protocol::{
     DecisionCertificate,
@@ -29,7 +29,10 @@ pub enum Objection {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
     /// Closed auctions. The decisions of those that match, in order, are the leaves of the root to sign.
-    Proposal { batch_id: u64, auctions: Vec<Arc<Auction>> },
+    ///
+    /// `cash` lists the cash commitments of their trades, line by line. Checking them costs a quarter of computing
+    /// them, which a member does only if they are wrong.
+    Proposal { batch_id: u64, auctions: Vec<Arc<Auction>>, cash: Vec<Commitment> },
     /// The signature over the root that the sender has derived from a proposal and synced.
     Endorsement { batch_id: u64, signature: Signature },
     /// Objections by order digest. The sender would sign the rest of the proposal.

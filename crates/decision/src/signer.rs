@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use vireo_crypto::Digest;
+use vireo_crypto::{Commitment, Digest};
 use vireo_market::{Auction, messages::ToMember};
 use vireo_protocol::{
     limits::{MAX_MESSAGE_BYTES, VENUE_COMMITTEE_SIZE},
@@ -84,9 +84,9 @@ impl DecisionCore {
     pub(crate) fn handle_proposal(
         &mut self,
         now_ms: u64,
-        coordinator: MemberIndex,
-        batch_id: u64,
+        (coordinator, batch_id): ProposalId,
         auctions: Vec<Arc<Auction>>,
+        cash: Vec<Commitment>,
         byte_count: usize,
         effects: &mut Effects,
     ) {
@@ -113,7 +113,7 @@ impl DecisionCore {
             entry
         };
         let entries = auctions.into_iter().map(create_entry).collect();
-        self.spawn_verification(coordinator, batch_id, entries, effects);
+        self.spawn_verification(coordinator, batch_id, entries, cash, effects);
     }
 
     pub(crate) fn handle_verified_proposal(

@@ -30,7 +30,7 @@ pub(crate) enum LogEntry<'a> {
     Batch {
         coordinator: MemberIndex,
         trades: Arc<[TradeRecord]>,
-    } = 1,
+    } = 4,
     Certificate(Cow<'a, DecisionCertificate>) = 2,
     /// No challenge before this sequence of the dispute stream is still open.
     DisputeCursor(u64) = 3,

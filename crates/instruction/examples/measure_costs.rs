@@ -30,7 +30,8 @@ fn main() -> anyhow::Result<()> {
         (0..TRADE_COUNT).map(|index| network.create_bond_auction(&index.to_string())).collect();
     let decisions: Vec<_> = auctions.iter().flat_map(derive_trade).map(|derived| derived.decision).collect();
     let certificate = (*network.certify_decisions(0, decisions.clone())[0].certificate).clone();
-    let batch = CertifiedBatch { certificate, decisions, auctions };
+    let cash = auctions.iter().flat_map(derive_trade).map(|derived| derived.trade.cash).collect();
+    let batch = CertifiedBatch { certificate, decisions, auctions, cash };
     let (genesis, encoded) = (network.genesis.clone(), encode(&batch));
     let verified = VerifiedBatch::new(&genesis, 0, &batch, &mut network.rng)?;
     let create_draft = |()| {

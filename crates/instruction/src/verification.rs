@@ -6,7 +6,7 @@ use rand::CryptoRng;
 use vireo_crypto::{MerkleTree, OpeningBatch, SignatureBatch};
 use vireo_market::{Auction, Response, messages::CertifiedBatch};
 use vireo_protocol::{Decision, DecisionCertificate, Genesis, Mode, ProvedDecision, QuorumError, VenueId};
-use vireo_prover::{CertifiedDecision, DefenceBatch, DerivedTrade, InstructionDraft, derive_trade};
+use vireo_prover::{CertifiedDecision, DefenceBatch, DerivedTrade, InstructionDraft, derive_matched_trade};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
@@ -34,7 +34,7 @@ pub struct VerifiedBatch {
 /// Returns whether the plaintext is what the parties signed.
 ///
 /// The trade digest covers the signed digests of the order and the winning quote, so their plaintext is then
-/// what the decision committee verified, and its signatures and openings need no second check.
+/// what the decision committee verified, and its signatures, openings and cash commitments need no second check.
 fn has_signed_terms(auction: &Auction) -> bool {
     let (order, request) = (&auction.order, &auction.order.request);
     let mut quotes = auction.responses.iter().filter_map(Response::as_quote);
@@ -50,7 +50,7 @@ impl VerifiedBatch {
         batch: &CertifiedBatch,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, BatchError> {
-        let CertifiedBatch { certificate, decisions, auctions } = batch;
+        let CertifiedBatch { certificate, decisions, auctions, cash } = batch;
         if certificate.venue != venue {
             return Err(BatchError::WrongVenue { expected: venue, actual: certificate.venue });
         }
@@ -70,8 +70,8 @@ impl VerifiedBatch {
 
         let (mut trades, mut openings) = (Vec::with_capacity(auctions.len()), OpeningBatch::new());
         for (index, (auction, decision)) in auctions.iter().zip(decisions).enumerate() {
-            let derived = derive_trade(auction)
-                .ok()
+            let derived = (auction.select_winner().ok().zip(cash.get(index)))
+                .and_then(|(matched, cash)| derive_matched_trade(&auction.order, &matched, cash.clone()).ok())
                 .filter(|derived| derived.decision == *decision && has_signed_terms(auction));
             let derived = derived.ok_or(BatchError::WrongAuction(index))?;
             // A decision holds only the commitment of a rival quote, and nothing that binds its plaintext.

@@ -4,7 +4,7 @@
 //! only the ledger makes an outcome final.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
+use vireo_crypto::{Commitment, Digest, PublicKey, impl_redacted_debug};
 use vireo_protocol::{
     Decision, DecisionCertificate, Nullifier, ProvedDecision, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
@@ -103,6 +103,8 @@ pub struct CertifiedBatch {
     pub decisions: Vec<Decision>,
     /// The auction behind each decision.
     pub auctions: Vec<Auction>,
+    /// The cash commitments of each trade, which its certified digest covers, so that no recipient computes them.
+    pub cash: Vec<Vec<Commitment>>,
 }
 
 impl Message for CertifiedBatch {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Opening, Relation};
-use vireo_market::{Auction, Candidate, Match, Unmatched};
+use vireo_market::{Auction, Candidate, Match, Order, Unmatched};
 use vireo_protocol::{
     Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change, compute_score,
 };
@@ -57,7 +57,17 @@ pub fn derive_ranking(matched: &Match) -> (Ranking, Vec<Commitment>, RankingWitn
 /// An unverified auction never causes a panic: its result is an error, or a decision that no certificate lists.
 pub fn derive_trade(auction: &Auction) -> Result<DerivedTrade, Unmatched> {
     let matched = auction.select_winner()?;
-    let (order, winner) = (&auction.order, &matched.winner);
+    let cash = matched.winner.lines.iter().map(|line| line.cash.commit()).collect();
+    derive_matched_trade(&auction.order, &matched, cash)
+}
+
+/// Derives the trade of `matched`. The caller must establish that `cash` commits to the cash of each line.
+pub fn derive_matched_trade(
+    order: &Order,
+    matched: &Match,
+    cash: Vec<Commitment>,
+) -> Result<DerivedTrade, Unmatched> {
+    let winner = &matched.winner;
     let (quote, lines) = (winner.quote, winner.lines.clone());
     let get_amount =
         |opening: Opening| opening.get_amount().expect("the auction rule derives openings from u64 amounts");
@@ -75,7 +85,7 @@ pub fn derive_trade(auction: &Auction) -> Result<DerivedTrade, Unmatched> {
     let trade = Trade {
         order: order.request.authorization.clone(),
         quote: quote.authorization.clone(),
-        cash: lines.iter().map(|line| line.cash.commit()).collect(),
+        cash,
         client_memo: memo.seal(&order.terms.memo_key),
         dealer_memo: memo.seal(&quote.terms.memo_key),
     };
@@ -84,7 +94,7 @@ pub fn derive_trade(auction: &Auction) -> Result<DerivedTrade, Unmatched> {
     };
     let client_change = derive_change(Party::Client, &order.terms.funding)?;
     let dealer_change = derive_change(Party::Dealer, &quote.terms.funding)?;
-    let (ranking, rivals, witness) = derive_ranking(&matched);
+    let (ranking, rivals, witness) = derive_ranking(matched);
     let decision = Decision { trade_digest: trade.compute_digest(), ranking, rivals };
     Ok(DerivedTrade { trade, decision, values: TradeValues { lines, client_change, dealer_change }, witness })
 }

@@ -9,6 +9,7 @@ use vireo_protocol::{
     DecisionCertificate,
     wire::{Channel, Envelope},
 };
+use vireo_prover::derive_trade;
 use vireo_prover::testing::{derive_test_key, derive_test_secret};
 
 use crate::fixture::*;
@@ -118,6 +119,28 @@ fn sign_an_early_timeout_only_after_the_own_timer_also_with_an_empty_disk() {
 }
 
 #[test]
+fn sign_the_derived_root_whatever_cash_commitments_are_proposed() {
+    let mut fixture = Fixture::new(11);
+    let auctions: Vec<_> = (0..3).map(|_| Arc::new(fixture.create_auction())).collect();
+    let cash: Vec<_> =
+        auctions.iter().flat_map(|auction| derive_trade(auction).unwrap().trade.cash).collect();
+    let variants = [Vec::new(), cash.clone(), cash.iter().rev().copied().collect(), cash[..2].to_vec()];
+    for (batch_id, cash) in (0..).zip(variants) {
+        let proposal = PeerMessage::Proposal { batch_id, auctions: auctions.clone(), cash };
+        fixture.send(get_member_key(0), 1, &proposal);
+        fixture.run_for(30);
+    }
+
+    let signatures: Vec<_> = (fixture.list_peer_messages().iter())
+        .filter_map(|(.., message)| match message {
+            PeerMessage::Endorsement { signature, .. } => Some(*signature),
+            _ => None,
+        })
+        .collect();
+    assert_eq!(signatures, [signatures[0]; 4]);
+}
+
+#[test]
 fn refuse_only_the_invalid_auction_of_a_proposal() {
     let mut fixture = Fixture::new(5);
     fixture.silence_member(0);
@@ -204,7 +227,11 @@ fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) 
     let mut lies = vec![
         PeerMessage::Pending { order_digests: vec![order_digest] },
         PeerMessage::Inquiry { order_digests: vec![order_digest] },
-        PeerMessage::Proposal { batch_id: 1, auctions: vec![Arc::new(omit_response(&auction, "dealer-1"))] },
+        PeerMessage::Proposal {
+            batch_id: 1,
+            auctions: vec![Arc::new(omit_response(&auction, "dealer-1"))],
+            cash: Vec::new(),
+        },
     ];
     lies.extend(
         is_conclusion_claimed

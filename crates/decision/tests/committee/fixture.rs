@@ -194,8 +194,11 @@ impl Fixture {
 
     /// Sends `auctions` from `coordinator` to all the other members.
     pub fn forge_proposal(&mut self, coordinator: usize, batch_id: u64, auctions: &[Auction]) {
-        let proposal =
-            PeerMessage::Proposal { batch_id, auctions: auctions.iter().cloned().map(Arc::new).collect() };
+        let proposal = PeerMessage::Proposal {
+            batch_id,
+            auctions: auctions.iter().cloned().map(Arc::new).collect(),
+            cash: Vec::new(),
+        };
         for member in (0..7).filter(|member| *member != coordinator) {
             self.send(get_member_key(coordinator), member, &proposal);
         }

@@ -355,7 +355,7 @@ impl Fixture {
         }
     }
 
-    fn handle_batch(&mut self, CertifiedBatch { certificate, decisions, auctions }: CertifiedBatch) {
+    fn handle_batch(&mut self, CertifiedBatch { certificate, decisions, auctions, .. }: CertifiedBatch) {
         let (venue, certificate) = (certificate.venue, Arc::new(certificate));
         if !self.certified_roots.insert(vireo_crypto::hash("test", &(venue, certificate.root))) {
             return;

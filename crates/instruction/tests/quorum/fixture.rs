@@ -110,7 +110,8 @@ impl Quorum {
         let decisions: Vec<_> =
             auctions.iter().map(|auction| derive_trade(auction).unwrap().decision).collect();
         let certificate = (*self.network.certify_decisions(0, decisions.clone())[0].certificate).clone();
-        CertifiedBatch { certificate, decisions, auctions }
+        let cash = auctions.iter().map(|auction| derive_trade(auction).unwrap().trade.cash).collect();
+        CertifiedBatch { certificate, decisions, auctions, cash }
     }
 
     pub fn create_batch(&mut self, trade_count: usize) -> CertifiedBatch {
