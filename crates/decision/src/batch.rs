@@ -17,8 +17,11 @@ use crate::committee::Committee;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Part {
     Order,
-    /// By dealer.
+    /// By dealer, without the opening of its funding.
     Response(PublicKey),
+    /// The opening of the funding of a dealer's quote. Only a quote that determines the outcome needs it, since a
+    /// loser's notes never reach the ledger. It is verified with every batch, and never recorded as verified.
+    Funding(PublicKey),
 }
 
 /// An auction whose responses are in ascending order of dealer, with what is left to verify of it.
@@ -52,7 +55,9 @@ impl BatchEntry {
             other.unverified_parts.contains(part)
                 || match part {
                     Part::Order => self.auction.order != other.auction.order,
-                    Part::Response(dealer) => self.get_response(dealer) != other.get_response(dealer),
+                    Part::Response(dealer) | Part::Funding(dealer) => {
+                        self.get_response(dealer) != other.get_response(dealer)
+                    }
                 }
         });
         self.unverified_parts = parts;
@@ -106,7 +111,7 @@ pub(crate) struct VerifiedBatch {
 /// `proposed_cash` is the coordinator's list of cash commitments, or empty. It never changes the result.
 pub(crate) fn verify_batch(
     committee: &Committee,
-    mut entries: Vec<BatchEntry>,
+    entries: Vec<BatchEntry>,
     proposed_cash: &[Commitment],
     rng: &mut impl CryptoRng,
 ) -> VerifiedBatch {
@@ -117,12 +122,20 @@ pub(crate) fn verify_batch(
     let mut invalid_parts = Vec::new();
     find_invalid_parts(committee, &parts, rng, &mut invalid_parts);
 
-    entries.retain(|entry| invalid_parts.iter().all(|invalid| invalid.order_digest != entry.order_digest));
-    let outcomes: Vec<_> = entries.iter().map(|entry| entry.auction.select_winner()).collect();
-    let mut cash = list_cash_commitments(outcomes.iter().flatten(), proposed_cash, rng).into_iter();
+    let valid_entries = entries.iter().filter(|entry| is_valid_entry(entry, &invalid_parts));
+    let mut outcomes: Vec<_> = valid_entries.map(|entry| (entry, entry.auction.select_winner())).collect();
+    let parts: Vec<_> = outcomes
+        .iter()
+        .flat_map(|(entry, outcome)| list_funding_parts(entry, outcome.as_ref().ok()))
+        .collect();
+    find_invalid_parts(committee, &parts, rng, &mut invalid_parts);
+    outcomes.retain(|(entry, _)| is_valid_entry(entry, &invalid_parts));
+
+    let matches = outcomes.iter().flat_map(|(_, outcome)| outcome);
+    let mut cash = list_cash_commitments(matches, proposed_cash, rng).into_iter();
 
     let (mut auctions, mut trades) = (Vec::with_capacity(entries.len()), Vec::with_capacity(entries.len()));
-    for (entry, outcome) in entries.iter().zip(outcomes) {
+    for (entry, outcome) in outcomes {
         let record = outcome.and_then(|matched| {
             derive_record(entry, &matched, cash.by_ref().take(matched.winner.lines.len()).collect())
         });
@@ -134,6 +147,20 @@ pub(crate) fn verify_batch(
         });
     }
     VerifiedBatch { auctions, root: build_decision_tree(&trades).get_root(), trades, invalid_parts }
+}
+
+fn is_valid_entry(entry: &BatchEntry, invalid_parts: &[InvalidPart]) -> bool {
+    invalid_parts.iter().all(|invalid| invalid.order_digest != entry.order_digest)
+}
+
+/// Returns the funding of the winner, or of every quote if there is none.
+fn list_funding_parts<'a>(
+    entry: &'a BatchEntry,
+    matched: Option<&Match>,
+) -> impl Iterator<Item = (&'a BatchEntry, Part)> {
+    let quotes = entry.auction.responses.iter().filter_map(Response::as_quote);
+    (quotes.filter(move |quote| matched.is_none_or(|matched| std::ptr::eq(matched.winner.quote, *quote))))
+        .map(move |quote| (entry, Part::Funding(quote.authorization.body.dealer)))
 }
 
 /// Returns the cash commitment of each line of `matches`, and computes them only if `proposed_cash` is wrong.
@@ -197,7 +224,11 @@ fn verify_parts(
             Part::Order => drop(verifier.add_order(order, committee.venue)?),
             Part::Response(dealer) => {
                 let response = entry.get_response(dealer).expect("an entry holds each of its parts");
-                verifier.add_response(order, &entry.order_digest, response)?;
+                verifier.add_signed_prices(order, &entry.order_digest, response)?;
+            }
+            Part::Funding(dealer) => {
+                let quote = entry.get_response(dealer).and_then(Response::as_quote);
+                verifier.add_quote_funding(quote.expect("an entry holds each of its parts"))?;
             }
         }
     }

@@ -167,14 +167,12 @@ impl Book {
         entry.unverified_parts.extend((!is_verified).then_some(part));
     }
 
-    /// Removes the response of `dealer` if it is unverified, and ignores any further one from its gateway.
+    /// Removes the response of `dealer`, who has sent an invalid one, and ignores any further one from its gateway.
     pub fn exclude_dealer(&mut self, order_digest: &Digest, dealer: PublicKey) {
         let Some(TrackedAuction { entry, excluded_dealers, .. }) = self.auctions.get_mut(order_digest) else {
             return;
         };
-        if let Ok(index) = entry.find_response(&dealer)
-            && entry.unverified_parts.contains(&Part::Response(dealer))
-        {
+        if let Ok(index) = entry.find_response(&dealer) {
             Arc::make_mut(&mut entry.auction).responses.remove(index);
             entry.unverified_parts.retain(|part| *part != Part::Response(dealer));
             excluded_dealers.push(dealer);

@@ -271,7 +271,9 @@ impl DecisionCore {
             for InvalidPart { part, error, .. } in parts {
                 tracing::debug!(%order_digest, ?part, %error, "an auction failed verification");
                 match part {
-                    Part::Response(dealer) => self.book.exclude_dealer(&order_digest, *dealer),
+                    Part::Response(dealer) | Part::Funding(dealer) => {
+                        self.book.exclude_dealer(&order_digest, *dealer)
+                    }
                     Part::Order => {
                         self.book.set_duty(&order_digest, Duty::Idle, None);
                         let refusal = OrderRefusal::Invalid { reason: error.to_string() };

@@ -14,7 +14,7 @@ use vireo_protocol::{
 
 use crate::{
     DecisionCore,
-    batch::{BatchEntry, Part, VerifiedAuction, VerifiedBatch, is_valid_response},
+    batch::{BatchEntry, VerifiedAuction, VerifiedBatch, is_valid_response},
     committee::MemberIndex,
     machine::{Completion, CompletionKind, Effects},
     peer::{Objection, PeerMessage},
@@ -206,9 +206,7 @@ impl DecisionCore {
             if auction.responses.iter().any(|proposed| proposed.get_dealer() == dealer) {
                 continue;
             }
-            if !entry.unverified_parts.contains(&Part::Response(*dealer))
-                || is_valid_response(&self.committee, &entry, response, &mut self.rng)
-            {
+            if is_valid_response(&self.committee, &entry, response, &mut self.rng) {
                 self.book.insert_response(order_digest, response.clone(), true);
                 omitted_responses.push(response.clone());
             } else {

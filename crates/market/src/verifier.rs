@@ -148,10 +148,20 @@ impl<'a> Verifier<'a> {
         order_digest: &Digest,
         response: &Response,
     ) -> Result<(), VerificationError> {
+        self.add_signed_prices(order, order_digest, response)?;
+        response.as_quote().map_or(Ok(()), |quote| self.add_quote_funding(quote))
+    }
+
+    /// Adds all that ranking a response to `order` relies on, which is everything but the opening of its funding.
+    pub fn add_signed_prices(
+        &mut self,
+        order: &Order,
+        order_digest: &Digest,
+        response: &Response,
+    ) -> Result<(), VerificationError> {
         check_response(order, response)?;
         match response {
             Response::Quote(Quote { authorization: Signed { body, signature }, terms }) => {
-                self.add_funding(&body.inputs, &terms.funding)?;
                 for (commitment, price) in body.prices.iter().zip(terms.list_price_openings()) {
                     self.openings.add(commitment, &price);
                 }
@@ -162,6 +172,11 @@ impl<'a> Verifier<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Adds the opening of the funding of a quote, whose other parts [`Self::add_signed_prices`] covers.
+    pub fn add_quote_funding(&mut self, quote: &Quote) -> Result<(), VerificationError> {
+        self.add_funding(&quote.authorization.body.inputs, &quote.terms.funding)
     }
 
     /// Adds an order with all its responses, and returns the order's digest.

@@ -7,7 +7,7 @@ use vireo_market::{
     messages::{OrderRefusal, ToVenue},
 };
 use vireo_protocol::wire::Envelope;
-use vireo_prover::testing::derive_test_key;
+use vireo_prover::testing::{derive_test_key, derive_test_keys};
 
 use crate::fixture::*;
 
@@ -53,6 +53,36 @@ fn treat_a_dealer_with_an_invalid_quote_as_silent() {
         fixture.assert_decided_as(order_digest, &omit_response(auction, "dealer-1"));
     }
     assert!(fixture.orders[&valid_digest].latency_ms < Some(150));
+}
+
+/// Gives the dealer's quote a funding total that its notes do not open to, under a valid signature.
+fn inflate_funding(fixture: &Fixture, auction: &mut Auction, dealer: &str) {
+    let order_digest =
+        auction.order.get_authorization().compute_digest(fixture.network.genesis.get_network_id());
+    let Quote { authorization, terms } = get_quote_mut(auction, dealer);
+    terms.funding[0].value += 1;
+    authorization.body.terms_digest = terms.compute_digest();
+    authorization.signature =
+        derive_test_keys(dealer).signing_key.sign(&authorization.body.compute_digest(&order_digest));
+}
+
+#[test]
+fn never_let_a_quote_with_false_funding_win() {
+    let mut fixture = Fixture::new(6);
+    // In order of price, the dealers are 1, 0 and 2.
+    for (false_dealers, omitted_count) in
+        [(&["dealer-0"][..], 0), (&["dealer-1"], 1), (&["dealer-1", "dealer-0"], 2)]
+    {
+        let mut auction = fixture.create_auction();
+        false_dealers.iter().for_each(|dealer| inflate_funding(&fixture, &mut auction, dealer));
+        let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
+        fixture.wait_for_outcomes(2_500);
+
+        let expected = false_dealers[..omitted_count]
+            .iter()
+            .fold(auction, |auction, dealer| omit_response(&auction, dealer));
+        fixture.assert_decided_as(order_digest, &expected);
+    }
 }
 
 #[test]
