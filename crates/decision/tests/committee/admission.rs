@@ -6,8 +6,8 @@ use vireo_market::{
     Auction, Quote, Response,
     messages::{OrderRefusal, ToVenue},
 };
-use vireo_protocol::wire::Envelope;
-use vireo_prover::testing::{derive_test_key, derive_test_keys};
+use vireo_protocol::{Side, wire::Envelope};
+use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
 
 use crate::fixture::*;
 
@@ -73,7 +73,10 @@ fn never_let_a_quote_with_false_funding_win() {
     for (false_dealers, omitted_count) in
         [(&["dealer-0"][..], 0), (&["dealer-1"], 1), (&["dealer-1", "dealer-0"], 2)]
     {
-        let mut auction = fixture.create_auction();
+        let order_id = fixture.prepare_order();
+        let line = fixture.network.create_line(BOND_ID, Side::Buy, "1000000", Some("100"));
+        let draft = fixture.network.create_order_draft(&order_id, vec![line], 3);
+        let mut auction = fixture.network.create_auction(draft, &[&["99.5"], &["99.25"], &["99.75"]]);
         false_dealers.iter().for_each(|dealer| inflate_funding(&fixture, &mut auction, dealer));
         let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
         fixture.wait_for_outcomes(2_500);
