@@ -32,6 +32,10 @@ use crate::{
 
 /// The least time between two batches that are not full. Each costs five syncs and a certificate.
 const BATCH_INTERVAL_MS: u64 = 100;
+/// The interval after the first batch of a burst, which holds only the auction that closed first.
+const FIRST_BATCH_INTERVAL_MS: u64 = 50;
+/// A batch is the first of a burst if there was none for this long.
+const MIN_IDLE_MS: u64 = 500;
 /// A batch takes no further auction past this many encoded bytes.
 const MAX_BATCH_BYTES: usize = 2 << 20;
 const MAX_PIPELINED_BATCHES: usize = 4;
@@ -79,7 +83,7 @@ pub(crate) struct Coordinator {
     queue: VecDeque<(u64, Digest)>,
     batches: BTreeMap<u64, Batch>,
     next_batch_id: u64,
-    next_batch_ms: u64,
+    next_batch_ms: Option<u64>,
     /// The other members, most responsive first.
     peers: Vec<MemberIndex>,
 }
@@ -91,7 +95,7 @@ impl Coordinator {
             batches: BTreeMap::new(),
             // A random first id keeps a reply to an earlier process from matching a batch of this one.
             next_batch_id: rng.random::<u64>() >> 1,
-            next_batch_ms: 0,
+            next_batch_ms: None,
             peers: committee.list_peers().collect(),
         }
     }
@@ -127,7 +131,7 @@ impl Coordinator {
     fn get_next_batch_ms(&self) -> Option<u64> {
         let is_full = self.queue.len() >= MAX_AUCTIONS_PER_BATCH;
         (!self.queue.is_empty() && self.list_pipelined_batches().count() < MAX_PIPELINED_BATCHES)
-            .then_some(if is_full { 0 } else { self.next_batch_ms })
+            .then_some(if is_full { 0 } else { self.next_batch_ms.unwrap_or(0) })
     }
 
     fn get_proposal_mut(&mut self, batch_id: u64) -> Option<&mut Proposal> {
@@ -180,7 +184,10 @@ impl DecisionCore {
         while self.coordinator.get_next_batch_ms().is_some_and(|batch_ms| batch_ms <= now_ms) {
             let entries = self.dequeue_entries();
             if !entries.is_empty() && self.coordinator.queue.is_empty() {
-                self.coordinator.next_batch_ms = now_ms + BATCH_INTERVAL_MS;
+                let was_idle =
+                    self.coordinator.next_batch_ms.is_none_or(|batch_ms| now_ms >= batch_ms + MIN_IDLE_MS);
+                let interval_ms = if was_idle { FIRST_BATCH_INTERVAL_MS } else { BATCH_INTERVAL_MS };
+                self.coordinator.next_batch_ms = Some(now_ms + interval_ms);
             }
             self.start_batch(now_ms, entries, false, effects);
         }
