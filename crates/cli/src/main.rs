@@ -10,6 +10,7 @@ mod network;
 mod node;
 mod output;
 mod replay;
+mod simulate;
 mod workload;
 
 use std::{process::ExitCode, sync::LazyLock};
@@ -47,6 +48,8 @@ enum Command {
     Replay(replay::ReplayArguments),
     /// Verify a replay's history and the settlement nodes' logs against each promise
     Check(check::CheckArguments),
+    /// Run the whole system on virtual time, under seeded faults and lies, and check every promise
+    Simulate(simulate::SimulateArguments),
     /// Create workload directories
     #[command(subcommand)]
     Workload(workload::WorkloadCommand),
@@ -80,6 +83,7 @@ fn main() -> ExitCode {
         Command::Network(command) => network::run_command(command),
         Command::Replay(arguments) => replay::run_replay(arguments).map(|()| ExitCode::SUCCESS),
         Command::Check(arguments) => Ok(check::run_check(&arguments)),
+        Command::Simulate(arguments) => simulate::run_simulation(&arguments),
         Command::Workload(command) => workload::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Order(command) => member::orders::run_command(command),
         Command::Trade(command) => member::trades::run_command(command).map(|()| ExitCode::SUCCESS),

@@ -21,4 +21,6 @@ pub use proof::{
     ProofScheme, Relation, UnknownProofScheme, prove,
 };
 pub use secret::Secret;
-pub use signature::{InvalidSignature, PublicKey, Signature, SignatureBatch, SigningKey};
+pub use signature::{
+    InvalidSignature, PublicKey, Signature, SignatureBatch, SigningKey, with_signature_cache,
+};

@@ -3,7 +3,7 @@
 //! ZIP-215 makes batch and single verification agree on every input. Small-order public keys, for which
 //! anyone can sign, are refused by both.
 
-use std::sync::LazyLock;
+use std::{cell::RefCell, collections::HashSet, sync::LazyLock};
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
@@ -27,6 +27,31 @@ define_bytes!(
 #[error("invalid signature")]
 pub struct InvalidSignature;
 
+type SignedDigest = (PublicKey, Digest, Signature);
+
+thread_local! {
+    /// The signatures that this thread has created or verified, while [`with_signature_cache`] runs.
+    static VALID_SIGNATURES: RefCell<Option<HashSet<SignedDigest>>> = const { RefCell::new(None) };
+}
+
+/// Runs `run` while this thread remembers each valid signature, and verifies it at most once. No result changes.
+///
+/// It is for a simulation of many nodes on one thread. The cache is unbounded, so no node uses it.
+pub fn with_signature_cache<T>(run: impl FnOnce() -> T) -> T {
+    let previous_cache = VALID_SIGNATURES.replace(Some(HashSet::new()));
+    let result = run();
+    VALID_SIGNATURES.set(previous_cache);
+    result
+}
+
+fn is_cached(signed: &SignedDigest) -> bool {
+    VALID_SIGNATURES.with_borrow(|cache| cache.as_ref().is_some_and(|cache| cache.contains(signed)))
+}
+
+fn cache_signature(signed: SignedDigest) {
+    VALID_SIGNATURES.with_borrow_mut(|cache| cache.as_mut().map(|cache| cache.insert(signed)));
+}
+
 /// An Ed25519 private key.
 #[derive(Clone, PartialEq, Eq)]
 pub struct SigningKey(ed25519_zebra::SigningKey);
@@ -46,7 +71,9 @@ impl SigningKey {
 
     /// Signs `digest` deterministically.
     pub fn sign(&self, digest: &Digest) -> Signature {
-        Signature(self.0.sign(&digest.0).to_bytes())
+        let signature = Signature(self.0.sign(&digest.0).to_bytes());
+        cache_signature((self.get_public_key(), *digest, signature));
+        signature
     }
 
     /// Returns the RFC 8032 seed.
@@ -61,8 +88,12 @@ impl PublicKey {
         if self.is_small_order() {
             return Err(InvalidSignature);
         }
+        if is_cached(&(*self, *digest, *signature)) {
+            return Ok(());
+        }
         VerificationKey::try_from(self.0)
             .and_then(|key| key.verify(&signature.0.into(), &digest.0))
+            .map(|()| cache_signature((*self, *digest, *signature)))
             .map_err(|_| InvalidSignature)
     }
 
@@ -91,6 +122,7 @@ impl PublicKey {
 #[derive(Default)]
 pub struct SignatureBatch {
     verifier: batch::Verifier,
+    is_nonempty: bool,
     has_small_order_key: bool,
 }
 
@@ -103,7 +135,10 @@ impl SignatureBatch {
     /// Queues one signature.
     pub fn add(&mut self, public_key: &PublicKey, digest: &Digest, signature: &Signature) {
         self.has_small_order_key |= public_key.is_small_order();
-        self.verifier.queue((VerificationKeyBytes::from(public_key.0), signature.0.into(), &digest.0));
+        if !is_cached(&(*public_key, *digest, *signature)) {
+            self.is_nonempty = true;
+            self.verifier.queue((VerificationKeyBytes::from(public_key.0), signature.0.into(), &digest.0));
+        }
     }
 
     /// Succeeds exactly when [`PublicKey::verify`] accepts every queued signature. Signers must not be able
@@ -111,6 +146,9 @@ impl SignatureBatch {
     pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), InvalidSignature> {
         if self.has_small_order_key {
             return Err(InvalidSignature);
+        }
+        if !self.is_nonempty {
+            return Ok(());
         }
         self.verifier.verify(rng).map_err(|_| InvalidSignature)
     }

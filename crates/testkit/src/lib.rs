@@ -4,33 +4,27 @@
 //! takes the place of consensus: a block is final as soon as any running node creates it.
 
 mod chain;
+mod history;
 
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
-    rc::Rc,
-    sync::Arc,
-};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 
-pub use chain::TestChain;
-use vireo_crypto::{Digest, MerkleTree, PublicKey, hash};
+use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_ledger::{BlockInput, Ledger, MemoryStorage, VerifiedSubmission, verify_submissions};
 use vireo_protocol::{
-    CertifiedBlock, EncodedSubmission, Event, GenesisSpec, ProvedRecord, StateKey, Submission,
-    rpc::{
-        BlockRecords, Cursor, LedgerRequest, LedgerResponse, ProvedState, Query, ReadRequest, ReadResult,
-        SubmitStatus,
-    },
+    EncodedSubmission, Event, GenesisSpec, Submission,
+    rpc::{LedgerRequest, LedgerResponse, ReadRequest, SubmitStatus},
 };
 use vireo_prover::testing::TestNetwork;
 use vireo_runtime::{Core, Effects, Input};
+
+pub use self::{chain::TestChain, history::History};
 
 pub const BLOCK_INTERVAL_MS: u64 = 100;
 
 struct Chain {
     network: TestNetwork,
     ledger: Ledger<MemoryStorage>,
-    blocks: Vec<(CertifiedBlock, MerkleTree)>,
+    history: History,
     stored_digests: BTreeSet<Digest>,
     mempool: Vec<Arc<VerifiedSubmission>>,
     is_halted: bool,
@@ -56,62 +50,11 @@ impl Chain {
 
     fn execute_block(&mut self, wall_time_ms: u64) {
         let submissions = std::mem::take(&mut self.mempool);
-        let block_digest = hash("vireo/testing", &self.blocks.len());
+        let block_digest = hash("vireo/testing", &self.history.get_height());
         let input = BlockInput { block_digest, wall_time_ms, submissions: &submissions };
         let executed = self.ledger.execute_block(input).expect("memory storage cannot fail");
         let certificate = self.network.certify_header(executed.header);
-        self.blocks.push((CertifiedBlock { certificate, records: executed.records }, executed.record_tree));
-    }
-
-    fn prove_state(&self, keys: impl Iterator<Item = StateKey>) -> Option<ProvedState> {
-        let proofs = keys.map(|key| self.ledger.get_state().tree.create_proof(&key)).collect();
-        Some(ProvedState { certificate: self.blocks.last()?.0.certificate.clone(), proofs })
-    }
-
-    fn list_records(&self, cursors: &[Cursor], max_record_count: u32) -> Vec<BlockRecords> {
-        let sequences: BTreeMap<_, _> =
-            cursors.iter().map(|cursor| (cursor.stream, cursor.sequence)).collect();
-        let mut remaining_count = max_record_count as usize;
-        let mut result = Vec::new();
-        for (block, tree) in &self.blocks {
-            let records: Vec<_> = (block.records.iter().enumerate())
-                .filter(|(_, record)| {
-                    let mut positions = record.list_positions();
-                    positions.any(|(stream, sequence)| {
-                        sequences.get(&stream).is_some_and(|first| sequence >= *first)
-                    })
-                })
-                .take(remaining_count)
-                .map(|(index, record)| ProvedRecord { record: record.clone(), path: tree.create_path(index) })
-                .collect();
-            if !records.is_empty() {
-                remaining_count -= records.len();
-                result.push(BlockRecords { certificate: block.certificate.clone(), records });
-            }
-        }
-        result
-    }
-
-    /// Returns `None` while the request should wait.
-    fn answer_read(&self, request: &ReadRequest, is_due: bool) -> Option<ReadResult> {
-        if (self.blocks.len() as u64) < request.min_height.max(1) {
-            return is_due.then_some(ReadResult::Unavailable);
-        }
-        match &request.query {
-            Query::Records { cursors, max_record_count, with_counts } => {
-                let blocks = self.list_records(cursors, *max_record_count);
-                let keys = cursors.iter().map(|cursor| StateKey::RecordCount(cursor.stream));
-                let counts = with_counts.then(|| self.prove_state(keys)).flatten();
-                (is_due || *with_counts || !blocks.is_empty())
-                    .then_some(ReadResult::Records { blocks, counts })
-            }
-            Query::State { keys } => self.prove_state(keys.iter().copied()).map(ReadResult::State),
-            Query::Blocks { first_height } => {
-                let blocks = self.blocks.iter().skip(first_height.saturating_sub(1) as usize);
-                let blocks: Vec<_> = blocks.map(|(block, _)| block.clone()).collect();
-                (is_due || !blocks.is_empty()).then_some(ReadResult::Blocks(blocks))
-            }
-        }
+        self.history.push_block(certificate, Arc::new(executed), self.ledger.get_state().tree.clone());
     }
 }
 
@@ -126,7 +69,7 @@ impl MemoryCommittee {
         let chain = Chain {
             network,
             ledger,
-            blocks: Vec::new(),
+            history: History::default(),
             stored_digests: BTreeSet::new(),
             mempool: Vec::new(),
             is_halted: false,
@@ -152,7 +95,7 @@ impl MemoryCommittee {
     /// Returns every event so far, in ledger order.
     pub fn list_events(&self) -> Vec<Event> {
         let chain = self.0.borrow();
-        chain.blocks.iter().flat_map(|(block, _)| &block.records).map(|record| record.event.clone()).collect()
+        chain.history.list_records().map(|record| record.event.clone()).collect()
     }
 
     pub fn inspect_ledger<T>(&self, inspect: impl FnOnce(&Ledger<MemoryStorage>) -> T) -> T {
@@ -194,7 +137,7 @@ impl Core for MemoryNode {
         }
         self.next_block_ms = block_time_ms + BLOCK_INTERVAL_MS;
         self.waiting_reads.retain(|(peer, request, due_ms)| {
-            let Some(result) = chain.answer_read(request, now_ms >= *due_ms) else { return true };
+            let Some(result) = chain.history.answer_read(request, now_ms >= *due_ms) else { return true };
             effects.outbox.send(*peer, &LedgerResponse::Read { request_id: request.request_id, result });
             false
         });

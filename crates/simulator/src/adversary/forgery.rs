@@ -1,0 +1,132 @@
+//! The lies of a corrupt instruction quorum, and of a wholly corrupt venue. Both are beyond the fault bounds.
+
+use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
+use vireo_crypto::{Blinding, Opening, Secret};
+use vireo_instruction::{
+    VerifiedBatch,
+    signing::{NonceGenerator, sign_with_key_shares},
+};
+use vireo_market::{Auction, Response, messages::CertifiedBatch};
+use vireo_protocol::{Mode, Side, Submission, VenueId};
+use vireo_prover::{BatchDraft, DerivedTrade, InstructionDraft, derive_trade, testing::TestNetwork};
+
+use super::Adversary;
+use crate::{Lie, directory::DIRECTORY};
+
+const TRIPLES: [[usize; 3]; 2] = [[0, 1, 2], [4, 5, 6]];
+
+/// Returns the auction without its winner.
+fn remove_winner(auction: &Auction) -> Option<Auction> {
+    let winner = auction.select_winner().ok()?.winner.quote.authorization.body.dealer;
+    let responses = auction.responses.iter().filter(|response| *response.get_dealer() != winner);
+    Some(Auction { order: auction.order.clone(), responses: responses.cloned().collect() })
+}
+
+impl Adversary {
+    pub(super) fn misuse_batch(&mut self, batch: &CertifiedBatch) {
+        let (venue, index) = (batch.certificate.venue, self.rng.random_range(0..batch.auctions.len()));
+        let (plan, auction) = (self.plan.clone(), &batch.auctions[index]);
+        if plan.has_venue_lie(venue, Lie::FalseClaim) && self.rng.random_bool(0.5) {
+            self.submit_false_claim(venue, auction);
+        } else if plan.has_venue_lie(venue, Lie::ConflictingInstructions) && self.rng.random_bool(0.5) {
+            self.submit_conflicting_instructions(batch, index);
+        } else if plan.has_venue_lie(venue, Lie::ForgedTrade) {
+            self.submit_forged_trade(venue, auction);
+        }
+    }
+
+    fn submit_instruction(&mut self, venue: VenueId, instruction: InstructionDraft, triple: [usize; 3]) {
+        let (genesis, draft) = (&DIRECTORY.genesis, BatchDraft::new(venue, vec![instruction]));
+        let proof =
+            draft.create_proof(genesis, &mut self.rng).expect("the openings are those of a valid trade");
+        let key_shares = triple.map(|index| &DIRECTORY.key_shares[usize::from(venue)][index]);
+        let mut nonces = NonceGenerator::new(&Secret::generate(&mut self.rng));
+        let signature = sign_with_key_shares(&key_shares, &draft.compute_digest(genesis), &mut nonces);
+        let batch = draft.into_batch(proof, signature.expect("the shares are of one key"));
+        // Settlement nodes throttle the sender of an invalid submission, so it has a key of its own.
+        self.submit_to_ledger(
+            genesis.venues[usize::from(venue)].bond_account,
+            &Submission::Instructions(batch),
+        );
+    }
+
+    /// Certifies `derived` with the decision members' keys. The certificate reaches the ledger only if proven.
+    fn submit_forgery(&mut self, lie: Lie, venue: VenueId, mut derived: DerivedTrade, mode: Mode) {
+        derived.decision.trade_digest = derived.trade.compute_digest();
+        self.oracle.borrow_mut().forged_trades.insert(derived.decision.trade_digest);
+        self.recorder.record_lie(lie);
+        let signers = TestNetwork {
+            genesis: DIRECTORY.genesis.clone(),
+            market: DIRECTORY.market.clone(),
+            rng: ChaCha12Rng::from_rng(&mut self.rng),
+            deposits: Vec::new(),
+            expiry_ms: 0,
+        };
+        let decision = signers.certify_decisions(venue, vec![derived.decision.clone()]).remove(0);
+        self.submit_instruction(venue, InstructionDraft { derived, decision, mode }, TRIPLES[0]);
+    }
+
+    fn submit_conflicting_instructions(&mut self, batch: &CertifiedBatch, index: usize) {
+        let venue = batch.certificate.venue;
+        let verified =
+            VerifiedBatch::new(&DIRECTORY.genesis, venue, batch, &mut self.rng).expect("it is certified");
+        if batch.auctions[index].order.get_authorization().is_claim_allowed {
+            self.submit_instruction(venue, verified.create_draft(index, Mode::Optimistic), TRIPLES[0]);
+        }
+        self.submit_instruction(venue, verified.create_draft(index, Mode::Proven), TRIPLES[1]);
+        self.recorder.record_lie(Lie::ConflictingInstructions);
+    }
+
+    fn submit_false_claim(&mut self, venue: VenueId, auction: &Auction) {
+        let auction =
+            remove_winner(auction).filter(|auction| auction.order.get_authorization().is_claim_allowed);
+        let Some(mut derived) = auction.and_then(|auction| derive_trade(&auction).ok()) else { return };
+        if self.rng.random() {
+            derived.trade.client_memo.0.fill(0);
+            derived.trade.dealer_memo.0.fill(0);
+        }
+        self.submit_forgery(Lie::FalseClaim, venue, derived, Mode::Optimistic);
+    }
+
+    /// Submits a trade that differs from what the parties signed in one respect, with the best proof that exists.
+    fn submit_forged_trade(&mut self, mut venue: VenueId, auction: &Auction) {
+        let (mut auction, kind) = (auction.clone(), self.rng.random_range(0..8));
+        match kind {
+            0 => {
+                // The venue ignores the limits, and selects the second quote.
+                let Some(remaining) = remove_winner(&auction) else { return };
+                auction = remaining;
+                for (limit, line) in
+                    auction.order.terms.limits.iter_mut().zip(&auction.order.request.authorization.body.lines)
+                {
+                    *limit = if line.assets.side == Side::Buy { u64::MAX } else { 0 };
+                }
+            }
+            1 => auction.order.request.terms.lines[0].quantity *= 2,
+            2 => auction.responses.iter_mut().for_each(|response| {
+                if let Response::Quote(quote) = response {
+                    quote.terms.prices[0] += 1;
+                }
+            }),
+            _ => {}
+        }
+        let Ok(mut derived) = derive_trade(&auction) else { return };
+        let (trade, mut mode) = (&mut derived.trade, Mode::Proven);
+        let order = &mut trade.order.body;
+        match kind {
+            1 => order.lines[0].quantity = derived.values.lines[0].quantity.commit(),
+            3 => trade.cash[0] = Opening::new(1, Blinding::generate(&mut self.rng)).commit(),
+            4 => {
+                let assets = &mut order.lines[0].assets;
+                assets.traded_asset.0[1] ^= 1;
+            }
+            5 => trade.quote.signature = trade.order.signature,
+            6 if !order.is_claim_allowed => mode = Mode::Optimistic,
+            6 => order.expiry_ms += 60_000,
+            7 if order.venues.len() == 1 => venue = 1 - venue,
+            7 => order.order_tag.0[0] ^= 1,
+            _ => {}
+        }
+        self.submit_forgery(Lie::ForgedTrade, venue, derived, mode);
+    }
+}

@@ -1,0 +1,123 @@
+//! The lies of two decision members, the coordinator among them, and of two instruction members.
+
+use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_decision::peer::{Objection, PeerMessage};
+use vireo_market::messages::{CertifiedBatch, ToMember, ToVenue};
+use vireo_protocol::{
+    EncodedSubmission, Submission, VenueId,
+    rpc::LedgerRequest,
+    wire::{Channel, Envelope},
+};
+
+use super::Adversary;
+use crate::{
+    Lie,
+    directory::{DIRECTORY, get_key},
+};
+
+impl Adversary {
+    /// Sees every message and may alter it. Returns whether it is delivered.
+    pub fn filter_message(
+        &mut self,
+        sender: &PublicKey,
+        envelope: &mut Envelope,
+        is_new_payload: bool,
+    ) -> bool {
+        match envelope.channel {
+            Channel::SettlementPeer | Channel::LedgerResponse => return true,
+            Channel::ToInstruction if is_new_payload => self.capture_batch(envelope),
+            _ => {}
+        }
+        let mut lie = None;
+        if let Some(&venue) = self.venue_liars.get(sender) {
+            lie = self.filter_outbound(venue, envelope);
+        }
+        if let Some(&venue) = self.venue_liars.get(&envelope.peer)
+            && self.plan.has_venue_lie(venue, Lie::HiddenBestQuote)
+            && self.is_about_best_quote(envelope)
+        {
+            lie = Some(Lie::HiddenBestQuote);
+        }
+        lie.inspect(|lie| self.recorder.record_lie(*lie)).is_none()
+    }
+
+    fn capture_batch(&mut self, envelope: &Envelope) {
+        if let Ok(batch) = envelope.decode::<CertifiedBatch>()
+            && self.seen_roots.insert(batch.certificate.root)
+        {
+            self.captured_batches.push(batch);
+        }
+    }
+
+    /// Returns whether a message to a liar holds the best quote, or objects to its omission.
+    fn is_about_best_quote(&mut self, envelope: &Envelope) -> bool {
+        match (envelope.decode(), envelope.decode()) {
+            (Ok(ToVenue::Order { order, .. }), _) => {
+                let digest = order.get_authorization().compute_digest(DIRECTORY.genesis.get_network_id());
+                let best_dealer = self.workload.orders[&order.request.terms.reference].find_best_dealer();
+                self.best_dealers.extend(best_dealer.map(|dealer| (digest, get_key(dealer))));
+                false
+            }
+            (Ok(ToVenue::Response { order_digest, response }), _) => {
+                self.best_dealers.get(&order_digest) == Some(response.get_dealer())
+            }
+            (_, Ok(PeerMessage::Refusal { objections, .. })) => {
+                objections.iter().any(|(_, objection)| matches!(objection, Objection::Omitted(_)))
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns the lie for which a liar's message is dropped.
+    fn filter_outbound(&mut self, venue: VenueId, envelope: &mut Envelope) -> Option<Lie> {
+        if envelope.channel == Channel::LedgerRequest {
+            return self.filter_submission(venue, envelope);
+        }
+        let is_withheld = self.plan.has_venue_lie(venue, Lie::WithheldCertificate)
+            && match (envelope.decode(), envelope.decode(), envelope.decode()) {
+                (Ok(PeerMessage::Certificate { .. } | PeerMessage::RootSignature { .. }), ..) => true,
+                (_, Ok(ToMember::Matched { certificate, .. }), _) => {
+                    !self.is_favoured(&certificate.root, &envelope.peer)
+                }
+                (.., Ok(CertifiedBatch { certificate, .. })) => {
+                    !self.venue_liars.contains_key(&envelope.peer)
+                        && !self.is_favoured(&certificate.root, &envelope.peer)
+                }
+                _ => false,
+            };
+        is_withheld.then_some(Lie::WithheldCertificate)
+    }
+
+    /// Returns whether `recipient` is among the half of the parties that get the certificate of `root`.
+    fn is_favoured(&self, root: &Digest, recipient: &PublicKey) -> bool {
+        hash("vireo/simulator", &(self.withholding_seed, root, recipient)).0[0] < 128
+    }
+
+    fn filter_submission(&mut self, venue: VenueId, envelope: &mut Envelope) -> Option<Lie> {
+        let Ok(LedgerRequest::Submit(encoded)) = envelope.decode() else { return None };
+        let mut submission = encoded.decode().ok()?;
+        let has_lie = |lie| self.plan.has_venue_lie(venue, lie);
+        let proof = match &mut submission {
+            Submission::Evidence(_) if has_lie(Lie::WithheldCertificate) => {
+                return Some(Lie::WithheldCertificate);
+            }
+            Submission::Evidence(batch) => &mut batch.proof,
+            Submission::Instructions(batch) => &mut batch.proof,
+            _ => return None,
+        };
+        let selector = usize::from(encoded.compute_digest().0[0]);
+        if has_lie(Lie::BadProof)
+            && !proof.0.is_empty()
+            && (selector % 2 == 0 || !has_lie(Lie::LeaderOnlySubmission))
+        {
+            let index = selector * proof.0.len() / 256;
+            proof.0[index] ^= 1;
+            *envelope =
+                Envelope::new(envelope.peer, &LedgerRequest::Submit(EncodedSubmission::new(&submission)));
+            self.recorder.record_lie(Lie::BadProof);
+            return None;
+        }
+        (has_lie(Lie::LeaderOnlySubmission) && envelope.peer != self.leader)
+            .then_some(Lie::LeaderOnlySubmission)
+    }
+}

@@ -1,0 +1,104 @@
+//! The participants, their keys, and the genesis and market files. They are the same for every seed.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+};
+
+use vireo_crypto::PublicKey;
+use vireo_instruction::{KeyShare, simulate_key_generation};
+use vireo_market::{Market, Member, MemberRole};
+use vireo_protocol::{Genesis, Parameters};
+use vireo_prover::{
+    AccountKeys,
+    testing::{
+        create_genesis_spec, create_market_spec, derive_test_key, derive_test_keys, derive_test_secret,
+    },
+};
+
+/// Both are hosted by the gateway of the first.
+pub const CLIENTS: [&str; 2] = ["client-0", "client-2"];
+pub const DEALERS: [&str; 3] = ["dealer-0", "dealer-1", "dealer-2"];
+pub const LYING_CLIENT: &str = "client-1";
+pub const LYING_DEALER: &str = "dealer-3";
+pub const GATEWAYS: [&str; 4] =
+    ["gateway-client-0", "gateway-dealer-0", "gateway-dealer-1", "gateway-dealer-2"];
+pub const ISSUER: &str = "issuer";
+/// The key of the members' applications and of the issuer's operator.
+pub const OPERATOR: &str = "operator";
+pub const CHALLENGER: &str = "challenger";
+
+pub struct Directory {
+    pub genesis: Arc<Genesis>,
+    pub market: Arc<Market>,
+    /// By venue and member index.
+    pub key_shares: Vec<Vec<KeyShare>>,
+    keys: BTreeMap<String, AccountKeys>,
+    names: BTreeMap<PublicKey, String>,
+}
+
+pub static DIRECTORY: LazyLock<Directory> = LazyLock::new(Directory::new);
+
+pub fn list_committee(prefix: &str, member_count: usize) -> Vec<String> {
+    (0..member_count).map(|index| format!("{prefix}-{index}")).collect()
+}
+
+/// Returns the settlement nodes, then each venue's decision and instruction nodes, the gateways and the issuer.
+pub fn list_nodes() -> Vec<String> {
+    let committees = ["decision-0", "instruction-0", "decision-1", "instruction-1"];
+    (list_committee("settlement", 16).into_iter())
+        .chain(committees.into_iter().flat_map(|prefix| list_committee(prefix, 7)))
+        .chain(GATEWAYS.into_iter().chain([ISSUER]).map(str::to_owned))
+        .collect()
+}
+
+pub fn get_keys(name: &str) -> &'static AccountKeys {
+    &DIRECTORY.keys[name]
+}
+
+pub fn get_key(name: &str) -> PublicKey {
+    get_keys(name).get_account()
+}
+
+pub fn get_name(key: &PublicKey) -> &'static str {
+    &DIRECTORY.names[key]
+}
+
+pub fn get_member(name: &str) -> &'static Member {
+    DIRECTORY.market.get_member_by_account(&get_key(name)).expect("the name is that of a member")
+}
+
+impl Directory {
+    fn new() -> Self {
+        // Short windows keep a run short. They still exceed every fault that cuts a party off from the ledger.
+        let parameters =
+            Parameters { challenge_window_ms: 8_000, response_window_ms: 10_000, ..Parameters::default() };
+        let mut genesis = create_genesis_spec(parameters);
+        let mut key_shares = Vec::new();
+        for venue in &mut genesis.venues {
+            let shares =
+                simulate_key_generation(venue.instruction_nodes, &derive_test_secret("key-generation"))
+                    .expect("all members follow the protocol");
+            venue.instruction_key = shares[0].get_group_key();
+            key_shares.push(shares);
+        }
+        let mut market = create_market_spec();
+        market.members.push(Member {
+            id: CLIENTS[1].parse().expect("the id is valid"),
+            role: MemberRole::Client,
+            address: derive_test_keys(CLIENTS[1]).address,
+            gateway: derive_test_key(GATEWAYS[0]),
+        });
+        let others = [OPERATOR, CHALLENGER, "gateway-client-1", "gateway-dealer-3", "venue-0", "venue-1"];
+        let names = market.members.iter().map(|member| member.id.as_str()).chain(others).map(str::to_owned);
+        let keys: BTreeMap<_, _> =
+            names.chain(list_nodes()).map(|name| (name.clone(), derive_test_keys(&name))).collect();
+        Self {
+            genesis: Arc::new(genesis.try_into().expect("the genesis is valid")),
+            market: Arc::new(market.try_into().expect("the market is valid")),
+            key_shares,
+            names: keys.iter().map(|(name, keys)| (keys.get_account(), name.clone())).collect(),
+            keys,
+        }
+    }
+}

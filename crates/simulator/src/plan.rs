@@ -1,0 +1,241 @@
+//! The faults and lies of one seed.
+//!
+//! At most 5 settlement nodes, and 2 members of each venue committee, lie, lose their disks or stay down for long.
+//! Any other node fails only briefly, or together with its whole committee and on an intact disk. The exceptions
+//! are the lies of a corrupt quorum or venue, which test the promises that hold beyond the bounds.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use rand::{
+    RngExt, SeedableRng,
+    rngs::ChaCha8Rng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use vireo_market::messages::get_coordinator_index;
+use vireo_protocol::{VenueId, limits::SETTLEMENT_FAULT_BOUND};
+use vireo_runtime::simulation::Conditions;
+
+use crate::directory::{GATEWAYS, ISSUER, list_committee, list_nodes};
+
+/// Faults start, and most orders arrive, in this period after funding.
+pub(crate) const FAULT_PERIOD_MS: u64 = 6_000;
+/// The longest fault of a node outside the faulty set. It is well below the challenge and response windows.
+const MAX_SHORT_FAULT_MS: u64 = 2_500;
+/// The longest fault of a node in the faulty set, or of the whole settlement committee. It exceeds both windows.
+const MAX_LONG_FAULT_MS: u64 = 12_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lie {
+    /// A leader sends different blocks to different nodes, some of them invalid, and all liars vote for each.
+    EquivocatingLeader,
+    /// A node signs a false header, and overstates its height.
+    FalseHeaderSignature,
+    /// A node acknowledges submissions that it drops, proposes empty blocks, and withholds votes.
+    Censorship,
+    ClockSkew,
+    StaleRead,
+    IncompleteRead,
+    /// A node alters the records or the header of an answer.
+    ForgedRead,
+    /// A coordinator proposes an auction without its best quote, and ignores the objections.
+    HiddenBestQuote,
+    /// A coordinator gives its certificate to only some parties, and the liars never serve it or defend with it.
+    WithheldCertificate,
+    BadProof,
+    /// A prover sends its batch to the current leader only.
+    LeaderOnlySubmission,
+    /// Two disjoint triples sign a certified trade in different batches.
+    ConflictingInstructions,
+    /// A corrupt triple claims a trade at a losing quote.
+    FalseClaim,
+    /// A wholly corrupt venue certifies and signs a trade that its parties did not authorize.
+    ForgedTrade,
+    /// A member spends one note in several orders, quotes or payments.
+    DoubleSpend,
+    NonexistentNote,
+    /// A challenger challenges correct claims.
+    FrivolousChallenge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FaultKind {
+    Pause,
+    /// A power loss, which may lose any unsynced writes.
+    Crash,
+    Wipe,
+    Rollback,
+    /// Cuts the nodes off from all other nodes, except lying settlement nodes.
+    Partition,
+    /// Cuts the nodes off from the other correct settlement nodes only.
+    SettlementPartition,
+    /// Loses, delays and reorders the messages of all nodes.
+    LossyNetwork,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Fault {
+    pub kind: FaultKind,
+    /// Counted from the end of funding.
+    pub period_ms: Range<u64>,
+    pub nodes: Vec<String>,
+}
+
+impl std::fmt::Debug for Fault {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:?} {:?} {}", self.kind, self.period_ms, self.nodes.join(" "))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// The lies of settlement nodes, members and the challenger. They go on after healing.
+    pub lies: BTreeSet<Lie>,
+    pub venue_lies: [BTreeSet<Lie>; 2],
+    pub lying_nodes: BTreeSet<String>,
+    pub faults: Vec<Fault>,
+    /// In force during a [`FaultKind::LossyNetwork`].
+    pub lossy_conditions: Conditions,
+    /// Whether a fault can keep a correct dealer's quote from a venue's correct members.
+    pub can_lose_quotes: bool,
+}
+
+/// Returns an independent generator for each `seed` and `purpose`.
+pub(crate) fn create_rng(seed: u64, purpose: &str) -> ChaCha8Rng {
+    ChaCha8Rng::from_seed(vireo_crypto::hash("vireo/simulator", &(seed, purpose)).0)
+}
+
+fn select_lies(rng: &mut ChaCha8Rng, lies: &[Lie], probability: f64) -> BTreeSet<Lie> {
+    lies.iter().copied().filter(|_| rng.random_bool(probability)).collect()
+}
+
+impl Plan {
+    pub fn generate(seed: u64) -> Self {
+        let (rng, mut plan) = (&mut create_rng(seed, "plan"), Self::default());
+        plan.lies = select_lies(rng, &[Lie::DoubleSpend, Lie::NonexistentNote], 0.25);
+        plan.lies.extend(select_lies(rng, &[Lie::FrivolousChallenge], 0.6));
+        plan.add_settlement_faults(rng);
+        if rng.random_bool(0.08) {
+            plan.add_fault(rng, FaultKind::Crash, list_nodes(), MAX_SHORT_FAULT_MS);
+            plan.can_lose_quotes = true;
+        } else {
+            (0..2).for_each(|venue| plan.add_venue_faults(rng, venue));
+            if rng.random_bool(0.55) {
+                plan.add_network_faults(rng);
+            }
+        }
+        plan
+    }
+
+    pub fn has_venue_lie(&self, venue: VenueId, lie: Lie) -> bool {
+        self.venue_lies[usize::from(venue)].contains(&lie)
+    }
+
+    /// Returns the time after funding from which no fault is in force.
+    pub fn get_healing_time_ms(&self) -> u64 {
+        self.faults.iter().map(|fault| fault.period_ms.end).fold(FAULT_PERIOD_MS, u64::max)
+    }
+
+    fn add_fault(&mut self, rng: &mut ChaCha8Rng, kind: FaultKind, nodes: Vec<String>, max_duration_ms: u64) {
+        let start_ms = rng.random_range(0..FAULT_PERIOD_MS);
+        let max_duration_ms =
+            *[300, MAX_SHORT_FAULT_MS, max_duration_ms].choose(rng).expect("it is not empty");
+        self.faults.push(Fault {
+            kind,
+            period_ms: start_ms..start_ms + rng.random_range(1..max_duration_ms),
+            nodes,
+        });
+    }
+
+    /// Adds up to two faults of a node in the faulty set.
+    fn add_node_faults(&mut self, rng: &mut ChaCha8Rng, node: &str) {
+        for _ in 0..rng.random_range(0..=2) {
+            let kinds = [FaultKind::Pause, FaultKind::Crash, FaultKind::Wipe, FaultKind::Rollback];
+            let kind = *kinds.choose(rng).expect("it is not empty");
+            self.add_fault(rng, kind, vec![node.to_owned()], MAX_LONG_FAULT_MS);
+        }
+    }
+
+    fn add_settlement_faults(&mut self, rng: &mut ChaCha8Rng) {
+        use Lie::*;
+        let mut nodes = list_committee("settlement", 16);
+        // Adjacent nodes lead consecutive views.
+        if rng.random() {
+            nodes.shuffle(rng);
+        } else {
+            nodes.rotate_left(rng.random_range(0..16));
+        }
+        let liar_count = *[0, 0, 2, 5, 5, 5].choose(rng).expect("it is not empty");
+        if liar_count > 0 {
+            let consensus_lies = [EquivocatingLeader, FalseHeaderSignature, Censorship, ClockSkew];
+            self.lies.extend(select_lies(rng, &consensus_lies, 0.4));
+            self.lies.extend(select_lies(rng, &[StaleRead, IncompleteRead, ForgedRead], 0.4));
+        }
+        self.lying_nodes.extend(nodes.drain(..liar_count));
+        for node in &nodes[..SETTLEMENT_FAULT_BOUND - liar_count] {
+            self.add_node_faults(rng, node);
+        }
+        for kind in [FaultKind::SettlementPartition, FaultKind::Crash, FaultKind::Pause] {
+            if rng.random_bool(0.15) {
+                nodes.shuffle(rng);
+                let node_count = *[1, 5, 6, 8, nodes.len()].choose(rng).expect("it is not empty");
+                self.add_fault(rng, kind, nodes[..node_count].to_vec(), MAX_LONG_FAULT_MS);
+            }
+        }
+    }
+
+    fn add_venue_faults(&mut self, rng: &mut ChaCha8Rng, venue: VenueId) {
+        use Lie::*;
+        let kind = rng.random_range(0..10);
+        let lies = match kind {
+            0..4 => {
+                select_lies(rng, &[HiddenBestQuote, WithheldCertificate, BadProof, LeaderOnlySubmission], 0.5)
+            }
+            4..6 => select_lies(rng, &[ConflictingInstructions, FalseClaim], 0.7),
+            6 => [ForgedTrade].into(),
+            _ => BTreeSet::new(),
+        };
+        self.venue_lies[usize::from(venue)] = lies;
+        let coordinator_index = get_coordinator_index(venue);
+        for (role, first_index) in [("decision", coordinator_index), ("instruction", rng.random_range(0..7))]
+        {
+            let second_index = (first_index + rng.random_range(1..7).min(rng.random_range(1..7))) % 7;
+            for node in [first_index, second_index].map(|index| format!("{role}-{venue}-{index}")) {
+                if kind < 4 {
+                    self.lying_nodes.insert(node);
+                } else {
+                    self.add_node_faults(rng, &node);
+                }
+            }
+        }
+    }
+
+    fn add_network_faults(&mut self, rng: &mut ChaCha8Rng) {
+        self.can_lose_quotes = true;
+        if rng.random_bool(0.7) {
+            self.lossy_conditions = Conditions {
+                message_delay_ms: 1..=rng.random_range(3..60),
+                job_delay_ms: 1..=rng.random_range(3..60),
+                sync_delay_ms: 1..=rng.random_range(3..100),
+                loss_probability: rng.random_range(0.0..0.15),
+                reorder_probability: rng.random_range(0.0..0.5),
+            };
+            self.faults.push(Fault {
+                kind: FaultKind::LossyNetwork,
+                period_ms: 0..FAULT_PERIOD_MS,
+                nodes: Vec::new(),
+            });
+        }
+        if rng.random_bool(0.4) {
+            let probability = rng.random_range(0.1..0.5);
+            let nodes = list_nodes().into_iter().filter(|_| rng.random_bool(probability)).collect();
+            self.add_fault(rng, FaultKind::Partition, nodes, MAX_SHORT_FAULT_MS);
+        }
+        for node in GATEWAYS.into_iter().chain([ISSUER]) {
+            let kinds = [FaultKind::Pause, FaultKind::Crash, FaultKind::Crash, FaultKind::Wipe];
+            let kind = *kinds[..if node == ISSUER { 3 } else { 4 }].choose(rng).expect("it is not empty");
+            if rng.random_bool(0.3) {
+                self.add_fault(rng, kind, vec![node.to_owned()], MAX_SHORT_FAULT_MS);
+            }
+        }
+    }
+}

@@ -1,0 +1,337 @@
+//! One run: starts the nodes, funds the members, trades under faults, heals, and checks the end state.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use rand::{RngExt, rngs::ChaCha8Rng};
+use vireo_crypto::PublicKey;
+use vireo_decision::DecisionCore;
+use vireo_gateway::{
+    GatewayCore,
+    api::{HostedMember, MembersFile},
+};
+use vireo_instruction::InstructionCore;
+use vireo_issuer::IssuerCore;
+use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
+use vireo_prover::testing::derive_test_secret;
+use vireo_runtime::{
+    Core,
+    simulation::{Conditions, Simulation},
+};
+
+use crate::{
+    Counter, Fault, FaultKind, Plan, Promise,
+    adversary::Adversary,
+    application::Application,
+    directory::{
+        CLIENTS, DEALERS, DIRECTORY, GATEWAYS, ISSUER, LYING_DEALER, OPERATOR, get_key, get_keys, get_member,
+        get_name, list_nodes,
+    },
+    oracle::{Oracle, SharedOracle},
+    plan::create_rng,
+    report::Recorder,
+    settlement::{Consensus, SettlementNode, SharedCommittee},
+    workload::Workload,
+};
+
+/// The interval at which consensus, the applications and the adversary act.
+const STEP_MS: u64 = 10;
+/// How long each phase may take once no fault is in force.
+const LIVENESS_TIMEOUT_MS: u64 = 60_000;
+
+pub struct World {
+    plan: Rc<Plan>,
+    simulation: Simulation,
+    committee: SharedCommittee,
+    consensus: Consensus,
+    application: Application,
+    adversary: Rc<RefCell<Adversary>>,
+    oracle: SharedOracle,
+    recorder: Recorder,
+    rng: ChaCha8Rng,
+    /// The number of faults in force on each node that is paused or down.
+    outage_counts: BTreeMap<PublicKey, usize>,
+    /// The indexes of the partitions in force among the plan's faults. Only the last one applies.
+    partition_indexes: Vec<usize>,
+    /// The settlement nodes that are on the smaller side of the partition.
+    is_cut_off: [bool; SETTLEMENT_NODE_COUNT],
+}
+
+fn start_trading_nodes(simulation: &mut Simulation) {
+    let (genesis, market, operator) = (&DIRECTORY.genesis, &DIRECTORY.market, get_key(OPERATOR));
+    for (venue, key_shares) in genesis.venues.iter().zip(&DIRECTORY.key_shares) {
+        for key in venue.decision_nodes {
+            simulation.add_node(key, move |startup| {
+                let signing_key = get_keys(get_name(&key)).signing_key.clone();
+                DecisionCore::new(
+                    genesis.clone(),
+                    market.clone(),
+                    signing_key,
+                    &startup.seed,
+                    startup.entries,
+                )
+                .expect("a decision node recovers from its log")
+            });
+        }
+        for (key, key_share) in venue.instruction_nodes.into_iter().zip(key_shares) {
+            simulation.add_node(key, move |startup| {
+                InstructionCore::new(genesis.clone(), key, key_share.clone(), &startup.seed)
+                    .expect("the key share is the node's")
+            });
+        }
+    }
+    simulation.add_node(get_key(ISSUER), move |startup| {
+        let secret = derive_test_secret(ISSUER);
+        IssuerCore::new(&secret, genesis.clone(), market.clone(), operator, &startup.seed, startup.entries)
+            .expect("the issuer recovers from its log")
+    });
+    for gateway in GATEWAYS {
+        simulation.add_node(get_key(gateway), move |startup| {
+            let members =
+                (market.members.iter().filter(|member| member.gateway == get_key(gateway))).map(|member| {
+                    HostedMember {
+                        id: member.id.clone(),
+                        seed: derive_test_secret(member.id.as_str()),
+                        api_keys: vec![operator],
+                    }
+                });
+            let node = startup.into_context(derive_test_secret(gateway), genesis.clone());
+            GatewayCore::new(node, market.clone(), MembersFile::new(members.collect(), Vec::new()))
+                .expect("a gateway recovers from its log")
+        });
+    }
+}
+
+fn find_settlement_index(key: &PublicKey) -> Option<usize> {
+    DIRECTORY.genesis.settlement_nodes.iter().position(|node| node == key)
+}
+
+impl World {
+    pub fn new(seed: u64, recorder: Recorder) -> Self {
+        let plan = Rc::new(Plan::generate(seed));
+        let workload = Rc::new(Workload::generate(seed, &plan));
+        let oracle = Rc::new(RefCell::new(Oracle::new(plan.clone(), workload.clone(), recorder.clone())));
+        let adversary = Adversary::new(
+            plan.clone(),
+            workload.clone(),
+            oracle.clone(),
+            recorder.clone(),
+            create_rng(seed, "adversary"),
+        );
+        let (adversary, committee) = (Rc::new(RefCell::new(adversary)), SharedCommittee::default());
+        let mut simulation = Simulation::new(seed);
+        simulation.set_message_filter({
+            let (adversary, oracle, recorder) = (adversary.clone(), oracle.clone(), recorder.clone());
+            move |sender, envelope| {
+                let is_new_payload = recorder.record_message(sender, envelope);
+                if is_new_payload {
+                    recorder.report_result(oracle.borrow_mut().check_message(sender, envelope));
+                }
+                adversary.borrow_mut().filter_message(sender, envelope, is_new_payload)
+            }
+        });
+        let start_settlement_node = |(index, key)| {
+            let (plan, committee, oracle, recorder) =
+                (plan.clone(), committee.clone(), oracle.clone(), recorder.clone());
+            simulation.add_node(key, move |startup| {
+                SettlementNode::new(
+                    index,
+                    startup,
+                    &plan,
+                    committee.clone(),
+                    oracle.clone(),
+                    recorder.clone(),
+                )
+            })
+        };
+        let nodes =
+            DIRECTORY.genesis.settlement_nodes.into_iter().enumerate().map(start_settlement_node).collect();
+        start_trading_nodes(&mut simulation);
+        let consensus_rng = create_rng(seed, "consensus");
+        Self {
+            consensus: Consensus::new(
+                nodes,
+                &plan,
+                committee.clone(),
+                oracle.clone(),
+                recorder.clone(),
+                consensus_rng,
+            ),
+            application: Application::new(workload, oracle.clone(), recorder.clone()),
+            rng: create_rng(seed, "faults"),
+            outage_counts: BTreeMap::new(),
+            partition_indexes: Vec::new(),
+            is_cut_off: Default::default(),
+            plan,
+            simulation,
+            committee,
+            adversary,
+            oracle,
+            recorder,
+        }
+    }
+
+    /// Returns `None` at the first violation.
+    pub fn run(mut self) -> Option<()> {
+        self.wait_for_calls("funding")?;
+        self.check_wallets()?;
+        self.trade_under_faults()?;
+        self.wait_for_calls("trading")?;
+        self.run_until("the claims' deadlines", |world| !world.oracle.borrow().has_open_claims())?;
+        self.application.is_quiescent = true;
+        self.check_wallets()?;
+        for gateway in GATEWAYS.map(get_key) {
+            self.simulation.wipe_node(gateway);
+            self.simulation.restart_node(gateway);
+        }
+        self.check_wallets()?;
+        self.recorder.add_count(Counter::RestoredWallets, CLIENTS.len() + DEALERS.len());
+        let height = self.application.max_receipt_height;
+        self.run_until("every settlement node's copy of every receipt", |world| {
+            world.committee.borrow().disks.iter().all(|disk| disk.get_certified_height() >= height)
+        })?;
+        self.recorder.report_result(self.oracle.borrow().check_failed_orders());
+        Some(())
+    }
+
+    fn check_wallets(&mut self) -> Option<()> {
+        self.application.read_all_balances(self.oracle.borrow().get_header().height);
+        self.wait_for_calls("reading the wallets")
+    }
+
+    fn trade_under_faults(&mut self) -> Option<()> {
+        let (plan, start_ms) = (self.plan.clone(), self.simulation.get_time_ms());
+        self.application.start_trading(start_ms);
+        self.adversary.borrow_mut().start_trading(start_ms);
+        let mut changes: Vec<_> = (plan.faults.iter().enumerate())
+            .flat_map(|(index, fault)| {
+                [(fault.period_ms.start, index, true), (fault.period_ms.end, index, false)]
+            })
+            .collect();
+        changes.sort_unstable();
+        for (time_ms, index, is_start) in changes {
+            while self.simulation.get_time_ms() < start_ms + time_ms {
+                self.run_step()?;
+            }
+            let fault = &plan.faults[index];
+            self.recorder.append_log(format_args!("{} {fault:?}", if is_start { "start" } else { "end" }));
+            if is_start { self.start_fault(index, fault) } else { self.end_fault(index, fault) }
+        }
+        Some(())
+    }
+
+    fn start_fault(&mut self, index: usize, fault: &Fault) {
+        self.recorder.increment_counter(Counter::Fault(fault.kind));
+        match fault.kind {
+            FaultKind::LossyNetwork => self.simulation.conditions = self.plan.lossy_conditions.clone(),
+            FaultKind::Partition | FaultKind::SettlementPartition => {
+                self.partition_indexes.push(index);
+                self.apply_partition();
+            }
+            kind => fault.nodes.iter().for_each(|name| self.stop_node(get_key(name), kind)),
+        }
+    }
+
+    fn end_fault(&mut self, index: usize, fault: &Fault) {
+        match fault.kind {
+            FaultKind::LossyNetwork => self.simulation.conditions = Conditions::default(),
+            FaultKind::Partition | FaultKind::SettlementPartition => {
+                self.partition_indexes.retain(|other_index| *other_index != index);
+                self.apply_partition();
+            }
+            _ => {
+                fault
+                    .nodes
+                    .iter()
+                    .for_each(|name| *self.outage_counts.entry(get_key(name)).or_default() -= 1);
+                for (key, _) in self.outage_counts.extract_if(.., |_, count| *count == 0) {
+                    if self.simulation.is_running(key) {
+                        self.simulation.resume_node(key);
+                    } else {
+                        self.simulation.restart_node(key);
+                    }
+                }
+            }
+        }
+    }
+
+    fn stop_node(&mut self, key: PublicKey, kind: FaultKind) {
+        *self.outage_counts.entry(key).or_default() += 1;
+        if kind == FaultKind::Pause {
+            if self.simulation.is_running(key) {
+                self.simulation.pause_node(key);
+            }
+            return;
+        }
+        let kept_fraction = match kind {
+            FaultKind::Wipe => Some(0.0),
+            FaultKind::Rollback => Some(self.rng.random::<f64>()),
+            _ => None,
+        };
+        self.simulation.crash_node(key);
+        if let Some(index) = find_settlement_index(&key) {
+            let disk = &mut self.committee.borrow_mut().disks[index];
+            self.recorder.add_count(Counter::LostUnsyncedEntries, disk.lose_power(&mut self.rng));
+            if let Some(fraction) = kept_fraction {
+                disk.roll_back((fraction * self.simulation.get_time_ms() as f64) as u64);
+            }
+            self.consensus.handle_crash(index, kept_fraction.is_some());
+        } else if let Some(fraction) = kept_fraction {
+            let entry_count = self.simulation.list_synced_entries(key).len();
+            self.simulation.roll_back_node(key, (fraction * entry_count as f64) as usize);
+        }
+    }
+
+    fn apply_partition(&mut self) {
+        let mut sides = [Vec::new(), Vec::new()];
+        if let Some(fault) = self.partition_indexes.last().map(|index| &self.plan.faults[*index]) {
+            for name in list_nodes() {
+                let is_included = match find_settlement_index(&get_key(&name)) {
+                    Some(_) => !self.plan.lying_nodes.contains(&name),
+                    None => fault.kind == FaultKind::Partition,
+                };
+                sides[usize::from(fault.nodes.contains(&name))].extend(is_included.then(|| get_key(&name)));
+            }
+        }
+        sides.sort_by_key(|side| side.iter().filter_map(find_settlement_index).count());
+        self.is_cut_off = DIRECTORY.genesis.settlement_nodes.map(|key| sides[0].contains(&key));
+        self.simulation.set_partition(&[&sides[0], &sides[1]]);
+    }
+
+    fn wait_for_calls(&mut self, phase: &str) -> Option<()> {
+        self.run_until(phase, |world| world.application.list_unfinished().next().is_none())
+    }
+
+    fn run_until(&mut self, phase: &str, is_done: impl Fn(&Self) -> bool) -> Option<()> {
+        let deadline_ms = self.simulation.get_time_ms() + LIVENESS_TIMEOUT_MS;
+        while !is_done(self) {
+            if self.simulation.get_time_ms() >= deadline_ms {
+                let unfinished: Vec<_> = self.application.list_unfinished().collect();
+                let header = self.oracle.borrow().get_header();
+                let message =
+                    format!("{phase} timed out at height {}; unfinished: {unfinished:?}", header.height);
+                self.recorder.report_violation(Promise::Liveness, message);
+            }
+            self.run_step()?;
+        }
+        Some(())
+    }
+
+    fn run_step(&mut self) -> Option<()> {
+        let is_connected = |&index: &usize| {
+            let node = self.consensus.get_node(index);
+            !self.is_cut_off[index]
+                && !self.outage_counts.contains_key(&node.key)
+                && self.simulation.get_core(node).is_ready()
+        };
+        let connected: Vec<_> = (0..SETTLEMENT_NODE_COUNT).filter(is_connected).collect();
+        self.consensus.run_step(&mut self.simulation, &connected);
+        self.application.run_step(&mut self.simulation);
+        self.adversary.borrow_mut().leader = DIRECTORY.genesis.settlement_nodes[self.consensus.get_leader()];
+        let requests = self.simulation.take_messages(get_member(LYING_DEALER).gateway);
+        let messages = self.adversary.borrow_mut().run_step(requests);
+        messages.into_iter().for_each(|(sender, envelope)| self.simulation.send_message(sender, envelope));
+        self.simulation.run_for(STEP_MS);
+        self.recorder.set_time_ms(self.simulation.get_time_ms());
+        (!self.recorder.has_violation()).then_some(())
+    }
+}
