@@ -112,8 +112,12 @@ impl Wallet {
     }
 
     /// Returns the number of notes that the account has received without a valid opening.
+    ///
+    /// It includes the change and the legs of each open claim with an invalid memo, which open only if refunded.
     pub fn get_unreadable_note_count(&self) -> u64 {
-        self.unreadable_note_count
+        let escrowed_count: u64 =
+            self.escrows.values().map(|escrow| escrow.settlement.unreadable_note_count).sum();
+        self.unreadable_note_count + escrowed_count
     }
 
     /// Returns the changes that turn an empty wallet's notes into this one's.
