@@ -1,8 +1,8 @@
 //! Keeps signed batches defensible: obtains their certificates, answers challenges, recovers and prunes the log.
 //!
 //! A signer syncs a batch before its certificate exists, and the coordinator may fail before it sends that. So a
-//! signer keeps asking the other members for it. Signatures are deterministic, so five signers can also assemble
-//! a certificate that none of them holds, which is why a certificate needs no sync of its own.
+//! signer keeps asking the venue's other nodes for it. Signatures are deterministic, so five signers can also
+//! assemble a certificate that none of them holds, which is why a certificate needs no sync of its own.
 
 use std::{
     borrow::Cow,
@@ -12,6 +12,7 @@ use std::{
 
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_crypto::{Digest, PublicKey, Secret, Signature};
+use vireo_market::messages::CertificateRequest;
 use vireo_protocol::{
     DecisionCertificate, Stream,
     limits::VENUE_COMMITTEE_SIZE,
@@ -33,6 +34,8 @@ use crate::{
 
 const FIRST_FETCH_DELAY_MS: u64 = 500;
 const FETCH_INTERVAL_MS: u64 = 2_000;
+/// A watcher that asks for a decision causes a fetch at once, but at most one for a batch in this time.
+const MIN_FETCH_INTERVAL_MS: u64 = 100;
 /// The least ledger time between two prunes of the log, each of which costs a sync.
 const PRUNE_INTERVAL_MS: u64 = 5_000;
 
@@ -211,6 +214,22 @@ impl DecisionCore {
         Some(batch.get_retention_ms(&self.committee.genesis.parameters))
     }
 
+    /// Asks the venue's other 13 nodes for the certificate of `root`, if this member lacks it.
+    pub(crate) fn request_certificate(&mut self, now_ms: u64, root: Digest, effects: &mut Effects) {
+        let Some(batch) = self.store.get_mut(&root).filter(|batch| batch.certificate.is_none()) else {
+            return;
+        };
+        if batch.requested_ms.is_none_or(|requested_ms| now_ms >= requested_ms + MIN_FETCH_INTERVAL_MS) {
+            batch.requested_ms = Some(now_ms);
+            effects
+                .outbox
+                .broadcast(self.committee.list_peer_keys(), &PeerMessage::FetchCertificate { root });
+            effects
+                .outbox
+                .broadcast(self.committee.get_venue().instruction_nodes, &CertificateRequest { root });
+        }
+    }
+
     pub(crate) fn handle_certificate_fetch(&self, sender: MemberIndex, root: Digest, effects: &mut Effects) {
         let Some(batch) = self.store.get(&root) else { return };
         let reply = match batch.certificate.as_deref() {
@@ -261,9 +280,7 @@ impl DecisionCore {
             }
             self.disputes.fetch_timers.pop_first();
             if is_missing {
-                effects
-                    .outbox
-                    .broadcast(self.committee.list_peer_keys(), &PeerMessage::FetchCertificate { root });
+                self.request_certificate(now_ms, root, effects);
                 self.disputes.fetch_timers.insert((now_ms + FETCH_INTERVAL_MS, root));
             }
         }

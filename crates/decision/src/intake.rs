@@ -1,6 +1,6 @@
 //! Admits orders and responses from gateways, and closes the auctions that this member coordinates.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
@@ -54,11 +54,18 @@ impl DecisionCore {
             }
             ToVenue::FetchDecisions { claims } => {
                 if claims.len() <= MAX_FETCHED_DECISIONS {
-                    self.send_decisions(
-                        sender,
-                        claims.into_iter().map(|(_, trade_digest)| trade_digest).collect(),
-                        effects,
-                    );
+                    let trade_digests: BTreeSet<_> =
+                        claims.into_iter().map(|(_, trade_digest)| trade_digest).collect();
+                    let roots = trade_digests.iter().flat_map(|digest| self.store.list_roots(*digest));
+                    for root in roots.copied().collect::<BTreeSet<_>>() {
+                        self.request_certificate(now_ms, root, effects);
+                    }
+                    self.send_decisions(sender, trade_digests, effects);
+                }
+            }
+            ToVenue::Certificate(certificate) => {
+                if self.committee.get_venue().instruction_nodes.contains(&sender) {
+                    self.handle_certificate(now_ms, certificate, effects);
                 }
             }
         }

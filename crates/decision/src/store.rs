@@ -44,6 +44,8 @@ pub(crate) struct SignedBatch {
     pub certificate: Option<Arc<DecisionCertificate>>,
     /// When this member obtained the certificate, or last sent the batch again.
     pub announced_ms: u64,
+    /// When this member last asked for the certificate.
+    pub requested_ms: Option<u64>,
     /// The proposals to endorse once the batch is on disk, as (coordinator, batch id). `None` from then on.
     pub sync_waiters: Option<BTreeSet<(MemberIndex, u64)>>,
     /// Signatures for assembling a certificate that no member holds.
@@ -108,10 +110,14 @@ impl Store {
         self.uncertified_counts[usize::from(coordinator)] < MAX_UNCERTIFIED_TRADES_PER_COORDINATOR
     }
 
+    /// Returns the roots of the batches that hold a trade with the order digest or trade digest `key`.
+    pub fn list_roots(&self, key: Digest) -> impl Iterator<Item = &Digest> {
+        self.index.range((key, Digest([0; 32]))..=(key, Digest([u8::MAX; 32]))).map(|(_, root)| root)
+    }
+
     /// Returns the certified batches that hold a trade with the order digest or trade digest `key`, each with its certificate.
     pub fn list_certified(&self, key: Digest) -> impl Iterator<Item = (&SignedBatch, &DecisionCertificate)> {
-        let roots = self.index.range((key, Digest([0; 32]))..=(key, Digest([u8::MAX; 32])));
-        let batches = roots.map(|(_, root)| &self.batches[root]);
+        let batches = self.list_roots(key).map(|root| &self.batches[root]);
         batches.filter_map(|batch| Some((batch, batch.certificate.as_deref()?)))
     }
 
@@ -136,6 +142,7 @@ impl Store {
             auctions: Vec::new(),
             certificate: None,
             announced_ms: 0,
+            requested_ms: None,
             sync_waiters: None,
             signatures: Signatures::new(),
         };

@@ -45,6 +45,8 @@ pub enum ToVenue {
     FetchDecisions {
         claims: Vec<(Nullifier, Digest)>,
     },
+    /// From an instruction node, in answer to a [`CertificateRequest`].
+    Certificate(DecisionCertificate),
 }
 
 impl Message for ToVenue {
@@ -109,4 +111,17 @@ pub struct CertifiedBatch {
 
 impl Message for CertifiedBatch {
     const CHANNEL: Channel = Channel::ToInstruction;
+}
+
+/// From a decision node that has signed `root` and lacks its certificate, to each instruction node of its venue.
+///
+/// A coordinator can give a certificate to instruction nodes only. One of a claim's three signers is correct and
+/// holds it, so the watchers can obtain every certificate that can defend a claim.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertificateRequest {
+    pub root: Digest,
+}
+
+impl Message for CertificateRequest {
+    const CHANNEL: Channel = Channel::CertificateRequest;
 }

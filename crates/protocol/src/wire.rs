@@ -26,6 +26,7 @@ pub enum Channel {
     IssuerResponse = 13,
     ChallengerRequest = 14,
     ChallengerResponse = 15,
+    CertificateRequest = 16,
 }
 
 /// A type that travels on exactly one channel.

@@ -11,6 +11,7 @@ use std::{
 
 use vireo_client::{ClientOptions, LedgerClient};
 use vireo_crypto::{Digest, PublicKey, Secret};
+use vireo_market::messages::{CertificateRequest, ToVenue};
 use vireo_protocol::{
     Genesis, Venue, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
@@ -165,6 +166,13 @@ impl InstructionCore {
                 self.backlog.insert_batch(now_ms, envelope.peer, batch, envelope.payload.len());
                 self.handle_backlog_events(now_ms);
                 self.retry_parked_proposals(now_ms, &mut effects.outbox);
+            }
+            Channel::CertificateRequest if self.venue.decision_nodes.contains(&envelope.peer) => {
+                if let Ok(CertificateRequest { root }) = envelope.decode()
+                    && let Some(certificate) = self.defender.find_certificate(&root)
+                {
+                    effects.outbox.send(envelope.peer, &ToVenue::Certificate(certificate.clone()));
+                }
             }
             Channel::InstructionPeer => {
                 if let Some(peer_index) = peer_index

@@ -23,7 +23,8 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
-    EncodedSubmission, Event, Genesis, Nullifier, Receipt, VenueId, limits::VENUE_COMMITTEE_SIZE,
+    DecisionCertificate, EncodedSubmission, Event, Genesis, Nullifier, Receipt, VenueId,
+    limits::VENUE_COMMITTEE_SIZE,
 };
 
 use self::{
@@ -146,6 +147,11 @@ impl Defender {
 
     pub fn get_challenge_count(&self) -> usize {
         self.challenges.len()
+    }
+
+    /// Returns the certificate of a verified batch, for as long as one of its claims can be challenged.
+    pub fn find_certificate(&self, root: &Digest) -> Option<&DecisionCertificate> {
+        self.store.find_certificate(root)
     }
 
     /// Stores the witnesses of a batch that the caller has verified. A repeated root has no effect.

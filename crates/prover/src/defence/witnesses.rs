@@ -202,6 +202,10 @@ impl WitnessStore {
         entries.into_iter().map(|(key, _)| key).collect()
     }
 
+    pub fn find_certificate(&self, root: &Digest) -> Option<&DecisionCertificate> {
+        Some(&self.batches[self.verified_roots.get(root)?].certificate)
+    }
+
     pub fn list_witnesses(&self, key: TradeKey) -> Vec<StoredWitness> {
         (self.trades.range(get_trade_range(key)))
             .map(|&(_, batch_id, entry_index)| StoredWitness {
