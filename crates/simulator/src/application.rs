@@ -221,7 +221,9 @@ impl Application {
                     let (planned, request_id) =
                         (&self.workload.orders[&request.reference], request.request_id);
                     let call = match planned.get_prices(member.as_str()) {
-                        Some(prices) => Call::Quote { member, request_id, prices: prices.clone() },
+                        Some(prices) => {
+                            Call::Quote { member, request_id, prices: prices.clone(), lifetime_ms: None }
+                        }
                         None if planned.silent_dealer == Some(member.as_str()) => continue,
                         None => Call::Decline { member, request_id },
                     };

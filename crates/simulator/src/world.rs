@@ -92,6 +92,8 @@ fn start_trading_nodes(simulation: &mut Simulation) {
                         id: member.id.clone(),
                         seed: derive_test_secret(member.id.as_str()),
                         api_keys: vec![operator],
+                        token_hashes: Vec::new(),
+                        may_challenge: false,
                     }
                 });
             let node = startup.into_context(derive_test_secret(gateway), genesis.clone());

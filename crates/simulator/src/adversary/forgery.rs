@@ -36,9 +36,10 @@ impl Adversary {
     }
 
     fn submit_instruction(&mut self, venue: VenueId, instruction: InstructionDraft, triple: [usize; 3]) {
-        let (genesis, draft) = (&DIRECTORY.genesis, BatchDraft::new(venue, vec![instruction]));
-        let proof =
-            draft.create_proof(genesis, &mut self.rng).expect("the openings are those of a valid trade");
+        let (genesis, mut draft) = (&DIRECTORY.genesis, BatchDraft::new(venue, vec![instruction]));
+        // An overdraft has no proof, so the forger proves that the change is zero.
+        draft.relation.values.iter_mut().for_each(|opening| opening.value = opening.value.max(0));
+        let proof = draft.create_proof(genesis, &mut self.rng).expect("every value is in range");
         let key_shares = triple.map(|index| &DIRECTORY.key_shares[usize::from(venue)][index]);
         let mut nonces = NonceGenerator::new(&Secret::generate(&mut self.rng));
         let signature = sign_with_key_shares(&key_shares, &draft.compute_digest(genesis), &mut nonces);

@@ -83,7 +83,7 @@ impl Adversary {
                     !self.venue_liars.contains_key(&envelope.peer)
                         && !self.is_favoured(&certificate.root, &envelope.peer)
                 }
-                _ => false,
+                _ => matches!(envelope.decode(), Ok(ToVenue::Certificate(_))),
             };
         is_withheld.then_some(Lie::WithheldCertificate)
     }

@@ -14,7 +14,7 @@ use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
 use vireo_settlement::{Input, Job, NodeIndex, Round};
 
 pub use self::{consensus::Consensus, disk::Disk, node::SettlementNode};
-use crate::{Counter, directory::DIRECTORY, report::Recorder};
+use crate::{Counter, Promise, directory::DIRECTORY, report::Recorder};
 
 /// What outlives the settlement processes, and what they exchange with [`Consensus`].
 #[derive(Default)]
@@ -32,11 +32,18 @@ pub type SharedCommittee = Rc<RefCell<Committee>>;
 
 impl Committee {
     fn verify_round(&mut self, round: Round, rng: &mut impl CryptoRng, recorder: &Recorder) -> Input {
-        let Round { is_dispute, mut items } = round;
+        let Round { is_dispute, is_required, mut items } = round;
         let digests: Vec<_> = items.iter().map(|item| item.digest).collect();
+        for item in items.iter().filter(|item| item.is_attested) {
+            if !self.verdicts.get(&item.digest).is_some_and(Result::is_ok) {
+                let message =
+                    format!("a node trusts submission {:.8}, which no node found valid", item.digest);
+                recorder.report_violation(Promise::P9, message);
+            }
+        }
         items.retain(|item| !self.verdicts.contains_key(&item.digest));
         if let Input::RoundVerified { results, .. } =
-            Job::VerifyRound(Round { is_dispute, items }).run(&DIRECTORY.genesis, rng)
+            Job::VerifyRound(Round { is_dispute, is_required, items }).run(&DIRECTORY.genesis, rng)
         {
             for (digest, verdict) in results {
                 if let Err(reason) = &verdict {

@@ -1,0 +1,70 @@
+use std::{collections::BTreeSet, thread};
+
+use vireo_simulator::{Counter, FaultKind, Lie, Report, run_seed, run_seeds};
+
+const QUICK_SEEDS: std::ops::Range<u64> = 0..40;
+
+#[track_caller]
+fn check_report(report: &Report) {
+    if let Some(violation) = &report.violation {
+        panic!("seed {}: {violation}\n{}", report.seed, report.log.join("\n"));
+    }
+}
+
+#[test]
+fn keep_every_promise_under_every_kind_of_fault_and_lie() {
+    use {Counter::*, FaultKind::*, Lie::*};
+    let mut counters = BTreeSet::new();
+    for report in run_seeds(QUICK_SEEDS, thread::available_parallelism().unwrap()) {
+        check_report(&report);
+        counters
+            .extend(report.counters.into_iter().filter(|(_, count)| *count > 0).map(|(counter, _)| counter));
+    }
+    let lies = [
+        EquivocatingLeader,
+        FalseHeaderSignature,
+        Censorship,
+        ClockSkew,
+        StaleRead,
+        IncompleteRead,
+        ForgedRead,
+        HiddenBestQuote,
+        WithheldCertificate,
+        BadProof,
+        LeaderOnlySubmission,
+        ConflictingInstructions,
+        FalseClaim,
+        ForgedTrade,
+        DoubleSpend,
+        NonexistentNote,
+        FrivolousChallenge,
+    ];
+    let faults = [Pause, Crash, Wipe, Rollback, Partition, SettlementPartition, LossyNetwork];
+    let effects = [
+        LostUnsyncedEntries,
+        NullifiedViews,
+        InvalidSubmissions,
+        DefendedClaims,
+        RejectedClaims,
+        DuplicateNullifierRefusals,
+        SpentInputRefusals,
+        BestQuoteChecks,
+        RestoredWallets,
+        PlaintextAtVenues,
+    ];
+    for counter in lies.map(Counter::Lie).into_iter().chain(faults.map(Fault)).chain(effects) {
+        assert!(counters.contains(&counter), "no seed in {QUICK_SEEDS:?} has {counter:?}");
+    }
+}
+
+#[test]
+fn reproduce_a_run_from_its_seed() {
+    let digests: BTreeSet<_> = (0..4)
+        .map(|seed| {
+            let report = run_seed(seed);
+            assert_eq!(report, run_seed(seed));
+            report.trace_digest
+        })
+        .collect();
+    assert_eq!(digests.len(), 4);
+}
