@@ -301,13 +301,15 @@ impl Member {
     fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, state: &OrderState) {
         let Some(stored) = self.orders.open.get(&nullifier).map(|open| &open.stored.value) else { return };
         let reporter = stored.create_reporter(context, nullifier);
-        let report = match state {
-            &OrderState::Failed { failure, .. } if stored.phase != Phase::Unacknowledged => {
-                reporter.create_transition(Status::Canceled, describe_failure(failure))
-            }
-            _ => reporter.create_state_report(Some(state)),
+        let (report, is_possible_resend) = match state {
+            // An order that was never acknowledged may repeat one whose cancellation has been reported.
+            &OrderState::Failed { failure, .. } => (
+                reporter.create_transition(Status::Canceled, describe_failure(failure)),
+                stored.phase == Phase::Unacknowledged,
+            ),
+            _ => (reporter.create_state_report(Some(state)), false),
         };
-        self.session.send_report(context, report, false);
+        self.session.send_report(context, report, is_possible_resend);
         self.close_order(context, nullifier);
     }
 

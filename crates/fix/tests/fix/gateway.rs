@@ -1,0 +1,222 @@
+//! A model of a gateway and its ledger, whose trades a test starts and ends.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use vireo_crypto::{Digest, MerkleTree};
+use vireo_gateway::{api::*, front_end::Credentials};
+use vireo_market::{Market, MemberId, compute_principal};
+use vireo_protocol::{
+    CertifiedHeader, Event, Mode, NetworkId, Nullifier, Party, ProvedRecord, Receipt, Record, TradeReference,
+};
+
+use crate::fixture::{CLIENT, DEALER, parse_member};
+
+/// Small, so that catching up takes several pages.
+const PAGE_SIZE: usize = 3;
+
+pub struct ModelGateway {
+    network_id: NetworkId,
+    market: Arc<Market>,
+    credentials: Arc<Credentials>,
+    certificate: Arc<CertifiedHeader>,
+    pub orders: BTreeMap<(MemberId, String), (NewOrder, OrderStatus)>,
+    streams: BTreeMap<MemberId, Vec<TradeUpdate>>,
+    epoch: u64,
+    events: Vec<MemberEvent>,
+    /// The quotes and declines, in order.
+    pub answers: Vec<Call>,
+    pub quote_reply: Result<QuoteState, ApiError>,
+    pub order_error: Option<ErrorCode>,
+}
+
+impl ModelGateway {
+    pub fn new(
+        network_id: NetworkId,
+        market: Arc<Market>,
+        credentials: Arc<Credentials>,
+        certificate: CertifiedHeader,
+    ) -> Self {
+        let (orders, streams, events, answers) = Default::default();
+        let (certificate, quote_reply) = (Arc::new(certificate), Ok(QuoteState::Sent));
+        Self {
+            network_id,
+            market,
+            credentials,
+            certificate,
+            orders,
+            streams,
+            epoch: 1,
+            events,
+            answers,
+            quote_reply,
+            order_error: None,
+        }
+    }
+
+    /// Loses the event buffer, as a restart does.
+    pub fn drop_events(&mut self) {
+        self.epoch += 1;
+        self.events.clear();
+    }
+
+    pub fn emit_event(&mut self, member: &str, kind: EventKind) {
+        self.events.push(MemberEvent { member: parse_member(member), kind, receipt: None });
+    }
+
+    /// Returns `None` for a poll that must wait.
+    pub fn answer_call(&mut self, call: &Call) -> Option<Result<Reply, ApiError>> {
+        Some(match call.clone() {
+            Call::SubmitOrder { member, order } => self.submit_order(member, order),
+            Call::GetOrder { member, order_id } => self.get_order(member, order_id),
+            Call::ListTradeUpdates { member, first_sequence } => {
+                let stream = self.streams.entry(member).or_default();
+                let updates: Vec<_> =
+                    stream.iter().skip(first_sequence as usize).take(PAGE_SIZE).cloned().collect();
+                let (next_sequence, event_count) =
+                    (first_sequence + updates.len() as u64, stream.len() as u64);
+                Ok(Reply::TradeUpdates(TradeUpdates { updates, next_sequence, event_count }))
+            }
+            Call::PollEvents(poll) => Ok(Reply::Events(self.poll_events(&poll)?)),
+            Call::Quote { .. } | Call::Decline { .. } => {
+                self.answers.push(call.clone());
+                self.quote_reply.clone().map(Reply::Quote)
+            }
+            _ => panic!("the acceptor made an unexpected call"),
+        })
+    }
+
+    /// Trades the client's order with the dealer, at `price` for every line.
+    pub fn start_trade(&mut self, order_id: &str, price: &str) {
+        let (order, status) = self.orders[&(parse_member(CLIENT), order_id.to_owned())].clone();
+        assert_eq!(status.state, OrderState::Open);
+        let create_line = |NewOrderLine { instrument, side, quantity, .. }| {
+            let listed = self.market.get_instrument(&instrument).unwrap();
+            let price = listed.parse_price(price).unwrap();
+            let principal = compute_principal(quantity, price).unwrap();
+            let accrued = listed.compute_accrued(quantity, self.market.settlement_date).unwrap();
+            TradeLine { instrument, side, quantity, price, principal, accrued, cash: principal + accrued }
+        };
+        let accepted = LedgerPosition { height: 7, ledger_time_ms: 700 };
+        let trade = TradeStatus {
+            nullifier: status.nullifier,
+            party: Party::Client,
+            counterparty: Some(parse_member(DEALER)),
+            venue: 0,
+            mode: order.mode,
+            lines: order.lines.into_iter().map(create_line).collect(),
+            accepted,
+            challenge_deadline_ledger_ms: None,
+            was_challenged: false,
+            stage: if order.mode == Mode::Proven {
+                TradeStage::Settled(accepted)
+            } else {
+                TradeStage::Pending
+            },
+        };
+        self.record_trade(order_id, trade, TradeChange::Started);
+    }
+
+    pub fn advance_trade(&mut self, order_id: &str, stage: TradeStage) {
+        let OrderState::Traded(trade) = self.get_status(order_id).state.clone() else {
+            panic!("{order_id} has no trade")
+        };
+        let nullifier = trade.nullifier;
+        self.record_trade(order_id, TradeStatus { stage, ..trade }, |_| TradeChange::Advanced {
+            nullifier,
+            stage,
+        });
+    }
+
+    pub fn fail_order(&mut self, order_id: &str, is_final: bool) {
+        let status = self.get_status(order_id);
+        status.state = OrderState::Failed { failure: Failure::NoTrade, is_final };
+        let event = EventKind::Order(status.clone());
+        self.emit_event(CLIENT, event);
+    }
+
+    pub fn get_status(&mut self, order_id: &str) -> &mut OrderStatus {
+        &mut self.orders.get_mut(&(parse_member(CLIENT), order_id.to_owned())).unwrap().1
+    }
+
+    fn record_trade(
+        &mut self,
+        order_id: &str,
+        trade: TradeStatus,
+        create_change: impl Fn(TradeStatus) -> TradeChange,
+    ) {
+        self.get_status(order_id).state = OrderState::Traded(trade.clone());
+        let order_event = EventKind::Order(self.get_status(order_id).clone());
+        let dealer_trade =
+            TradeStatus { party: Party::Dealer, counterparty: Some(parse_member(CLIENT)), ..trade.clone() };
+        for (member, kind, trade) in
+            [(CLIENT, order_event, trade), (DEALER, EventKind::Trade(dealer_trade.clone()), dealer_trade)]
+        {
+            let member = parse_member(member);
+            let sequence = self.streams.entry(member.clone()).or_default().len() as u64;
+            let receipt = self.create_receipt(&member, trade.nullifier, sequence);
+            let update = TradeUpdate {
+                sequence,
+                wall_time_ms: receipt.get_header().wall_time_ms,
+                change: create_change(trade),
+            };
+            self.streams.get_mut(&member).unwrap().push(update);
+            self.events.push(MemberEvent { member, kind, receipt: Some(Arc::new(receipt)) });
+        }
+    }
+
+    /// The acceptor reads only the position and the time of a receipt.
+    fn create_receipt(&self, member: &MemberId, nullifier: Nullifier, sequence: u64) -> Receipt {
+        let account = self.market.get_member(member).unwrap().address.account;
+        let reference = TradeReference {
+            nullifier,
+            trade_digest: Digest::default(),
+            client: account,
+            dealer: account,
+            venue: 0,
+        };
+        let record = Record {
+            event: Event::ClaimSettled { reference, was_challenged: false },
+            sequences: vec![sequence],
+        };
+        let path = MerkleTree::new(vec![Digest::default()]).create_path(0);
+        Receipt { certificate: self.certificate.clone(), proved: ProvedRecord { record, path } }
+    }
+
+    fn submit_order(&mut self, member: MemberId, order: NewOrder) -> Result<Reply, ApiError> {
+        let key = (member.clone(), order.order_id.clone());
+        match (self.orders.get(&key), self.order_error) {
+            (Some((original, _)), _) if *original != order => {
+                return Err(ApiError::new(ErrorCode::Conflict, "in use"));
+            }
+            (Some(_), _) => {}
+            (None, Some(code)) => return Err(ApiError::new(code, "not accepted")),
+            (None, None) => {
+                let identity = self
+                    .credentials
+                    .list_identities()
+                    .iter()
+                    .find(|identity| identity.member == member)
+                    .unwrap();
+                let nullifier = identity.compute_order_nullifier(&self.network_id, &key.1);
+                let status = OrderStatus { order_id: key.1.clone(), nullifier, state: OrderState::Open };
+                self.orders.insert(key.clone(), (order, status));
+            }
+        }
+        self.get_order(key.0, key.1)
+    }
+
+    fn get_order(&self, member: MemberId, order_id: String) -> Result<Reply, ApiError> {
+        let (_, status) =
+            self.orders.get(&(member, order_id)).ok_or(ApiError::new(ErrorCode::NotFound, "unknown"))?;
+        Ok(Reply::Order(OrderReport { status: status.clone(), receipt: None }))
+    }
+
+    fn poll_events(&self, poll: &EventPoll) -> Option<EventBatch> {
+        let (cursor, end) =
+            (poll.cursor.unwrap(), EventCursor { epoch: self.epoch, sequence: self.events.len() as u64 });
+        let mut batch = EventBatch::new(end, cursor.epoch != self.epoch);
+        let first_sequence = if cursor == EventCursor::END || !batch.is_reset { cursor.sequence } else { 0 };
+        self.events.iter().skip(first_sequence as usize).for_each(|event| batch.push_event(event, poll));
+        (cursor != end).then_some(batch)
+    }
+}

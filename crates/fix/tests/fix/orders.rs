@@ -1,0 +1,233 @@
+use vireo_gateway::api::{ErrorCode, TradeStage};
+use vireo_protocol::Mode;
+
+use crate::fixture::*;
+
+#[test]
+fn report_a_bond_trade_to_both_sides() {
+    let mut fixture = Fixture::new();
+    let (mut client, dealer) = (fixture.start_session(CLIENT), fixture.start_session(DEALER));
+    fixture.send_message(&mut client, "35=D|11=A1|55=[N/A]|48=US91282CLF67|54=1|38=1000000|40=2|44=99-24|453=2|448=trader|452=11|448=dealer-0|452=35");
+    fixture.expect_messages(&client, &["35=8|150=0|11=A1|48=US91282CLF67|22=4|38=1000000.00"]);
+    let (order, status) = fixture.gateway.orders.values().next().unwrap().clone();
+    assert_eq!((order.dealers, order.mode), (vec![parse_member(DEALER)], Mode::Optimistic));
+    assert_eq!(order.lines[0].limit_price, Some(997_500_000_000));
+
+    // The note has accrued 167 of 184 days at 3.875%.
+    let terms = format!(
+        "37={}|6=99.5|381=995000.00|157=167|159=17584.92|118=1012584.92|423=1|15=USD|75=20270128|64=20270129",
+        status.nullifier
+    );
+    fixture.gateway.start_trade("A1", "99.5");
+    let fill = format!("35=8|150=F|39=2|32=1000000.00|31=99.5|14=1000000.00|151=0|58=pending|{terms}");
+    fixture.expect_messages(&client, &[&format!("{fill}|11=A1|54=1|448=dealer-0")]);
+    fixture.expect_messages(&dealer, &[&format!("{fill}|11={}|54=2|448=client-0", status.nullifier)]);
+
+    fixture.gateway.advance_trade("A1", TradeStage::Challenged { response_deadline_ledger_ms: 1 });
+    fixture.gateway.advance_trade("A1", TradeStage::Defended);
+    fixture.gateway.advance_trade("A1", SETTLED);
+    let reports = [
+        "35=8|150=I|39=2|32=|58=challenged",
+        "35=8|150=I|58=defended",
+        &format!("35=AK|665=4|80=1000000.00|{terms}"),
+    ];
+    fixture.expect_messages(&client, &reports);
+    fixture.expect_messages(&dealer, &reports);
+}
+
+#[test]
+fn fill_and_confirm_each_leg_of_a_proven_package() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.send_message(&mut client, "35=AB|11=P1|54=B|55=[N/A]|555=2|600=[N/A]|602=US91282CLF67|624=1|687=100|600=EUR/USD|624=2|687=50|566=1.1|40=2|20001=P");
+    fixture.expect_messages(&client, &["35=8|150=0|442=3|54=B|151=1"]);
+    assert_eq!(fixture.gateway.orders.values().next().unwrap().0.dealers.len(), 4);
+    fixture.gateway.start_trade("P1", "1.25");
+    let fx_terms = "55=EUR/USD|167=FOR|54=2|15=EUR|119=62.50|120=USD|159=";
+    let reports = fixture.expect_messages(
+        &client,
+        &[
+            "35=8|150=F|442=2|48=US91282CLF67|54=1|58=settled",
+            &format!("35=8|150=F|442=2|32=50.00|{fx_terms}"),
+            "35=AK|48=US91282CLF67",
+            &format!("35=AK|{fx_terms}"),
+        ],
+    );
+    assert_ne!(reports[0].get_value(17), reports[1].get_value(17));
+}
+
+#[test]
+fn cancel_the_fill_of_a_rejected_claim() {
+    let mut fixture = Fixture::new();
+    let (mut client, mut dealer) = (fixture.start_session(CLIENT), fixture.start_session(DEALER));
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.start_trade("A1", "99.5");
+    let fills = [&client, &dealer].map(|peer| fixture.expect_messages(peer, &["150=F"]).remove(0));
+    fixture.restart_process();
+    fixture.gateway.advance_trade("A1", REJECTED);
+    for (peer, fill) in [&mut client, &mut dealer].into_iter().zip(fills) {
+        fixture.log_on(peer, "");
+        let cancellation =
+            format!("35=8|150=H|39=4|19={}|11={}|32=100.00|14=0", fill.get_value(17), fill.get_value(11));
+        fixture.expect_messages(peer, &["35=A", &cancellation]);
+    }
+}
+
+#[test]
+fn cancel_an_order_only_once_its_failure_is_final() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.fail_order("A1", false);
+    fixture.expect_messages(&client, &["150=6|39=6|151=100.00|58=no_trade"]);
+    fixture.gateway.fail_order("A1", true);
+    fixture.restart_process();
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A", "150=4|39=4|11=A1|151=0|58=no_trade"]);
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    fixture.expect_messages(&client, &["150=4|39=4|11=A1|97=Y"]);
+}
+
+#[test]
+fn answer_a_retry_with_the_status_of_the_original() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let (order, other_order) =
+        (format!("{BOND_ORDER}|11=A1"), format!("{BOND_ORDER}|11=A1").replace("38=100", "38=200"));
+    fixture.send_message(&mut client, &order);
+    fixture.run_until_idle();
+    fixture.restart_process();
+    fixture.log_on(&mut client, "");
+    fixture.send_message(&mut client, &order);
+    fixture.send_message(&mut client, &other_order);
+    fixture.expect_messages(&client, &["35=A", "150=I|39=0|11=A1|38=100.00", "150=8|39=8|103=6|37=NONE"]);
+
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.expect_messages(&client, &["150=F|11=A1|32=100.00"]);
+    fixture.send_message(&mut client, &order);
+    fixture.expect_messages(&client, &["150=I|39=2|17=0|11=A1|14=100.00|6=99.5|32=|58=pending"]);
+    fixture.send_message(&mut client, &other_order);
+    fixture.expect_messages(&client, &["150=8|103=6|11=A1"]);
+    fixture.gateway.advance_trade("A1", SETTLED);
+    fixture.expect_messages(&client, &["35=AK|11=A1|80=100.00"]);
+    assert_eq!(fixture.gateway.orders.len(), 1);
+
+    let mut other_client = fixture.start_session(OTHER_CLIENT);
+    fixture.submit_order(&mut other_client, "A1");
+    assert_eq!(fixture.gateway.orders.len(), 2);
+}
+
+#[test]
+fn mark_a_repeated_fill_and_keep_its_execution_id() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.start_trade("A1", "99.5");
+    let first = fixture.expect_messages(&client, &["34=3|150=F|32=100.00|14=100.00|43=|97="]).remove(0);
+    let fill = format!("150=F|17={}|32=100.00|14=100.00", first.get_value(17));
+
+    fixture.restart_process();
+    fixture.log_on(&mut client, "");
+    fixture.send_message(&mut client, "35=2|7=3|16=3");
+    fixture.expect_messages(&client, &["35=A|34=4", &format!("34=3|43=Y|{fill}")]);
+
+    fixture.restart_process();
+    client.next_sequence = 1;
+    fixture.log_on(&mut client, "|141=Y");
+    fixture.advance_time(2_000);
+    fixture.expect_messages(
+        &client,
+        &["35=A|34=1|141=Y", "150=0|97=Y", &format!("34=3|97=Y|43=|{fill}"), "35=1|112=4"],
+    );
+
+    // A confirmed report is repeated only on request.
+    fixture.send_message(&mut client, "35=0|112=4");
+    client.next_sequence = 1;
+    fixture.send_message(&mut client, "35=A|98=0|108=30|141=Y");
+    fixture.expect_messages(&client, &["35=A|34=1"]);
+    fixture.close_connection(client.connection);
+    fixture.log_on(&mut client, "|20002=Y");
+    fixture.expect_messages(&client, &["35=A", &format!("97=Y|11=A1|{fill}")]);
+    fixture.gateway.advance_trade("A1", SETTLED);
+    fixture.expect_messages(&client, &["35=AK|97="]);
+}
+
+#[test]
+fn deliver_the_trades_of_an_absence_but_none_from_before_the_first_logon() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let order_ids = ["A0", "A1", "A2", "A3", "A4"];
+    order_ids.into_iter().for_each(|order_id| fixture.submit_order(&mut client, order_id));
+    fixture.gateway.start_trade("A0", "99");
+    let mut dealer = fixture.start_session(DEALER);
+    fixture.close_connection(dealer.connection);
+    order_ids[1..].iter().for_each(|order_id| fixture.gateway.start_trade(order_id, "99.5"));
+    order_ids.into_iter().for_each(|order_id| fixture.gateway.advance_trade(order_id, SETTLED));
+    fixture.run_until_idle();
+    fixture.log_on(&mut dealer, "");
+    fixture.expect_messages(
+        &dealer,
+        &[&["35=A|34=2"][..], &["150=F|31=99.5|97="; 4], &["35=AK|6=99.5"; 4]].concat(),
+    );
+}
+
+#[test]
+fn answer_status_requests() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let request = "35=H|11=A1|790=R1|55=EUR/USD|54=2";
+    fixture.send_message(&mut client, request);
+    fixture.expect_messages(&client, &["150=I|39=8|103=5|790=R1|55=EUR/USD|54=2"]);
+    fixture.submit_order(&mut client, "A1");
+    fixture.send_message(&mut client, request);
+    fixture.expect_messages(&client, &["150=I|39=0|790=R1"]);
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.gateway.advance_trade("A1", SETTLED);
+    fixture.expect_messages(&client, &["150=F", "35=AK"]);
+    fixture.send_message(&mut client, request);
+    fixture.expect_messages(&client, &["150=I|39=2|790=R1|48=US91282CLF67|54=1|14=100.00|58=settled"]);
+}
+
+#[test]
+fn refuse_terms_that_an_order_would_not_honour() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    for (fields, reason) in [
+        ("35=D|55=EUR/CHF|54=1|38=100|40=1", 1),
+        ("35=D|55=EUR/USD|54=1|38=1,000|40=1", 13),
+        ("35=D|55=EUR/USD|54=1|38=0.001|40=1", 13),
+        ("35=D|55=EUR/USD|54=1|38=100|40=2|44=-1", 99),
+        ("35=D|55=EUR/USD|54=1|38=100|40=2", 11),
+        ("35=D|55=EUR/USD|54=1|38=100|40=1|44=1.1", 11),
+        ("35=D|55=EUR/USD|54=1|38=100|40=3", 11),
+        ("35=D|55=EUR/USD|54=5|38=100|40=1", 11),
+        ("35=D|55=EUR/USD|54=1|38=100|40=1|15=USD", 11),
+        ("35=D|55=EUR/USD|54=1|38=100|40=1|59=1", 11),
+        ("35=D|55=EUR/USD|54=1|38=100|40=1|64=20270301", 11),
+        ("35=D|55=US91282CLF67|54=1|38=100|40=2|44=4.1|423=9", 11),
+        ("35=AB|54=B|555=1|600=EUR/USD|624=1|687=1|40=1", 11),
+        ("35=AB|54=C|555=2|600=EUR/USD|624=1|687=1|600=EUR/USD|624=1|687=1|40=1", 11),
+        ("35=AB|54=B|555=2|600=EUR/USD|624=1|687=1|600=EUR/USD|624=1|687=1|40=2|44=1", 11),
+    ] {
+        fixture.send_message(&mut client, &format!("{fields}|11=A1"));
+        fixture.expect_messages(&client, &[&format!("35=8|150=8|39=8|11=A1|103={reason}")]);
+    }
+    assert!(fixture.gateway.orders.is_empty());
+}
+
+#[test]
+fn retry_accepted_orders_and_refuse_new_ones_under_overload() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.gateway.order_error = Some(ErrorCode::Overloaded);
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    fixture.expect_messages(&client, &[]);
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2"));
+    fixture.expect_messages(&client, &["35=j|379=A2|380=4"]);
+    fixture.gateway.order_error = None;
+    fixture.advance_time(250);
+    fixture.expect_messages(&client, &["150=0|11=A1"]);
+    fixture.gateway.order_error = Some(ErrorCode::Refused);
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2"));
+    fixture.expect_messages(&client, &["150=8|11=A2|103=99|58=not accepted"]);
+}

@@ -1,0 +1,121 @@
+use vireo_crypto::Digest;
+use vireo_fix::codec::UtcTimestamp;
+use vireo_gateway::api::*;
+use vireo_protocol::{Nullifier, Side};
+use vireo_prover::testing::{BOND_ID, FX_ID};
+
+use crate::fixture::*;
+
+const REQUEST_ID: Digest = Digest([1; 32]);
+const NULLIFIER: Nullifier = Nullifier([2; 32]);
+
+fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &str) {
+    let create_line = |&(instrument, side): &(&str, Side)| RequestedLine {
+        instrument: instrument.parse().unwrap(),
+        side,
+        quantity: 10_000,
+        accrued: 0,
+    };
+    let request = QuoteRequest {
+        request_id: REQUEST_ID,
+        nullifier: NULLIFIER,
+        client: parse_member(CLIENT),
+        reference: reference.to_owned(),
+        lines: lines.iter().map(create_line).collect(),
+    };
+    fixture.gateway.emit_event(DEALER, EventKind::Request(request));
+}
+
+fn emit_state(fixture: &mut Fixture, state: QuoteState) {
+    fixture
+        .gateway
+        .emit_event(DEALER, EventKind::Quote { request_id: REQUEST_ID, nullifier: NULLIFIER, state });
+}
+
+fn create_quote_call(prices: Vec<u64>, lifetime_ms: Option<u64>) -> Call {
+    Call::Quote { member: parse_member(DEALER), request_id: REQUEST_ID, prices, lifetime_ms }
+}
+
+#[test]
+fn quote_the_clients_side_and_hear_the_outcome() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    emit_request(&mut fixture, &[(FX_ID, Side::Sell)], "");
+    let request = format!(
+        "35=R|131={REQUEST_ID}|11={NULLIFIER}|146=1|55=EUR/USD|54=2|38=100.00|15=EUR|448=client-0|58="
+    );
+    fixture.expect_messages(&dealer, &[&request]);
+    let expiry = UtcTimestamp(fixture.time.utc.0 + 3_000);
+    fixture.send_message(
+        &mut dealer,
+        &format!("35=S|131={REQUEST_ID}|117=Q1|55=EUR/USD|132=1.25|133=1.26|134=500|62={expiry}"),
+    );
+    fixture.expect_messages(&dealer, &[]);
+    assert_eq!(fixture.gateway.answers, [create_quote_call(vec![1_250_000_000_000], Some(3_000))]);
+
+    emit_state(&mut fixture, QuoteState::Lost);
+    emit_state(&mut fixture, QuoteState::Expired);
+    fixture.expect_messages(&dealer, &["35=AJ|117=Q1|694=5", "35=AJ|117=Q1|694=3"]);
+    fixture.send_message(&mut dealer, "35=2|7=2|16=0");
+    fixture.expect_messages(&dealer, &["35=4|34=2|36=5"]);
+}
+
+#[test]
+fn quote_each_leg_of_a_package() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    emit_request(&mut fixture, &[(BOND_ID, Side::Buy), (FX_ID, Side::Sell)], "switch");
+    fixture.expect_messages(
+        &dealer,
+        &["35=R|54=B|555=2|602=US91282CLF67|600=EUR/USD|624=1|624=2|687=100.00|58=switch"],
+    );
+    let (quote, bond_leg, fx_leg) = (
+        format!("35=S|131={REQUEST_ID}|117=Q1|55=[N/A]"),
+        "600=[N/A]|602=US91282CLF67|684=99.5",
+        "600=EUR/USD|681=1.25",
+    );
+    fixture.send_message(&mut dealer, &format!("{quote}|555=2|{fx_leg}|{bond_leg}"));
+    fixture.send_message(&mut dealer, &format!("{quote}|555=1|{bond_leg}"));
+    fixture.send_message(&mut dealer, &format!("{quote}|555=2|{bond_leg}|{fx_leg}"));
+    fixture.expect_messages(
+        &dealer,
+        &[
+            "35=AI|297=5|58=the request is for instrument US91282CLF67",
+            "35=AI|297=5|58=NoLegs (555) must be 2",
+        ],
+    );
+    assert_eq!(fixture.gateway.answers, [create_quote_call(vec![995_000_000_000, 1_250_000_000_000], None)]);
+}
+
+#[test]
+fn report_why_a_quote_was_not_sent() {
+    let mut fixture = Fixture::new();
+    let (mut dealer, mut client) = (fixture.start_session(DEALER), fixture.start_session(CLIENT));
+    emit_request(&mut fixture, &[(FX_ID, Side::Buy)], "");
+    fixture.expect_messages(&dealer, &["35=R"]);
+    let quote = format!("35=S|131={REQUEST_ID}|117=Q1|55=EUR/USD");
+    fixture.send_message(&mut client, &format!("{quote}|133=1.25"));
+    fixture.expect_messages(&client, &["35=AI|297=9"]);
+    for fields in ["132=1.25", "133=0", "133=1.25|135=99.99", "133=1.25|423=9"] {
+        fixture.send_message(&mut dealer, &format!("{quote}|{fields}"));
+        fixture.expect_messages(&dealer, &["35=AI|117=Q1|297=5"]);
+    }
+    assert_eq!(fixture.gateway.answers, []);
+    fixture.gateway.quote_reply = Ok(QuoteState::Declined(DeclineReason::PriceBand));
+    fixture.send_message(&mut dealer, &format!("{quote}|133=1.25"));
+    fixture.expect_messages(&dealer, &["35=AI|117=Q1|297=5|58=price_band"]);
+}
+
+#[test]
+fn decline_a_request_whose_reference_holds_separators() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    emit_request(&mut fixture, &[(FX_ID, Side::Buy)], "é\x0144=1\x0110=000\x01\n");
+    fixture.expect_messages(&dealer, &["35=R|58=é 44=1 10=000  |44="]);
+    fixture.send_message(&mut dealer, &format!("35=AG|131={REQUEST_ID}|658=10|146=1|55=EUR/USD"));
+    fixture.expect_messages(&dealer, &[]);
+    assert_eq!(
+        fixture.gateway.answers,
+        [Call::Decline { member: parse_member(DEALER), request_id: REQUEST_ID }]
+    );
+}

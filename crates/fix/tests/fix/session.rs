@@ -1,0 +1,216 @@
+use vireo_fix::{Input, codec::UtcTimestamp};
+
+use crate::{fixture::*, wire::create_frame};
+
+fn exchange_heartbeats(fixture: &mut Fixture, peer: &mut Peer, count: usize) {
+    for _ in 0..count {
+        fixture.send_message(peer, "35=1|112=ping");
+        fixture.expect_messages(peer, &["35=0|112=ping"]);
+    }
+}
+
+#[test]
+fn discard_a_repeated_gap_fill_and_log_out_on_a_low_number() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    exchange_heartbeats(&mut fixture, &mut client, 8);
+    assert_eq!(client.next_sequence, 10);
+
+    fixture.send_numbered_message(&client, 5, "35=4|43=Y|123=Y|36=8");
+    fixture.expect_messages(&client, &[]);
+    assert!(fixture.is_connected(&client));
+
+    fixture.send_numbered_message(&client, 5, "35=4|123=Y|36=8");
+    fixture.expect_messages(&client, &["35=5|58=MsgSeqNum too low, expecting 10 but received 5"]);
+    assert!(!fixture.is_connected(&client));
+}
+
+#[test]
+fn fill_the_gap_after_the_last_stored_report() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.submit_order(&mut client, "A2");
+    exchange_heartbeats(&mut fixture, &mut client, 3);
+    let original_time = fixture.time.utc;
+    fixture.advance_time(500);
+
+    fixture.send_message(&mut client, "35=2|7=2|16=6");
+    fixture.expect_messages(
+        &client,
+        &[
+            &format!("35=8|34=2|43=Y|122={original_time}|11=A1"),
+            &format!("35=8|34=3|43=Y|122={original_time}|11=A2"),
+            "35=4|34=4|43=Y|123=Y|36=7",
+        ],
+    );
+    fixture.send_message(&mut client, "35=2|7=1|16=2");
+    fixture.expect_messages(&client, &["35=4|34=1|36=2", "35=8|34=2"]);
+    fixture.send_message(&mut client, "35=2|7=7|16=0");
+    fixture.expect_messages(&client, &["35=3|34=7|371=7|373=5"]);
+}
+
+#[test]
+fn send_and_submit_nothing_before_the_sync() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let call_count = fixture.calls.len();
+    fixture.send_message(&mut client, "35=1|112=ping");
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    assert_eq!((fixture.take_messages(&client), fixture.calls.len()), (vec![], call_count));
+
+    fixture.restart_process();
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A|34=2", "35=2|7=2|16=0"]);
+    assert!(fixture.gateway.orders.is_empty());
+}
+
+#[test]
+fn request_a_gap_once_and_serve_a_resend_inside_it() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let (order, duplicate) = (format!("{BOND_ORDER}|11=A1"), format!("43=Y|122={}", fixture.time.utc));
+    fixture.send_numbered_message(&client, 3, &order);
+    fixture.send_numbered_message(&client, 4, "35=2|7=1|16=1");
+    fixture.expect_messages(&client, &["35=2|7=2|16=0", "35=4|34=1|36=2"]);
+
+    fixture.send_numbered_message(&client, 2, "35=4|43=Y|123=Y|36=3");
+    fixture.send_numbered_message(&client, 3, &format!("{order}|{duplicate}"));
+    fixture.send_numbered_message(&client, 3, &format!("{order}|{duplicate}"));
+    fixture.send_numbered_message(&client, 4, "35=4|43=Y|123=Y|36=5");
+    fixture.expect_messages(&client, &["35=8|150=0|11=A1"]);
+    client.next_sequence = 5;
+    exchange_heartbeats(&mut fixture, &mut client, 1);
+}
+
+#[test]
+fn never_lower_the_expected_number() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.send_numbered_message(&client, 1, "35=4|36=20");
+    fixture.send_numbered_message(&client, 1, "35=4|36=19");
+    fixture.expect_messages(&client, &["35=3|371=36|373=5"]);
+    client.next_sequence = 20;
+    exchange_heartbeats(&mut fixture, &mut client, 1);
+}
+
+#[test]
+fn refuse_a_logon_without_the_members_own_token() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    for (member, fields) in [
+        (OTHER_CLIENT, "35=A|98=0|108=30"),
+        (OTHER_CLIENT, "35=A|98=0|108=30|554=wrong"),
+        (OTHER_CLIENT, "35=A|98=0|108=30|554=token-client-0"),
+        (OTHER_CLIENT, "35=0|554=token-client-1"),
+        (CLIENT, "35=A|98=0|108=30|554=token-client-0"),
+    ] {
+        for (reset_field, replies) in [("", &[][..]), ("|141=Y", &["35=5|34=1"])] {
+            let mut peer = Peer { member, connection: fixture.open_connection(), next_sequence: 1 };
+            fixture.send_message(&mut peer, &format!("{fields}{reset_field}"));
+            fixture.expect_messages(&peer, replies);
+            assert!(!fixture.is_connected(&peer));
+        }
+    }
+    exchange_heartbeats(&mut fixture, &mut client, 1);
+    fixture.start_session(OTHER_CLIENT);
+}
+
+#[test]
+fn close_silent_connections() {
+    let mut fixture = Fixture::new();
+    let (client, anonymous) = (fixture.start_session(CLIENT), fixture.open_connection());
+    fixture.advance_time(30_000);
+    fixture.expect_messages(&client, &["35=0|112="]);
+    assert!(!fixture.open_connections.contains(&anonymous));
+    fixture.advance_time(33_999);
+    fixture.expect_messages(&client, &["35=1", "35=0"]);
+    fixture.advance_time(1);
+    fixture.expect_messages(&client, &["35=5|58=heartbeat timeout"]);
+    assert!(!fixture.is_connected(&client));
+}
+
+#[test]
+fn reject_an_invalid_message_and_consume_its_number() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    for (fields, reply) in [
+        ("35=F|11=A2|41=A1".to_owned(), "35=j|372=F|379=A2|380=3"),
+        (BOND_ORDER.to_owned(), "35=3|371=11|373=1"),
+        (format!("{BOND_ORDER}|11="), "35=3|371=11|373=4"),
+        (format!("{BOND_ORDER}|11=A\n1"), "35=3|371=11|373=6"),
+        (format!("{BOND_ORDER}|11={}", "A".repeat(129)), "35=3|371=11|373=5"),
+        (format!("{BOND_ORDER}|11=A1|38=200"), "35=3|371=38|373=13"),
+        (format!("{BOND_ORDER}|11=A1|43=Y"), "35=3|371=122|373=1"),
+        (format!("{BOND_ORDER}|11=A1|453=2|448=dealer-0|452=35"), "35=3|371=453|373=16"),
+        (format!("{BOND_ORDER}|11=A1|448=dealer-0|452=35"), "35=3|371=453|373=16"),
+        (format!("{BOND_ORDER}|11=A1|453=1|452=35|448=dealer-0"), "35=3|371=448|373=15"),
+    ] {
+        fixture.send_message(&mut client, &fields);
+        fixture.expect_messages(&client, &[reply]);
+    }
+    assert!(fixture.gateway.orders.is_empty());
+}
+
+#[test]
+fn log_out_on_a_wrong_header_or_lost_framing() {
+    let (time, old_time) = (Fixture::new().time.utc, UtcTimestamp(1_000));
+    for (bytes, replies) in [
+        (create_frame(&format!("35=0|49=client-1|56=VIREO|34=2|52={time}")), &["35=3|373=9", "35=5"][..]),
+        (create_frame(&format!("35=0|49=client-0|56=VIREO|34=2|52={old_time}")), &["35=3|373=10", "35=5"]),
+        (create_frame(&format!("35=0|49=client-0|56=VIREO|52={time}")), &["35=5|58=tag 34 is required"]),
+        (b"8=FIX.4.2\x019=5\x01".to_vec(), &["35=5"]),
+        (b"8=FIX.4.4\x019=65537\x01".to_vec(), &["35=5|58=BodyLength (9) must be a number of at most 65536"]),
+    ] {
+        let mut fixture = Fixture::new();
+        let client = fixture.start_session(CLIENT);
+        fixture.deliver_input(Input::Received(client.connection, bytes));
+        fixture.expect_messages(&client, replies);
+        assert!(!fixture.is_connected(&client));
+    }
+}
+
+#[test]
+fn ignore_a_garbled_message_and_join_split_ones() {
+    let mut fixture = Fixture::new();
+    let client = fixture.start_session(CLIENT);
+    let frame = create_frame(&fixture.add_header(&client, 2, "35=1|112=ping"));
+    let mut garbled = frame.clone();
+    garbled[20] ^= 1;
+    for byte in [garbled, frame].concat() {
+        fixture.deliver_input(Input::Received(client.connection, vec![byte]));
+    }
+    fixture.expect_messages(&client, &["35=0|34=2|112=ping"]);
+}
+
+#[test]
+fn bound_the_reports_of_a_member_that_confirms_none() {
+    const MAX_UNCONFIRMED_REPORTS: u64 = 65_536;
+    let mut fixture = Fixture::with_generation_bytes(16 << 20);
+    let mut client = fixture.start_session(CLIENT);
+    for _ in 0..MAX_UNCONFIRMED_REPORTS {
+        fixture.send_message(&mut client, "35=F");
+    }
+    fixture.run_until_idle();
+    fixture.output.clear();
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    fixture.expect_messages(&client, &["35=j|379=A1|380=4"]);
+
+    fixture.is_writable = false;
+    fixture.send_message(&mut client, "35=2|7=1|16=0");
+    fixture.run_until_idle();
+    let byte_count = fixture.output[&client.connection].len();
+    assert!(byte_count < 2 << 20, "a resend queued {byte_count} bytes");
+    fixture.is_writable = true;
+    fixture.deliver_input(Input::Written(client.connection, byte_count));
+    fixture.run_until_idle();
+    let messages = fixture.take_messages(&client);
+    assert_eq!(
+        messages.iter().filter(|message| message.matches_pattern("35=j|43=Y")).count() as u64,
+        MAX_UNCONFIRMED_REPORTS
+    );
+
+    let test_request = messages.last().unwrap();
+    fixture.send_message(&mut client, &format!("35=0|112={}", test_request.get_value(112)));
+    fixture.submit_order(&mut client, "A1");
+}
