@@ -45,7 +45,7 @@ With real trades (the `small` profile, 300 orders a second for 40 s, load averag
 wiped and then 5 others were paused for 5 s. All 12,000 orders settled at the best quote. A wiped node applied 230
 blocks and voted 2.8 s after its start. The independent checker flagged 47 claims as settled early: a client saw one
 accepted only 4.64 s before its settlement, with a 5 s window. The window counts from the block's timestamp, so a delay
-between proposal and receipt shortens the window that a client observes. That is open.
+between proposal and receipt shortened the window that a client observed. `claim-windows.md` has the fix.
 
 ## Hold-back
 
@@ -65,6 +65,15 @@ so the evidence survives a restart of all 16.
 
 The residual risk: consensus has halted, *and* the disk has lost votes, *and* no reporting peer has recorded any of
 them. Such a node counts among the 5 faults.
+
+## Snapshot or replay
+
+A node with an empty disk can apply every certified block, or import a peer's checkpoint and verify it against a
+certified `state_root` and `set_digest`. Applying blocks costs about 50 µs a trade, so a day of 400,000 trades takes
+about 20 s of CPU and a year well over an hour. A snapshot's cost grows only with notes and nullifiers, but the node then
+never holds the earlier receipts, and five such nodes would weaken the promise that an acknowledged receipt survives five
+more crashes. Replay is therefore the default, and `start_from_snapshot` is the operator's choice for a new node.
+Backfilling old blocks behind a snapshot would give both, and is not built. The import was not timed.
 
 ## Wall time
 

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use tempfile::TempDir;
 use vireo_harness::network::{Endpoints, Network, NetworkSpec, Profile, create_network};
 use vireo_runtime::{Role, Status};
@@ -277,4 +277,43 @@ async fn refuse_to_overwrite_files_or_to_change_a_stored_network() {
 fn name_the_curve_backend_in_the_version() {
     let output = Command::new(EXECUTABLE).arg("--version").output().unwrap();
     assert!(String::from_utf8(output.stdout).unwrap().contains(vireo_crypto::get_backend_name()));
+}
+
+#[test]
+fn stop_a_node_whose_disk_is_full_and_resume_it_later() {
+    let directory = NetworkDirectory::new();
+    // With SIGXFSZ ignored, a write past the file size limit fails with an error, as on a full disk.
+    let script = r#"trap '' XFSZ; exec "$0" network up --directory "$1""#;
+    assert!(
+        Command::new("sh")
+            .args(["-c", script, EXECUTABLE])
+            .arg(directory.get_path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    let node_directory = directory.get_path().canonicalize().unwrap().join("nodes/settlement-3");
+    let config_path = node_directory.join("config.toml");
+    let find_node = |entry: fs::DirEntry| {
+        let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        let process_id = entry.file_name().to_str()?.parse().ok()?;
+        Pid::from_raw(process_id).filter(|_| command_line.contains(config_path.to_str().unwrap()))
+    };
+    let node = fs::read_dir("/proc").unwrap().flatten().find_map(find_node).unwrap();
+    // The limit leaves room for the error in node.log, and the ledger soon passes it.
+    let limit = Some(fs::metadata(node_directory.join("node.log")).unwrap().len() + 4096);
+    prlimit(Some(node), Resource::Fsize, Rlimit { current: limit, maximum: limit }).unwrap();
+
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while directory.count_processes() == 49 {
+        assert!(Instant::now() < deadline, "the node must stop");
+        sleep(Duration::from_millis(100));
+    }
+    let log = fs::read_to_string(node_directory.join("node.log")).unwrap();
+    assert!(log.contains("File too large") || log.contains("FileTooLarge"), "{log}");
+    assert_eq!(directory.count_processes(), 48);
+
+    directory.run_successfully("down");
+    directory.run_successfully("up");
+    directory.run_successfully("status");
 }

@@ -60,6 +60,11 @@ pub struct NodeConfig {
     pub consensus_listen_address: Option<SocketAddr>,
     /// For a settlement node: the disk space for its share of the certified submissions. The default is 512 MiB.
     pub archive_byte_budget: Option<u64>,
+    /// For a settlement node with an empty disk. It joins in a time that does not grow with the receipts, but never
+    /// holds those before the snapshot, so it is off by default. Turn it on for a new node on a long history, if
+    /// enough others hold that history. See `journal/consensus.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub start_from_snapshot: bool,
     /// The directory of members and instruments, which a settlement node must not have.
     pub market_file: Option<PathBuf>,
     /// For an instruction node.

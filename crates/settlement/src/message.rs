@@ -5,9 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, Signature};
 use vireo_protocol::{
-    EncodedSubmission,
+    CertifiedHeader, EncodedSubmission,
     wire::{Channel, Message},
 };
+use vireo_store::SnapshotChunk;
 
 use crate::Block;
 
@@ -27,6 +28,21 @@ pub enum PeerMessage {
         nonce: Digest,
         report: VoteReport,
     },
+    /// Index 0 opens a snapshot, and each further request continues it.
+    GetSnapshotPart {
+        index: u32,
+    },
+    SnapshotPart {
+        index: u32,
+        part: SnapshotPart,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SnapshotPart {
+    Certificate(CertifiedHeader),
+    Chunk(SnapshotChunk),
+    End,
 }
 
 impl Message for PeerMessage {

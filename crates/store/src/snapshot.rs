@@ -16,7 +16,7 @@ use vireo_protocol::{CertifiedHeader, Genesis, Nullifier, StateKey, StateValue, 
 use vireo_runtime::Log;
 
 use crate::{
-    StoreReader,
+    Store, StoreReader,
     checkpoint::{CheckpointSummary, SUMMARY_KEY},
     entry::{Entry, Format},
     error::{Result, StoreError, decode},
@@ -111,7 +111,7 @@ impl SnapshotImport {
     ) -> Result<Self> {
         let directory = directory.as_ref().to_owned();
         let directory_lock = lock_directory(&directory)?;
-        if [LOG_DIRECTORY, TABLES_DIRECTORY].iter().any(|name| directory.join(name).exists()) {
+        if Store::exists(&directory) {
             return Err(StoreError::AlreadyExists { path: directory });
         }
         let path = directory.join(IMPORT_DIRECTORY);

@@ -48,6 +48,11 @@ pub struct Store {
 }
 
 impl Store {
+    /// Returns whether `directory` holds a store, which may be empty.
+    pub fn exists(directory: &Path) -> bool {
+        [LOG_DIRECTORY, TABLES_DIRECTORY].iter().any(|name| directory.join(name).exists())
+    }
+
     /// Opens or creates the store in `directory`. Everything that it recovers is durable.
     pub fn open(directory: impl AsRef<Path>, genesis: Arc<Genesis>) -> Result<(Self, StoreReader)> {
         Self::open_with(directory, genesis, StoreOptions::default())

@@ -223,6 +223,7 @@ impl<'a> NetworkBuilder<'a> {
         let get_shared_path = |file_name| Path::new("../..").join(file_name);
         let config = NodeConfig {
             archive_byte_budget: None,
+            start_from_snapshot: false,
             name: name.clone(),
             role,
             key_file: KEY_FILE.into(),

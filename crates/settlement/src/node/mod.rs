@@ -9,6 +9,7 @@ mod driver;
 mod ingress;
 mod reads;
 mod router;
+mod snapshot_sync;
 mod startup;
 mod store_writer;
 mod submission_log;
@@ -38,6 +39,7 @@ use self::{
     ingress::Ingress,
     reads::ReadServices,
     router::Router,
+    snapshot_sync::{SnapshotServer, import_snapshot},
     submission_log::SubmissionLog,
     vote_registry::VoteRegistry,
 };
@@ -131,7 +133,11 @@ impl Node {
         let committee = Arc::new(Committee::new(&genesis, &signing_key)?);
 
         let directory = &config.data_directory;
-        let (store, store_reader) = Store::open(directory.join("ledger"), genesis.clone())?;
+        let (ledger_directory, addresses) = (directory.join("ledger"), config.load_addresses()?);
+        if config.start_from_snapshot && !Store::exists(&ledger_directory) {
+            import_snapshot(&ledger_directory, &genesis, &signing_key, addresses.rpc.clone())?;
+        }
+        let (store, store_reader) = Store::open(ledger_directory, genesis.clone())?;
         let (block_log, blocks, peer_votes) = BlockLog::open(&directory.join("blocks"))?;
         let recovered = RecoveredState {
             certified_header: store_reader.get_certificate().map(|certificate| certificate.header),
@@ -156,7 +162,7 @@ impl Node {
             signing_key,
             own_index,
             committee,
-            addresses: config.load_addresses()?,
+            addresses,
             listen_address: config.listen_address,
             consensus_listen_address: (config.consensus_listen_address)
                 .context("role settlement requires consensus_listen_address")?,
@@ -221,6 +227,7 @@ impl Node {
             known_keys,
             ingress: Ingress::start(&threads, shared.clone(), network_inputs.clone())?,
             reads,
+            snapshots: SnapshotServer::start(&threads, shared.clone())?,
             network_inputs,
             vote_reports,
         };

@@ -16,6 +16,7 @@ use super::{
     Shared,
     ingress::Ingress,
     reads::{Read, ReadServices},
+    snapshot_sync::SnapshotServer,
 };
 use crate::{Input, NodeIndex, PeerMessage, Source, VoteReport};
 
@@ -24,6 +25,7 @@ pub(super) struct Router {
     pub known_keys: HashSet<PublicKey>,
     pub ingress: Ingress,
     pub reads: ReadServices,
+    pub snapshots: SnapshotServer,
     pub network_inputs: mpsc::Sender<Input>,
     pub vote_reports: mpsc::Sender<(NodeIndex, Digest, VoteReport)>,
 }
@@ -67,6 +69,8 @@ impl Router {
             (Channel::SettlementPeer, Some(peer)) => match envelope.decode()? {
                 PeerMessage::Replica(message) => return Ok(Some(Input::Message { peer, message })),
                 PeerMessage::Submission(encoded) => self.ingress.submit(Source::Peer(envelope.peer), encoded),
+                PeerMessage::GetSnapshotPart { index } => self.snapshots.submit(envelope.peer, index),
+                PeerMessage::SnapshotPart { .. } => {}
                 PeerMessage::GetVoteReport { nonce } => {
                     let report = shared.vote_registry.create_report(
                         peer,

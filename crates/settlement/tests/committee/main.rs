@@ -164,3 +164,52 @@ fn keep_wall_time_with_five_skewed_clocks() {
         );
     }
 }
+
+#[test]
+fn start_a_new_node_from_a_snapshot() {
+    let mut network = Network::start();
+    network.submit_top_ups(10);
+    let height = network.check_convergence().len() as u64;
+    let blocks = network.read_blocks(1, height);
+    network.stop_nodes(0..2);
+    network.write_checkpoints(1, &blocks);
+    network.start_nodes(1..2);
+    network.wait_until_ready(1..2);
+    network.submit_top_ups(10);
+
+    network.wipe_disk(0);
+    network.enable_snapshot_start(0);
+    network.start_nodes(0..1);
+    network.wait_until_ready(0..1);
+    let first_blocks = network.read(0, 0, 0, &Query::Blocks { first_height: 1 });
+    assert_eq!(first_blocks, ReadResult::Unavailable, "node 0 must have started from the snapshot");
+
+    // Every quorum now includes the new node.
+    network.stop_nodes(11..16);
+    network.submit_top_ups(10);
+    network.retry_until(|network| network.read_balance(0).filter(|&balance| balance == 30));
+}
+
+#[test]
+fn heal_torn_writes_and_stop_at_a_corrupt_block() {
+    let mut network = Network::start();
+    for _ in 0..3 {
+        network.submit_top_ups(10);
+        network.check_convergence();
+    }
+    network.stop_nodes(0..3);
+    network.damage_log(0, "ledger/log", |bytes| bytes.truncate(bytes.len() - 7));
+    network.damage_log(1, "blocks", |bytes| bytes.truncate(bytes.len() - 7));
+    network.damage_log(2, "ledger/log", |bytes| {
+        let index = bytes.len() / 2;
+        bytes[index] ^= 1;
+    });
+    let error = network.start_failing_node(2);
+    assert!(error.contains("ledger/log"), "the error must name the damaged file: {error}");
+
+    network.wipe_disk(2);
+    network.start_nodes(0..3);
+    network.submit_top_ups(10);
+    network.wait_until_ready(0..3);
+    network.check_convergence();
+}

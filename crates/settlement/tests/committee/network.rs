@@ -32,6 +32,7 @@ use vireo_runtime::{
     write_key_file,
 };
 use vireo_settlement::run_settlement_node_until;
+use vireo_store::{Store, StoreOptions};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
 use crate::fixtures::{ACCOUNT_INDEX, create_genesis, create_node_key, create_node_secret, create_top_up};
@@ -188,6 +189,42 @@ impl Network {
         fs::rename(self.get_backup_directory(index), &self.nodes[index].config.data_directory).unwrap();
     }
 
+    /// Rebuilds the ledger of stopped node `index` from `blocks`, with a checkpoint after each.
+    pub fn write_checkpoints(&self, index: usize, blocks: &[CertifiedBlock]) {
+        let directory = self.nodes[index].config.data_directory.join("ledger");
+        fs::remove_dir_all(&directory).unwrap();
+        let options = StoreOptions { checkpoint_blocks: 1, ..StoreOptions::default() };
+        let (mut store, _) = Store::open_with(directory, self.genesis.clone(), options).unwrap();
+        for block in blocks {
+            store.apply_block(block).unwrap();
+            store.sync().unwrap();
+        }
+    }
+
+    pub fn enable_snapshot_start(&mut self, index: usize) {
+        self.nodes[index].config.start_from_snapshot = true;
+    }
+
+    /// Passes `damage` the content, without its zero padding, of the last file of a log of stopped node `index`.
+    pub fn damage_log(&self, index: usize, log_directory: &str, damage: impl FnOnce(&mut Vec<u8>)) {
+        let entries = fs::read_dir(self.nodes[index].config.data_directory.join(log_directory)).unwrap();
+        let path = entries.map(|entry| entry.unwrap().path()).max().unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).unwrap() + 1);
+        damage(&mut bytes);
+        fs::write(path, bytes).unwrap();
+    }
+
+    /// Starts node `index`, which must stop by itself, and returns its error.
+    pub fn start_failing_node(&mut self, index: usize) -> String {
+        let shutdown = async {
+            tokio::time::sleep(TEST_TIMEOUT).await;
+            Ok(())
+        };
+        let node = &self.nodes[index];
+        format!("{:#}", run_settlement_node_until(&node.config, node.clock.clone(), shutdown).unwrap_err())
+    }
+
     pub fn skew_clock(&self, index: usize, skew_ms: i64) {
         self.nodes[index].clock.0.store(skew_ms, Ordering::Relaxed);
     }
@@ -330,7 +367,7 @@ impl Network {
     }
 
     /// Returns the verified blocks of node `index` from height 1 to `last_height`.
-    fn read_blocks(&mut self, index: usize, last_height: u64) -> Vec<CertifiedBlock> {
+    pub fn read_blocks(&mut self, index: usize, last_height: u64) -> Vec<CertifiedBlock> {
         let mut blocks = Vec::new();
         self.retry_until(|network| {
             let query = Query::Blocks { first_height: blocks.len() as u64 + 1 };
