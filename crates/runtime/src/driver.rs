@@ -28,9 +28,6 @@ use crate::{
 /// A burst ends at this many inputs or after [`MAX_BURST_DURATION`], so that timers and sends are not starved.
 const MAX_BURST_INPUTS: usize = 1024;
 const MAX_BURST_DURATION: Duration = Duration::from_millis(5);
-/// A busy node looks for input at most this often, so that its wake-ups, writes and signature checks come in
-/// batches. A message to an idle node does not wait. `journal/system-cpu.md` has the measurements.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Keeps any deadline representable as an [`Instant`].
 const MAX_DEADLINE_MS: u64 = 1 << 40;
 
@@ -137,17 +134,11 @@ struct Driver<C: Core> {
 
 impl<C: Core> Driver<C> {
     async fn run(mut self) {
-        let mut polled_at = Instant::now();
         let mut timer = pin!(sleep_until(self.started_at));
         loop {
             self.core.advance(self.get_time_ms(Instant::now()), &mut self.effects);
             self.dispatch_effects();
             yield_to_ready_tasks().await;
-            if self.event_receiver.is_empty() && self.completion_receiver.is_empty() {
-                // Blocking the thread is the purpose: it is off the sockets, so no sender pays for waking it.
-                std::thread::sleep(MIN_POLL_INTERVAL.saturating_sub(polled_at.elapsed()));
-                polled_at = Instant::now();
-            }
 
             let deadline_ms = self.core.get_next_deadline_ms().unwrap_or(u64::MAX).min(MAX_DEADLINE_MS);
             let deadline = self.started_at + Duration::from_millis(deadline_ms);
