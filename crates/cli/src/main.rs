@@ -1,5 +1,6 @@
 //! The `vireo` executable.
 
+mod bench;
 mod check;
 mod connection;
 mod demo;
@@ -16,7 +17,7 @@ mod workload;
 use std::{process::ExitCode, sync::LazyLock};
 
 use clap::{Parser, Subcommand};
-use vireo_harness::replay::InvalidReplay;
+use vireo_harness::{bench::InvalidBench, replay::InvalidReplay};
 use vireo_workload::{GeneratorError, InputError};
 
 #[global_allocator]
@@ -50,6 +51,8 @@ enum Command {
     Check(check::CheckArguments),
     /// Run the whole system on virtual time, under seeded faults and lies, and check every promise
     Simulate(simulate::SimulateArguments),
+    /// Find the peak order rate of this machine, and write an HTML report
+    Bench(bench::BenchArguments),
     /// Create workload directories
     #[command(subcommand)]
     Workload(workload::WorkloadCommand),
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Command::Replay(arguments) => replay::run_replay(arguments).map(|()| ExitCode::SUCCESS),
         Command::Check(arguments) => Ok(check::run_check(&arguments)),
         Command::Simulate(arguments) => simulate::run_simulation(&arguments),
+        Command::Bench(arguments) => bench::run_bench(arguments),
         Command::Workload(command) => workload::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Order(command) => member::orders::run_command(command),
         Command::Trade(command) => member::trades::run_command(command).map(|()| ExitCode::SUCCESS),
@@ -102,6 +106,7 @@ fn main() -> ExitCode {
         eprintln!("error: {error:#}");
         let is_invalid_input = error.is::<InputError>()
             || error.is::<InvalidReplay>()
+            || error.is::<InvalidBench>()
             || error.is::<GeneratorError>()
             || error.is::<output::InvalidArgument>();
         if is_invalid_input { INVALID_INPUT_STATUS.into() } else { ExitCode::FAILURE }

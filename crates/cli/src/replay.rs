@@ -12,7 +12,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use vireo_crypto::ProofScheme;
 use vireo_harness::{
     network::Profile,
-    replay::{NetworkChoice, Progress, ReplayOptions, ReplayPlan},
+    replay::{NetworkChoice, OverloadPolicy, Progress, ReplayOptions, ReplayPlan},
 };
 use vireo_runtime::wait_for_termination;
 
@@ -38,14 +38,26 @@ pub struct ReplayArguments {
     /// Divide the workload's times by this factor, but no window, timeout or quote delay
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, allow_negative_numbers = true)]
     speed: f64,
+    /// What a client does with an order that its gateway refuses as overloaded
+    #[arg(long, value_name = "POLICY", value_enum, default_value_t)]
+    on_overload: OverloadPolicy,
+    /// Do not write history.jsonl, which `vireo check` needs
+    #[arg(long)]
+    no_history: bool,
 }
 
 // The replay itself runs on the main thread, and the workers carry its connections.
 #[tokio::main(worker_threads = 2)]
 pub async fn run_replay(arguments: ReplayArguments) -> Result<()> {
-    let ReplayArguments { workload_directory, output, profile, proof_scheme, network, speed } = arguments;
+    let ReplayArguments { workload_directory, output, profile, proof_scheme, network, speed, .. } = arguments;
     let network = network.map_or(NetworkChoice::New { profile, proof_scheme }, NetworkChoice::Running);
-    let options = ReplayOptions { output_directory: output.clone(), network, speed };
+    let options = ReplayOptions {
+        output_directory: output.clone(),
+        network,
+        speed,
+        overload_policy: arguments.on_overload,
+        has_history: !arguments.no_history,
+    };
     let plan = ReplayPlan::load(&workload_directory, options)?;
 
     tracing_subscriber::fmt().with_env_filter("error,vireo_harness=warn").with_writer(io::stderr).init();
@@ -61,18 +73,18 @@ pub async fn run_replay(arguments: ReplayArguments) -> Result<()> {
 }
 
 /// A progress bar on a terminal, and otherwise one line for each phase.
-struct ProgressDisplay {
+pub struct ProgressDisplay {
     bar: ProgressBar,
     phase: Cell<&'static str>,
 }
 
 impl ProgressDisplay {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let bar = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
         Self { bar, phase: Cell::new("") }
     }
 
-    fn show_progress(&self, progress: Progress) {
+    pub fn show_progress(&self, progress: Progress) {
         let (phase, counts) = match progress {
             Progress::StartingNetwork => ("Starting the network", None),
             Progress::Funding { deposited_count, note_count } => {

@@ -165,12 +165,18 @@ impl<'de, T: BorshDeserialize> Deserialize<'de> for Encoded<T> {
 /// Streams entries to a file. Concurrent tasks may share it.
 pub struct HistoryWriter {
     start_time: Instant,
-    file: Mutex<BackgroundFile>,
+    /// `None` if the writer serves only as a clock.
+    file: Option<Mutex<BackgroundFile>>,
 }
 
 impl HistoryWriter {
     pub fn create(path: &Path) -> io::Result<Self> {
-        Ok(Self { start_time: Instant::now(), file: Mutex::new(BackgroundFile::create(path)?) })
+        Ok(Self { start_time: Instant::now(), file: Some(Mutex::new(BackgroundFile::create(path)?)) })
+    }
+
+    /// Returns a writer that keeps the time and discards every record.
+    pub fn create_discarding() -> Self {
+        Self { start_time: Instant::now(), file: None }
     }
 
     pub fn get_time_us(&self) -> u64 {
@@ -184,7 +190,7 @@ impl HistoryWriter {
 
     /// Appends `record` with the current time, and returns that time.
     pub fn append_record(&self, record: HistoryRecord) -> io::Result<u64> {
-        let mut file = self.lock_file();
+        let Some(mut file) = self.lock_file() else { return Ok(self.get_time_us()) };
         let time_us = self.get_time_us();
         serde_json::to_writer(&mut *file, &HistoryEntry { time_us, record })?;
         file.write_all(b"\n")?;
@@ -194,11 +200,11 @@ impl HistoryWriter {
     /// Appends [`HistoryRecord::End`], and waits until everything is written.
     pub fn finish(&self) -> io::Result<()> {
         self.append_record(HistoryRecord::End)?;
-        self.lock_file().close()
+        self.lock_file().map_or(Ok(()), |mut file| file.close())
     }
 
-    fn lock_file(&self) -> MutexGuard<'_, BackgroundFile> {
-        self.file.lock().expect("no holder of the lock panics")
+    fn lock_file(&self) -> Option<MutexGuard<'_, BackgroundFile>> {
+        self.file.as_ref().map(|file| file.lock().expect("no holder of the lock panics"))
     }
 }
 

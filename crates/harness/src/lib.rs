@@ -1,6 +1,7 @@
 //! Local networks, replay, fault injection and history checking.
 
 mod background_file;
+pub mod bench;
 pub mod challenger;
 pub mod corrupt;
 pub mod demo;

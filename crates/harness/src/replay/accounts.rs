@@ -38,6 +38,7 @@ impl Session<'_> {
     /// Writes each member's totals at `min_height` or later, and returns the number of notes that they omit.
     pub(super) async fn write_balances(&self, min_height: u64) -> anyhow::Result<u64> {
         let all_balances = self.read_balances(min_height).await?;
+        self.observer.record_closing_balances(&all_balances);
         // An opening holding that was spent in full keeps its row.
         let mut totals: BTreeMap<_, _> = self
             .workload

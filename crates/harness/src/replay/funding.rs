@@ -35,10 +35,10 @@ impl Session<'_> {
         let mut deposits = stream::iter(deposits).buffer_unordered(MAX_CONCURRENT_DEPOSITS);
         let note_count = notes_by_member.values().map(Vec::len).sum();
         let (mut deposited_count, mut max_height) = (0, 0);
-        (self.report_progress)(Progress::Funding { deposited_count, note_count });
+        self.observer.report_progress(Progress::Funding { deposited_count, note_count });
         while let Some((count, height)) = deposits.try_next().await? {
             (deposited_count, max_height) = (deposited_count + count, max_height.max(height));
-            (self.report_progress)(Progress::Funding { deposited_count, note_count });
+            self.observer.report_progress(Progress::Funding { deposited_count, note_count });
         }
         Ok(max_height)
     }

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod funding;
+mod observer;
 mod outcome;
 mod plan;
 mod receipts;
@@ -17,16 +18,24 @@ mod trading;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use anyhow::Context;
-pub use plan::{InvalidReplay, NetworkChoice, ReplayOptions, ReplayPlan};
-pub(crate) use session::ReplayClock;
+pub(crate) use observer::Observer;
+pub(crate) use outcome::Outcome;
+pub use plan::{InvalidReplay, NetworkChoice, OverloadPolicy, ReplayOptions, ReplayPlan};
+pub(crate) use session::{ReplayClock, Session};
 pub use statistics::Percentiles;
+pub(crate) use statistics::{LATENCY_OBJECTIVE_MS, Score, compute_auction_ms, is_within_limit};
 pub use summary::Summary;
+pub(crate) use summary::{REPLAY_ROLE, format_share, round_to_digits};
 pub(crate) use trading::create_new_order;
 
-use self::{session::Session, summary::Usage, trading::Trader};
+use self::{
+    summary::{RunFigures, Usage},
+    trading::Trader,
+};
 use crate::{
     faults::FaultInjector,
     network::{Network, NetworkSpec, create_network},
@@ -54,6 +63,15 @@ impl ReplayPlan {
         executable: &Path,
         report_progress: &dyn Fn(Progress),
     ) -> anyhow::Result<Summary> {
+        self.run_observed(executable, &report_progress).await
+    }
+
+    pub(crate) async fn run_observed(
+        &self,
+        executable: &Path,
+        observer: &dyn Observer,
+    ) -> anyhow::Result<Summary> {
+        let start_time = Instant::now();
         let output_directory = &self.options.output_directory;
         std::fs::create_dir_all(output_directory)
             .with_context(|| format!("cannot create {}", output_directory.display()))?;
@@ -62,10 +80,10 @@ impl ReplayPlan {
             NetworkChoice::Running(ref directory) => {
                 let mut network = Network::attach(directory)?;
                 let injector = prepare_faults(&mut network)?;
-                self.run_on(&Arc::new(network), &injector, report_progress).await
+                self.run_on(&Arc::new(network), &injector, observer, start_time).await
             }
             NetworkChoice::New { profile, proof_scheme } => {
-                report_progress(Progress::StartingNetwork);
+                observer.report_progress(Progress::StartingNetwork);
                 let mut spec = NetworkSpec::from_workload(profile, &self.workload);
                 spec.parameters.proof_scheme = proof_scheme;
                 create_network(output_directory, &spec, executable).await?;
@@ -73,7 +91,7 @@ impl ReplayPlan {
                     Network::start_with(output_directory, executable, prepare_faults).await?;
                 let network = Arc::new(network);
                 let result = match (
-                    self.run_on(&network, &injector, report_progress).await,
+                    self.run_on(&network, &injector, observer, start_time).await,
                     network.check_processes(),
                 ) {
                     (Err(error), Err(exit)) => Err(error.context(exit)),
@@ -93,12 +111,15 @@ impl ReplayPlan {
         &self,
         network: &Arc<Network>,
         injector: &FaultInjector<'_>,
-        report_progress: &dyn Fn(Progress),
+        observer: &dyn Observer,
+        start_time: Instant,
     ) -> anyhow::Result<Summary> {
-        let (session, event_streams) = Session::connect(self, network, report_progress).await?;
+        let startup_duration = start_time.elapsed();
+        let (session, event_streams) = Session::connect(self, network, observer).await?;
         let funded_height = session.deposit_holdings().await?;
         // A gateway answers once it has every deposit, so this read also waits until the wallets can trade.
         session.read_balances(funded_height).await?;
+        let funding_duration = start_time.elapsed() - startup_duration;
         let bond_total_start = session.read_bond_total(funded_height).await?;
         injector.save_snapshots(network).await?;
         let start_usage = Usage::measure(network);
@@ -109,14 +130,20 @@ impl ReplayPlan {
             injector.run_with(network, &session.history, clock, trading).await?;
 
         let usage = Usage::measure(network).subtract_cpu_time(&start_usage);
-        report_progress(Progress::ReadingBalances);
+        observer.report_progress(Progress::ReadingBalances);
         let final_height = traded_height.max(funded_height);
         let unreadable_note_count = session.write_balances(final_height).await?;
         let bond_totals = (bond_total_start, session.read_bond_total(final_height).await?);
         session.history.finish().context("cannot write the history")?;
-        let process_count = network.get_endpoints().nodes.len();
-        let summary =
-            Summary::new(statistics, &usage, process_count, bond_totals, unreadable_note_count, injected);
+        observer.inspect_network(network).await;
+        let figures = RunFigures {
+            process_count: network.get_endpoints().nodes.len(),
+            startup_duration,
+            funding_duration,
+            bond_totals,
+            unreadable_note_count,
+        };
+        let summary = Summary::new(statistics, &usage, figures, injected);
         vireo_runtime::write_json(self.get_output_path(SUMMARY_FILE_NAME), &summary)?;
         Ok(summary)
     }

@@ -5,17 +5,33 @@ use vireo_protocol::Nullifier;
 
 /// When the client saw each stage of an order, in milliseconds from replay time zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) struct Timeline {
+pub(crate) struct Timeline {
     /// The order's `time_ms` divided by the speed.
     pub due_ms: f64,
     pub sent_ms: f64,
     /// The match that led to the trade. If its status was missed, this is `accepted_ms`.
     pub matched_ms: Option<f64>,
     pub accepted_ms: Option<f64>,
+    /// Of the claim's challenge, on ledger time.
+    pub response_deadline_ledger_ms: Option<u64>,
+    /// The ledger time of the first receipt that shows the challenge answered.
+    pub defended_ledger_ms: Option<u64>,
 }
 
 impl Timeline {
-    pub fn record_state(&mut self, state: &OrderState, now_ms: f64) {
+    /// `receipt_ledger_ms` is the ledger time of the receipt that came with `state`.
+    pub fn record_state(&mut self, state: &OrderState, receipt_ledger_ms: Option<u64>, now_ms: f64) {
+        if let OrderState::Traded(trade) = state {
+            match trade.stage {
+                TradeStage::Challenged { response_deadline_ledger_ms } => {
+                    self.response_deadline_ledger_ms = Some(response_deadline_ledger_ms);
+                }
+                TradeStage::Defended | TradeStage::Settled(_) if trade.was_challenged => {
+                    self.defended_ledger_ms = self.defended_ledger_ms.or(receipt_ledger_ms);
+                }
+                _ => {}
+            }
+        }
         if self.accepted_ms.is_some() {
             return;
         }
@@ -31,7 +47,7 @@ impl Timeline {
 }
 
 /// The final result of an order.
-pub(super) struct Outcome {
+pub(crate) struct Outcome {
     pub timeline: Timeline,
     /// When the client held the final status, with its receipt verified.
     pub final_ms: f64,

@@ -23,6 +23,20 @@ pub struct ReplayOptions {
     pub network: NetworkChoice,
     /// Divides the times of orders, faults and floods, but no window, timeout or quote delay.
     pub speed: f64,
+    pub overload_policy: OverloadPolicy,
+    /// Whether to write `history.jsonl`.
+    pub has_history: bool,
+}
+
+/// What a client does with an order that its gateway refuses with a retry hint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum OverloadPolicy {
+    /// Submit it again, with exponential backoff, until it is accepted
+    #[default]
+    Retry,
+    /// Give it the status `rejected`, which keeps the offered load constant under overload
+    Drop,
 }
 
 #[derive(Clone, Debug)]
@@ -63,9 +77,6 @@ pub struct ReplayPlan {
 impl ReplayPlan {
     /// Reads the workload in `workload_directory` and checks it against `options`. It starts and writes nothing.
     pub fn load(workload_directory: &Path, options: ReplayOptions) -> Result<Self, InvalidReplay> {
-        if !SPEED_RANGE.contains(&options.speed) {
-            return Err(InvalidReplay::Speed(options.speed));
-        }
         let (workload, profile) = match &options.network {
             NetworkChoice::New { profile, .. } => {
                 (Workload::load_for_venues(workload_directory, profile.get_venue_count())?, *profile)
@@ -83,6 +94,18 @@ impl ReplayPlan {
                 (workload, profile)
             }
         };
+        Self::new(workload, profile, options)
+    }
+
+    /// `workload` must name only venues of `profile`, which is the size of `options.network`.
+    pub(crate) fn new(
+        workload: Workload,
+        profile: Profile,
+        options: ReplayOptions,
+    ) -> Result<Self, InvalidReplay> {
+        if !SPEED_RANGE.contains(&options.speed) {
+            return Err(InvalidReplay::Speed(options.speed));
+        }
         check_gateway_indexes(&workload.scenario.faults, profile).map_err(InvalidReplay::Scenario)?;
         check_output_unused(&options)?;
         Ok(Self { workload, options })

@@ -9,7 +9,7 @@ use vireo_protocol::Genesis;
 use vireo_runtime::{SystemClock, WallClock};
 use vireo_workload::Workload;
 
-use super::{Progress, ReplayPlan};
+use super::{Observer, ReplayPlan};
 use crate::{
     history::{HISTORY_FILE_NAME, HISTORY_VERSION, HistoryRecord, HistoryWriter},
     network::Network,
@@ -19,14 +19,14 @@ use crate::{
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
 /// What every phase of a replay shares.
-pub(super) struct Session<'a> {
+pub(crate) struct Session<'a> {
     pub plan: &'a ReplayPlan,
     pub workload: &'a Workload,
-    pub network: &'a Network,
+    pub network: &'a Arc<Network>,
     pub genesis: Arc<Genesis>,
     pub market: Arc<Market>,
     pub history: HistoryWriter,
-    pub report_progress: &'a dyn Fn(Progress),
+    pub observer: &'a dyn Observer,
     /// The client of each member's gateway, by member index. Members of one gateway share a connection.
     pub gateways: Vec<GatewayClient>,
     pub member_indexes: HashMap<MemberId, u32>,
@@ -39,8 +39,8 @@ impl<'a> Session<'a> {
     /// Connects to each gateway that hosts a member of the workload, and starts the history.
     pub async fn connect(
         plan: &'a ReplayPlan,
-        network: &'a Network,
-        report_progress: &'a dyn Fn(Progress),
+        network: &'a Arc<Network>,
+        observer: &'a dyn Observer,
     ) -> anyhow::Result<(Self, Vec<NamedEventStream>)> {
         let (workload, genesis, market) = (&plan.workload, network.load_genesis()?, network.load_market()?);
         let listed_members = (workload.members.iter())
@@ -69,8 +69,12 @@ impl<'a> Session<'a> {
             .collect::<anyhow::Result<_>>()?;
 
         let history_path = plan.get_output_path(HISTORY_FILE_NAME);
-        let history = HistoryWriter::create(&history_path)
-            .with_context(|| format!("cannot create {}", history_path.display()))?;
+        let history = if plan.options.has_history {
+            HistoryWriter::create(&history_path)
+                .with_context(|| format!("cannot create {}", history_path.display()))?
+        } else {
+            HistoryWriter::create_discarding()
+        };
         history.append_record(HistoryRecord::Start {
             version: HISTORY_VERSION,
             unix_time_ms: SystemClock.get_unix_time_ms(),
@@ -81,17 +85,8 @@ impl<'a> Session<'a> {
                 .collect(),
         })?;
         let member_indexes = workload.members.iter().map(|member| member.id.clone()).zip(0..).collect();
-        let session = Self {
-            plan,
-            workload,
-            network,
-            genesis,
-            market,
-            history,
-            report_progress,
-            gateways,
-            member_indexes,
-        };
+        let session =
+            Self { plan, workload, network, genesis, market, history, observer, gateways, member_indexes };
         Ok((session, event_streams))
     }
 

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use vireo_gateway::api::{TradeStage, TradeStatus};
+use vireo_gateway::api::{Failure, TradeStage, TradeStatus};
 use vireo_protocol::{Mode, Side};
 use vireo_workload::{Order, OrderLine, Workload};
 
 use super::outcome::Outcome;
 
 /// A trade is on time if its receipt is verified this long after the auction's close and any challenge window.
-const LATENCY_OBJECTIVE_MS: f64 = 1000.0;
+pub(crate) const LATENCY_OBJECTIVE_MS: f64 = 1000.0;
 
 /// Nearest-rank percentiles of a duration, in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,26 @@ pub struct Percentiles {
     pub max: f32,
 }
 
+impl Percentiles {
+    /// Returns `None` if there is no sample.
+    pub(crate) fn compute(mut samples: Vec<f32>) -> Option<Self> {
+        samples.sort_unstable_by(f32::total_cmp);
+        let (count, max) = (samples.len(), *samples.last()?);
+        let [p50, p90, p99, p999] =
+            [500, 900, 990, 999].map(|per_mille| samples[(count * per_mille).div_ceil(1000) - 1]);
+        Some(Self { count, p50, p90, p99, p999, max })
+    }
+}
+
+/// How one order counts towards the peak rate.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Score {
+    /// Of a settled order: its latency net of the dealers' think time and of the window that it allowed.
+    pub overhead_ms: Option<f64>,
+    /// Whether the order was tradable, and did not settle at the best quote and on time.
+    pub is_miss: bool,
+}
+
 /// Samples of several durations, by name.
 #[derive(Default)]
 pub(super) struct Samples(BTreeMap<&'static str, Vec<f32>>);
@@ -33,14 +53,9 @@ impl Samples {
     }
 
     pub fn compute_percentiles(self) -> BTreeMap<String, Percentiles> {
-        let summarize_samples = |(name, mut samples): (&str, Vec<f32>)| {
-            samples.sort_unstable_by(f32::total_cmp);
-            let count = samples.len();
-            let [p50, p90, p99, p999, max] =
-                [500, 900, 990, 999, 1000].map(|per_mille| samples[(count * per_mille).div_ceil(1000) - 1]);
-            (name.to_owned(), Percentiles { count, p50, p90, p99, p999, max })
-        };
-        self.0.into_iter().map(summarize_samples).collect()
+        let summarize_samples =
+            |(name, samples): (&str, _)| Some((name.to_owned(), Percentiles::compute(samples)?));
+        self.0.into_iter().filter_map(summarize_samples).collect()
     }
 }
 
@@ -58,6 +73,10 @@ pub(super) struct Statistics {
     pub challenge_count: u64,
     pub forfeited_claim_count: u64,
     pub overloaded_reply_count: u64,
+    pub dropped_count: u64,
+    pub longest_receipt_gap_ms: f64,
+    /// The time of the latest receipt, unless that followed the last order.
+    pub gap_start_ms: Option<f64>,
     pub first_due_ms: Option<f64>,
     pub last_due_ms: f64,
     pub last_settled_ms: f64,
@@ -66,7 +85,14 @@ pub(super) struct Statistics {
 }
 
 impl Statistics {
-    pub fn add_outcome(&mut self, workload: &Workload, order: &Order, outcome: &Outcome) {
+    /// A gap counts only if it starts while orders are being sent, because claims are silent during their window.
+    pub fn add_receipt(&mut self, now_ms: f64, has_unsent_orders: bool) {
+        let gap_ms = self.gap_start_ms.map_or(0.0, |start_ms| now_ms - start_ms);
+        self.longest_receipt_gap_ms = self.longest_receipt_gap_ms.max(gap_ms);
+        self.gap_start_ms = has_unsent_orders.then_some(now_ms);
+    }
+
+    pub fn add_outcome(&mut self, workload: &Workload, order: &Order, outcome: &Outcome) -> Score {
         let due_ms = outcome.timeline.due_ms;
         self.order_count += 1;
         *self.status_counts.entry(outcome.get_status()).or_default() += 1;
@@ -76,13 +102,26 @@ impl Statistics {
             self.challenge_count += u64::from(trade.was_challenged);
             self.forfeited_claim_count += u64::from(matches!(trade.stage, TradeStage::Rejected(_)));
         }
+        let timeline = &outcome.timeline;
+        if let Some((deadline_ms, defended_ms)) =
+            timeline.response_deadline_ledger_ms.zip(timeline.defended_ledger_ms)
+        {
+            let challenged_ms = deadline_ms as f64 - workload.scenario.response_window_ms as f64;
+            self.stages.add_sample("challenged_to_defended", defended_ms as f64 - challenged_ms);
+        }
+        if outcome.nullifier.is_none() && matches!(outcome.result, Err(Failure::Refused)) {
+            self.stages.add_sample("sent_to_refused", outcome.final_ms - timeline.sent_ms);
+        }
         let best_rank = find_best_rank(workload, order);
         self.tradable_count += u64::from(best_rank.is_some());
-        let Some(trade) = outcome.get_settled_trade() else { return };
+        let Some(trade) = outcome.get_settled_trade() else {
+            return Score { overhead_ms: None, is_miss: best_rank.is_some() };
+        };
         self.settled_count += 1;
         self.mode_change_count += u64::from(trade.mode != order.mode);
         self.last_settled_ms = self.last_settled_ms.max(outcome.final_ms);
         let overhead_ms = self.add_latencies(workload, order, outcome, trade);
+        let mut is_miss = false;
         if let Some(best_rank) = best_rank {
             let rank = compute_rank(workload, order, trade.lines.iter().map(|line| line.price));
             let is_best = trade.lines.len() == order.lines.len() && rank <= best_rank;
@@ -90,7 +129,9 @@ impl Statistics {
             self.on_time_count += u64::from(is_on_time);
             self.best_quote_count += u64::from(is_best);
             self.on_time_best_quote_count += u64::from(is_on_time && is_best);
+            is_miss = !(is_on_time && is_best);
         }
+        Score { overhead_ms: Some(overhead_ms), is_miss }
     }
 
     /// Returns the order's latency net of the dealers' think time and of the window that the order allowed.
@@ -104,8 +145,7 @@ impl Statistics {
         let (scenario, timeline, settled_ms) = (&workload.scenario, &outcome.timeline, outcome.final_ms);
         let get_window_ms =
             |mode| if mode == Mode::Optimistic { scenario.challenge_window_ms as f64 } else { 0.0 };
-        let max_delay_ms = order.iter_quotes().map(|quote| quote.get_delay_ms()).max().unwrap_or(0);
-        let auction_ms = max_delay_ms.min(scenario.quote_timeout_ms) as f64;
+        let auction_ms = compute_auction_ms(workload, order);
         let latency_ms = settled_ms - timeline.due_ms;
         let overhead_ms = latency_ms - auction_ms - get_window_ms(order.mode);
         let (name, overhead_name) = match order.mode {
@@ -130,15 +170,24 @@ impl Statistics {
     }
 }
 
+/// Returns how long the order's auction lasts if only its dealers take time.
+pub(crate) fn compute_auction_ms(workload: &Workload, order: &Order) -> f64 {
+    let max_delay_ms = order.iter_quotes().map(|quote| quote.get_delay_ms()).max().unwrap_or(0);
+    max_delay_ms.min(workload.scenario.quote_timeout_ms) as f64
+}
+
+pub(crate) fn is_within_limit(line: &OrderLine, price: u64) -> bool {
+    line.limit_price.is_none_or(|limit| compute_cost(line.side, price) <= compute_cost(line.side, limit))
+}
+
 /// Returns the rank of the best quote that is within every limit and faster than the timeout.
 fn find_best_rank(workload: &Workload, order: &Order) -> Option<Vec<i128>> {
-    let is_within_limit = |(line, price): (&OrderLine, u64)| {
-        line.limit_price.is_none_or(|limit| compute_cost(line.side, price) <= compute_cost(line.side, limit))
-    };
     order
         .iter_quotes()
         .filter(|quote| quote.get_delay_ms() < workload.scenario.quote_timeout_ms)
-        .filter(|quote| order.lines.iter().zip(quote.iter_prices()).all(is_within_limit))
+        .filter(|quote| {
+            order.lines.iter().zip(quote.iter_prices()).all(|(line, price)| is_within_limit(line, price))
+        })
         .map(|quote| compute_rank(workload, order, quote.iter_prices()))
         .min()
 }
@@ -165,7 +214,7 @@ fn compute_cost(side: Side, value: u64) -> i128 {
 
 #[cfg(test)]
 mod tests {
-    use vireo_gateway::api::{Failure, LedgerPosition, TradeLine};
+    use vireo_gateway::api::{LedgerPosition, TradeLine};
     use vireo_protocol::{Nullifier, Party};
     use vireo_workload::{GeneratorOptions, generate_workload};
 

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The role under which the replay reports its own process.
-const REPLAY_ROLE: &str = "replay";
+pub(crate) const REPLAY_ROLE: &str = "replay";
 
 /// The figures of a complete replay. A package counts as one order and as one trade.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,12 +36,20 @@ pub struct Summary {
     pub mode_change_count: u64,
     /// The submissions that a gateway refused with a retry hint.
     pub overloaded_reply_count: u64,
+    /// The orders that were not submitted again after such a refusal. Their status is `rejected`.
+    pub dropped_count: u64,
+    /// The longest time in which no client obtained a receipt, of those that start before the last order.
+    pub longest_receipt_gap_ms: f64,
     /// From each order's time to its verified receipt, by the order's mode. An `_overhead` entry is net of the
     /// slowest dealer's think time and of the challenge window.
     pub latency_ms: BTreeMap<String, Percentiles>,
-    /// The time in each stage, also net of think time and window.
+    /// The time in each stage, also net of think time and window. `challenged_to_defended` is on ledger time.
     pub stage_ms: BTreeMap<String, Percentiles>,
     pub process_count: usize,
+    /// To create the keys and start the processes, until every node is ready.
+    pub startup_seconds: f64,
+    /// From then until every gateway has all of its members' opening holdings.
+    pub funding_seconds: f64,
     /// From replay time zero until the last order is final, by role, for the processes on this machine.
     pub cpu_ms_per_trade: BTreeMap<String, f64>,
     /// The largest peak resident size of one process, by role.
@@ -55,6 +63,16 @@ pub struct Summary {
     pub unreadable_note_count: u64,
     #[serde(flatten)]
     pub injected: FaultReport,
+}
+
+/// What a replay measures before and after its orders.
+pub(super) struct RunFigures {
+    pub process_count: usize,
+    pub startup_duration: Duration,
+    pub funding_duration: Duration,
+    /// At the start and at the end.
+    pub bond_totals: (u64, u64),
+    pub unreadable_note_count: u64,
 }
 
 /// The CPU time and peak memory of the network's processes and of the replay itself.
@@ -99,11 +117,15 @@ impl Summary {
     pub(super) fn new(
         statistics: Statistics,
         usage: &Usage,
-        process_count: usize,
-        (bond_total_start, bond_total_end): (u64, u64),
-        unreadable_note_count: u64,
+        figures: RunFigures,
         injected: FaultReport,
     ) -> Self {
+        let RunFigures {
+            process_count,
+            bond_totals: (bond_total_start, bond_total_end),
+            unreadable_note_count,
+            ..
+        } = figures;
         let Statistics { order_count, settled_count, tradable_count, .. } = statistics;
         let first_due_ms = statistics.first_due_ms.unwrap_or(0.0);
         let compute_rate = |count: u64, end_ms: f64| {
@@ -131,9 +153,13 @@ impl Summary {
             on_time_best_quote_share: compute_share(statistics.on_time_best_quote_count),
             mode_change_count: statistics.mode_change_count,
             overloaded_reply_count: statistics.overloaded_reply_count,
+            dropped_count: statistics.dropped_count,
+            longest_receipt_gap_ms: round_to_digits(statistics.longest_receipt_gap_ms, 1),
             latency_ms: statistics.latencies.compute_percentiles(),
             stage_ms: statistics.stages.compute_percentiles(),
             process_count,
+            startup_seconds: round_to_digits(figures.startup_duration.as_secs_f64(), 1),
+            funding_seconds: round_to_digits(figures.funding_duration.as_secs_f64(), 1),
             cpu_ms_per_trade,
             peak_memory_bytes: usage.peak_memory_bytes.clone(),
             bond_total_start,
@@ -146,18 +172,19 @@ impl Summary {
     }
 }
 
-fn round_to_digits(value: f64, digit_count: i32) -> f64 {
+pub(crate) fn round_to_digits(value: f64, digit_count: i32) -> f64 {
     (value * 10f64.powi(digit_count)).round() / 10f64.powi(digit_count)
+}
+
+/// Rounds down, so that a share that misses a threshold does not appear to meet it.
+pub(crate) fn format_share(share: Option<f64>) -> String {
+    share.map_or("n/a".to_owned(), |share| format!("{:.2}%", (share * 10_000.0).floor() / 100.0))
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let statuses: Vec<_> =
             self.status_counts.iter().map(|(status, count)| format!("{count} {status}")).collect();
-        // Rounding down keeps a share that misses a threshold from appearing to meet it.
-        let format_share = |share: Option<f64>| {
-            share.map_or("n/a".to_owned(), |share| format!("{:.2}%", (share * 10_000.0).floor() / 100.0))
-        };
         let (on_time, best_quote) = (format_share(self.on_time_share), format_share(self.best_quote_share));
         let rows = [
             ("Orders", format!("{} ({})", self.order_count, statuses.join(", "))),
@@ -168,14 +195,24 @@ impl fmt::Display for Summary {
             ),
             (
                 "Throttled",
-                format!("{} proven instead, {} retries", self.mode_change_count, self.overloaded_reply_count),
+                format!(
+                    "{} proven instead, {} overloaded replies, {} dropped",
+                    self.mode_change_count, self.overloaded_reply_count, self.dropped_count
+                ),
             ),
             (
                 "Disputes",
                 format!("{} challenged, {} forfeited", self.challenge_count, self.forfeited_claim_count),
             ),
             ("Bonds", format!("{} at the start, {} at the end", self.bond_total_start, self.bond_total_end)),
-            ("Processes", self.process_count.to_string()),
+            ("Receipts", format!("longest gap {} ms", self.longest_receipt_gap_ms)),
+            (
+                "Processes",
+                format!(
+                    "{}, started in {} s and funded in {} s",
+                    self.process_count, self.startup_seconds, self.funding_seconds
+                ),
+            ),
         ];
         rows.iter().try_for_each(|(label, text)| writeln!(formatter, "{label:<11}{text}"))?;
         write!(formatter, "{}", self.injected)?;

@@ -20,7 +20,7 @@ use vireo_protocol::Nullifier;
 use vireo_workload::{Order, Workload};
 
 use super::{
-    Progress, TRADES_FILE_NAME,
+    OverloadPolicy, Progress, TRADES_FILE_NAME,
     outcome::{Outcome, Timeline},
     receipts::{ReceiptVerifier, check_final_receipt},
     session::{NamedEventStream, ReplayClock, Session, compute_retry_delay, retry_call},
@@ -85,7 +85,11 @@ impl<'a> Trader<'a> {
 
     /// Trades until every order is final, and returns the statistics and the height of the latest receipt.
     pub async fn run(mut self, event_streams: Vec<NamedEventStream>) -> anyhow::Result<(Statistics, u64)> {
-        let result = self.follow_orders(event_streams).await;
+        let (session, clock) = (self.session, self.clock);
+        let result = tokio::select! {
+            result = self.follow_orders(event_streams) => result,
+            error = session.observer.watch_trading(session, clock) => Err(error),
+        };
         result.and(self.trades_file.finish().with_context(|| format!("cannot write {TRADES_FILE_NAME}")))?;
         Ok((self.statistics, self.verifier.get_max_height()))
     }
@@ -123,7 +127,7 @@ impl<'a> Trader<'a> {
     fn check_progress(&self) -> anyhow::Result<()> {
         let (sent_count, open_count) = (self.sent_count, self.open_orders.len());
         let (final_count, order_count) = (sent_count - open_count, self.workload.orders.len());
-        (self.session.report_progress)(Progress::Trading { sent_count, final_count, order_count });
+        self.session.observer.report_progress(Progress::Trading { sent_count, final_count, order_count });
         let scenario = &self.workload.scenario;
         let fault_duration_ms = scenario.faults.iter().map(|fault| fault.duration_ms).sum();
         let timeout_ms = self.clock.scale_duration_ms(fault_duration_ms)
@@ -203,6 +207,10 @@ impl<'a> Trader<'a> {
         })?;
         if let Some(delay) = compute_retry_delay(&error, retry_count) {
             self.statistics.overloaded_reply_count += 1;
+            if self.session.plan.options.overload_policy == OverloadPolicy::Drop {
+                self.statistics.dropped_count += 1;
+                return self.finish_order(&order.id, None, Err(Failure::Refused));
+            }
             let completion = Completion::RetryDue { order_index, retry_count: retry_count + 1 };
             self.calls.push(tokio::time::sleep(delay).map(|()| completion).boxed_local());
             return Ok(());
@@ -293,7 +301,16 @@ impl<'a> Trader<'a> {
         }
         let now_ms = self.clock.compute_replay_ms(now_us);
         let Some(open_order) = self.find_open_order(&member, &status.order_id) else { return Ok(()) };
-        open_order.timeline.record_state(&status.state, now_ms);
+        let was_accepted = open_order.timeline.accepted_ms.is_some();
+        let receipt_ledger_ms = receipt.map(|receipt| receipt.get_header().ledger_time_ms);
+        open_order.timeline.record_state(&status.state, receipt_ledger_ms, now_ms);
+        let order_index = open_order.order_index;
+        if !was_accepted && let OrderState::Traded(trade) = &status.state {
+            self.session.observer.record_acceptance(order_index, trade, now_ms);
+        }
+        if receipt.is_some() {
+            self.statistics.add_receipt(now_ms, self.sent_count < self.workload.orders.len());
+        }
         self.last_activity_us = now_us;
         let result = match status.state {
             OrderState::Failed { failure, is_final: true } => Err(failure),
@@ -319,7 +336,8 @@ impl<'a> Trader<'a> {
         };
         let final_ms = self.clock.compute_replay_ms(self.session.history.get_time_us());
         let outcome = Outcome { timeline, final_ms, nullifier, result };
-        self.statistics.add_outcome(self.workload, &self.workload.orders[order_index], &outcome);
+        let score = self.statistics.add_outcome(self.workload, &self.workload.orders[order_index], &outcome);
+        self.session.observer.record_outcome(order_index, &outcome, score);
         self.trades_file
             .add_outcome(order_index, outcome)
             .with_context(|| format!("cannot write {TRADES_FILE_NAME}"))

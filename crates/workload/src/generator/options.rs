@@ -8,7 +8,7 @@ use crate::limits::{
 };
 
 /// The parameters of a generated workload.
-#[derive(Clone, Debug, PartialEq, clap::Args)]
+#[derive(Clone, Debug, PartialEq, clap::Args, serde::Serialize)]
 pub struct GeneratorOptions {
     /// Orders per second
     #[arg(long, default_value_t = Self::DEFAULT.rate)]
@@ -90,7 +90,8 @@ impl GeneratorOptions {
         min_holdings: 0,
     };
 
-    pub(super) fn validate(&self) -> Result<(), GeneratorError> {
+    /// Checks the range of each option.
+    pub fn validate(&self) -> Result<(), GeneratorError> {
         check_range("seconds", self.seconds, 1..=MAX_TIME_MS / 1000)?;
         check_range("rate", self.rate, 1..=MAX_ORDERS as u64 / self.seconds)?;
         check_range("dealers", self.dealers, 1..=MAX_MEMBERS as u32 - 1)?;

@@ -1,0 +1,77 @@
+//! `vireo bench`, run as a user runs it.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Output},
+};
+
+use serde_json::Value;
+
+/// Every claim is challenged, and one settlement node is paused.
+const SCENARIO: &str = "settlement_date = 2027-01-29\nchallenge_window_ms = 5000\nresponse_window_ms = 60000\n\
+                        quote_timeout_ms = 10000\n\
+                        [[challenge_floods]]\nat_ms = 0\nduration_ms = 60000\nfraction = 1.0\n\
+                        [[faults]]\nat_ms = 1000\nduration_ms = 1000\naction = \"pause\"\n\
+                        committee = \"settlement\"\nnodes = [3]\n";
+
+fn run_bench(directory: &Path, arguments: &str) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_vireo"));
+    command.current_dir(directory).args(["bench", "--output", "output"]).args(arguments.split(' '));
+    command.output().unwrap()
+}
+
+#[test]
+fn measure_one_rate_and_keep_only_the_report() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
+    let arguments = "--rate 5 --seconds 4 --dealers 3 --clients 5 --instruments 6 --scenario scenario.toml";
+    let output = run_bench(directory.path(), arguments);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let summary = String::from_utf8(output.stdout).unwrap();
+    assert!(summary.starts_with("Profile small. 5/s for 4 s") && summary.lines().count() == 1, "{summary}");
+
+    let output_directory = directory.path().join("output");
+    assert_eq!(fs::read_dir(&output_directory).unwrap().count(), 2);
+    let result: Value =
+        serde_json::from_slice(&fs::read(output_directory.join("bench.json")).unwrap()).unwrap();
+    let run = &result["runs"][0];
+    let checks = run["checks"].as_object().unwrap();
+    assert!(checks.len() == 7 && checks.values().all(|check| check["violation_count"] == 0), "{checks:?}");
+    assert_eq!(checks["winner"]["checked_count"], 20);
+    let samples = run["series"]["orders"].as_array().unwrap();
+    for field in ["offered_count", "accepted_count", "settled_count"] {
+        assert_eq!(samples.iter().map(|sample| sample[field].as_u64().unwrap()).sum::<u64>(), 20, "{field}");
+    }
+    assert_eq!(samples.last().unwrap()["pending_claim_count"], 0);
+    assert!(run["measurement"]["slowest_defence_ms"].is_number());
+
+    let report = fs::read_to_string(output_directory.join("report.html")).unwrap();
+    assert!(report.contains("Pause of settlement-3") && report.contains("100% of claims challenged"));
+    assert!(["<script", "src=", "href=", "url("].iter().all(|reference| !report.contains(reference)));
+
+    let repeated = run_bench(directory.path(), arguments);
+    assert_eq!(repeated.status.code(), Some(2));
+    assert_eq!(fs::read_to_string(output_directory.join("report.html")).unwrap(), report);
+}
+
+#[test]
+fn refuse_invalid_options_before_writing_anything() {
+    let directory = tempfile::tempdir().unwrap();
+    for (arguments, expected_message) in [
+        ("--rate 0", "rate must be from 1"),
+        ("--seconds 0", "seconds must be from 1"),
+        ("--rate 10 --start-rate 20", "cannot be used with"),
+        ("--min-rate 30 --max-rate 20", "min_rate must be from 1 to max_rate 20, got 30"),
+        ("--precision NaN", "precision must be from"),
+        ("--scenario absent.toml", "absent.toml"),
+    ] {
+        let output = run_bench(directory.path(), arguments);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.code() == Some(2) && message.contains(expected_message),
+            "{arguments}: {message}"
+        );
+    }
+    assert!(!directory.path().join("output").exists());
+}
