@@ -171,8 +171,7 @@ async fn reconcile_supply(SupplyArguments { custody, network, format }: SupplyAr
     let create_row = |(asset, supply): (&Asset, &Supply)| {
         let asset_format = AssetFormat::from_asset(&market, asset);
         let format_difference = |minuend: u128, subtrahend: u128| {
-            let sign = if minuend < subtrahend { "-" } else { "" };
-            format!("{sign}{}", asset_format.format_amount(minuend.abs_diff(subtrahend)))
+            asset_format.format_signed_amount(minuend as i128 - subtrahend as i128)
         };
         let held = custody.as_ref().map(|totals| totals.get(asset).copied().unwrap_or(0));
         difference_count += usize::from(held.is_some_and(|held| held + supply.withdrawn != supply.deposited));

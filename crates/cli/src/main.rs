@@ -1,5 +1,6 @@
 //! The `vireo` executable.
 
+mod audit;
 mod bench;
 mod check;
 mod connection;
@@ -59,7 +60,7 @@ enum Command {
     /// Submit and follow a member's orders
     #[command(subcommand)]
     Order(member::orders::OrderCommand),
-    /// List or challenge trades
+    /// List, challenge or disclose trades, or verify a disclosure
     #[command(subcommand)]
     Trade(member::trades::TradeCommand),
     /// Show balances, pay, export keys, or restore a wallet from its seed
@@ -70,6 +71,14 @@ enum Command {
     /// Deposit assets, top up bonds, or reconcile the supply
     #[command(subcommand)]
     Issuer(issuer::IssuerCommand),
+    /// Export a receipt, or verify one offline
+    #[command(subcommand)]
+    Receipt(audit::receipt::ReceiptCommand),
+    /// Export the ledger's history for an auditor
+    #[command(subcommand)]
+    History(audit::history::HistoryCommand),
+    /// Re-verify an exported history offline. The exit status is 1 if a check fails, and 3 if proofs are missing
+    Audit(audit::history::AuditArguments),
     /// Run one node until SIGTERM
     Node(node::NodeArguments),
     /// Run one node with injected faults until SIGTERM
@@ -96,6 +105,9 @@ fn main() -> ExitCode {
             member::statement::write_statement(arguments).map(|()| ExitCode::SUCCESS)
         }
         Command::Issuer(command) => issuer::run_command(command),
+        Command::Receipt(command) => audit::receipt::run_command(command).map(|()| ExitCode::SUCCESS),
+        Command::History(command) => audit::history::run_command(command).map(|()| ExitCode::SUCCESS),
+        Command::Audit(arguments) => audit::history::run_audit(arguments),
         Command::Node(arguments) => node::run_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::FaultyNode(arguments) => node::run_faulty_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::GenerateKeyShare(arguments) => {

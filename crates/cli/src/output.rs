@@ -1,6 +1,9 @@
 //! Results go to standard output, as a table or as JSON. Progress and warnings go to standard error.
 
-use std::io::{self, BufWriter, Write};
+use std::{
+    io::{self, BufWriter, Write},
+    path::Path,
+};
 
 use anyhow::Result;
 use serde::Serialize;
@@ -38,6 +41,14 @@ impl OutputFormat {
 
     pub fn print_result(self, json: &impl Serialize, text: &str) -> Result<()> {
         if self.json { print_json(json) } else { print_text(text) }
+    }
+}
+
+/// Refuses an `--output` that would replace a file, which may be the only copy of a key.
+pub fn check_absent(output_file: &Path) -> Result<(), InvalidArgument> {
+    match output_file.symlink_metadata() {
+        Ok(_) => Err(InvalidArgument::new("--output", format!("{} already exists", output_file.display()))),
+        Err(_) => Ok(()),
     }
 }
 

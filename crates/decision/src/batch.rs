@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{Commitment, Digest, MerkleTree, Opening, OpeningBatch, PublicKey};
 use vireo_market::{
-    Auction, Match, Quote, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
+    Auction, Match, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
 };
 use vireo_protocol::Decision;
 use vireo_prover::{RankingWitness, derive_matched_trade};
@@ -243,16 +243,7 @@ fn derive_record(
     let auction = &entry.auction;
     let derived = derive_matched_trade(&auction.order, matched, cash)?;
     let (order, winner) = (auction.order.get_authorization(), matched.winner.quote);
-    let mut losers: Vec<&Quote> = matched.rivals.iter().map(|rival| rival.quote).collect();
-    for quote in auction.responses.iter().filter_map(Response::as_quote) {
-        if !std::ptr::eq(quote, winner) && !losers.iter().any(|loser| std::ptr::eq(quote, *loser)) {
-            losers.push(quote);
-        }
-    }
-    let to_prices = |quote: &Quote| QuotedPrices {
-        dealer: quote.authorization.body.dealer,
-        prices: quote.terms.prices.clone(),
-    };
+    let mut quotes = matched.list_quoted_prices(auction);
     Ok(TradeRecord {
         order_digest: entry.order_digest,
         client: order.client,
@@ -260,7 +251,7 @@ fn derive_record(
         decision: derived.decision,
         cash: derived.trade.cash,
         witness: order.is_claim_allowed.then_some(derived.witness),
-        winner: to_prices(winner),
-        losers: losers.into_iter().map(to_prices).collect(),
+        winner: quotes.remove(0),
+        losers: quotes,
     })
 }

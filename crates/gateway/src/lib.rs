@@ -5,6 +5,7 @@
 
 mod accounts;
 pub mod api;
+mod auctions;
 mod context;
 mod dealers;
 mod event_buffer;
@@ -21,6 +22,7 @@ mod trades;
 mod venues;
 mod watcher;
 
+pub use auctions::find_match_notices;
 pub use context::Completion;
 pub use gateway::GatewayCore;
 pub use node::run_gateway_node;

@@ -54,7 +54,8 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         }
         Ok(())
     };
-    let create_core = |node| GatewayCore::new(node, market.clone(), members);
+    let create_core =
+        |node| GatewayCore::new(node, market.clone(), members)?.with_auction_archive(&config.data_directory);
     run_node_with_services(config, api_keys, create_core, run_services)
 }
 

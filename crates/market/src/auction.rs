@@ -6,7 +6,7 @@ use vireo_protocol::{
     AssetId, LineValues, Party, Side, compute_change, compute_margin, compute_score, list_input_assets,
 };
 
-use crate::{MAX_AMOUNT, Order, Quote, Request, Response, compute_principal};
+use crate::{MAX_AMOUNT, Order, Quote, Request, Response, compute_principal, messages::QuotedPrices};
 
 /// A closed auction: the input of the rule, and the witness behind its decision.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +39,24 @@ pub struct Match<'a> {
     pub winner: Candidate<'a>,
     /// The other quotes that the evidence compares with the winner.
     pub rivals: Vec<Candidate<'a>>,
+}
+
+impl Match<'_> {
+    /// Returns the winning quote, then its rivals best first, then the quotes of `auction` that are not ranked.
+    pub fn list_quoted_prices(&self, auction: &Auction) -> Vec<QuotedPrices> {
+        let ranked: Vec<_> = [&self.winner].into_iter().chain(&self.rivals).collect();
+        let is_ranked = |quote: &Quote| ranked.iter().any(|candidate| std::ptr::eq(candidate.quote, quote));
+        let unranked =
+            auction.responses.iter().filter_map(Response::as_quote).filter(|quote| !is_ranked(quote));
+        (ranked.iter().map(|candidate| (candidate.quote, Some(compute_score(&candidate.lines).1.blinding))))
+            .chain(unranked.map(|quote| (quote, None)))
+            .map(|(quote, score_blinding)| QuotedPrices {
+                dealer: quote.authorization.body.dealer,
+                prices: quote.terms.prices.clone(),
+                score_blinding,
+            })
+            .collect()
+    }
 }
 
 pub fn derive_cash_opening(trade_secret: &Secret, line_index: usize, cash: u64) -> Opening {

@@ -4,7 +4,7 @@
 //! only the ledger makes an outcome final.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Commitment, Digest, PublicKey, impl_redacted_debug};
+use vireo_crypto::{Blinding, Commitment, Digest, PublicKey, impl_redacted_debug};
 use vireo_protocol::{
     Decision, DecisionCertificate, Nullifier, ProvedDecision, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
@@ -58,6 +58,9 @@ impl Message for ToVenue {
 pub struct QuotedPrices {
     pub dealer: PublicKey,
     pub prices: Vec<u64>,
+    /// Opens the quote's score in the decision, so that the client can show the auction to a third party. `None`
+    /// for a quote that the decision does not rank.
+    pub score_blinding: Option<Blinding>,
 }
 
 impl_redacted_debug!(QuotedPrices);

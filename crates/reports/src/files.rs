@@ -42,7 +42,7 @@ pub fn write_statement_files(
         (
             "blotter.csv".into(),
             Box::new(|file| {
-                create_blotter_table(statement, market, order_ids)
+                create_blotter_table(&statement.account, &statement.trades, market, order_ids)
                     .remove_columns(&["price_32nds"])
                     .write_csv(file)
             }),

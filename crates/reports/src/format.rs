@@ -30,6 +30,10 @@ impl AssetFormat {
         let (unit, width) = (10u128.pow(self.minor_digits), self.minor_digits as usize);
         if width == 0 { amount.to_string() } else { format!("{}.{:0width$}", amount / unit, amount % unit) }
     }
+
+    pub fn format_signed_amount(&self, amount: i128) -> String {
+        format!("{}{}", if amount < 0 { "-" } else { "" }, self.format_amount(amount.unsigned_abs()))
+    }
 }
 
 /// Returns a bond's price as `99-16`, `99-16+` or `99-162`, or `None` if it is not a multiple of 1/256.

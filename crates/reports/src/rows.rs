@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use vireo_crypto::PublicKey;
 use vireo_market::Market;
 use vireo_protocol::Nullifier;
 use vireo_workload::table::Keyword;
@@ -23,9 +24,10 @@ fn format_optional(value: Option<impl ToString>) -> String {
     value.map(|value| value.to_string()).unwrap_or_default()
 }
 
-/// Returns a row for each line of each trade. A trade whose lines are unknown has one row without amounts.
+/// Returns a row for each line of each trade of `account`. A trade whose lines are unknown has one row without amounts.
 pub fn create_blotter_table<'a>(
-    statement: &'a Statement,
+    account: &'a PublicKey,
+    trades: &'a [Trade],
     market: &'a Market,
     order_ids: &'a OrderIds,
 ) -> Table<'a> {
@@ -68,7 +70,7 @@ pub fn create_blotter_table<'a>(
             format_reference(&trade.nullifier, line_number),
             format_time(trade.accepted.wall_time_ms),
             format_optional(priced.map(|_| market.settlement_date)),
-            get_account_name(market, &statement.account),
+            get_account_name(market, account),
             get_account_name(market, &trade.counterparty),
             format_optional(
                 instrument
@@ -92,7 +94,7 @@ pub fn create_blotter_table<'a>(
             hex::encode(trade.nullifier.0),
         ]
     };
-    let rows = statement.trades.iter().flat_map(move |trade| {
+    let rows = trades.iter().flat_map(move |trade| {
         let lines = trade.lines.iter().zip(1..).map(Some).chain(trade.lines.is_empty().then_some(None));
         lines.map(move |line| create_row(trade, line))
     });

@@ -24,7 +24,7 @@ pub use admission::{LedgerHints, parse_submission};
 pub use block::{Block, MAX_SUBMISSIONS_PER_BLOCK, compute_genesis_digest};
 pub use mempool::{Candidate, Lane, Round, RoundItem, Source, SubmissionRecord};
 pub use message::{PeerMessage, ReplicaMessage, SnapshotPart, VoteReport};
-pub use node::{SubmissionLogEntry, run_settlement_node, run_settlement_node_until};
+pub use node::{ARCHIVE_DIRECTORY, SubmissionLogEntry, run_settlement_node, run_settlement_node_until};
 pub use node_set::NodeIndex;
 pub use replica::{
     BLOCK_INTERVAL_MS, BlockLogCommand, Command, Effects, IDLE_BLOCK_INTERVAL_MS, Input, Job,

@@ -1,4 +1,4 @@
-//! `vireo trade`: lists and challenges trades.
+//! `vireo trade`: lists, challenges and discloses trades.
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -10,6 +10,7 @@ use super::{
     statement::{OrderFiles, Period, read_statement},
 };
 use crate::{
+    audit::disclosure,
     connection::{MemberArguments, ViewerArguments},
     output::OutputFormat,
 };
@@ -24,6 +25,10 @@ pub enum TradeCommand {
     List(ListArguments),
     /// Challenge pending claims. Each locks a challenge bond of the member's gateway, which is lost if the venue answers
     Challenge(ChallengeArguments),
+    /// Write a file that opens one trade and its losing quotes, and nothing else, to a third party
+    Disclose(disclosure::DiscloseArguments),
+    /// Verify a disclosed trade offline, and show it
+    Verify(disclosure::VerifyArguments),
 }
 
 #[derive(clap::Args)]
@@ -54,6 +59,8 @@ pub async fn run_command(command: TradeCommand) -> Result<()> {
     match command {
         TradeCommand::List(arguments) => list_trades(arguments).await,
         TradeCommand::Challenge(arguments) => challenge_claims(arguments).await,
+        TradeCommand::Disclose(arguments) => disclosure::disclose_trade(arguments).await,
+        TradeCommand::Verify(arguments) => disclosure::verify_disclosure(arguments),
     }
 }
 
@@ -62,7 +69,10 @@ async fn list_trades(ListArguments { period, order_files, account, format }: Lis
     let (market, viewer) = (network.load_market()?, account.load_viewer(&network)?);
     let order_ids = order_files.load_order_ids(&network, &viewer)?;
     let statement = read_statement(&network, &market, &viewer, &period).await?;
-    format.print_table(create_blotter_table(&statement, &market, &order_ids), &BLOTTER_DETAIL_COLUMNS)
+    format.print_table(
+        create_blotter_table(&viewer.account, &statement.trades, &market, &order_ids),
+        &BLOTTER_DETAIL_COLUMNS,
+    )
 }
 
 async fn challenge_claims(

@@ -1,6 +1,6 @@
 //! `vireo wallet`: balances, payments, keys, and restoration from a seed.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::json;
@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     connection::{MemberArguments, NetworkArguments},
-    output::{InvalidArgument, OutputFormat, print_json, print_text},
+    output::{InvalidArgument, OutputFormat, check_absent, print_json, print_text},
 };
 
 #[derive(clap::Subcommand)]
@@ -126,14 +126,6 @@ pub async fn run_command(command: WalletCommand) -> Result<()> {
     }
 }
 
-/// Refuses to replace a file, which may be the only copy of a key.
-pub fn check_absent(output_file: &Path) -> Result<(), InvalidArgument> {
-    match output_file.symlink_metadata() {
-        Ok(_) => Err(InvalidArgument::new("--output", format!("{} already exists", output_file.display()))),
-        Err(_) => Ok(()),
-    }
-}
-
 async fn print_balances(BalancesArguments { min_height, caller, format }: BalancesArguments) -> Result<()> {
     let network = caller.network.load_network()?;
     let (market, client) = (network.load_market()?, network.connect_as_member(&caller.member).await?);
@@ -216,7 +208,7 @@ async fn restore_wallet(RestoreArguments { seed_file, network, format }: Restore
         "opening_height",
         "closing_height",
     ]);
-    let claims = create_blotter_table(&statement, &market, &order_ids);
+    let claims = create_blotter_table(&viewer.account, &statement.trades, &market, &order_ids);
     if format.json {
         return print_json(&json!({
             "account": account,

@@ -3,7 +3,7 @@
 mod calls;
 mod ledger_updates;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use anyhow::ensure;
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
@@ -21,6 +21,7 @@ use vireo_wallet::{Allocation, Shortfall};
 use crate::{
     accounts::{Accounts, Holder},
     api::{EventKind, Failure, MembersFile, Reply},
+    auctions::AuctionRecorder,
     context::{Completed, Completion, Context, SyncAction},
     dealers::Dealers,
     event_buffer::EventBuffer,
@@ -57,6 +58,7 @@ impl GatewayCore {
             complete: None,
             accounts: Accounts::new(&node.secret, &market, members)?,
             venues: Venues::new(&node.genesis, rng.random::<u16>().into()),
+            auctions: Default::default(),
             finished: Default::default(),
             failures: Default::default(),
             log: Default::default(),
@@ -74,6 +76,12 @@ impl GatewayCore {
         }
         let (dealers, payments, reads) = Default::default();
         Ok(Self { context, orders, dealers, payments, watcher, reads })
+    }
+
+    /// Keeps the auctions of hosted clients from now on, in an archive under `data_directory`.
+    pub(crate) fn with_auction_archive(mut self, data_directory: &Path) -> anyhow::Result<Self> {
+        self.context.auctions = AuctionRecorder::start(data_directory)?;
+        Ok(self)
     }
 
     /// Runs `run` with the driver's time and effects in the context.
@@ -123,6 +131,7 @@ impl GatewayCore {
                 }
             }
             ToMember::Matched { certificate, notices } => {
+                context.auctions.record_notices(sender, &certificate, &notices);
                 let certificate = Arc::new(certificate);
                 for notice in notices {
                     orders.handle_match(context, sender, &notice);

@@ -196,6 +196,7 @@ impl Orders {
             &mut context.rng,
         )
         .expect("the order is valid");
+        context.auctions.expect_notices(digest, &order.get_authorization().venues);
         *phase = Phase::Attempting(Box::new(Attempt::new(digest, order, coordinators, context.now_ms)));
         self.attempts.insert(digest, nullifier);
         self.expiries.insert((expiry_ms, nullifier));

@@ -31,7 +31,7 @@ use vireo_runtime::{Addresses, NodeConfig, WallClock, wait_for_termination};
 use vireo_store::{Store, StoreReader};
 use vireo_transport::{Endpoint, EndpointConfig};
 
-pub use self::submission_log::Entry as SubmissionLogEntry;
+pub use self::submission_log::{ARCHIVE_DIRECTORY, Entry as SubmissionLogEntry};
 use self::{
     block_log::BlockLog,
     consensus::{Committee, ConsensusNetwork},

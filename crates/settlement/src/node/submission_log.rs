@@ -16,6 +16,8 @@ use vireo_runtime::{Log, LogEntry, LogOptions, LogPosition};
 
 use crate::{Block, Input, NodeIndex, SubmissionLogCommand, SubmissionRecord};
 
+/// Within a node's data directory.
+pub const ARCHIVE_DIRECTORY: &str = "archive";
 /// Enough copies to survive the loss of every faulty node.
 const ARCHIVE_COPY_COUNT: usize = SETTLEMENT_FAULT_BOUND + 1;
 const SEGMENT_BYTES: u32 = if cfg!(test) { 4 << 10 } else { 16 << 20 };
@@ -105,7 +107,7 @@ impl SubmissionLog {
         let options = LogOptions { segment_bytes: SEGMENT_BYTES, ..LogOptions::default() };
         let pending = Log::open_with(data_directory.join("pending"), options, &mut restore_entry)?;
         let mut archive_usage = ArchiveUsage::default();
-        let archive = Log::open_with(data_directory.join("archive"), options, |entry| {
+        let archive = Log::open_with(data_directory.join(ARCHIVE_DIRECTORY), options, |entry| {
             archive_usage.add_entry(entry.position, entry.retention_key, entry.bytes.len());
             restore_entry(entry)
         })?;

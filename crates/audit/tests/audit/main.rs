@@ -1,0 +1,4 @@
+//! Honest and doctored histories and disclosures.
+
+mod disclosures;
+mod histories;

@@ -1,0 +1,181 @@
+//! `vireo trade disclose` and `vireo trade verify`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow};
+use serde_json::json;
+use vireo_audit::{
+    CertifiedAuction, DisclosedTrade, Disclosure, read_disclosure_file, write_disclosure_file,
+};
+use vireo_gateway::find_match_notices;
+use vireo_market::Market;
+use vireo_protocol::{Event, Party};
+use vireo_reports::{
+    AssetFormat, OrderIds, Trade, TradeState, create_blotter_table, format_time, get_account_name,
+    table::{
+        Column::{Decimal, Text},
+        Table,
+    },
+};
+use vireo_runtime::read_json;
+
+use super::{GenesisArgument, receipt::Subject};
+use crate::{
+    connection::{NetworkFiles, ViewerArguments},
+    output::{OutputFormat, check_absent, print_json, print_text},
+};
+
+#[derive(clap::Args)]
+pub struct DiscloseArguments {
+    #[command(flatten)]
+    subject: Subject,
+    /// The file to create, with mode 0600
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Leave out the auction. A dealer's disclosure never has it
+    #[arg(long)]
+    without_quotes: bool,
+    #[command(flatten)]
+    account: ViewerArguments,
+}
+
+#[derive(clap::Args)]
+pub struct VerifyArguments {
+    file: PathBuf,
+    #[command(flatten)]
+    genesis: GenesisArgument,
+    /// The market.json of the trade's day, from a source that you trust. It names the assets and the accounts
+    #[arg(long, value_name = "FILE")]
+    market: PathBuf,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+pub async fn disclose_trade(
+    DiscloseArguments { subject, output, without_quotes, account }: DiscloseArguments,
+) -> Result<()> {
+    check_absent(&output)?;
+    let network = account.network.load_network()?;
+    let (market, viewer) = (network.load_market()?, account.load_viewer(&network)?);
+    let receipts = subject.read_receipts(&network, &viewer).await?;
+    let final_receipt = (receipts.iter()).find(|receipt| {
+        matches!(receipt.get_event(), Event::ClaimSettled { .. } | Event::ClaimRejected { .. })
+    });
+    let mut disclosure = Disclosure::new(&viewer, receipts[0].clone(), final_receipt.cloned())
+        .context("it is not a trade of this account, or is a false claim whose memo cannot be decrypted")?;
+    let mut trade = disclosure.verify(&network.genesis, &market)?;
+    if trade.reference.client == viewer.account && !without_quotes {
+        (disclosure, trade) = add_auction(&network, &market, &disclosure, &trade)
+            .context("cannot add the losing quotes; --without-quotes discloses the trade alone")?;
+    }
+    write_disclosure_file(&output, &disclosure)?;
+    print_text(&format!(
+        "Wrote a {} trade with {} quotes to {}",
+        trade.state.get_name(),
+        trade.quotes.len(),
+        output.display()
+    ))
+}
+
+/// Returns `disclosure` with the first valid notice in the archive of the client's gateway.
+fn add_auction(
+    network: &NetworkFiles,
+    market: &Market,
+    disclosure: &Disclosure,
+    trade: &DisclosedTrade,
+) -> Result<(Disclosure, DisclosedTrade)> {
+    let client =
+        market.get_member_by_account(&trade.reference.client).context("the client is not a member")?;
+    let data_directory = network.load_gateway_config(&client.id)?.data_directory;
+    let mut result = Err(anyhow!("the gateway's archive has no notice of this auction"));
+    for (certificate, notice) in find_match_notices(&data_directory, &trade.reference.trade_digest)? {
+        let auction = Some(CertifiedAuction::new(certificate, notice.decision, notice.quotes));
+        let candidate = Disclosure { auction, ..disclosure.clone() };
+        match candidate.verify(&network.genesis, market) {
+            Ok(trade) => return Ok((candidate, trade)),
+            Err(error) => result = Err(error.into()),
+        }
+    }
+    result
+}
+
+pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: VerifyArguments) -> Result<()> {
+    let (genesis, market): (_, Market) = (genesis.load_genesis()?, read_json(&market)?);
+    let trade = (read_disclosure_file(&file)?.verify(&genesis, &market))
+        .with_context(|| format!("{} is NOT a valid disclosure", file.display()))?;
+    let (trades, order_ids) = ([create_client_trade(&trade)], OrderIds::new());
+    let lines = create_blotter_table(&trade.reference.client, &trades, &market, &order_ids)
+        .remove_columns(&["order_id", "reference"]);
+    let quotes = create_quote_table(&trade, &market);
+    if format.json {
+        return print_json(&json!({ "lines": lines.into_json_rows(), "quotes": quotes.into_json_rows() }));
+    }
+    let [client, dealer] =
+        [trade.reference.client, trade.reference.dealer].map(|key| get_account_name(&market, &key));
+    let outcome = match trade.state {
+        TradeState::Settled(block) | TradeState::Rejected(block) => {
+            format!(
+                "{} at height {} ({})",
+                trade.state.get_name(),
+                block.height,
+                format_time(block.wall_time_ms)
+            )
+        }
+        _ => format!("accepted at height {}, with NO final receipt", trade.accepted.height),
+    };
+    print_text(&format!(
+        "Valid: client {client} and dealer {dealer}, {outcome}\nnullifier {}\n",
+        trade.reference.nullifier
+    ))?;
+    let summarized_columns = [
+        "trade_time",
+        "account",
+        "counterparty",
+        "mode",
+        "status",
+        "accepted_height",
+        "final_height",
+        "nullifier",
+    ];
+    format.print_table(lines, &summarized_columns)?;
+    if trade.quotes.is_empty() {
+        return print_text("\nThe file has no auction, so it does not show that this was the best quote.");
+    }
+    print_text(
+        "\nThe decision committee certified exactly these quotes. Who sent a losing one is not certified.\n",
+    )?;
+    format.print_table(quotes, &[])
+}
+
+fn create_client_trade(trade: &DisclosedTrade) -> Trade {
+    let DisclosedTrade { reference, mode, accepted, state, .. } = *trade;
+    Trade {
+        nullifier: reference.nullifier,
+        party: Party::Client,
+        counterparty: reference.dealer,
+        venue: reference.venue,
+        mode,
+        accepted,
+        state,
+        lines: trade.lines.clone(),
+    }
+}
+
+fn create_quote_table<'a>(trade: &'a DisclosedTrade, market: &'a Market) -> Table<'a> {
+    let assets = &trade.lines[0].assets;
+    let instrument = market.get_instrument_by_assets(assets).filter(|_| trade.lines.len() == 1);
+    let currency = AssetFormat::from_id(market, &assets.cash_asset);
+    let rows = trade.quotes.iter().enumerate().map(move |(index, quote)| {
+        let (outcome, dealer) =
+            if index == 0 { ("won", trade.reference.dealer) } else { ("lost", quote.reported_dealer) };
+        let (price, net_payment) = match instrument.zip(u64::try_from(quote.score).ok()) {
+            Some((instrument, price)) => (instrument.format_price(price), String::new()),
+            None => (String::new(), currency.format_signed_amount(quote.score)),
+        };
+        [outcome.to_owned(), get_account_name(market, &dealer), price, net_payment, currency.name.clone()]
+    });
+    Table::new(
+        [Text("outcome"), Text("dealer"), Decimal("price"), Decimal("net_payment"), Text("currency")],
+        rows,
+    )
+}

@@ -1,0 +1,171 @@
+//! The archive of match notices, from which a client shows a trade's losing quotes to a third party.
+//!
+//! Notices are stored unverified, at most one from each node that an attempt names, so a faulty node can neither
+//! displace a correct one nor fill the disk. Nothing waits for the archive, and nothing is pruned from it.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    path::Path,
+    sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
+    thread,
+    time::{Duration, Instant},
+};
+
+use vireo_crypto::Digest;
+use vireo_market::messages::MatchNotice;
+use vireo_protocol::{
+    DecisionCertificate, VenueId,
+    limits::{DECISION_QUORUM, MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER},
+    wire::encode,
+};
+use vireo_runtime::{Log, LogError, LogOptions, LogPosition, LogReader};
+
+use crate::venues::DecisionNode;
+
+const ARCHIVE_DIRECTORY: &str = "auctions";
+const ARCHIVE_VERSION: u32 = 1;
+/// A notice is accepted until this many later attempts have been signed.
+const MAX_EXPECTED_ATTEMPTS: usize = 1 << 16;
+const MAX_QUEUED_ENTRIES: usize = 4_096;
+const MAX_PATH_LENGTH: usize = 32;
+/// Each entry reaches the operating system at once, and the disk within this time.
+const SYNC_DELAY: Duration = Duration::from_secs(1);
+
+/// The default records nothing.
+#[derive(Default)]
+pub(crate) struct AuctionRecorder {
+    entries: Option<SyncSender<Vec<u8>>>,
+    /// By order digest: each venue of the attempt, with a bit for each member that has sent a notice.
+    senders: HashMap<Digest, Vec<(VenueId, u8)>>,
+    attempts: VecDeque<Digest>,
+}
+
+impl AuctionRecorder {
+    /// Opens the archive, and starts the thread that appends to it.
+    pub fn start(data_directory: &Path) -> anyhow::Result<Self> {
+        let end = LogPosition { segment_index: u32::MAX, offset: 0 };
+        let options = LogOptions { first_recovered_position: Some(end), ..LogOptions::default() };
+        let log = Log::open_with(data_directory.join(ARCHIVE_DIRECTORY), options, |_| Ok::<_, LogError>(()))?;
+        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
+        thread::Builder::new().name("auctions".into()).spawn(move || {
+            if let Err(error) = append_entries(log, &receiver) {
+                tracing::error!(
+                    error = format!("{:#}", anyhow::Error::from(error)),
+                    "the auction archive has failed"
+                );
+            }
+        })?;
+        Ok(Self { entries: Some(sender), ..Self::default() })
+    }
+
+    pub fn expect_notices(&mut self, order_digest: Digest, venues: &[VenueId]) {
+        if self.entries.is_none() {
+            return;
+        }
+        if self.attempts.len() == MAX_EXPECTED_ATTEMPTS {
+            self.attempts.pop_front().map(|oldest| self.senders.remove(&oldest));
+        }
+        self.attempts.push_back(order_digest);
+        self.senders.insert(order_digest, venues.iter().map(|&venue| (venue, 0)).collect());
+    }
+
+    pub fn record_notices(
+        &mut self,
+        sender: DecisionNode,
+        certificate: &DecisionCertificate,
+        notices: &[MatchNotice],
+    ) {
+        let Some(entries) = self.entries.as_ref().filter(|_| certificate.signatures.len() == DECISION_QUORUM)
+        else {
+            return;
+        };
+        let is_first_from_sender = |notice: &&MatchNotice| {
+            let mut venues = self.senders.get_mut(&notice.order_digest).into_iter().flatten();
+            venues.find(|(venue, _)| *venue == sender.venue).is_some_and(|(_, members)| {
+                let previous_members = std::mem::replace(members, *members | 1 << sender.index);
+                previous_members != *members
+            })
+        };
+        let notices: Vec<_> =
+            notices.iter().filter(|notice| is_within_limits(notice)).filter(is_first_from_sender).collect();
+        if !notices.is_empty() && entries.try_send(encode(&(ARCHIVE_VERSION, certificate, &notices))).is_err()
+        {
+            tracing::warn!(notice_count = notices.len(), "the auction archive is not accepting notices");
+        }
+    }
+}
+
+fn is_within_limits(notice: &MatchNotice) -> bool {
+    notice.quotes.len() <= MAX_QUOTES_PER_ORDER
+        && notice.quotes.iter().all(|quote| quote.prices.len() <= MAX_LINES_PER_ORDER)
+        && notice.decision.decision.rivals.len() < MAX_QUOTES_PER_ORDER
+        && notice.decision.path.siblings.len() <= MAX_PATH_LENGTH
+}
+
+fn append_entries(mut log: Log, entries: &Receiver<Vec<u8>>) -> Result<(), LogError> {
+    while let Ok(first_entry) = entries.recv() {
+        let (mut next_entry, sync_at) = (Ok::<_, RecvTimeoutError>(first_entry), Instant::now() + SYNC_DELAY);
+        while let Ok(entry) = next_entry {
+            log.append(&entry, 0)?;
+            log.flush()?;
+            let Some(timeout) = sync_at.checked_duration_since(Instant::now()) else { break };
+            next_entry = entries.recv_timeout(timeout);
+        }
+        log.sync()?;
+    }
+    Ok(())
+}
+
+/// Returns the unverified notices of one trade from the archive of a running or stopped gateway.
+pub fn find_match_notices(
+    data_directory: &Path,
+    trade_digest: &Digest,
+) -> anyhow::Result<Vec<(DecisionCertificate, MatchNotice)>> {
+    let (directory, mut found) = (data_directory.join(ARCHIVE_DIRECTORY), Vec::new());
+    LogReader::default().scan_directory(&directory, |entry| {
+        let Ok((ARCHIVE_VERSION, certificate, notices)) =
+            borsh::from_slice::<(u32, DecisionCertificate, Vec<MatchNotice>)>(&entry.bytes)
+        else {
+            anyhow::bail!("{} has an entry that is not of version {ARCHIVE_VERSION}", directory.display());
+        };
+        let notices =
+            notices.into_iter().filter(|notice| notice.decision.decision.trade_digest == *trade_digest);
+        found.extend(notices.map(|notice| (certificate.clone(), notice)));
+        Ok(())
+    })?;
+    Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::Mode;
+    use vireo_prover::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn keep_one_notice_from_each_node_that_the_attempt_names() {
+        let mut network = TestNetwork::default();
+        let auction = network.create_bond_auction("A1");
+        let decision = network.create_batch_draft(0, &[auction], Mode::Proven).1.remove(0).decision;
+        let create_notice = |byte| MatchNotice {
+            order_digest: Digest([byte; 32]),
+            decision: decision.proved.clone(),
+            quotes: Vec::new(),
+        };
+        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
+        let mut recorder = AuctionRecorder { entries: Some(sender), ..AuctionRecorder::default() };
+        recorder.expect_notices(Digest([1; 32]), &[0]);
+        for (venue, index) in [(0, 6), (0, 6), (1, 2), (0, 3)] {
+            let notices = [1, 1, 2].map(create_notice);
+            recorder.record_notices(DecisionNode { venue, index }, &decision.certificate, &notices);
+        }
+        drop(recorder);
+
+        let directory = tempfile::tempdir().unwrap();
+        append_entries(Log::open(directory.path().join(ARCHIVE_DIRECTORY)).unwrap().0, &receiver).unwrap();
+        let found = find_match_notices(directory.path(), &decision.proved.decision.trade_digest).unwrap();
+        assert_eq!(found, vec![((*decision.certificate).clone(), create_notice(1)); 2]);
+        assert_eq!(find_match_notices(directory.path(), &Digest::default()).unwrap(), []);
+    }
+}
