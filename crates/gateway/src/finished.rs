@@ -57,6 +57,9 @@ pub(crate) struct Finished {
 
 type Key = [u8; 16];
 
+/// The text is the id of an order that traded, which the ledger holds only as a hash.
+type Entry = (Key, Finished, Option<Box<str>>);
+
 fn create_key(nullifier: &Nullifier) -> Key {
     std::array::from_fn(|index| nullifier.0[index])
 }
@@ -65,7 +68,7 @@ fn create_key(nullifier: &Nullifier) -> Key {
 pub(crate) struct FinishedIndex {
     positions: HashMap<Key, u64>,
     /// Oldest first. The front has position `dropped_count`.
-    entries: VecDeque<(Key, Finished)>,
+    entries: VecDeque<Entry>,
     dropped_count: u64,
 }
 
@@ -75,22 +78,33 @@ impl FinishedIndex {
         Some(self.entries[(position - self.dropped_count) as usize].1)
     }
 
+    pub fn find_order_id(&self, nullifier: &Nullifier) -> Option<&str> {
+        let position = self.positions.get(&create_key(nullifier))?;
+        self.entries[(position - self.dropped_count) as usize].2.as_deref()
+    }
+
     /// Adds an entry, or replaces the outcome of an existing one.
     pub fn insert(&mut self, nullifier: &Nullifier, finished: Finished) {
+        self.insert_trade(nullifier, finished, None);
+    }
+
+    /// Like [`Self::insert`], and keeps `order_id`.
+    pub fn insert_trade(&mut self, nullifier: &Nullifier, finished: Finished, order_id: Option<Box<str>>) {
         let key = create_key(nullifier);
         if let Some(position) = self.positions.get(&key) {
-            let (_, entry) = &mut self.entries[(position - self.dropped_count) as usize];
+            let (_, entry, known_order_id) = &mut self.entries[(position - self.dropped_count) as usize];
             *entry = Finished { fingerprint: finished.fingerprint.or(entry.fingerprint), ..finished };
+            *known_order_id = order_id.or(known_order_id.take());
             return;
         }
         if self.entries.len() >= MAX_FINISHED_ENTRIES
-            && let Some((oldest_key, _)) = self.entries.pop_front()
+            && let Some((oldest_key, ..)) = self.entries.pop_front()
         {
             self.positions.remove(&oldest_key);
             self.dropped_count += 1;
         }
         self.positions.insert(key, self.dropped_count + self.entries.len() as u64);
-        self.entries.push_back((key, finished));
+        self.entries.push_back((key, finished, order_id));
     }
 }
 
@@ -102,8 +116,8 @@ impl BorshSerialize for FinishedIndex {
 
 impl BorshDeserialize for FinishedIndex {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let entries = VecDeque::<(Key, Finished)>::deserialize_reader(reader)?;
-        let positions = entries.iter().map(|(key, _)| *key).zip(0..).collect();
+        let entries = VecDeque::<Entry>::deserialize_reader(reader)?;
+        let positions = entries.iter().map(|(key, ..)| *key).zip(0..).collect();
         Ok(Self { positions, entries, dropped_count: 0 })
     }
 }

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_market::{Market, compute_principal};
-use vireo_protocol::{Event, LineLegs, Mode, Nullifier, Party, Receipt};
+use vireo_protocol::{Event, Header, LineLegs, Mode, Nullifier, Party, Receipt};
 use vireo_prover::LineAmounts;
 use vireo_wallet::{OpenedEvent, open_events};
 
 use crate::{
     accounts::AccountIndex,
     api::{
-        EventKind, LedgerPosition, OrderState, OrderStatus, TradeChange, TradeLine, TradeStage, TradeStatus,
-        TradeUpdate, TradeUpdates,
+        EventKind, LedgerPosition, OrderState, OrderStatus, PaymentUpdate, TradeChange, TradeLine,
+        TradeStage, TradeStatus, TradeUpdate, TradeUpdates,
     },
     context::Context,
     finished::{Fingerprint, Finished, Outcome},
@@ -146,11 +146,24 @@ pub(crate) fn create_trade_updates(
                 &opened,
             )?),
         };
-        let (sequence, wall_time_ms) = (first_sequence + index as u64, receipt.get_header().wall_time_ms);
-        Some(TradeUpdate { sequence, wall_time_ms, change })
+        let (TradeChange::Started(TradeStatus { nullifier, .. }) | TradeChange::Advanced { nullifier, .. }) =
+            &change;
+        // The index serves all hosted members, and a dealer must not learn its client's order id.
+        let is_client =
+            receipt.get_event().find_trade().is_some_and(|trade| trade.client == account.keys.get_account());
+        let order_id = match account.pending_trades.get(nullifier) {
+            Some(trade) => trade.order.as_ref().map(|order| order.order_id.as_str()),
+            None => context.finished.find_order_id(nullifier).filter(|_| is_client),
+        };
+        let Header { height, wall_time_ms, .. } = *receipt.get_header();
+        let (sequence, order_id) = (first_sequence + index as u64, order_id.map(str::to_owned));
+        Some(TradeUpdate { sequence, height, wall_time_ms, order_id, change })
     });
     TradeUpdates {
         updates: updates.collect(),
+        payments: (receipts.iter())
+            .filter_map(|receipt| PaymentUpdate::from_receipt(account.keys.get_account(), receipt))
+            .collect(),
         next_sequence: first_sequence + receipts.len() as u64,
         event_count: account.get_wallet().get_event_count(),
     }
@@ -172,8 +185,9 @@ pub(crate) fn record_trade(
         context.accounts[account].pending_trades.insert(trade.status.nullifier, trade);
     } else if trade.status.party == Party::Client {
         let outcome = Outcome::Recorded { first_sequence: trade.first_sequence, final_sequence: sequence };
-        let fingerprint = trade.order.map(|order| order.fingerprint);
-        context.finished.insert(&trade.status.nullifier, Finished { fingerprint, outcome });
+        let (fingerprint, order_id) =
+            trade.order.map(|order| (order.fingerprint, order.order_id.into())).unzip();
+        context.finished.insert_trade(&trade.status.nullifier, Finished { fingerprint, outcome }, order_id);
     }
 }
 

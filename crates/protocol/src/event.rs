@@ -198,6 +198,19 @@ pub enum Stream {
 }
 
 impl Event {
+    /// Returns the trade that this event starts, advances or refuses.
+    pub fn find_trade(&self) -> Option<&TradeReference> {
+        match self {
+            Self::TradeSettled(effects) | Self::ClaimAccepted { effects, .. } => Some(&effects.reference),
+            Self::ClaimChallenged { reference, .. }
+            | Self::ClaimDefended { reference, .. }
+            | Self::ClaimSettled { reference, .. }
+            | Self::ClaimRejected { reference, .. }
+            | Self::InstructionRefused { reference, .. } => Some(reference),
+            _ => None,
+        }
+    }
+
     /// Returns the distinct streams that contain this event.
     pub fn list_streams(&self) -> Vec<Stream> {
         let list_parties =

@@ -89,6 +89,7 @@ pub enum Call {
     GetStreamHead { member: MemberId, min_height: u64 },
     ListFailures { member: MemberId, after_tag: Option<u64> },
     GetControls { member: MemberId },
+    ListRequestInstruments { member: MemberId, request_id: Digest },
     SetDealerLimits { member: MemberId, limits: DealerLimits },
     SetKillSwitch { member: MemberId, is_on: bool },
 }
@@ -132,6 +133,7 @@ pub enum Reply {
     StreamHead(StreamHead),
     Failures(Vec<FailedOrder>),
     Controls(Controls),
+    Instruments(Vec<InstrumentId>),
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id that the caller chooses.

@@ -8,7 +8,7 @@ use std::{
 
 use tokio::sync::{mpsc, oneshot};
 use vireo_crypto::{Digest, PublicKey, SigningKey};
-use vireo_market::MemberId;
+use vireo_market::{InstrumentId, MemberId};
 use vireo_protocol::{Nullifier, Receipt, VenueId};
 use vireo_transport::{Endpoint, EndpointConfig, LocalPeer};
 
@@ -148,6 +148,15 @@ impl GatewayClient {
         lifetime_ms: Option<u64>,
     ) -> Result<QuoteState, ApiError> {
         call!(self, Call::Quote { member, request_id, prices, lifetime_ms }, Reply::Quote(state) => state)
+    }
+
+    /// Returns the instrument of each line of an open request, which gives its prices their scale.
+    pub async fn list_request_instruments(
+        &self,
+        member: MemberId,
+        request_id: Digest,
+    ) -> Result<Vec<InstrumentId>, ApiError> {
+        call!(self, Call::ListRequestInstruments { member, request_id }, Reply::Instruments(list) => list)
     }
 
     pub async fn get_controls(&self, member: MemberId) -> Result<Controls, ApiError> {

@@ -11,6 +11,7 @@ mod error;
 mod events;
 mod members;
 mod status;
+mod updates;
 
 pub use calls::*;
 pub use client::*;
@@ -19,3 +20,4 @@ pub use error::*;
 pub use events::*;
 pub use members::*;
 pub use status::*;
+pub use updates::*;

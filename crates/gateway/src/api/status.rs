@@ -78,33 +78,6 @@ impl TradeStatus {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum TradeChange {
-    /// The ledger accepted the claim, or settled the proven trade.
-    Started(TradeStatus),
-    /// The claim of an earlier [`TradeChange::Started`] moved to `stage`.
-    Advanced { nullifier: Nullifier, stage: TradeStage },
-}
-
-/// One ledger event of one of a member's trades.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TradeUpdate {
-    /// The event's position in the account's stream, which also holds other events.
-    pub sequence: u64,
-    /// The Unix time of the event's block.
-    pub wall_time_ms: u64,
-    pub change: TradeChange,
-}
-
-/// Every trade event of an account from the call's `first_sequence` up to `next_sequence`, in order.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TradeUpdates {
-    pub updates: Vec<TradeUpdate>,
-    pub next_sequence: u64,
-    /// The number of the account's events that the gateway has applied. Later ones arrive in its event stream.
-    pub event_count: u64,
-}
-
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct DealerPrices {
     pub dealer: MemberId,
@@ -133,6 +106,8 @@ pub enum OrderState {
     /// Provisional: one decision node reports these quotes, of which the first won.
     Matched {
         venue: VenueId,
+        /// The instrument of each line, which gives its prices their scale.
+        instruments: Vec<InstrumentId>,
         quotes: Vec<DealerPrices>,
     },
     /// Provisional until `is_final`, which means that the ledger can no longer honour any attempt.
@@ -158,10 +133,14 @@ pub struct FailedOrder {
     pub failure: Failure,
 }
 
+/// Returns a short name of a failed order. Unlike an index, it cannot name another order after a loss of the disk.
+pub fn compute_failure_tag(nullifier: &Nullifier) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| nullifier.0[index]))
+}
+
 impl FailedOrder {
-    /// Returns a short name of the order. Unlike an index, it cannot name another order after a loss of the disk.
     pub fn get_tag(&self) -> u64 {
-        u64::from_be_bytes(std::array::from_fn(|index| self.nullifier.0[index]))
+        compute_failure_tag(&self.nullifier)
     }
 }
 

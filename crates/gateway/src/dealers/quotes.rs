@@ -39,6 +39,12 @@ impl Dealers {
         Ok(None)
     }
 
+    pub fn list_instruments(&mut self, dealer: AccountIndex, digest: &Digest) -> CallResult {
+        self.find_answer(digest, dealer).ok_or_else(|| create_closed_error(digest))?;
+        let lines = self.requests[digest].request.terms.lines.iter();
+        Ok(Some(Reply::Instruments(lines.map(|line| line.instrument.clone()).collect())))
+    }
+
     fn answer_request(
         &mut self,
         context: &mut Context,
@@ -46,8 +52,7 @@ impl Dealers {
         digest: Digest,
         quote: Option<QuoteCall>,
     ) -> Result<(), ApiError> {
-        let answer = (self.find_answer(&digest, dealer))
-            .ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("request_id {digest} is not open")))?;
+        let answer = (self.find_answer(&digest, dealer)).ok_or_else(|| create_closed_error(&digest))?;
         if answer.state == Some(QuoteState::Declined(DeclineReason::KillSwitch)) {
             return Ok(());
         }
@@ -208,6 +213,10 @@ impl Dealers {
             answer.state = Some(state);
         }
     }
+}
+
+fn create_closed_error(digest: &Digest) -> ApiError {
+    ApiError::new(ErrorCode::NotFound, format!("request_id {digest} is not open"))
 }
 
 fn get_share_time_ms(context: &Context, received_ms: u64) -> u64 {

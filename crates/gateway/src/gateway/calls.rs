@@ -22,6 +22,7 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         | Call::GetBalances { member, .. }
         | Call::GetStreamHead { member, .. }
         | Call::ListFailures { member, .. }
+        | Call::ListRequestInstruments { member, .. }
         | Call::GetControls { member }
         | Call::SetDealerLimits { member, .. }
         | Call::SetKillSwitch { member, .. }
@@ -83,6 +84,7 @@ impl GatewayCore {
                 request_id,
                 Some(QuoteCall { prices, lifetime_ms }),
             ),
+            Call::ListRequestInstruments { request_id, .. } => dealers.list_instruments(account, &request_id),
             Call::Decline { request_id, .. } => {
                 dealers.handle_call(context, caller, account, request_id, None)
             }

@@ -255,7 +255,8 @@ impl Orders {
             let dealer = context.market.get_member_by_account(&quote.dealer)?.id.clone();
             Some(DealerPrices { dealer, prices: quote.prices.clone() })
         });
-        let state = OrderState::Matched { venue: sender.venue, quotes: quotes.collect() };
+        let instruments = order.stored.order.lines.iter().map(|line| line.instrument.clone()).collect();
+        let state = OrderState::Matched { venue: sender.venue, instruments, quotes: quotes.collect() };
         order.report_state(context, nullifier, state);
     }
 

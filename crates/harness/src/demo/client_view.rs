@@ -48,7 +48,7 @@ fn append_state_rows(rows: &mut Vec<Row>, elapsed: Duration, texts: Vec<String>)
 fn describe_state(workload: &Workload, order: &Order, state: &OrderState) -> Vec<String> {
     match state {
         OrderState::Open | OrderState::Failed { .. } => Vec::new(),
-        OrderState::Matched { venue, quotes } => {
+        OrderState::Matched { venue, quotes, .. } => {
             let quotes = quotes.iter().map(|quote| {
                 let prices = std::iter::zip(&order.lines, &quote.prices)
                     .map(|(line, &price)| workload.get_instrument(line.instrument_index).format_price(price));

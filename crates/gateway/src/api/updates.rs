@@ -1,0 +1,91 @@
+//! The ledger events of a member's account, which can be listed again after any restart.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::PublicKey;
+use vireo_protocol::{Event, Nullifier, PaymentKind, Receipt, Stream};
+
+use super::{TradeStage, TradeStatus};
+
+/// Returns the position of the event of `receipt` in the stream of `account`, if it concerns that account.
+pub fn find_sequence(account: PublicKey, receipt: &Receipt) -> Option<u64> {
+    let mut positions = receipt.proved.record.list_positions();
+    positions.find(|(stream, _)| *stream == Stream::Account(account)).map(|(_, sequence)| sequence)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TradeChange {
+    /// The ledger accepted the claim, or settled the proven trade.
+    Started(TradeStatus),
+    /// The claim of an earlier [`TradeChange::Started`] moved to `stage`.
+    Advanced { nullifier: Nullifier, stage: TradeStage },
+}
+
+/// One ledger event of one of a member's trades.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TradeUpdate {
+    /// The event's position in the account's stream, which also holds other events.
+    pub sequence: u64,
+    pub height: u64,
+    /// The Unix time of the event's block.
+    pub wall_time_ms: u64,
+    /// `None` for a dealer, and for an order that the gateway no longer has.
+    pub order_id: Option<String>,
+    pub change: TradeChange,
+}
+
+/// Every trade event of an account from the call's `first_sequence` up to `next_sequence`, in order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TradeUpdates {
+    pub updates: Vec<TradeUpdate>,
+    /// The payments among the same events.
+    pub payments: Vec<PaymentUpdate>,
+    pub next_sequence: u64,
+    /// The number of the account's events that the gateway has applied. Later ones arrive in its event stream.
+    pub event_count: u64,
+}
+
+impl TradeUpdate {
+    /// Returns the update that a polled event reports with `receipt` and `status`.
+    pub fn from_status(
+        account: PublicKey,
+        receipt: &Receipt,
+        order_id: Option<String>,
+        status: TradeStatus,
+    ) -> Option<Self> {
+        let change = match receipt.get_event() {
+            Event::TradeSettled(_) | Event::ClaimAccepted { .. } => TradeChange::Started(status),
+            _ => TradeChange::Advanced { nullifier: status.nullifier, stage: status.stage },
+        };
+        let (sequence, header) = (find_sequence(account, receipt)?, receipt.get_header());
+        Some(Self { sequence, height: header.height, wall_time_ms: header.wall_time_ms, order_id, change })
+    }
+}
+
+/// A deposit, transfer or withdrawal that a member sent or received.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentUpdate {
+    pub sequence: u64,
+    pub height: u64,
+    pub wall_time_ms: u64,
+    pub nullifier: Nullifier,
+    pub kind: PaymentKind,
+    pub sender: PublicKey,
+}
+
+impl PaymentUpdate {
+    /// Returns `None` for another event, and for a split, which changes no balance.
+    pub fn from_receipt(account: PublicKey, receipt: &Receipt) -> Option<Self> {
+        let Event::PaymentApplied(effects) = receipt.get_event() else { return None };
+        if effects.payouts.iter().all(|payout| payout.owner == effects.sender) {
+            return None;
+        }
+        Some(Self {
+            sequence: find_sequence(account, receipt)?,
+            height: receipt.get_header().height,
+            wall_time_ms: receipt.get_header().wall_time_ms,
+            nullifier: effects.nullifier,
+            kind: effects.kind,
+            sender: effects.sender,
+        })
+    }
+}
