@@ -1,0 +1,56 @@
+//! A position in a member's event stream, and its text form.
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::PublicKey;
+use vireo_gateway::api::{EventCursor, StreamHead};
+use vireo_protocol::wire::encode;
+
+use crate::error::{Error, Result};
+
+const CURSOR_VERSION: u8 = 1;
+const START_TEXT: &str = "start";
+
+/// The default is the position before the member's first event.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Cursor {
+    /// The first ledger event that the reader lacks.
+    pub ledger_sequence: u64,
+    /// Names the last final failure that the reader has.
+    pub failure_tag: Option<u64>,
+    /// `None` during a replay.
+    pub live: Option<EventCursor>,
+}
+
+impl From<StreamHead> for Cursor {
+    fn from(head: StreamHead) -> Self {
+        Self {
+            ledger_sequence: head.event_count,
+            failure_tag: head.last_failure_tag,
+            live: Some(head.live_cursor),
+        }
+    }
+}
+
+/// Ties a cursor to its account, since another member's cursor would skip events unnoticed.
+fn create_prefix(account: &PublicKey) -> [u8; 5] {
+    let [first, second, third, fourth, ..] = account.0;
+    [CURSOR_VERSION, first, second, third, fourth]
+}
+
+impl Cursor {
+    pub fn format(&self, account: &PublicKey) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(encode(&(create_prefix(account), self)))
+    }
+
+    pub fn parse(text: &str, account: &PublicKey) -> Result<Self> {
+        if text == START_TEXT {
+            return Ok(Self::default());
+        }
+        (BASE64_URL_SAFE_NO_PAD.decode(text).ok())
+            .and_then(|bytes| borsh::from_slice(bytes.strip_prefix(&create_prefix(account))?).ok())
+            .ok_or_else(|| {
+                Error::for_field("cursor", format!("expected {START_TEXT:?} or a cursor of this member"))
+            })
+    }
+}

@@ -1,0 +1,178 @@
+//! Polls the core once for all members, and keeps each member's recent events for its subscriptions.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::Arc,
+};
+
+use tokio::sync::{OnceCell, watch};
+use vireo_crypto::PublicKey;
+use vireo_gateway::{
+    api::{
+        EventCursor, EventKind, EventPoll, GatewayClient, MemberEvent, OrderState, OrderStatus,
+        PaymentUpdate, TradeUpdate,
+    },
+    front_end::Identity,
+};
+use vireo_market::{Market, MemberId};
+
+use crate::{
+    error::Result,
+    model::{EventBody, Order, Quote, QuoteRequest},
+};
+
+/// For all members together. A package counts once for each of its lines.
+const MAX_RETAINED_LINES: usize = 1 << 17;
+
+pub(super) struct Queue {
+    /// The queue has every event of its member from this position on.
+    start: EventCursor,
+    /// Each event with its sequence in the core's stream.
+    events: VecDeque<(u64, Arc<EventBody>)>,
+}
+
+impl Queue {
+    /// Returns the events from `cursor` on, or `None` if some may be missing.
+    pub fn list_events(&self, cursor: EventCursor) -> Option<impl Iterator<Item = &(u64, Arc<EventBody>)>> {
+        let first_index = self.events.partition_point(|(sequence, _)| *sequence < cursor.sequence);
+        (cursor.epoch == self.start.epoch && cursor.sequence >= self.start.sequence)
+            .then(|| self.events.range(first_index..))
+    }
+}
+
+struct MemberStream {
+    account: PublicKey,
+    queue: watch::Sender<Queue>,
+}
+
+pub(crate) struct Hub {
+    client: GatewayClient,
+    market: Arc<Market>,
+    streams: HashMap<MemberId, MemberStream>,
+    /// The sequence of the first event that no queue has received yet.
+    next_sequence: watch::Sender<u64>,
+    /// Polling starts with the first subscription, so a gateway without one pays nothing for it.
+    started: OnceCell<()>,
+}
+
+impl Hub {
+    pub fn new(client: GatewayClient, market: Arc<Market>, identities: &[Arc<Identity>]) -> Self {
+        let create_stream = |identity: &Arc<Identity>| {
+            let queue = watch::Sender::new(Queue { start: EventCursor::END, events: VecDeque::new() });
+            (identity.member.clone(), MemberStream { account: identity.account, queue })
+        };
+        Self {
+            client,
+            market,
+            streams: identities.iter().map(create_stream).collect(),
+            next_sequence: watch::Sender::new(0),
+            started: OnceCell::new(),
+        }
+    }
+
+    /// Returns the queue of `member`, whose start is no later than any stream head that is read afterwards.
+    pub(super) async fn subscribe(self: &Arc<Self>, member: &MemberId) -> Result<watch::Receiver<Queue>> {
+        let start_polling = async || -> Result<()> {
+            let cursor = self.client.get_stream_head(member.clone(), 0).await?.live_cursor;
+            self.clear_queues(cursor);
+            tokio::spawn(self.clone().poll_events(cursor));
+            Ok(())
+        };
+        self.started.get_or_try_init(start_polling).await?;
+        Ok(self.streams[member].queue.subscribe())
+    }
+
+    /// Returns once the queues have every event that the core has emitted so far. A subscription must exist.
+    pub async fn wait_until_current(&self, member: &MemberId) -> Result<()> {
+        let end = self.client.get_stream_head(member.clone(), 0).await?.live_cursor;
+        let mut receiver = self.next_sequence.subscribe();
+        receiver.wait_for(|sequence| *sequence >= end.sequence).await.expect("the hub holds the sender");
+        Ok(())
+    }
+
+    fn clear_queues(&self, start: EventCursor) {
+        for stream in self.streams.values() {
+            stream.queue.send_replace(Queue { start, events: VecDeque::new() });
+        }
+    }
+
+    async fn poll_events(self: Arc<Self>, mut cursor: EventCursor) {
+        let mut certificates = BTreeMap::new();
+        // The stream and the line count of each retained event, oldest first.
+        let (mut arrivals, mut line_count) = (VecDeque::<(&MemberStream, usize)>::new(), 0);
+        loop {
+            self.next_sequence.send_replace(cursor.sequence);
+            let cached_heights = certificates.keys().copied().collect();
+            let poll = EventPoll { cursor: Some(cursor), with_receipts: true, cached_heights };
+            let batch = match self.client.poll_events(poll).await {
+                Ok(batch) => batch,
+                Err(error) => {
+                    tracing::warn!(%error, "repeating a poll for events");
+                    continue;
+                }
+            };
+            let is_reset = batch.is_reset;
+            cursor = batch.next_cursor;
+            let events = batch.unpack_events(&mut certificates);
+            // A front end's key sees every event, so those of a batch are consecutive.
+            let first_sequence = cursor.sequence - events.len() as u64;
+            if is_reset {
+                (arrivals, line_count) = (VecDeque::new(), 0);
+                self.clear_queues(EventCursor { sequence: first_sequence, ..cursor });
+            }
+            for (sequence, event) in (first_sequence..).zip(events) {
+                let (stream, event_line_count) = (&self.streams[&event.member], count_lines(&event.kind));
+                if let Some(body) = create_body(&self.market, stream.account, event) {
+                    stream.queue.send_modify(|queue| queue.events.push_back((sequence, Arc::new(body))));
+                    arrivals.push_back((stream, event_line_count));
+                    line_count += event_line_count;
+                }
+            }
+            while let Some((stream, event_line_count)) =
+                arrivals.pop_front_if(|_| line_count > MAX_RETAINED_LINES)
+            {
+                line_count -= event_line_count;
+                stream.queue.send_if_modified(|queue| {
+                    let (sequence, _) = queue.events.pop_front().expect("each arrival is in its queue");
+                    queue.start.sequence = sequence + 1;
+                    false
+                });
+            }
+        }
+    }
+}
+
+fn count_lines(kind: &EventKind) -> usize {
+    let line_count = match kind {
+        EventKind::Request(request) => request.lines.len(),
+        EventKind::Trade(trade) | EventKind::Order(OrderStatus { state: OrderState::Traded(trade), .. }) => {
+            trade.lines.len()
+        }
+        EventKind::Order(OrderStatus { state: OrderState::Matched { quotes, .. }, .. }) => {
+            quotes.iter().map(|quote| quote.prices.len()).sum()
+        }
+        _ => 1,
+    };
+    line_count.max(1)
+}
+
+/// Returns `None` for a split, and for a trade's status that the core repeats without a new ledger event.
+fn create_body(market: &Market, account: PublicKey, event: MemberEvent) -> Option<EventBody> {
+    let create_trade_body = |order_id, status| {
+        let update = TradeUpdate::from_status(account, event.receipt.as_ref()?, order_id, status)?;
+        Some(EventBody::from_trade(market, update))
+    };
+    match event.kind {
+        EventKind::Order(OrderStatus { order_id, state: OrderState::Traded(status), .. }) => {
+            create_trade_body(Some(order_id), status)
+        }
+        EventKind::Trade(status) => create_trade_body(None, status),
+        EventKind::Order(status) => Some(EventBody::Order(Order::new(market, status, None))),
+        EventKind::Request(request) => QuoteRequest::new(market, request).map(EventBody::Request),
+        EventKind::Quote { request_id, state, .. } => Some(EventBody::Quote(Quote::new(request_id, state))),
+        EventKind::Payment { .. } => Some(EventBody::from_payment(
+            market,
+            PaymentUpdate::from_receipt(account, event.receipt.as_ref()?)?,
+        )),
+    }
+}

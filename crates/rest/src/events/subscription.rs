@@ -1,0 +1,153 @@
+//! One reader's progress through its member's events.
+
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use vireo_gateway::{
+    api::{EventCursor, StreamHead, compute_failure_tag},
+    front_end::Identity,
+};
+
+use super::{Cursor, hub::Queue};
+use crate::{
+    error::Result,
+    extract::Caller,
+    model::{Event, EventBody, Order},
+    service::Service,
+};
+
+/// Every method is cancel safe: the cursor passes an event only in the step that returns it.
+pub(crate) struct Subscription {
+    service: Arc<Service>,
+    identity: Arc<Identity>,
+    queue: watch::Receiver<Queue>,
+    cursor: Cursor,
+    /// Where the replay in progress ends.
+    replay_end: Option<StreamHead>,
+}
+
+impl Subscription {
+    /// Starts at `cursor`, or else with the next event that happens.
+    pub async fn start(caller: &Caller, cursor: Option<&str>) -> Result<Self> {
+        let (service, identity) = (caller.service.clone(), caller.identity.clone());
+        let cursor = cursor.map(|text| Cursor::parse(text, &identity.account)).transpose()?;
+        let queue = service.hub.subscribe(&identity.member).await?;
+        let cursor = match cursor {
+            Some(cursor) => cursor,
+            None => service.client.get_stream_head(caller.get_member(), 0).await?.into(),
+        };
+        Ok(Self { service, identity, queue, cursor, replay_end: None })
+    }
+
+    pub fn format_cursor(&self) -> String {
+        self.cursor.format(&self.identity.account)
+    }
+
+    pub fn create_heartbeat(&self) -> Event {
+        Event { body: Arc::new(EventBody::Heartbeat), cursor: self.format_cursor() }
+    }
+
+    /// Waits for at least one event, and returns up to `max_count`.
+    pub async fn receive_events(&mut self, max_count: usize) -> Result<Vec<Event>> {
+        loop {
+            let events = self.read_events(max_count).await?;
+            if !events.is_empty() {
+                return Ok(events);
+            }
+            self.queue.changed().await.expect("the service holds the hub");
+        }
+    }
+
+    /// Returns up to `max_count` events, and none only if the reader has them all.
+    pub async fn read_events(&mut self, max_count: usize) -> Result<Vec<Event>> {
+        loop {
+            let events = match self.replay_end {
+                Some(end) if self.cursor.ledger_sequence < end.event_count => {
+                    self.replay_ledger(&end, max_count).await?
+                }
+                Some(end) if self.cursor.failure_tag != end.last_failure_tag => {
+                    self.replay_failures(&end, max_count).await?
+                }
+                Some(end) => {
+                    (self.cursor.live, self.replay_end) = (Some(end.live_cursor), None);
+                    continue;
+                }
+                None => match self.read_live_events(max_count) {
+                    Some(events) => return Ok(events),
+                    None => {
+                        let end =
+                            self.service.client.get_stream_head(self.identity.member.clone(), 0).await?;
+                        (self.cursor.live, self.replay_end) = (None, Some(end));
+                        continue;
+                    }
+                },
+            };
+            if !events.is_empty() {
+                return Ok(events);
+            }
+        }
+    }
+
+    /// Moves the durable part of the cursor past `body`.
+    fn pass_event(&mut self, body: Arc<EventBody>) -> Event {
+        if let Some(sequence) = body.get_ledger_sequence() {
+            self.cursor.ledger_sequence = sequence + 1;
+        } else if let Some(nullifier) = body.get_finished_order() {
+            self.cursor.failure_tag = Some(compute_failure_tag(&nullifier));
+        }
+        Event { body, cursor: self.format_cursor() }
+    }
+
+    /// Returns `None` if the hub no longer has, or never had, every event from the cursor on.
+    fn read_live_events(&mut self, max_count: usize) -> Option<Vec<Event>> {
+        let (live, ledger_sequence) = (self.cursor.live?, self.cursor.ledger_sequence);
+        // A cursor from a gateway that was further ahead has passed some ledger events of this one.
+        let is_new =
+            |body: &EventBody| body.get_ledger_sequence().is_none_or(|sequence| sequence >= ledger_sequence);
+        let events: Vec<_> = (self.queue.borrow_and_update().list_events(live)?)
+            .filter(|(_, body)| is_new(body))
+            .take(max_count)
+            .cloned()
+            .collect();
+        let pass_event = |(sequence, body)| {
+            self.cursor.live = Some(EventCursor { sequence: sequence + 1, ..live });
+            self.pass_event(body)
+        };
+        Some(events.into_iter().map(pass_event).collect())
+    }
+
+    async fn replay_ledger(&mut self, end: &StreamHead, max_count: usize) -> Result<Vec<Event>> {
+        let (client, market) = (&self.service.client, &self.service.market);
+        let page =
+            client.list_trade_updates(self.identity.member.clone(), self.cursor.ledger_sequence).await?;
+        let trades = page.updates.into_iter().map(|update| EventBody::from_trade(market, update));
+        let payments = page.payments.into_iter().map(|update| EventBody::from_payment(market, update));
+        let mut bodies: Vec<_> = trades
+            .chain(payments)
+            .filter(|body| body.get_ledger_sequence() < Some(end.event_count))
+            .collect();
+        bodies.sort_by_key(EventBody::get_ledger_sequence);
+        let next_sequence = bodies.get(max_count).and_then(EventBody::get_ledger_sequence);
+        let events = bodies.into_iter().take(max_count).map(|body| self.pass_event(Arc::new(body))).collect();
+        self.cursor.ledger_sequence = next_sequence.unwrap_or(page.next_sequence.min(end.event_count));
+        Ok(events)
+    }
+
+    async fn replay_failures(&mut self, end: &StreamHead, max_count: usize) -> Result<Vec<Event>> {
+        let orders =
+            self.service.client.list_failures(self.identity.member.clone(), self.cursor.failure_tag).await?;
+        // Without a failure before the end, the cursor's tag is of a log that the gateway has lost.
+        if orders.is_empty() || end.last_failure_tag.is_none() {
+            self.cursor.failure_tag = end.last_failure_tag;
+        }
+        let mut events = Vec::new();
+        for order in orders.into_iter().take(max_count) {
+            if self.cursor.failure_tag == end.last_failure_tag {
+                break;
+            }
+            let order = Order::new(&self.service.market, order.into(), None);
+            events.push(self.pass_event(Arc::new(EventBody::Order(order))));
+        }
+        Ok(events)
+    }
+}

@@ -1,0 +1,106 @@
+//! Extractors whose rejections are the API's own errors.
+
+use std::{ops::Deref, sync::Arc, time::Duration};
+
+use axum::{
+    body::Bytes,
+    extract::{self, FromRequest, FromRequestParts, Request},
+    http::{StatusCode, header, request::Parts},
+};
+use serde::de::DeserializeOwned;
+use tokio::sync::OwnedSemaphorePermit;
+use vireo_gateway::front_end::Identity;
+use vireo_market::MemberId;
+
+use crate::{
+    error::{Error, ErrorCode, Result},
+    service::Service,
+};
+
+pub(crate) const MAX_BODY_BYTES: usize = 2 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// An authenticated request. It is the only way for a route to reach the [`Service`].
+pub(crate) struct Caller {
+    pub identity: Arc<Identity>,
+    pub service: Arc<Service>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Caller {
+    pub fn get_member(&self) -> MemberId {
+        self.identity.member.clone()
+    }
+}
+
+impl Deref for Caller {
+    type Target = Service;
+
+    fn deref(&self) -> &Service {
+        &self.service
+    }
+}
+
+fn find_bearer_token(parts: &Parts) -> Option<&str> {
+    let (scheme, token) = parts.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+impl FromRequestParts<Arc<Service>> for Caller {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
+        let create_error = |message| Error::new(ErrorCode::Unauthenticated, message);
+        let token = find_bearer_token(parts)
+            .ok_or_else(|| create_error("expected the header Authorization: Bearer TOKEN"))?;
+        let identity = (service.credentials.authenticate(token).cloned())
+            .ok_or_else(|| create_error("the token belongs to no member of this gateway"))?;
+        let _permit = service.acquire_request_permit(&identity.member)?;
+        Ok(Self { identity, service: service.clone(), _permit })
+    }
+}
+
+/// A JSON body. Its `Content-Type` is ignored: a token is never ambient, so no form can forge a request.
+pub(crate) struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        let bytes = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state))
+            .await
+            .map_err(|_| Error::for_field("body", format!("incomplete after {BODY_TIMEOUT:?}")))?
+            .map_err(|rejection| match rejection.status() {
+                StatusCode::PAYLOAD_TOO_LARGE => {
+                    Error::new(ErrorCode::BodyTooLarge, format!("the body exceeds {MAX_BODY_BYTES} bytes"))
+                }
+                _ => Error::for_field("body", rejection.body_text()),
+            })?;
+        let mut deserializer = serde_json::Deserializer::from_slice(&bytes);
+        let value = serde_path_to_error::deserialize(&mut deserializer)
+            .map_err(|error| Error::for_field("body", error))?;
+        deserializer.end().map_err(|error| Error::for_field("body", error))?;
+        Ok(Self(value))
+    }
+}
+
+/// Defines an extractor that wraps the one of the same name in axum.
+macro_rules! wrap_extractor {
+    ($name:ident) => {
+        pub(crate) struct $name<T>(pub T);
+
+        impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for $name<T> {
+            type Rejection = Error;
+
+            async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+                match extract::$name::from_request_parts(parts, state).await {
+                    Ok(extract::$name(value)) => Ok(Self(value)),
+                    Err(rejection) => Err(Error::new(ErrorCode::InvalidArgument, rejection.body_text())),
+                }
+            }
+        }
+    };
+}
+
+wrap_extractor!(Path);
+wrap_extractor!(Query);

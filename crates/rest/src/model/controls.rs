@@ -1,0 +1,110 @@
+//! A member's limits and kill switch.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use vireo_gateway::api;
+use vireo_market::{InstrumentId, Market};
+
+use super::{find_instrument, parse_price};
+use crate::error::{Error, Result};
+
+/// Every bound is inclusive, and an absent one does not apply.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct InstrumentLimits {
+    #[schema(value_type = String, example = "ZZ0000000016")]
+    instrument: InstrumentId,
+    /// Applies to the sum over all lines of a request that name the instrument.
+    #[schema(example = "5000000")]
+    max_quantity: Option<String>,
+    #[schema(example = "95")]
+    min_price: Option<String>,
+    #[schema(example = "105")]
+    max_price: Option<String>,
+}
+
+/// The gateway declines in place of a quote that breaks a limit, whichever API the quote came through.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Limits {
+    /// How long the ledger honours any quote, at most. The minimum is `quote_timeout_ms` plus 1000.
+    quote_lifetime_ms: Option<u64>,
+    /// The share of the dealer's holding of an asset that one client's requests may hold reserved. Past it the
+    /// client still gets quotes, but they reserve nothing. The default is 100.
+    #[schema(maximum = 100)]
+    max_client_reserved_percent: Option<u8>,
+    /// Whether the dealer quotes only the instruments in `instruments`.
+    #[serde(default)]
+    is_restricted_to_instruments: bool,
+    #[serde(default)]
+    instruments: Vec<InstrumentLimits>,
+}
+
+impl Limits {
+    pub fn parse(self, market: &Market) -> Result<api::DealerLimits> {
+        let defaults = api::DealerLimits::default();
+        let mut limits = api::DealerLimits {
+            quote_lifetime_ms: self.quote_lifetime_ms,
+            max_client_reserved_percent: self
+                .max_client_reserved_percent
+                .unwrap_or(defaults.max_client_reserved_percent),
+            is_restricted_to_instruments: self.is_restricted_to_instruments,
+            ..defaults
+        };
+        for (index, entry) in self.instruments.into_iter().enumerate() {
+            let field = format!("instruments[{index}]");
+            let instrument = find_instrument(market, &field, &entry.instrument)?;
+            let bounds = api::InstrumentLimits {
+                max_quantity: (entry.max_quantity.map(|text| instrument.parse_quantity(&text)).transpose())
+                    .map_err(|error| Error::for_field(format!("{field}.max_quantity"), error))?,
+                min_price: parse_price(
+                    instrument,
+                    &format!("{field}.min_price"),
+                    entry.min_price.as_deref(),
+                )?,
+                max_price: parse_price(
+                    instrument,
+                    &format!("{field}.max_price"),
+                    entry.max_price.as_deref(),
+                )?,
+            };
+            if limits.instruments.insert(entry.instrument, bounds).is_some() {
+                return Err(Error::for_field(field, format!("instrument {} is listed twice", instrument.id)));
+            }
+        }
+        Ok(limits)
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct KillSwitch {
+    pub is_on: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Controls {
+    is_kill_switch_on: bool,
+    limits: Limits,
+}
+
+impl Controls {
+    pub fn new(market: &Market, api::Controls { is_kill_switch_on, limits }: api::Controls) -> Self {
+        let instruments = limits.instruments.into_iter().filter_map(|(id, bounds)| {
+            let instrument = market.get_instrument(&id)?;
+            Some(InstrumentLimits {
+                instrument: id,
+                max_quantity: bounds.max_quantity.map(|quantity| instrument.format_quantity(quantity)),
+                min_price: bounds.min_price.map(|price| instrument.format_price(price)),
+                max_price: bounds.max_price.map(|price| instrument.format_price(price)),
+            })
+        });
+        let limits = Limits {
+            quote_lifetime_ms: limits.quote_lifetime_ms,
+            max_client_reserved_percent: Some(limits.max_client_reserved_percent),
+            is_restricted_to_instruments: limits.is_restricted_to_instruments,
+            instruments: instruments.collect(),
+        };
+        Self { is_kill_switch_on, limits }
+    }
+}

@@ -1,0 +1,119 @@
+//! The events of a member's stream.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use utoipa::ToSchema;
+use vireo_gateway::api::{PaymentUpdate, TradeChange, TradeUpdate};
+use vireo_market::Market;
+use vireo_protocol::Nullifier;
+use vireo_reports::{format_time, get_account_name};
+
+use super::{Order, Progress, Quote, QuoteRequest, Trade, mirror_enum};
+
+mirror_enum!(PaymentKind = vireo_protocol::PaymentKind { Deposit, Transfer, Withdrawal });
+
+/// What every event that the ledger has recorded holds.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct LedgerEntry {
+    #[schema(value_type = String)]
+    pub nullifier: Nullifier,
+    /// Names the event's receipt. It increases, but skips the receipts that have no event.
+    pub sequence: u64,
+    height: u64,
+    #[schema(format = DateTime)]
+    time: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct TradeEvent {
+    #[serde(flatten)]
+    pub entry: LedgerEntry,
+    /// Null for a dealer, and for an order that the gateway no longer has.
+    #[schema(required)]
+    order_id: Option<String>,
+    #[serde(flatten)]
+    pub progress: Progress,
+    /// Present in the first event of each trade, whose status is `pending` or, for a proven trade, `settled`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    trade: Option<Trade>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct PaymentEvent {
+    #[serde(flatten)]
+    pub entry: LedgerEntry,
+    kind: PaymentKind,
+    /// A member id, or `issuer`.
+    sender: String,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub(crate) enum EventBody {
+    /// To a client: its order is `open` again, `matched` or `failed`. A final failure is durable.
+    Order(Order),
+    /// To a dealer, which answers with a quote or a decline.
+    Request(QuoteRequest),
+    /// To a dealer: the status of its quote has changed.
+    Quote(Quote),
+    /// To both parties, for each status that a trade has on the ledger. Durable.
+    Trade(TradeEvent),
+    /// A deposit, transfer or withdrawal has changed the member's balances. Durable.
+    Payment(PaymentEvent),
+    /// Sent on a WebSocket when it opens and while it is idle.
+    Heartbeat,
+}
+
+impl EventBody {
+    pub fn from_trade(market: &Market, update: TradeUpdate) -> Self {
+        let TradeUpdate { sequence, height, wall_time_ms, order_id, change } = update;
+        let (nullifier, stage, trade) = match &change {
+            TradeChange::Started(status) => {
+                (status.nullifier, status.stage, Some(Trade::new(market, status)))
+            }
+            TradeChange::Advanced { nullifier, stage } => (*nullifier, *stage, None),
+        };
+        let entry = LedgerEntry { nullifier, sequence, height, time: format_time(wall_time_ms) };
+        Self::Trade(TradeEvent { entry, order_id, progress: stage.into(), trade })
+    }
+
+    pub fn from_payment(market: &Market, update: PaymentUpdate) -> Self {
+        let PaymentUpdate { sequence, height, wall_time_ms, nullifier, kind, sender } = update;
+        let entry = LedgerEntry { nullifier, sequence, height, time: format_time(wall_time_ms) };
+        Self::Payment(PaymentEvent { entry, kind: kind.into(), sender: get_account_name(market, &sender) })
+    }
+
+    pub fn get_ledger_sequence(&self) -> Option<u64> {
+        match self {
+            Self::Trade(TradeEvent { entry, .. }) | Self::Payment(PaymentEvent { entry, .. }) => {
+                Some(entry.sequence)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the nullifier of the order to which this event gives its final status.
+    pub fn get_finished_order(&self) -> Option<Nullifier> {
+        match self {
+            Self::Order(order) => order.progress.is_final.then_some(order.nullifier),
+            Self::Trade(event) => event.progress.is_final.then_some(event.entry.nullifier),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Event {
+    #[serde(flatten)]
+    pub body: Arc<EventBody>,
+    /// Resumes the stream after this event.
+    pub cursor: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct EventPage {
+    /// Empty only if there is no later event yet.
+    pub items: Vec<Event>,
+    pub next_cursor: String,
+}

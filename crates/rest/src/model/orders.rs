@@ -1,0 +1,288 @@
+//! Orders and their trades.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use vireo_gateway::api::{self, Failure, OrderState, TradeStage};
+use vireo_market::{InstrumentId, Market, MemberId, MemberRole};
+use vireo_protocol::Nullifier;
+
+use super::{Block, Price, Receipt, find_instrument, mirror_enum, parse_price};
+use crate::error::{Error, Result};
+
+mirror_enum!(
+    /// Always the client's side, also in what a dealer receives.
+    Side = vireo_protocol::Side { Buy, Sell }
+);
+mirror_enum!(
+    /// An `optimistic` trade is a claim that settles after the challenge window. A `proven` one settles at once.
+    Mode = vireo_protocol::Mode { Optimistic, Proven }
+);
+mirror_enum!(Party = vireo_protocol::Party { Client, Dealer });
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewOrderLine {
+    #[schema(value_type = String, example = "ZZ0000000016")]
+    instrument: InstrumentId,
+    side: Side,
+    /// The face amount of a bond, or the amount of a pair's base currency.
+    #[schema(example = "1000000")]
+    quantity: String,
+    /// The worst acceptable price, as a decimal or, for a bond, in 32nds.
+    #[schema(example = "101-16+")]
+    limit_price: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewOrder {
+    /// Unique for the member, and at most 128 bytes. One id gives at most one trade.
+    #[schema(min_length = 1, max_length = 128, example = "order-1")]
+    order_id: String,
+    /// Several lines form a package, which one dealer fills whole or not at all.
+    #[schema(min_items = 1, max_items = 128)]
+    lines: Vec<NewOrderLine>,
+    /// The dealers that are asked to quote. The default is every dealer.
+    #[schema(value_type = Option<Vec<String>>, min_items = 1, max_items = 64)]
+    dealers: Option<Vec<MemberId>>,
+    /// The default is `optimistic`.
+    mode: Option<Mode>,
+    /// 2 sends the order to two venues at once. The default is 1.
+    #[schema(minimum = 1, maximum = 2)]
+    path_count: Option<u8>,
+    /// Free text that the dealers see.
+    reference: Option<String>,
+}
+
+impl NewOrderLine {
+    fn parse(self, market: &Market, index: usize) -> Result<api::NewOrderLine> {
+        let field = format!("lines[{index}]");
+        let instrument = find_instrument(market, &field, &self.instrument)?;
+        Ok(api::NewOrderLine {
+            instrument: self.instrument,
+            side: self.side.into(),
+            quantity: (instrument.parse_quantity(&self.quantity))
+                .map_err(|error| Error::for_field(format!("{field}.quantity"), error))?,
+            limit_price: parse_price(
+                instrument,
+                &format!("{field}.limit_price"),
+                self.limit_price.as_deref(),
+            )?,
+        })
+    }
+}
+
+impl NewOrder {
+    pub fn parse(self, market: &Market, client: &MemberId) -> Result<api::NewOrder> {
+        let list_all_dealers = || {
+            let members = market.members.iter().filter(|member| member.role == MemberRole::Dealer);
+            members.map(|member| &member.id).filter(|id| *id != client).cloned().collect()
+        };
+        let lines = self.lines.into_iter().enumerate().map(|(index, line)| line.parse(market, index));
+        Ok(api::NewOrder {
+            order_id: self.order_id,
+            reference: self.reference.unwrap_or_default(),
+            lines: lines.collect::<Result<_>>()?,
+            dealers: self.dealers.unwrap_or_else(list_all_dealers),
+            mode: self.mode.unwrap_or(Mode::Optimistic).into(),
+            path_count: self.path_count.unwrap_or(1),
+        })
+    }
+}
+
+/// - `open`: durable at the gateway, and waiting for its auction.
+/// - `matched`: provisional. A venue has certified the best quote.
+/// - `pending`: the claim is on the ledger, and settles at its challenge deadline.
+/// - `challenged`: the venue must defend the claim by its response deadline.
+/// - `defended`: the challenge failed, so the claim settles at its challenge deadline.
+/// - `settled`: final.
+/// - `rejected`: final. The claim lost its challenge, and both sides were refunded.
+/// - `failed`: there is no trade. It is provisional until the order's `is_final` is true.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum OrderStatus {
+    Open,
+    Matched,
+    Pending,
+    Challenged,
+    Defended,
+    Settled,
+    Rejected,
+    Failed,
+}
+
+/// - `no_trade`: no quote was within every limit.
+/// - `unfunded`: the client's settled holdings do not cover the order.
+/// - `refused`: the venues refused every attempt.
+/// - `duplicate`: an order with this id traded so long ago that the gateway no longer indexes it.
+/// - `challenge_upheld`: no valid evidence arrived by the response deadline.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Reason {
+    NoTrade,
+    Unfunded,
+    Refused,
+    Duplicate,
+    ChallengeUpheld,
+}
+
+impl From<Failure> for Reason {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::NoTrade => Self::NoTrade,
+            Failure::Unfunded => Self::Unfunded,
+            Failure::Refused => Self::Refused,
+            Failure::Duplicate => Self::Duplicate,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Serialize, ToSchema)]
+pub(crate) struct Progress {
+    pub status: OrderStatus,
+    /// Whether the status can never change.
+    pub is_final: bool,
+    /// Present if the status is `failed` or `rejected`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+    /// Present if the status is `challenged`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub response_deadline_ledger_ms: Option<u64>,
+}
+
+impl Progress {
+    fn new(status: OrderStatus, is_final: bool, reason: Option<Reason>) -> Self {
+        Self { status, is_final, reason, response_deadline_ledger_ms: None }
+    }
+}
+
+impl From<TradeStage> for Progress {
+    fn from(stage: TradeStage) -> Self {
+        match stage {
+            TradeStage::Pending => Self::new(OrderStatus::Pending, false, None),
+            TradeStage::Challenged { response_deadline_ledger_ms } => Self {
+                response_deadline_ledger_ms: Some(response_deadline_ledger_ms),
+                ..Self::new(OrderStatus::Challenged, false, None)
+            },
+            TradeStage::Defended => Self::new(OrderStatus::Defended, false, None),
+            TradeStage::Settled(_) => Self::new(OrderStatus::Settled, true, None),
+            TradeStage::Rejected(_) => Self::new(OrderStatus::Rejected, true, Some(Reason::ChallengeUpheld)),
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct TradeLine {
+    instrument: String,
+    side: Side,
+    quantity: String,
+    #[serde(flatten)]
+    price: Price,
+    currency: String,
+    principal: String,
+    accrued: String,
+    /// What the buyer pays: `principal` plus `accrued`.
+    net: String,
+}
+
+impl TradeLine {
+    fn new(market: &Market, line: &api::TradeLine) -> Option<Self> {
+        let instrument = market.get_instrument(&line.instrument)?;
+        Some(Self {
+            instrument: line.instrument.to_string(),
+            side: line.side.into(),
+            quantity: instrument.format_quantity(line.quantity),
+            price: Price::new(instrument, line.price),
+            currency: instrument.currency.to_string(),
+            principal: instrument.format_cash(line.principal),
+            accrued: instrument.format_cash(line.accrued),
+            net: instrument.format_cash(line.cash),
+        })
+    }
+}
+
+/// The terms of a trade that is on the ledger.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Trade {
+    /// The member's own part in the trade.
+    party: Party,
+    #[schema(required)]
+    counterparty: Option<String>,
+    venue: u16,
+    mode: Mode,
+    /// Empty if the member cannot open the trade's amounts, which only a false claim causes.
+    lines: Vec<TradeLine>,
+    /// The block that accepted the claim, or settled the proven trade.
+    accepted: Block,
+    /// Absent for a proven trade.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    challenge_deadline_ledger_ms: Option<u64>,
+}
+
+impl Trade {
+    pub fn new(market: &Market, trade: &api::TradeStatus) -> Self {
+        let lines: Option<_> = trade.lines.iter().map(|line| TradeLine::new(market, line)).collect();
+        Self {
+            party: trade.party.into(),
+            counterparty: trade.counterparty.as_ref().map(MemberId::to_string),
+            venue: trade.venue,
+            mode: trade.mode.into(),
+            lines: lines.unwrap_or_default(),
+            accepted: trade.accepted.into(),
+            challenge_deadline_ledger_ms: trade.challenge_deadline_ledger_ms,
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct DealerQuote {
+    dealer: String,
+    /// One for each line.
+    prices: Vec<Price>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Order {
+    order_id: String,
+    /// Names the order, and its trade and claim, on the ledger.
+    #[schema(value_type = String)]
+    pub nullifier: Nullifier,
+    #[serde(flatten)]
+    pub progress: Progress,
+    /// Present while the status is `matched`. The first has won.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    quotes: Option<Vec<DealerQuote>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    trade: Option<Trade>,
+    /// Present if the status is `settled` or `rejected`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    receipt: Option<Receipt>,
+}
+
+impl Order {
+    pub fn new(market: &Market, status: api::OrderStatus, receipt: Option<Receipt>) -> Self {
+        let (mut quotes, mut trade) = (None, None);
+        let progress = match &status.state {
+            OrderState::Open => Progress::new(OrderStatus::Open, false, None),
+            OrderState::Matched { instruments, quotes: native_quotes, .. } => {
+                let create_price =
+                    |(id, price): (_, &u64)| Some(Price::new(market.get_instrument(id)?, *price));
+                let create_quote = |quote: &api::DealerPrices| {
+                    let prices =
+                        instruments.iter().zip(&quote.prices).map(create_price).collect::<Option<_>>()?;
+                    Some(DealerQuote { dealer: quote.dealer.to_string(), prices })
+                };
+                quotes = native_quotes.iter().map(create_quote).collect();
+                Progress::new(OrderStatus::Matched, false, None)
+            }
+            OrderState::Failed { failure, is_final } => {
+                Progress::new(OrderStatus::Failed, *is_final, Some((*failure).into()))
+            }
+            OrderState::Traded(status) => {
+                trade = Some(Trade::new(market, status));
+                status.stage.into()
+            }
+        };
+        Self { order_id: status.order_id, nullifier: status.nullifier, progress, quotes, trade, receipt }
+    }
+}

@@ -1,0 +1,130 @@
+//! Requests for quote, and a dealer's answers.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use vireo_crypto::Digest;
+use vireo_gateway::api::{self, QuoteState};
+use vireo_market::{InstrumentId, Market};
+use vireo_protocol::Nullifier;
+
+use super::{Side, mirror_enum};
+use crate::error::{Error, Result};
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct RequestLine {
+    instrument: String,
+    side: Side,
+    quantity: String,
+    currency: String,
+    /// The interest that the buyer pays on top of the principal.
+    accrued: String,
+}
+
+/// A client's request for quote. Each attempt at an order is a request of its own, and each needs an answer.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct QuoteRequest {
+    #[schema(value_type = String)]
+    request_id: Digest,
+    /// Equal for all attempts at the order. It also names the trade.
+    #[schema(value_type = String)]
+    nullifier: Nullifier,
+    client: String,
+    reference: String,
+    lines: Vec<RequestLine>,
+}
+
+impl QuoteRequest {
+    pub fn new(market: &Market, request: api::QuoteRequest) -> Option<Self> {
+        let create_line = |line: &api::RequestedLine| {
+            let instrument = market.get_instrument(&line.instrument)?;
+            Some(RequestLine {
+                instrument: line.instrument.to_string(),
+                side: line.side.into(),
+                quantity: instrument.format_quantity(line.quantity),
+                currency: instrument.currency.to_string(),
+                accrued: instrument.format_cash(line.accrued),
+            })
+        };
+        Some(Self {
+            request_id: request.request_id,
+            nullifier: request.nullifier,
+            client: request.client.to_string(),
+            reference: request.reference,
+            lines: request.lines.iter().map(create_line).collect::<Option<_>>()?,
+        })
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewQuote {
+    /// One for each line of the request, as a decimal or, for a bond, in 32nds.
+    #[schema(min_items = 1, max_items = 128, example = json!(["99-16+"]))]
+    prices: Vec<String>,
+    /// How long the ledger honours the quote, at most. The minimum is `quote_timeout_ms` plus 1000.
+    pub lifetime_ms: Option<u64>,
+}
+
+impl NewQuote {
+    pub fn parse_prices(&self, market: &Market, instruments: &[InstrumentId]) -> Result<Vec<u64>> {
+        let (expected_count, count) = (instruments.len(), self.prices.len());
+        if count != expected_count {
+            return Err(Error::for_field("prices", format!("expected {expected_count} values, got {count}")));
+        }
+        let parse_price = |(index, (id, text)): (usize, (_, &String))| {
+            let field = format!("prices[{index}]");
+            let instrument = super::find_instrument(market, &field, id)?;
+            instrument.parse_price(text).map_err(|error| Error::for_field(field, error))
+        };
+        instruments.iter().zip(&self.prices).enumerate().map(parse_price).collect()
+    }
+}
+
+/// - `waiting`: the quote is sent as soon as enough of the dealer's notes are free.
+/// - `sent`: signed, so the ledger honours it until it expires.
+/// - `declined`: final. No price was signed.
+/// - `matched`: provisional. A venue has certified it as the best quote.
+/// - `lost`: provisional.
+/// - `expired`: final. The ledger can no longer honour it.
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum QuoteStatus {
+    Waiting,
+    Sent,
+    Declined,
+    Matched,
+    Lost,
+    Expired,
+}
+
+mirror_enum!(
+    /// - `dealer`: the dealer declined.
+    /// - `insufficient`: its settled holdings do not cover the quote.
+    /// - `reserved`: its holdings suffice, but trades that it has won hold them.
+    /// - `kill_switch`, `size_limit`, `price_band`: one of its controls stopped the quote.
+    DeclineReason = api::DeclineReason { Dealer, Insufficient, Reserved, KillSwitch, SizeLimit, PriceBand }
+);
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct Quote {
+    #[schema(value_type = String)]
+    request_id: Digest,
+    status: QuoteStatus,
+    /// Present if the status is `declined`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<DeclineReason>,
+}
+
+impl Quote {
+    pub fn new(request_id: Digest, state: QuoteState) -> Self {
+        let (status, reason) = match state {
+            QuoteState::Waiting => (QuoteStatus::Waiting, None),
+            QuoteState::Sent => (QuoteStatus::Sent, None),
+            QuoteState::Declined(reason) => (QuoteStatus::Declined, Some(reason.into())),
+            QuoteState::Matched => (QuoteStatus::Matched, None),
+            QuoteState::Lost => (QuoteStatus::Lost, None),
+            QuoteState::Expired => (QuoteStatus::Expired, None),
+        };
+        Self { request_id, status, reason }
+    }
+}

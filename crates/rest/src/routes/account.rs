@@ -1,0 +1,130 @@
+//! Balances, payments, receipts and challenges.
+
+use std::time::Duration;
+
+use axum::{Json, http::StatusCode};
+use vireo_gateway::api::NewPayment;
+
+use super::parameters::{PageParameters, ReadParameters};
+use crate::{
+    error::{Error, ErrorCode, ErrorResponse, Result},
+    extract::{Body, Caller, Path, Query},
+    model::{Balances, Challenges, NewTransfer, NewWithdrawal, Page, Receipt},
+};
+
+/// Settlement nodes do not store a challenge of claims that they do not know, so it gets no other answer.
+const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Get the member's balances
+#[utoipa::path(get, path = "/v1/balances", tag = "account", params(ReadParameters),
+    responses(
+        (status = 200, description = "Each asset that the member holds or awaits.", body = Balances),
+        (status = 412, description = "`height_not_reached`: repeat after `Retry-After`.", body = ErrorResponse),
+    ))]
+pub(super) async fn get_balances(
+    caller: Caller,
+    Query(parameters): Query<ReadParameters>,
+) -> Result<Json<Balances>> {
+    caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
+    Ok(Json(Balances::new(&caller.market, caller.client.get_balances(caller.get_member(), 0).await?)))
+}
+
+async fn submit_payment(caller: &Caller, payment: NewPayment) -> Result<Json<Receipt>> {
+    let receipt = caller.client.submit_payment(caller.get_member(), payment).await?;
+    Ok(Json(Receipt::new(caller.identity.account, &receipt)))
+}
+
+/// Transfer cash or bonds to another member
+#[utoipa::path(post, path = "/v1/transfers", tag = "account", request_body = NewTransfer,
+    responses(
+        (status = 200, description = "The transfer is final.", body = Receipt),
+        (status = 409, description = "`conflict`: `payment_id` is in use with other terms.", body = ErrorResponse),
+        (status = 422, description = "`insufficient_funds` or `refused`: nothing moved.", body = ErrorResponse),
+    ))]
+pub(super) async fn submit_transfer(
+    caller: Caller,
+    Body(transfer): Body<NewTransfer>,
+) -> Result<Json<Receipt>> {
+    submit_payment(&caller, transfer.parse(&caller.market)?).await
+}
+
+/// Withdraw cash or bonds to their issuer
+#[utoipa::path(post, path = "/v1/withdrawals", tag = "account", request_body = NewWithdrawal,
+    responses(
+        (status = 200, description = "The withdrawal is final.", body = Receipt),
+        (status = 409, description = "`conflict`: `payment_id` is in use with other terms.", body = ErrorResponse),
+        (status = 422, description = "`insufficient_funds` or `refused`: nothing moved.", body = ErrorResponse),
+    ))]
+pub(super) async fn submit_withdrawal(
+    caller: Caller,
+    Body(withdrawal): Body<NewWithdrawal>,
+) -> Result<Json<Receipt>> {
+    submit_payment(&caller, withdrawal.parse(&caller.market)?).await
+}
+
+/// List the receipts of the member's account, oldest first
+#[utoipa::path(get, path = "/v1/receipts", tag = "account", params(PageParameters),
+    responses((status = 200, description = "A page of consecutive receipts.", body = Page<Receipt>)))]
+pub(super) async fn list_receipts(
+    caller: Caller,
+    Query(page): Query<PageParameters>,
+) -> Result<Json<Page<Receipt>>> {
+    let (first_sequence, limit) = page.parse()?;
+    caller.wait_for_height(&caller.identity.member, page.min_height).await?;
+    let event_count = caller.client.get_stream_head(caller.get_member(), 0).await?.event_count;
+    let receipts = caller.client.list_receipts(caller.get_member(), first_sequence, limit as u32).await?;
+    let next_sequence = first_sequence + receipts.len() as u64;
+    Ok(Json(Page {
+        items: receipts.iter().map(|receipt| Receipt::new(caller.identity.account, receipt)).collect(),
+        next_cursor: (next_sequence < event_count).then(|| next_sequence.to_string()),
+    }))
+}
+
+/// Get one receipt of the member's account
+#[utoipa::path(get, path = "/v1/receipts/{sequence}", tag = "account",
+    params(("sequence" = u64, Path, description = "The `sequence` of an event."), ReadParameters),
+    responses(
+        (status = 200, description = "The receipt.", body = Receipt),
+        (status = 404, description = "`not_found`: the account has fewer events.", body = ErrorResponse),
+    ))]
+pub(super) async fn get_receipt(
+    caller: Caller,
+    Path(sequence): Path<u64>,
+    Query(parameters): Query<ReadParameters>,
+) -> Result<Json<Receipt>> {
+    caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
+    let receipts = caller.client.list_receipts(caller.get_member(), sequence, 1).await?;
+    let receipt = (receipts.first())
+        .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("the account has no receipt {sequence}")))?;
+    Ok(Json(Receipt::new(caller.identity.account, receipt)))
+}
+
+/// Challenge any pending claims
+///
+/// Each challenge stakes the gateway's bond, which goes to the venue if it defends the claim. A challenge of a
+/// claim that is already challenged or final has no effect.
+#[utoipa::path(post, path = "/v1/challenges", tag = "account", request_body = Challenges,
+    responses(
+        (status = 202, description = "Eleven settlement nodes have stored the challenges.", body = Challenges),
+        (status = 403, description = "`forbidden`: the member may not stake the bond.", body = ErrorResponse),
+        (status = 409, description = "`challenge_not_stored`: probably no claim is pending.", body = ErrorResponse),
+    ))]
+pub(super) async fn challenge_claims(
+    caller: Caller,
+    Body(challenges): Body<Challenges>,
+) -> Result<(StatusCode, Json<Challenges>)> {
+    if !caller.identity.may_challenge {
+        let message =
+            format!("may_challenge is false for {} in the gateway's members file", caller.identity.member);
+        return Err(Error::new(ErrorCode::Forbidden, message));
+    }
+    let call = caller.client.challenge_claims(challenges.claims.clone());
+    tokio::time::timeout(CHALLENGE_TIMEOUT, call).await.map_err(|_| {
+        let message = format!(
+            "no quorum stored the challenges within {CHALLENGE_TIMEOUT:?}: none of the claims is pending, or the \
+             ledger is unreachable"
+        );
+        Error::new(ErrorCode::ChallengeNotStored, message)
+    })??;
+    Ok((StatusCode::ACCEPTED, Json(challenges)))
+}

@@ -1,0 +1,144 @@
+//! A member's event stream, as pages and as a WebSocket.
+
+use std::time::Duration;
+
+use axum::{
+    Json,
+    extract::ws::{
+        CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code, rejection::WebSocketUpgradeRejection,
+    },
+    response::Response,
+};
+use futures_util::SinkExt;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep_until, timeout};
+use utoipa::IntoParams;
+
+use super::parameters::{MAX_PAGE_ITEMS, parse_limit, parse_wait};
+use crate::{
+    error::{Error, ErrorCode, Result},
+    events::Subscription,
+    extract::{Caller, Query},
+    model::{Event, EventPage},
+};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
+/// A reader that takes longer for one batch is disconnected, and can resume from its cursor.
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+/// A reader sends only control frames.
+const MAX_INCOMING_BYTES: usize = 1024;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct EventParameters {
+    /// The `cursor` of the last event that you have, or `start` for the whole history. The default is now.
+    #[param(example = "start")]
+    cursor: Option<String>,
+    /// The default is 100.
+    #[param(minimum = 1, maximum = 1000)]
+    limit: Option<usize>,
+    /// Waits up to this long if there is no event yet.
+    #[param(maximum = 60000)]
+    wait_ms: Option<u64>,
+    /// The stream reaches at least this block.
+    min_height: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StreamParameters {
+    /// The `cursor` of the last event that you have, or `start` for the whole history. The default is now.
+    #[param(example = "start")]
+    cursor: Option<String>,
+}
+
+/// List the member's events, or wait for the next
+///
+/// A reader that resumes from its cursor gets each durable event exactly once, also after a restart of the
+/// gateway. It gets the other events too, unless the gateway has restarted or they are too old to matter.
+#[utoipa::path(get, path = "/v1/events", tag = "events", params(EventParameters),
+    responses((status = 200, description = "A page of events.", body = EventPage)))]
+pub(super) async fn list_events(
+    caller: Caller,
+    Query(parameters): Query<EventParameters>,
+) -> Result<Json<EventPage>> {
+    let (limit, wait) = (parse_limit(parameters.limit)?, parse_wait(parameters.wait_ms)?);
+    let _permit = caller.acquire_stream_permit(&caller.identity.member)?;
+    caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
+    let mut subscription = Subscription::start(&caller, parameters.cursor.as_deref()).await?;
+    if parameters.min_height.is_some() {
+        caller.hub.wait_until_current(&caller.identity.member).await?;
+    }
+    let mut items = subscription.read_events(limit).await?;
+    if let Some(wait) = wait.filter(|_| items.is_empty()) {
+        items = timeout(wait, subscription.receive_events(limit)).await.unwrap_or(Ok(Vec::new()))?;
+    }
+    Ok(Json(EventPage { items, next_cursor: subscription.format_cursor() }))
+}
+
+/// Stream the member's events over a WebSocket
+///
+/// Each text message is one `Event`, with the guarantees of `/v1/events`. The first is a heartbeat, and so is
+/// one after each 10 s without an event.
+#[utoipa::path(get, path = "/v1/stream", tag = "events", params(StreamParameters),
+    responses((status = 101, description = "The WebSocket is open.")))]
+pub(super) async fn stream_events(
+    caller: Caller,
+    Query(parameters): Query<StreamParameters>,
+    upgrade: std::result::Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+) -> Result<Response> {
+    let upgrade =
+        upgrade.map_err(|rejection| Error::new(ErrorCode::InvalidArgument, rejection.body_text()))?;
+    let permit = caller.acquire_stream_permit(&caller.identity.member)?;
+    let subscription = Subscription::start(&caller, parameters.cursor.as_deref()).await?;
+    let upgrade = (upgrade.read_buffer_size(MAX_INCOMING_BYTES))
+        .max_message_size(MAX_INCOMING_BYTES)
+        .max_frame_size(MAX_INCOMING_BYTES);
+    Ok(upgrade.on_upgrade(async move |socket| {
+        if let Err(error) = forward_events(socket, subscription).await {
+            tracing::debug!(%error, "an event stream failed");
+        }
+        drop(permit);
+    }))
+}
+
+async fn forward_events(mut socket: WebSocket, mut subscription: Subscription) -> anyhow::Result<()> {
+    let mut heartbeat_time = Instant::now();
+    send_events(&mut socket, &[subscription.create_heartbeat()], &mut heartbeat_time).await?;
+    let (code, reason) = loop {
+        let events = tokio::select! {
+            result = subscription.receive_events(MAX_PAGE_ITEMS) => match result {
+                Ok(events) => events,
+                Err(_) => break (close_code::AGAIN, "the gateway cannot read the ledger; reconnect with the last cursor"),
+            },
+            message = socket.recv() => match message.transpose()? {
+                Some(Message::Text(_) | Message::Binary(_)) => break (close_code::UNSUPPORTED, "the stream takes no messages"),
+                Some(_) => continue,
+                None => return Ok(()),
+            },
+            () = sleep_until(heartbeat_time) => vec![subscription.create_heartbeat()],
+        };
+        send_events(&mut socket, &events, &mut heartbeat_time).await?;
+    };
+    let message = Message::Close(Some(CloseFrame { code, reason: reason.into() }));
+    Ok(timeout(SEND_TIMEOUT, socket.send(message)).await??)
+}
+
+/// Sends `events` with one flush, and postpones `heartbeat_time`.
+async fn send_events(
+    socket: &mut WebSocket,
+    events: &[Event],
+    heartbeat_time: &mut Instant,
+) -> anyhow::Result<()> {
+    let send_all = async {
+        for event in events {
+            socket.feed(Message::text(serde_json::to_string(event)?)).await?;
+        }
+        anyhow::Ok(socket.flush().await?)
+    };
+    timeout(SEND_TIMEOUT, send_all).await??;
+    *heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
+    Ok(())
+}

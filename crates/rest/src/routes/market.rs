@@ -1,0 +1,53 @@
+//! Reference data.
+
+use axum::Json;
+
+use super::parameters::{PageParameters, ReadParameters};
+use crate::{
+    error::Result,
+    extract::{Caller, Query},
+    model::{Instrument, Member, Page, Status},
+};
+
+/// Get the token's member and the state of the network
+#[utoipa::path(get, path = "/v1/status", tag = "market", params(ReadParameters),
+    responses((status = 200, description = "The status.", body = Status)))]
+pub(super) async fn get_status(
+    caller: Caller,
+    Query(parameters): Query<ReadParameters>,
+) -> Result<Json<Status>> {
+    caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
+    let head = caller.client.get_stream_head(caller.get_member(), 0).await?;
+    Ok(Json(Status {
+        member_id: caller.identity.member.to_string(),
+        role: caller.identity.role.into(),
+        network_id: caller.genesis.get_network_id().to_string(),
+        complete: head.complete.into(),
+        settlement_date: caller.market.settlement_date.to_string(),
+        quote_timeout_ms: caller.market.quote_timeout_ms,
+        challenge_window_ms: caller.genesis.parameters.challenge_window_ms,
+        response_window_ms: caller.genesis.parameters.response_window_ms,
+    }))
+}
+
+/// List the bonds and currency pairs
+#[utoipa::path(get, path = "/v1/instruments", tag = "market", params(PageParameters),
+    responses((status = 200, description = "A page of instruments.", body = Page<Instrument>)))]
+pub(super) async fn list_instruments(
+    caller: Caller,
+    Query(page): Query<PageParameters>,
+) -> Result<Json<Page<Instrument>>> {
+    caller.wait_for_height(&caller.identity.member, page.min_height).await?;
+    page.select_page(&caller.market.instruments).map(Json)
+}
+
+/// List the dealers and clients
+#[utoipa::path(get, path = "/v1/members", tag = "market", params(PageParameters),
+    responses((status = 200, description = "A page of members.", body = Page<Member>)))]
+pub(super) async fn list_members(
+    caller: Caller,
+    Query(page): Query<PageParameters>,
+) -> Result<Json<Page<Member>>> {
+    caller.wait_for_height(&caller.identity.member, page.min_height).await?;
+    page.select_page(&caller.market.members).map(Json)
+}

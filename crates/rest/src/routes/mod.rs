@@ -1,0 +1,104 @@
+//! The routes, and the OpenAPI document that describes them.
+
+mod account;
+mod dealers;
+mod events;
+mod market;
+mod orders;
+mod parameters;
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    body::Bytes,
+    extract::DefaultBodyLimit,
+    http::{Method, Uri, header},
+    routing::get,
+};
+use utoipa::{
+    OpenApi,
+    openapi::{
+        self, Content, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{
+    error::{Error, ErrorCode, ErrorResponse},
+    extract::MAX_BODY_BYTES,
+    service::Service,
+};
+
+const JSON_CONTENT_TYPE: &str = "application/json";
+/// The errors that any operation can return.
+const COMMON_ERRORS: [(&str, &str); 5] = [
+    ("400", "`invalid_argument`: the message names the parameter."),
+    ("401", "`unauthenticated`: the token is missing or unknown."),
+    ("429", "`overloaded`: the request had no effect. Repeat it after `Retry-After`."),
+    ("503", "`unavailable`: the outcome is unknown. Repeat the request unchanged after `Retry-After`."),
+    ("default", "Another error, which `error.code` names."),
+];
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Vireo gateway",
+        description = "The API of a member's gateway. A token acts for one member. Amounts and prices are exact \
+            decimal strings, and are never rounded. Every request is idempotent, so one without an answer can be \
+            repeated unchanged."
+    ),
+    security(("token" = [])),
+    components(schemas(ErrorResponse))
+)]
+struct Document;
+
+fn complete_document(document: &mut openapi::OpenApi) {
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let operations =
+        document.paths.paths.values_mut().flat_map(|item| [&mut item.get, &mut item.post, &mut item.put]);
+    for operation in operations.flatten() {
+        for (status, description) in COMMON_ERRORS {
+            let content = Content::new(Some(Ref::from_schema_name("ErrorResponse")));
+            let response =
+                ResponseBuilder::new().description(description).content(JSON_CONTENT_TYPE, content);
+            operation.responses.responses.entry(status.to_owned()).or_insert(response.build().into());
+        }
+    }
+}
+
+pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router> {
+    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(market::get_status))
+        .routes(routes!(market::list_instruments))
+        .routes(routes!(market::list_members))
+        .routes(routes!(orders::submit_order))
+        .routes(routes!(orders::get_order))
+        .routes(routes!(dealers::submit_quote))
+        .routes(routes!(dealers::decline_request))
+        .routes(routes!(dealers::get_controls))
+        .routes(routes!(dealers::set_limits))
+        .routes(routes!(dealers::set_kill_switch))
+        .routes(routes!(account::get_balances))
+        .routes(routes!(account::submit_transfer))
+        .routes(routes!(account::submit_withdrawal))
+        .routes(routes!(account::list_receipts))
+        .routes(routes!(account::get_receipt))
+        .routes(routes!(account::challenge_claims))
+        .routes(routes!(events::list_events))
+        .routes(routes!(events::stream_events))
+        .split_for_parts();
+    complete_document(&mut document);
+    let document = Bytes::from(document.to_pretty_json()?);
+    let router = router
+        .route("/openapi.json", get(async move || ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], document)))
+        .fallback(async |uri: Uri| {
+            Error::new(ErrorCode::NotFound, format!("{} is not a path of /openapi.json", uri.path()))
+        })
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            Error::new(ErrorCode::MethodNotAllowed, format!("{} does not take {method}", uri.path()))
+        });
+    Ok(router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(service))
+}

@@ -1,0 +1,73 @@
+//! The query parameters that several routes share. An unknown one is refused, so a misspelled `min_height` cannot
+//! cause a stale read.
+
+use std::time::Duration;
+
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{
+    error::{Error, Result},
+    model::Page,
+};
+
+pub(super) const MAX_PAGE_ITEMS: usize = 1000;
+const DEFAULT_PAGE_ITEMS: usize = 100;
+const MAX_WAIT_MS: u64 = 60_000;
+
+pub(super) fn parse_limit(limit: Option<usize>) -> Result<usize> {
+    match limit.unwrap_or(DEFAULT_PAGE_ITEMS) {
+        limit @ 1..=MAX_PAGE_ITEMS => Ok(limit),
+        limit => Err(Error::for_field("limit", format!("must be from 1 to {MAX_PAGE_ITEMS}, got {limit}"))),
+    }
+}
+
+/// Returns `None` if the caller does not wait.
+pub(super) fn parse_wait(wait_ms: Option<u64>) -> Result<Option<Duration>> {
+    match wait_ms.unwrap_or(0) {
+        0 => Ok(None),
+        wait_ms @ ..=MAX_WAIT_MS => Ok(Some(Duration::from_millis(wait_ms))),
+        wait_ms => Err(Error::for_field("wait_ms", format!("must be at most {MAX_WAIT_MS}, got {wait_ms}"))),
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReadParameters {
+    /// The answer reflects at least this block. Pass the highest `height` of any receipt or event that you hold.
+    pub min_height: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PageParameters {
+    /// The `next_cursor` of the previous page.
+    cursor: Option<String>,
+    /// The default is 100.
+    #[param(minimum = 1, maximum = 1000)]
+    limit: Option<usize>,
+    /// The answer reflects at least this block.
+    pub min_height: Option<u64>,
+}
+
+impl PageParameters {
+    /// Returns the index of the page's first item, and its limit.
+    pub fn parse(&self) -> Result<(u64, usize)> {
+        let first_index = self.cursor.as_deref().map_or(Ok(0), str::parse);
+        let first_index =
+            first_index.map_err(|_| Error::for_field("cursor", "expected a next_cursor of this path"))?;
+        Ok((first_index, parse_limit(self.limit)?))
+    }
+
+    pub fn select_page<'a, S, T: ToSchema + From<&'a S>>(&self, items: &'a [S]) -> Result<Page<T>> {
+        let (first_index, limit) = self.parse()?;
+        let first_index = first_index.min(items.len() as u64) as usize;
+        let end_index = items.len().min(first_index + limit);
+        Ok(Page {
+            items: items[first_index..end_index].iter().map(T::from).collect(),
+            next_cursor: (end_index < items.len()).then(|| end_index.to_string()),
+        })
+    }
+}

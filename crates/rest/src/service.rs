@@ -1,0 +1,88 @@
+//! The state that all requests share.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use vireo_gateway::{api::GatewayClient, front_end::Credentials};
+use vireo_market::{Market, MemberId};
+use vireo_protocol::Genesis;
+
+use crate::{
+    error::{Error, ErrorCode, Result},
+    events::Hub,
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a read waits for its `min_height`.
+const HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A `min_height` that is further ahead is refused without waiting.
+const MAX_HEIGHT_LEAD: u64 = 100;
+const MAX_REQUESTS_PER_MEMBER: usize = 2048;
+/// Counts WebSockets and the requests that wait for events.
+const MAX_STREAMS_PER_MEMBER: usize = 256;
+
+struct Quota {
+    requests: Arc<Semaphore>,
+    streams: Arc<Semaphore>,
+}
+
+pub(crate) struct Service {
+    /// May act for every hosted member, so each call must name the member of a [`crate::extract::Caller`].
+    pub client: GatewayClient,
+    pub credentials: Arc<Credentials>,
+    pub market: Arc<Market>,
+    pub genesis: Arc<Genesis>,
+    pub hub: Arc<Hub>,
+    quotas: HashMap<MemberId, Quota>,
+}
+
+fn acquire_permit(permits: &Arc<Semaphore>, max_count: usize, name: &str) -> Result<OwnedSemaphorePermit> {
+    (permits.clone().try_acquire_owned()).map_err(|_| {
+        Error::new(ErrorCode::Overloaded, format!("the member has {max_count} {name} in progress"))
+    })
+}
+
+impl Service {
+    pub fn new(
+        client: GatewayClient,
+        credentials: Arc<Credentials>,
+        market: Arc<Market>,
+        genesis: Arc<Genesis>,
+    ) -> Self {
+        let client = client.with_call_timeout(CALL_TIMEOUT);
+        let create_quota = || Quota {
+            requests: Arc::new(Semaphore::new(MAX_REQUESTS_PER_MEMBER)),
+            streams: Arc::new(Semaphore::new(MAX_STREAMS_PER_MEMBER)),
+        };
+        let identities = credentials.list_identities();
+        let quotas = identities.iter().map(|identity| (identity.member.clone(), create_quota())).collect();
+        let hub = Arc::new(Hub::new(client.clone(), market.clone(), identities));
+        Self { client, credentials, market, genesis, hub, quotas }
+    }
+
+    pub fn acquire_request_permit(&self, member: &MemberId) -> Result<OwnedSemaphorePermit> {
+        acquire_permit(&self.quotas[member].requests, MAX_REQUESTS_PER_MEMBER, "requests")
+    }
+
+    pub fn acquire_stream_permit(&self, member: &MemberId) -> Result<OwnedSemaphorePermit> {
+        acquire_permit(&self.quotas[member].streams, MAX_STREAMS_PER_MEMBER, "event streams and waits")
+    }
+
+    /// Returns once the gateway is complete at `min_height`, after which no read predates that block.
+    pub async fn wait_for_height(&self, member: &MemberId, min_height: Option<u64>) -> Result<()> {
+        let Some(min_height) = min_height else { return Ok(()) };
+        let height = self.client.get_stream_head(member.clone(), 0).await?.complete.height;
+        if height >= min_height {
+            return Ok(());
+        }
+        let head = self.client.get_stream_head(member.clone(), min_height);
+        if min_height - height <= MAX_HEIGHT_LEAD
+            && let Ok(head) = tokio::time::timeout(HEIGHT_TIMEOUT, head).await
+        {
+            return Ok(head.map(drop)?);
+        }
+        let message =
+            format!("the gateway was at height {height}, and has not reached min_height {min_height}");
+        Err(Error::new(ErrorCode::HeightNotReached, message))
+    }
+}
