@@ -8,7 +8,10 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use vireo_harness::network::{Layout, Network, NetworkSpec, Profile, create_network};
+use vireo_harness::{
+    network::{Layout, Network, NetworkSpec, Profile, create_network},
+    sandbox::{create_first_order_command, create_sandbox_spec, fund_sandbox, is_sandbox},
+};
 use vireo_runtime::{lock_directory, wait_for_termination};
 use vireo_workload::{GeneratorOptions, Workload, generate_workload};
 
@@ -39,6 +42,9 @@ pub struct UpArguments {
     /// Take members, instruments and settings from this workload [default: a small synthetic market]
     #[arg(long, value_name = "DIR")]
     workload: Option<PathBuf>,
+    /// Add funded members and dealers that quote by themselves, and print a first order to try
+    #[arg(long, conflicts_with = "workload")]
+    sandbox: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -61,7 +67,10 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
     let workload = arguments.workload.as_deref().map(Workload::load).transpose()?;
     let is_stored = Layout::has_network(directory);
     if is_stored {
-        check_stored_network(directory, arguments.profile, workload.as_ref())?;
+        check_stored_network(arguments, workload.as_ref())?;
+    } else if arguments.sandbox {
+        create_network(directory, &create_sandbox_spec(arguments.profile.unwrap_or_default()), &executable)
+            .await?;
     } else {
         let workload = workload.map_or_else(generate_default_market, Ok)?;
         let spec = NetworkSpec::from_workload(arguments.profile.unwrap_or_default(), &workload);
@@ -69,6 +78,9 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
     }
     let network = Network::start_detached(directory, &executable).await?;
     let endpoints = network.get_endpoints();
+    if is_sandbox(endpoints) {
+        fund_sandbox(&network).await?;
+    }
     println!(
         "{} the {} network: {} processes ready in {:.1} s\nEndpoints: {}",
         if is_stored { "Resumed" } else { "Created" },
@@ -77,6 +89,9 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
         started_at.elapsed().as_secs_f64(),
         network.get_layout().get_endpoints_file().display(),
     );
+    if is_sandbox(endpoints) {
+        println!("\nBuy a bond, and wait for its receipt:\n\n{}", create_first_order_command(&network)?);
+    }
     Ok(())
 }
 
@@ -93,14 +108,16 @@ fn generate_default_market() -> Result<Workload> {
 }
 
 /// Refuses options that the stored network contradicts, since resuming cannot apply them.
-fn check_stored_network(
-    directory: &Path,
-    profile: Option<Profile>,
-    workload: Option<&Workload>,
-) -> Result<()> {
+fn check_stored_network(arguments: &UpArguments, workload: Option<&Workload>) -> Result<()> {
+    let directory = &arguments.location.directory;
     let network = Network::attach(directory)?;
+    ensure!(
+        !arguments.sandbox || is_sandbox(network.get_endpoints()),
+        "{} holds a network that is not a sandbox",
+        directory.display()
+    );
     let stored_profile = network.get_endpoints().profile;
-    let profile = profile.unwrap_or(stored_profile);
+    let profile = arguments.profile.unwrap_or(stored_profile);
     ensure!(
         profile == stored_profile,
         "{} holds a network of profile {stored_profile}, but --profile is {profile}",

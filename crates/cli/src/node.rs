@@ -62,14 +62,15 @@ fn run_role(config: &NodeConfig, clock: Arc<dyn WallClock>) -> Result<()> {
         Role::Gateway => vireo_gateway::run_gateway_node(config, serve_front_end),
         Role::Instruction => vireo_instruction::run_instruction_node(config),
         Role::Issuer => vireo_issuer::run_issuer_node(config),
+        Role::Quoter => vireo_harness::sandbox::run_quoter_node(config),
         Role::Challenger => vireo_harness::run_challenger_node(config),
     }
 }
 
 async fn serve_front_end(front_end: FrontEnd) -> Result<()> {
     match front_end.protocol {
-        Protocol::Rest => Ok(()),
         Protocol::Fix => vireo_fix::serve(front_end).await,
+        Protocol::Rest => vireo_rest::serve(front_end).await,
     }
 }
 

@@ -9,5 +9,6 @@ pub mod faults;
 pub mod history;
 pub mod network;
 pub mod replay;
+pub mod sandbox;
 
 pub use challenger::run_challenger_node;

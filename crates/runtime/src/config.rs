@@ -27,6 +27,8 @@ pub enum Role {
     Gateway,
     Issuer,
     Challenger,
+    /// Quotes for the automatic dealers of a sandbox.
+    Quoter,
 }
 
 impl fmt::Display for Role {

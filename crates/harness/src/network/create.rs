@@ -29,6 +29,7 @@ use super::{
     ports::PortBlock,
     spec::NodeId,
 };
+use crate::sandbox::derive_api_key;
 
 /// Marks the network files beside it as the remains of an interrupted creation, which may be deleted.
 const INCOMPLETE_MARKER_FILE: &str = ".incomplete";
@@ -49,7 +50,7 @@ pub async fn create_network(directory: &Path, spec: &NetworkSpec, executable: &P
     let tokens: Vec<_> = spec.members.iter().map(|_| Token::generate()).collect();
     let (market_members, members) = builder.write_members(&tokens)?;
     builder.write_market(market_members)?;
-    let nodes = spec.profile.list_nodes().into_par_iter().enumerate();
+    let nodes = spec.list_nodes().into_par_iter().enumerate();
     let nodes: Vec<_> = nodes.map(|(index, id)| builder.write_node(index, id)).collect::<Result<_>>()?;
     write_json(layout.resolve_path(ADDRESSES_FILE), &ports.create_addresses(&nodes))?;
 
@@ -120,12 +121,7 @@ impl<'a> NetworkBuilder<'a> {
             let secret = generate_secret();
             (id, NodeSecrets { key: derive_public_key(&secret), secret, operator_secret: generate_secret() })
         };
-        Self {
-            layout,
-            spec,
-            ports,
-            nodes: spec.profile.list_nodes().into_iter().map(generate_node).collect(),
-        }
+        Self { layout, spec, ports, nodes: spec.list_nodes().into_iter().map(generate_node).collect() }
     }
 
     fn list_keys<const N: usize>(&self, get_id: impl Fn(usize) -> NodeId) -> [PublicKey; N] {
@@ -161,7 +157,10 @@ impl<'a> NetworkBuilder<'a> {
                 (&self.nodes[&gateways[index]], generate_secret(), generate_secret());
             let api_key_file = self.write_key(&format!("member-{index}"), &api_secret)?;
             let address = AccountKeys::from_seed(&seed).address;
-            let api_keys = [&api_secret, &gateway.operator_secret].map(derive_public_key).into();
+            let mut api_keys: Vec<_> = [&api_secret, &gateway.operator_secret].map(derive_public_key).into();
+            if self.spec.automatic_dealers.contains(id) {
+                api_keys.push(derive_api_key(&self.nodes[&NodeId::Quoter].secret).get_public_key());
+            }
             Ok((
                 HostedMember {
                     token_hashes: vec![hash_token(tokens[index].expose_text())],

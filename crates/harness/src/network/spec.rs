@@ -82,6 +82,7 @@ pub(crate) enum NodeId {
     Gateway(MemberRole, usize),
     Issuer,
     Challenger(usize),
+    Quoter,
 }
 
 impl fmt::Display for NodeId {
@@ -94,7 +95,7 @@ impl fmt::Display for NodeId {
             }
             Self::Gateway(MemberRole::Dealer, index) => write!(formatter, "{role}-dealer-{index}"),
             Self::Gateway(MemberRole::Client, index) => write!(formatter, "{role}-client-{index}"),
-            Self::Issuer => write!(formatter, "{role}-0"),
+            Self::Issuer | Self::Quoter => write!(formatter, "{role}-0"),
         }
     }
 }
@@ -108,6 +109,7 @@ impl NodeId {
             Self::Gateway(..) => Role::Gateway,
             Self::Issuer => Role::Issuer,
             Self::Challenger(_) => Role::Challenger,
+            Self::Quoter => Role::Quoter,
         }
     }
 
@@ -118,7 +120,7 @@ impl NodeId {
             Role::Issuer => core_count.clamp(2, 64),
             Role::Instruction => (core_count / 4).clamp(2, 16),
             Role::Settlement | Role::Gateway | Role::Challenger => (core_count / 8).clamp(2, 8),
-            Role::Decision => 2,
+            Role::Decision | Role::Quoter => 2,
         }
     }
 }
@@ -137,6 +139,8 @@ pub struct NetworkSpec {
     /// The number of claims that each venue's bond covers. By default one venue can carry the peak rate alone,
     /// with every claim challenged and defended at the last moment.
     pub venue_bond_claims: Option<u64>,
+    /// The dealers for which a quoter node answers. Only a sandbox has any.
+    pub automatic_dealers: Vec<MemberId>,
 }
 
 impl NetworkSpec {
@@ -164,7 +168,14 @@ impl NetworkSpec {
             settlement_date: scenario.settlement_date,
             quote_timeout_ms: scenario.quote_timeout_ms,
             venue_bond_claims: scenario.venue_bond_claims,
+            automatic_dealers: Vec::new(),
         }
+    }
+
+    pub(super) fn list_nodes(&self) -> Vec<NodeId> {
+        let mut nodes = self.profile.list_nodes();
+        nodes.extend((!self.automatic_dealers.is_empty()).then_some(NodeId::Quoter));
+        nodes
     }
 
     pub(super) fn check_network(&self, genesis: &Genesis, market: &Market) -> Result<()> {
