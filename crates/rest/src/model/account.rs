@@ -130,8 +130,8 @@ pub(crate) struct Receipt {
     kind: ReceiptKind,
     #[schema(value_type = Option<String>, required)]
     nullifier: Option<Nullifier>,
-    /// The receipt itself, in base64. It can be verified offline with the genesis file.
-    data: String,
+    /// The proof itself, in base64. `vireo receipt verify` checks a file that holds this whole object.
+    receipt: String,
 }
 
 impl Receipt {
@@ -162,7 +162,7 @@ impl Receipt {
             time: format_time(header.wall_time_ms),
             kind,
             nullifier,
-            data: BASE64_STANDARD.encode(encode(receipt)),
+            receipt: BASE64_STANDARD.encode(encode(receipt)),
         }
     }
 }
