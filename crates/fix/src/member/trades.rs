@@ -170,9 +170,16 @@ impl Member {
         } else {
             TradeChange::Advanced { nullifier: status.nullifier, stage: status.stage }
         };
+        let header = receipt.get_header();
         self.report_update(
             context,
-            TradeUpdate { sequence, wall_time_ms: receipt.get_header().wall_time_ms, change },
+            TradeUpdate {
+                sequence,
+                height: header.height,
+                wall_time_ms: header.wall_time_ms,
+                order_id: None,
+                change,
+            },
         );
     }
 
