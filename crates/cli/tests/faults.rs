@@ -29,6 +29,7 @@ fn keep_every_promise_under_every_fault() {
     );
     fs::write(directory.join("workload/scenario.toml"), SCENARIO).unwrap();
     run_vireo(directory, "replay workload --output output");
+    run_vireo(directory, "check output");
 
     let summary: Summary = serde_json::from_slice(&fs::read(output.join("summary.json")).unwrap()).unwrap();
     assert_eq!((summary.injected.faults.len(), &summary.injected.recovery_error), (8, &None));

@@ -20,3 +20,4 @@ pub use config::{AddressBook, EndpointConfig, PeerQuota};
 pub use endpoint::{Endpoint, TransportError, TransportEvent};
 pub use local::LocalPeer;
 pub use socket::bind_listener;
+pub use tls::TlsIdentity;

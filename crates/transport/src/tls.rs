@@ -22,7 +22,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use vireo_crypto::{PublicKey, SigningKey};
 
-pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
+pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
 /// The version of the framing and of every message. Peers of different versions refuse each other.
 const ALPN_PROTOCOL: &[u8] = b"vireo/1";
@@ -30,13 +30,14 @@ const ALPN_PROTOCOL: &[u8] = b"vireo/1";
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-pub(crate) struct TlsIdentity {
+/// One key's side of the handshake, as a client and as a server.
+pub struct TlsIdentity {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
 
 impl TlsIdentity {
-    pub(crate) fn new(signing_key: &SigningKey) -> Result<Self, Error> {
+    pub fn new(signing_key: &SigningKey) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
             kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
@@ -70,7 +71,7 @@ impl TlsIdentity {
     }
 
     /// Completes a handshake as the client. Fails unless the server holds `expected_key`.
-    pub(crate) async fn connect(&self, socket: TcpStream, expected_key: &PublicKey) -> io::Result<TlsStream> {
+    pub async fn connect(&self, socket: TcpStream, expected_key: &PublicKey) -> io::Result<TlsStream> {
         // The key identifies the server. An IP address as its name suppresses the SNI extension.
         let stream = self.connector.connect(ServerName::from(Ipv4Addr::UNSPECIFIED), socket).await?.into();
         match get_peer_key(&stream)? {
@@ -80,7 +81,7 @@ impl TlsIdentity {
     }
 
     /// Completes a handshake as the server, and returns the key that the client holds.
-    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<(PublicKey, TlsStream)> {
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(PublicKey, TlsStream)> {
         let stream = self.acceptor.accept(socket).await?.into();
         Ok((get_peer_key(&stream)?, stream))
     }

@@ -1,0 +1,114 @@
+//! A workload whose every value is so distinctive that it cannot occur by chance.
+
+use std::{collections::BTreeMap, fmt::Write, fs, path::Path};
+
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use vireo_checker::Plaintext;
+use vireo_market::format_amount;
+use vireo_workload::Workload;
+
+const CLIENT: &str = "Zqxjkv-Pension-Fund";
+const DEALERS: [&str; 3] = ["Wyvxqz-Securities", "Kjqzxw-Capital", "Vxzqjy-Markets"];
+const ISIN_PAYLOADS: [&str; 2] = ["XS7Q3ZK91VW", "DE9X4JQ2ZKY"];
+/// The mode of each order, its number of lines, and whether its limit admits the quotes.
+const ORDERS: [(&str, usize, bool); 6] = [
+    ("optimistic", 1, true),
+    ("optimistic", 1, true),
+    ("optimistic", 2, true),
+    ("proven", 1, true),
+    ("proven", 2, true),
+    ("optimistic", 1, false),
+];
+pub const TRADE_COUNT: usize = 5;
+pub const CLAIM_COUNT: usize = 3;
+/// The response window outlasts the pause of the venues, even on a slow machine.
+const SCENARIO: &str = "settlement_date = 2027-01-29\nchallenge_window_ms = 15000\nresponse_window_ms = 300000\n\
+                        quote_timeout_ms = 4000\n";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Price,
+    Quantity,
+    Limit,
+    Cash,
+    Accrued,
+    Isin,
+    MemberName,
+    OrderId,
+    /// With it, a node could match asset ids to ISINs.
+    AssetSalt,
+}
+
+/// Writes the workload. An encoded price has 54 bits and a quantity 45, so their product still fits an amount.
+pub fn write_workload(directory: &Path) -> anyhow::Result<()> {
+    let mut rng = ChaCha8Rng::seed_from_u64(8);
+    let isins = ISIN_PAYLOADS.map(|payload| isin::build_from_payload(payload).unwrap().to_string());
+    let mut members = format!("member_id,role\n{CLIENT},client\n");
+    let mut holdings = format!("member_id,asset,amount\n{CLIENT},USD,80000000000000000\n");
+    let mut instruments = "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date\n".to_owned();
+    let mut orders =
+        "order_id,line,time_ms,client_id,instrument_id,side,quantity,limit_price,mode,path_count\n"
+            .to_owned();
+    let mut quotes = "order_id,line,dealer_id,price,delay_ms\n".to_owned();
+    for isin in &isins {
+        writeln!(instruments, "{isin},bond,USD,,19.375,1,ACT/360,2020-02-15,2030-02-15")?;
+    }
+    for dealer in DEALERS {
+        writeln!(members, "{dealer},dealer")?;
+        isins.iter().try_for_each(|isin| writeln!(holdings, "{dealer},{isin},900000000000000"))?;
+    }
+    for (mode, line_count, is_tradable) in ORDERS {
+        let order_id = format!("order-{:016x}", rng.random::<u64>());
+        for (isin, line) in isins.iter().zip(1..=line_count) {
+            let quantity = format_amount(rng.random_range(20_000_000_000_000..30_000_000_000_000), 2);
+            let mut draw_price =
+                |units: u64| format_amount(units * 10_u64.pow(13) + rng.random_range(0..10_u64.pow(13)), 8);
+            let limit = draw_price(if is_tradable { 14 } else { 10 });
+            writeln!(orders, "{order_id},{line},0,{CLIENT},{isin},buy,{quantity},{limit},{mode},1")?;
+            for dealer in DEALERS {
+                writeln!(quotes, "{order_id},{line},{dealer},{},0", draw_price(12))?;
+            }
+        }
+    }
+    fs::create_dir(directory)?;
+    let files = [
+        ("members", members),
+        ("holdings", holdings),
+        ("instruments", instruments),
+        ("orders", orders),
+        ("quotes", quotes),
+    ];
+    files.iter().try_for_each(|(name, text)| fs::write(directory.join(format!("{name}.csv")), text))?;
+    Ok(fs::write(directory.join("scenario.toml"), SCENARIO)?)
+}
+
+/// Returns every value that a settlement node must not see, both encoded and in market units.
+pub fn list_planted_values(workload: &Workload) -> anyhow::Result<BTreeMap<Plaintext, Kind>> {
+    let (mut values, date) = (BTreeMap::new(), workload.scenario.settlement_date);
+    let create_name = |name: &str| Plaintext::Name(name.to_owned());
+    values.extend(workload.members.iter().map(|member| (create_name(member.id.as_str()), Kind::MemberName)));
+    values.extend(
+        workload.instruments.iter().map(|instrument| (create_name(instrument.id.as_str()), Kind::Isin)),
+    );
+    for order in &workload.orders {
+        values.insert(create_name(&order.id), Kind::OrderId);
+        for (line_index, line) in order.lines.iter().enumerate() {
+            let instrument = workload.get_instrument(line.instrument_index);
+            let mut add_number = |kind, number| {
+                let text = match kind {
+                    Kind::Price | Kind::Limit => instrument.format_price(number),
+                    _ => instrument.format_cash(number),
+                };
+                values.extend([(Plaintext::Number(number), kind), (Plaintext::Decimal(text), kind)]);
+            };
+            add_number(Kind::Quantity, line.quantity);
+            add_number(Kind::Accrued, instrument.compute_accrued(line.quantity, date)?);
+            line.limit_price.into_iter().for_each(|limit| add_number(Kind::Limit, limit));
+            for price in order.iter_quotes().filter_map(|quote| quote.iter_prices().nth(line_index)) {
+                add_number(Kind::Price, price);
+                add_number(Kind::Cash, instrument.compute_cash(line.quantity, price, date)?);
+            }
+        }
+    }
+    Ok(values)
+}
