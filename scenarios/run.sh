@@ -21,6 +21,7 @@ run_scenario() {
     cp "$scenario" "$workload/scenario.toml"
     "$VIREO" replay "$workload" --output "$output" --profile "${PROFILE:-small}" || return
     grep -q '"recovery_error": null' "$output/summary.json" || status=1
+    "$VIREO" check "$output" || status=1
     # The reference checker counts every forfeit as a violation.
     if [[ -f $reference_checker ]] && ! grep -q '^\[\[false_claims\]\]' "$scenario"; then
         python3 "$reference_checker" "$workload" "$output" || status=1

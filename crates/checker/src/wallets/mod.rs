@@ -24,7 +24,7 @@ use crate::{
     block::PreparedBlock,
     model::PARTIES,
     observations::{Fingerprint, Observations, compute_fingerprint},
-    report::{require, violate},
+    report::require,
 };
 
 const CHANGE_NOTES_PER_BATCH: usize = 1024;
@@ -262,6 +262,7 @@ impl<'a> WalletModel<'a> {
     fn apply_payment(&mut self, height: u64, effects: &PaymentEffects, memos: &OpenedMemos) {
         let (context, nullifier, sender) =
             (self.context, effects.nullifier, self.wallets.get_mut(&effects.sender));
+        let is_from_stranger = effects.kind != PaymentKind::Deposit && sender.is_none();
         let mut is_internal = effects.kind == PaymentKind::Transfer && sender.is_some();
         let inputs = sender.map(|wallet| wallet.spend_notes(&effects.spent_notes)).unwrap_or_default();
         let mut inflows: BTreeMap<_, _> =
@@ -271,9 +272,11 @@ impl<'a> WalletModel<'a> {
             is_internal &= wallet.is_some();
             let Some(wallet) = wallet else { continue };
             let Some(OpenedMemo { openings, .. }) = memo else {
-                violate!(
+                // A stranger can always send a note with a garbage memo, which takes nothing from its payee.
+                require!(
                     context,
                     P11,
+                    is_from_stranger,
                     "payment {nullifier:.16} has a memo that account {owner:.16} cannot open"
                 );
                 continue;
