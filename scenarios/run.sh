@@ -16,7 +16,10 @@ fi
 
 run_scenario() {
     local scenario=$1 workload=$2/workload output=$2/output options status=0
-    read -ra options < <(sed -n 's/^# workload: //p' "$scenario")
+    if ! read -ra options < <(sed -n 's/^# workload: //p' "$scenario"); then
+        echo "error: $scenario has no \"# workload:\" line" >&2
+        return 1
+    fi
     "$VIREO" workload generate "$workload" --dealers 10 --clients 200 --instruments 300 "${options[@]}" || return
     cp "$scenario" "$workload/scenario.toml"
     "$VIREO" replay "$workload" --output "$output" --profile "${PROFILE:-small}" || return
