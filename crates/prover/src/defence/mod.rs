@@ -10,7 +10,11 @@
 //!
 //! While the node awaits answers of its own that are as urgent, the backlog is merely long, and a duplicate would
 //! lengthen it. Then no turn counts, and while the ledger keeps answering, the third rule waits until 70%.
+//!
+//! These rules run on estimated ledger time, called `time_ms` below. On local time, all 14 nodes would prove every
+//! claim again and again during a halt, and the copies would delay the real answers after it.
 
+mod clock;
 mod job;
 #[cfg(test)]
 mod tests;
@@ -28,6 +32,7 @@ use vireo_protocol::{
 };
 
 use self::{
+    clock::LedgerClock,
     job::DefenceTask,
     witnesses::{StoredWitness, TradeKey, WitnessStore, get_trade_key},
 };
@@ -96,7 +101,9 @@ pub struct Defender {
     is_absent: [bool; VENUE_COMMITTEE_SIZE],
     seed: Secret,
     turn_ms: u64,
+    /// The latest certified ledger time.
     ledger_time_ms: u64,
+    clock: LedgerClock,
     store: WitnessStore,
     challenges: BTreeMap<Digest, Challenge>,
     /// Every open challenge, for matching a batch that arrives after it.
@@ -107,6 +114,7 @@ pub struct Defender {
     taken: BTreeSet<(u64, Digest)>,
     queue: BTreeSet<QueueKey>,
     last_answer_ms: Option<u64>,
+    /// On local time.
     next_job_ms: u64,
     running_job_count: usize,
     started_job_count: u64,
@@ -126,6 +134,7 @@ impl Defender {
             seed: seed.derive_secret("vireo/defender", &()),
             turn_ms: (genesis.parameters.response_window_ms / 20).clamp(1, MAX_TURN_MS),
             ledger_time_ms: 0,
+            clock: LedgerClock::default(),
             store: WitnessStore::default(),
             challenges: BTreeMap::new(),
             challenged_trades: BTreeSet::new(),
@@ -168,12 +177,13 @@ impl Defender {
 
     /// Schedules the challenges to trades that have gained a witness.
     fn reopen_challenges(&mut self, now_ms: u64, keys: Vec<TradeKey>) {
+        let time_ms = self.estimate_time_ms(now_ms);
         for key in keys {
             let challenged =
                 self.challenged_trades.range((key, Digest([0; 32]))..=(key, Digest([u8::MAX; 32])));
             for (_, trade_digest) in challenged.copied().collect::<Vec<_>>() {
                 if let Some(challenge) = self.close_challenge(&trade_digest) {
-                    self.open_challenge(now_ms, trade_digest, challenge.claim, challenge.deadline_ms);
+                    self.open_challenge(time_ms, trade_digest, challenge.claim, challenge.deadline_ms);
                 }
             }
         }
@@ -196,13 +206,14 @@ impl Defender {
     /// Handles an event of a block whose time is `ledger_time_ms`.
     pub fn handle_event(&mut self, now_ms: u64, ledger_time_ms: u64, event: &Event) {
         self.ledger_time_ms = self.ledger_time_ms.max(ledger_time_ms);
+        let time_ms = self.estimate_time_ms(now_ms);
         match *event {
             Event::ClaimChallenged { reference, response_deadline_ms, .. }
                 if reference.venue == self.venue =>
             {
                 self.close_challenge(&reference.trade_digest);
                 self.open_challenge(
-                    now_ms,
+                    time_ms,
                     reference.trade_digest,
                     reference.nullifier,
                     response_deadline_ms,
@@ -210,7 +221,7 @@ impl Defender {
             }
             Event::ClaimDefended { reference, .. } | Event::ClaimRejected { reference, .. } => {
                 if let Some(challenge) = self.close_challenge(&reference.trade_digest) {
-                    self.record_answer(now_ms, &challenge);
+                    self.record_answer(time_ms, &challenge);
                 }
             }
             _ => {}
@@ -229,14 +240,15 @@ impl Defender {
 
     /// Handles due timers, and returns the jobs to start.
     pub fn advance(&mut self, now_ms: u64) -> Vec<DefenceJob> {
+        let time_ms = self.estimate_time_ms(now_ms);
         // Every stage is selected before any changes, or the first claim that is taken would defer the rest.
-        let stages: Vec<_> = (self.timers.iter().take_while(|(timer_ms, _)| *timer_ms <= now_ms))
-            .map(|(_, trade)| (*trade, self.select_stage_on_timer(now_ms, &self.challenges[trade])))
+        let stages: Vec<_> = (self.timers.iter().take_while(|(timer_ms, _)| *timer_ms <= time_ms))
+            .map(|(_, trade)| (*trade, self.select_stage_on_timer(time_ms, &self.challenges[trade])))
             .collect();
         for (trade_digest, stage) in stages {
             self.set_stage(trade_digest, Some(stage));
         }
-        self.end_due_turns(now_ms);
+        self.end_due_turns(time_ms);
         let mut jobs = Vec::new();
         while self.get_next_job_ms().is_some_and(|job_ms| job_ms <= now_ms) {
             jobs.push(self.create_job(now_ms));
@@ -247,7 +259,7 @@ impl Defender {
     /// Returns the evidence to submit to the ledger.
     pub fn complete_job(&mut self, now_ms: u64, result: DefenceResult) -> Option<EncodedSubmission> {
         self.running_job_count -= 1;
-        let timer_ms = now_ms + self.genesis.parameters.response_window_ms.div_ceil(4);
+        let timer_ms = self.estimate_time_ms(now_ms) + self.genesis.parameters.response_window_ms.div_ceil(4);
         for (trade_digest, is_proved) in result.trades {
             let stage = self.challenges.get(&trade_digest).and_then(|challenge| challenge.stage);
             if stage == Some(Stage::Taken) {
@@ -261,7 +273,16 @@ impl Defender {
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
         let timer_ms = self.timers.first().map(|(timer_ms, _)| *timer_ms);
-        self.lanes.values().map(|lane| lane.turn_end_ms).chain(timer_ms).chain(self.get_next_job_ms()).min()
+        let due_ms = self.lanes.values().map(|lane| lane.turn_end_ms).chain(timer_ms).min();
+        due_ms
+            .and_then(|due_ms| self.clock.convert_to_local_ms(due_ms))
+            .into_iter()
+            .chain(self.get_next_job_ms())
+            .min()
+    }
+
+    fn estimate_time_ms(&mut self, now_ms: u64) -> u64 {
+        self.clock.estimate_time_ms(now_ms, self.ledger_time_ms)
     }
 
     /// Returns how many nodes come before this one.
@@ -270,7 +291,7 @@ impl Defender {
         committee_offset + rotation.get_rank(self.member_index, &self.is_absent)
     }
 
-    fn open_challenge(&mut self, now_ms: u64, trade_digest: Digest, claim: Nullifier, deadline_ms: u64) {
+    fn open_challenge(&mut self, time_ms: u64, trade_digest: Digest, claim: Nullifier, deadline_ms: u64) {
         let key = get_trade_key(&trade_digest);
         let challenge =
             Challenge { claim, deadline_ms, witnesses: self.store.list_witnesses(key), stage: None };
@@ -281,17 +302,14 @@ impl Defender {
         let lane = self.lanes.entry(rotation).or_insert_with(|| Lane {
             challenges: BTreeSet::new(),
             missed_turn_count: 0,
-            turn_end_ms: now_ms + self.turn_ms,
+            turn_end_ms: time_ms + self.turn_ms,
         });
         lane.challenges.insert((deadline_ms, trade_digest));
         let stage = match self.get_rank(rotation) {
             0 => Stage::Taken,
             rank => {
-                // Ledger time never outruns the local clock, so this timer is not late.
                 let reserve_ms = self.genesis.parameters.response_window_ms * (60 - 3 * rank) / 100;
-                Stage::Watching {
-                    timer_ms: now_ms + deadline_ms.saturating_sub(self.ledger_time_ms + reserve_ms),
-                }
+                Stage::Watching { timer_ms: deadline_ms.saturating_sub(reserve_ms) }
             }
         };
         self.set_stage(trade_digest, Some(stage));
@@ -340,8 +358,8 @@ impl Defender {
         self.taken.first().is_some_and(|(own_ms, _)| *own_ms <= deadline_ms.saturating_add(self.turn_ms / 2))
     }
 
-    fn record_answer(&mut self, now_ms: u64, challenge: &Challenge) {
-        self.last_answer_ms = Some(now_ms);
+    fn record_answer(&mut self, time_ms: u64, challenge: &Challenge) {
+        self.last_answer_ms = Some(time_ms);
         let is_own = matches!(challenge.stage, Some(Stage::Taken | Stage::Submitted { .. }));
         let answered_rotation = challenge.get_rotation();
         for (rotation, lane) in &mut self.lanes {
@@ -350,20 +368,20 @@ impl Defender {
             if (is_own || is_same_lane)
                 && challenge.deadline_ms <= lane.get_deadline_ms().saturating_add(self.turn_ms / 2)
             {
-                lane.turn_end_ms = now_ms + self.turn_ms;
+                lane.turn_end_ms = time_ms + self.turn_ms;
                 lane.missed_turn_count *= u64::from(!is_same_lane);
             }
         }
     }
 
-    fn select_stage_on_timer(&self, now_ms: u64, challenge: &Challenge) -> Stage {
+    fn select_stage_on_timer(&self, time_ms: u64, challenge: &Challenge) -> Stage {
         let rank = challenge.get_rotation().map_or(0, |rotation| self.get_rank(rotation));
         let reserve_ms = self.genesis.parameters.response_window_ms * (30 - rank) / 100;
         let can_wait = self.is_awaiting_own_answer(challenge.deadline_ms)
-            && self.last_answer_ms.is_some_and(|answer_ms| now_ms < answer_ms + self.turn_ms)
+            && self.last_answer_ms.is_some_and(|answer_ms| time_ms < answer_ms + self.turn_ms)
             && self.ledger_time_ms + reserve_ms < challenge.deadline_ms;
         // Deferred timers coincide, so that they are decided together.
-        let timer_ms = (now_ms + 1).next_multiple_of(self.turn_ms.div_ceil(2));
+        let timer_ms = (time_ms + 1).next_multiple_of(self.turn_ms.div_ceil(2));
         match challenge.stage {
             Some(Stage::Watching { .. }) if can_wait => Stage::Watching { timer_ms },
             Some(Stage::Submitted { .. }) if can_wait => Stage::Submitted { timer_ms },
@@ -371,13 +389,13 @@ impl Defender {
         }
     }
 
-    fn end_due_turns(&mut self, now_ms: u64) {
-        let due_lanes = self.lanes.iter().filter(|(_, lane)| lane.turn_end_ms <= now_ms);
+    fn end_due_turns(&mut self, time_ms: u64) {
+        let due_lanes = self.lanes.iter().filter(|(_, lane)| lane.turn_end_ms <= time_ms);
         let due_lanes = due_lanes
             .map(|(rotation, lane)| (*rotation, !self.is_awaiting_own_answer(lane.get_deadline_ms())));
         for (rotation, is_missed) in due_lanes.collect::<Vec<_>>() {
             self.lanes.entry(rotation).and_modify(|lane| {
-                lane.turn_end_ms = now_ms + self.turn_ms;
+                lane.turn_end_ms = time_ms + self.turn_ms;
                 lane.missed_turn_count += u64::from(is_missed);
             });
             if is_missed {

@@ -17,6 +17,8 @@ const CLAIMS_PER_BATCH: usize = 20;
 const PROVING_US_PER_CLAIM: u64 = 700;
 const FINALITY_MS: u64 = 400;
 const STEP_MS: u64 = 10;
+/// How often a venue node reads a header.
+const AUDIT_INTERVAL_MS: u64 = 2_000;
 
 struct Flood {
     /// Indexes below seven are instruction nodes, and the others decision nodes.
@@ -27,6 +29,8 @@ struct Flood {
     trickle_interval_ms: Option<u64>,
     /// The ledger verifies one submission at a time.
     ledger_us_per_claim: u64,
+    /// The ledger halts for this long as soon as it has accepted the challenges.
+    halt_ms: u64,
 }
 
 const HEALTHY: Flood = Flood {
@@ -34,10 +38,12 @@ const HEALTHY: Flood = Flood {
     is_silence_detected: false,
     trickle_interval_ms: None,
     ledger_us_per_claim: 500,
+    halt_ms: 0,
 };
 
 #[derive(Debug)]
 struct Outcome {
+    /// On ledger time.
     slowest_answer_ms: u64,
     proved_counts: [usize; 14],
 }
@@ -110,7 +116,8 @@ fn run_flood(flood: Flood) -> Outcome {
             queue.push_back((start_ms + trades.len() as u64 * cost_us / 1_000, trades));
         };
     let mut proved_counts = [0; 14];
-    for now_ms in (0..30_000).step_by(STEP_MS as usize) {
+    for now_ms in (0..flood.halt_ms + 30_000).step_by(STEP_MS as usize) {
+        let ledger_time_ms = now_ms.saturating_sub(flood.halt_ms);
         for (index, defender) in defenders.iter_mut().enumerate() {
             if flood.silent_nodes.contains(&index) {
                 if flood.trickle_interval_ms.is_some_and(|interval_ms| now_ms % interval_ms == 0) {
@@ -126,13 +133,16 @@ fn run_flood(flood: Flood) -> Outcome {
                 defender
                     .set_absent_members(std::array::from_fn(|member| flood.silent_nodes.contains(&member)));
             }
+            if now_ms % AUDIT_INTERVAL_MS == 0 {
+                defender.prune_witnesses(ledger_time_ms);
+            }
             while let Some((_, trades)) = jobs[index].pop_front_if(|(done_ms, _)| *done_ms <= now_ms) {
                 let result = DefenceResult {
                     submission: None,
                     trades: trades.iter().map(|trade| (*trade, true)).collect(),
                 };
                 defender.complete_job(now_ms, result);
-                push_work(&mut ledger, now_ms, trades, flood.ledger_us_per_claim);
+                push_work(&mut ledger, now_ms.max(flood.halt_ms), trades, flood.ledger_us_per_claim);
             }
             for job in defender.advance(now_ms) {
                 proved_counts[index] += job.tasks.len();
@@ -146,12 +156,14 @@ fn run_flood(flood: Flood) -> Outcome {
                     reference: create_reference(trade_digest),
                     challenger: PublicKey([0; 32]),
                 };
-                defenders.iter_mut().for_each(|defender| defender.handle_event(now_ms, now_ms, &event));
+                defenders
+                    .iter_mut()
+                    .for_each(|defender| defender.handle_event(now_ms, ledger_time_ms, &event));
             }
         }
         if open_trades.is_empty() {
             assert!(defenders.iter().all(|defender| defender.get_next_deadline_ms().is_none()));
-            let outcome = Outcome { slowest_answer_ms: now_ms, proved_counts };
+            let outcome = Outcome { slowest_answer_ms: ledger_time_ms, proved_counts };
             println!("{outcome:?}, {} proofs", outcome.count_proofs());
             return outcome;
         }
@@ -206,11 +218,24 @@ fn duplicate_little_when_the_ledger_needs_half_of_the_window() {
 }
 
 #[test]
+fn prove_nothing_again_during_a_halt_that_outlasts_the_response_window() {
+    for silent_nodes in [&[][..], &[0, 1, 7, 8]] {
+        let outcome = run_flood(Flood { halt_ms: 120_000, silent_nodes, ..HEALTHY });
+        assert!(
+            outcome.slowest_answer_ms <= 10_000 && outcome.count_proofs() < CLAIM_COUNT * 2,
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
 fn answer_a_challenge_that_precedes_its_witness_and_omit_an_uncertified_witness() {
     let mut defender = create_defender(&TestNetwork::default().genesis, 13);
     defender.handle_event(0, 0, &create_challenge(compute_trade_digest(0)));
     assert_eq!(defender.get_next_deadline_ms(), None);
     defender.insert_unverified_batch(100, create_batch(0));
+    defender.prune_witnesses(20_000);
+    assert!(defender.advance(20_000).is_empty());
     let jobs = defender.advance(29_000);
     assert_eq!(jobs.len(), 1);
     for job in jobs {
