@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, thread};
 
-use vireo_simulator::{Counter, FaultKind, Lie, Report, run_seed, run_seeds};
+use vireo_simulator::{Report, run_seed, run_seeds};
 
 const QUICK_SEEDS: std::ops::Range<u64> = 0..40;
 
@@ -13,7 +13,7 @@ fn check_report(report: &Report) {
 
 #[test]
 fn keep_every_promise_under_every_kind_of_fault_and_lie() {
-    use {Counter::*, FaultKind::*, Lie::*};
+    use vireo_simulator::{Counter::*, FaultKind::*, Lie::*};
     let mut counters = BTreeSet::new();
     for report in run_seeds(QUICK_SEEDS, thread::available_parallelism().unwrap()) {
         check_report(&report);
@@ -52,7 +52,7 @@ fn keep_every_promise_under_every_kind_of_fault_and_lie() {
         RestoredWallets,
         PlaintextAtVenues,
     ];
-    for counter in lies.map(Counter::Lie).into_iter().chain(faults.map(Fault)).chain(effects) {
+    for counter in lies.map(Lie).into_iter().chain(faults.map(Fault)).chain(effects) {
         assert!(counters.contains(&counter), "no seed in {QUICK_SEEDS:?} has {counter:?}");
     }
 }

@@ -309,6 +309,9 @@ impl Fixture {
             }
         }
         for envelope in self.simulation.take_messages(self.network.genesis.venues[0].instruction_nodes[0]) {
+            if envelope.channel == Channel::CertificateRequest {
+                continue;
+            }
             assert_eq!(envelope.channel, Channel::ToInstruction);
             let batch: CertifiedBatch = envelope.decode().expect("the batch is well formed");
             self.verify_certificate(&batch.certificate);

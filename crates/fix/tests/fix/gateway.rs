@@ -74,7 +74,12 @@ impl ModelGateway {
                     stream.iter().skip(first_sequence as usize).take(PAGE_SIZE).cloned().collect();
                 let (next_sequence, event_count) =
                     (first_sequence + updates.len() as u64, stream.len() as u64);
-                Ok(Reply::TradeUpdates(TradeUpdates { updates, next_sequence, event_count }))
+                Ok(Reply::TradeUpdates(TradeUpdates {
+                    updates,
+                    payments: Vec::new(),
+                    next_sequence,
+                    event_count,
+                }))
             }
             Call::PollEvents(poll) => Ok(Reply::Events(self.poll_events(&poll)?)),
             Call::Quote { .. } | Call::Decline { .. } => {
@@ -156,6 +161,8 @@ impl ModelGateway {
             let receipt = self.create_receipt(&member, trade.nullifier, sequence);
             let update = TradeUpdate {
                 sequence,
+                height: receipt.get_header().height,
+                order_id: None,
                 wall_time_ms: receipt.get_header().wall_time_ms,
                 change: create_change(trade),
             };
