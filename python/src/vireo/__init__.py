@@ -1,0 +1,58 @@
+"""A typed client for the REST and WebSocket API of a Vireo gateway."""
+
+from vireo.client import Client
+from vireo.errors import ApiError, ErrorCode
+from vireo.models import (
+    Balance,
+    Balances,
+    Controls,
+    Event,
+    Heartbeat,
+    Instrument,
+    InstrumentLimits,
+    Limits,
+    Member,
+    Order,
+    OrderEvent,
+    OrderLine,
+    PaymentEvent,
+    Quote,
+    QuoteEvent,
+    Receipt,
+    RequestEvent,
+    RequestLine,
+    Status,
+    Trade,
+    TradeEvent,
+    TradeLine,
+)
+from vireo.stream import EventStream
+
+__all__ = [
+    "ApiError",
+    "Balance",
+    "Balances",
+    "Client",
+    "Controls",
+    "ErrorCode",
+    "Event",
+    "EventStream",
+    "Heartbeat",
+    "Instrument",
+    "InstrumentLimits",
+    "Limits",
+    "Member",
+    "Order",
+    "OrderEvent",
+    "OrderLine",
+    "PaymentEvent",
+    "Quote",
+    "QuoteEvent",
+    "Receipt",
+    "RequestEvent",
+    "RequestLine",
+    "Status",
+    "Trade",
+    "TradeEvent",
+    "TradeLine",
+]

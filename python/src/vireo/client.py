@@ -1,0 +1,245 @@
+"""The client of one member."""
+
+import json
+import ssl
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from os import PathLike
+from pathlib import Path
+from typing import Any, Self
+from urllib.parse import quote
+
+import httpx
+
+from vireo.errors import ApiError
+from vireo.models import (
+    Balances,
+    Controls,
+    Event,
+    Exact,
+    Instrument,
+    Limits,
+    Member,
+    Mode,
+    Order,
+    OrderLine,
+    Quote,
+    Receipt,
+    Status,
+    format_exact,
+)
+from vireo.retry import RECONNECT_DELAY_MS, retry_operation
+from vireo.stream import EVENT_ADAPTER, EventStream
+
+_MAX_WAIT_MS = 30_000
+_HTTP_TIMEOUT = httpx.Timeout(60, connect=5)
+_PAGE_LIMIT = 1000
+
+
+def _omit_none(fields: dict[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def _escape_segment(text: str) -> str:
+    return quote(text, safe="").replace(".", "%2E")
+
+
+class Client:
+    """Acts for the member that `token` names. Threads may share it.
+
+    Every request is idempotent, so the client repeats one that is refused as overloaded or gets no answer,
+    for up to `retry_timeout_s`. No read predates a receipt or an event that the client has returned:
+    `min_height` holds the highest such height, and can be raised to that of another client.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        token: str,
+        *,
+        ssl_context: ssl.SSLContext | None = None,
+        retry_timeout_s: float = 60,
+        min_height: int = 0,
+    ) -> None:
+        self.url = url.rstrip("/")
+        self.min_height = min_height
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._ssl_context = ssl_context
+        self._retry_timeout_s = retry_timeout_s
+        self._height_lock = threading.Lock()
+        self._http = httpx.Client(
+            base_url=self.url, headers=self._headers, verify=ssl_context or True, timeout=_HTTP_TIMEOUT
+        )
+
+    @classmethod
+    def from_network(cls, directory: str | PathLike[str], member_id: str) -> Self:
+        """Takes the URL and the token from the `endpoints.json` that `vireo network up` has written."""
+        path = Path(directory) / "endpoints.json"
+        for gateway in json.loads(path.read_bytes())["gateways"]:
+            if gateway["member_id"] == member_id:
+                return cls(gateway["rest_url"], gateway["token"])
+        raise ValueError(f"{path} has no member_id {member_id!r}")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._http.close()
+
+    def get_status(self) -> Status:
+        return Status.model_validate(self._read("/v1/status"))
+
+    def list_instruments(self) -> list[Instrument]:
+        return [Instrument.model_validate(item) for item in self._iterate_items("/v1/instruments")]
+
+    def list_members(self) -> list[Member]:
+        return [Member.model_validate(item) for item in self._iterate_items("/v1/members")]
+
+    def submit_order(
+        self,
+        order_id: str,
+        lines: Sequence[OrderLine],
+        *,
+        dealers: Sequence[str] | None = None,
+        mode: Mode = "optimistic",
+        path_count: int = 1,
+        reference: str = "",
+    ) -> Order:
+        """Returns once the order is durable. Repeating `order_id` returns the status of the original."""
+        body = {
+            "order_id": order_id,
+            "lines": [line.model_dump() for line in lines],
+            "dealers": dealers,
+            "mode": mode,
+            "path_count": path_count,
+            "reference": reference,
+        }
+        return self._parse_order(self._send_request("POST", "/v1/orders", body))
+
+    def get_order(self, order_id: str) -> Order:
+        return self._parse_order(self._read(f"/v1/orders/{_escape_segment(order_id)}"))
+
+    def wait_for_order(self, order_id: str, timeout_s: float = 120) -> Order:
+        """Returns the order's final status, or raises `TimeoutError`."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            wait_ms = max(0, min(_MAX_WAIT_MS, round((deadline - time.monotonic()) * 1000)))
+            order = self._parse_order(self._read(f"/v1/orders/{_escape_segment(order_id)}", wait_ms=wait_ms))
+            if order.is_final:
+                return order
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"order_id {order_id!r} is still {order.status} after {timeout_s} s")
+
+    def submit_quote(
+        self, request_id: str, prices: Sequence[Exact], *, lifetime_ms: int | None = None
+    ) -> Quote:
+        """Answers a request with a price for each line. The code `not_found` means that it has expired."""
+        body = {"prices": [format_exact(price) for price in prices], "lifetime_ms": lifetime_ms}
+        path = f"/v1/requests/{_escape_segment(request_id)}/quote"
+        return Quote.model_validate(self._send_request("POST", path, body))
+
+    def decline_request(self, request_id: str) -> Quote:
+        path = f"/v1/requests/{_escape_segment(request_id)}/decline"
+        return Quote.model_validate(self._send_request("POST", path))
+
+    def get_controls(self) -> Controls:
+        return Controls.model_validate(self._send_request("GET", "/v1/controls"))
+
+    def set_limits(self, limits: Limits) -> Controls:
+        """Replaces all the dealer's limits."""
+        return Controls.model_validate(self._send_request("PUT", "/v1/controls/limits", limits.model_dump()))
+
+    def set_kill_switch(self, *, is_on: bool) -> Controls:
+        return Controls.model_validate(
+            self._send_request("PUT", "/v1/controls/kill-switch", {"is_on": is_on})
+        )
+
+    def get_balances(self) -> Balances:
+        balances = Balances.model_validate(self._read("/v1/balances"))
+        self._record_height(balances.complete.height)
+        return balances
+
+    def submit_transfer(self, payment_id: str, payee: str, asset: str, amount: Exact) -> Receipt:
+        """Returns once the transfer is final. One `payment_id` gives at most one payment."""
+        body = {"payment_id": payment_id, "payee": payee, "asset": asset, "amount": format_exact(amount)}
+        return self._parse_receipt(self._send_request("POST", "/v1/transfers", body))
+
+    def submit_withdrawal(self, payment_id: str, asset: str, amount: Exact) -> Receipt:
+        """Returns once the withdrawal is final. One `payment_id` gives at most one payment."""
+        body = {"payment_id": payment_id, "asset": asset, "amount": format_exact(amount)}
+        return self._parse_receipt(self._send_request("POST", "/v1/withdrawals", body))
+
+    def get_receipt(self, sequence: int) -> Receipt:
+        return self._parse_receipt(self._read(f"/v1/receipts/{sequence:d}"))
+
+    def iterate_receipts(self) -> Iterator[Receipt]:
+        return map(self._parse_receipt, self._iterate_items("/v1/receipts"))
+
+    def challenge_claims(self, nullifiers: Sequence[str]) -> None:
+        """Stakes the gateway's bond against each claim. Returns once the challenges are stored."""
+        self._send_request("POST", "/v1/challenges", {"claims": nullifiers})
+
+    def iterate_events(self, cursor: str = "start") -> Iterator[Event]:
+        """Yields the events after `cursor`, and ends at the present."""
+        while True:
+            page = self._read("/v1/events", cursor=cursor, limit=_PAGE_LIMIT)
+            if not page["items"]:
+                return
+            for item in page["items"]:
+                self._record_height(item.get("height", 0))
+                yield EVENT_ADAPTER.validate_python(item)
+            cursor = page["next_cursor"]
+
+    def stream_events(self, cursor: str | None = None) -> EventStream:
+        """Subscribes to the events after `cursor`. "start" is the whole history, and the default is now."""
+        url = f"ws{self.url.removeprefix('http')}/v1/stream"
+        return EventStream(
+            url, self._headers, self._ssl_context, cursor, self._retry_timeout_s, self._record_height
+        )
+
+    def _record_height(self, height: int) -> None:
+        with self._height_lock:
+            self.min_height = max(self.min_height, height)
+
+    def _parse_receipt(self, value: object) -> Receipt:
+        receipt = Receipt.model_validate(value)
+        self._record_height(receipt.height)
+        return receipt
+
+    def _parse_order(self, value: object) -> Order:
+        order = Order.model_validate(value)
+        if order.trade:
+            self._record_height(order.receipt.height if order.receipt else order.trade.accepted.height)
+        return order
+
+    def _iterate_items(self, path: str) -> Iterator[object]:
+        cursor = None
+        while True:
+            page = self._read(path, cursor=cursor, limit=_PAGE_LIMIT)
+            yield from page["items"]
+            if (cursor := page["next_cursor"]) is None:
+                return
+
+    def _read(self, path: str, **parameters: str | int | None) -> Any:
+        parameters["min_height"] = self.min_height or None
+        return self._send_request("GET", path, parameters=_omit_none(parameters))
+
+    def _send_request(
+        self, method: str, path: str, body: object = None, parameters: dict[str, Any] | None = None
+    ) -> Any:
+        def send_once() -> Any:
+            try:
+                response = self._http.request(method, path, json=body, params=parameters)
+            except (httpx.NetworkError, httpx.TimeoutException, httpx.RemoteProtocolError) as error:
+                raise ApiError(
+                    "unavailable", f"cannot reach {self.url}: {error}", RECONNECT_DELAY_MS
+                ) from error
+            if not response.is_success:
+                raise ApiError.from_response(response.status_code, response.content)
+            return response.json()
+
+        return retry_operation(send_once, self._retry_timeout_s)

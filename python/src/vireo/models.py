@@ -1,0 +1,244 @@
+"""The API's types. The gateway's /openapi.json documents each field."""
+
+from datetime import date, datetime
+from decimal import Decimal
+from typing import Annotated, Literal
+
+from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
+
+Side = Literal["buy", "sell"]
+Mode = Literal["optimistic", "proven"]
+Role = Literal["client", "dealer"]
+OrderStatus = Literal["open", "matched", "pending", "challenged", "defended", "settled", "rejected", "failed"]
+Reason = Literal["no_trade", "unfunded", "refused", "duplicate", "challenge_upheld"]
+Exact = Decimal | int | str
+"""An amount or a price. A string may give a bond's price in 32nds, such as "99-16+"."""
+
+
+def format_exact(value: object) -> str:
+    """Returns the wire form of an `Exact`. A float is refused, because it is already rounded."""
+    if isinstance(value, str):
+        return value
+    if isinstance(value, Decimal | int) and not isinstance(value, bool):
+        return format(Decimal(value), "f")
+    raise TypeError(f"expected a Decimal, an int or a str, got {type(value).__name__}")
+
+
+_ExactField = Annotated[Exact, BeforeValidator(format_exact)]
+
+
+class _Input(BaseModel):
+    model_config = ConfigDict(frozen=True, extra="forbid")
+
+
+class _Output(BaseModel):
+    model_config = ConfigDict(frozen=True)
+
+
+class OrderLine(_Input):
+    instrument: str
+    side: Side
+    quantity: _ExactField
+    limit_price: _ExactField | None = None
+
+
+class InstrumentLimits(_Input):
+    instrument: str
+    max_quantity: _ExactField | None = None
+    min_price: _ExactField | None = None
+    max_price: _ExactField | None = None
+
+
+class Limits(_Input):
+    quote_lifetime_ms: int | None = None
+    max_client_reserved_percent: int = 100
+    is_restricted_to_instruments: bool = False
+    instruments: list[InstrumentLimits] = []
+
+
+class Controls(_Output):
+    is_kill_switch_on: bool
+    limits: Limits
+
+
+class Block(_Output):
+    height: int
+    ledger_time_ms: int
+
+
+class Member(_Output):
+    member_id: str
+    role: Role
+
+
+class Status(Member):
+    network_id: str
+    complete: Block
+    settlement_date: date
+    quote_timeout_ms: int
+    challenge_window_ms: int
+    response_window_ms: int
+
+
+class BondTerms(_Output):
+    coupon_percent: Decimal
+    coupons_per_year: int
+    day_count: str
+    issue_date: date
+    maturity_date: date
+
+
+class Instrument(_Output):
+    instrument_id: str
+    currency: str
+    quantity_digits: int
+    price_digits: int
+    bond: BondTerms | None = None
+    base_currency: str | None = None
+
+
+class Balance(_Output):
+    asset: str
+    available: Decimal
+    reserved: Decimal
+    incoming: Decimal
+    outgoing: Decimal
+
+    @property
+    def settled(self) -> Decimal:
+        return self.available + self.reserved
+
+
+class Balances(_Output):
+    complete: Block
+    balances: list[Balance]
+    unreadable_note_count: int
+
+    def get_balance(self, asset: str) -> Balance:
+        """Returns zeros for an asset that the member does not hold."""
+        zero = Decimal(0)
+        empty = Balance(asset=asset, available=zero, reserved=zero, incoming=zero, outgoing=zero)
+        return next((balance for balance in self.balances if balance.asset == asset), empty)
+
+
+class Receipt(_Output):
+    """`vireo receipt verify` checks a file that holds its `model_dump_json()`."""
+
+    sequence: int | None
+    height: int
+    time: datetime
+    kind: str
+    nullifier: str | None
+    receipt: str = Field(repr=False)
+
+
+class Price(_Output):
+    price: Decimal
+    price_32nds: str | None = None
+
+
+class RequestLine(_Output):
+    instrument: str
+    side: Side
+    """The client's side."""
+    quantity: Decimal
+    currency: str
+    accrued: Decimal
+
+
+class TradeLine(RequestLine, Price):
+    principal: Decimal
+    net: Decimal
+
+
+class Trade(_Output):
+    party: Role
+    counterparty: str | None
+    venue: int
+    mode: Mode
+    lines: list[TradeLine]
+    accepted: Block
+    challenge_deadline_ledger_ms: int | None = None
+
+
+class DealerQuote(_Output):
+    dealer: str
+    prices: list[Price]
+
+
+class _Progress(_Output):
+    nullifier: str
+    status: OrderStatus
+    is_final: bool
+    reason: Reason | None = None
+    response_deadline_ledger_ms: int | None = None
+    trade: Trade | None = None
+
+
+class Order(_Progress):
+    order_id: str
+    quotes: list[DealerQuote] | None = None
+    receipt: Receipt | None = None
+
+
+class Quote(_Output):
+    request_id: str
+    status: Literal["waiting", "sent", "declined", "matched", "lost", "expired"]
+    reason: (
+        Literal["dealer", "insufficient", "reserved", "kill_switch", "size_limit", "price_band"] | None
+    ) = None
+
+
+class _Event(_Output):
+    cursor: str
+
+
+class LedgerEvent(_Event):
+    sequence: int
+    height: int
+    time: datetime
+
+
+class Heartbeat(_Event):
+    type: Literal["heartbeat"]
+
+
+class OrderEvent(Order, _Event):
+    """An order has no trade on the ledger: it is open, matched or failed."""
+
+    type: Literal["order"]
+
+
+class RequestEvent(_Event):
+    """A request for quote, which the dealer answers with a quote or a decline."""
+
+    type: Literal["request"]
+    request_id: str
+    nullifier: str
+    client: str
+    reference: str
+    lines: list[RequestLine]
+
+
+class QuoteEvent(Quote, _Event):
+    type: Literal["quote"]
+
+
+class TradeEvent(_Progress, LedgerEvent):
+    """One status of a trade on the ledger. Only the first event of each trade has `trade`."""
+
+    type: Literal["trade"]
+    order_id: str | None
+
+
+class PaymentEvent(LedgerEvent):
+    type: Literal["payment"]
+    nullifier: str
+    kind: Literal["deposit", "transfer", "withdrawal"]
+    sender: str
+
+
+Event = Annotated[
+    Heartbeat | OrderEvent | RequestEvent | QuoteEvent | TradeEvent | PaymentEvent,
+    Field(discriminator="type"),
+]

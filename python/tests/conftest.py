@@ -1,0 +1,46 @@
+"""One sandbox of real processes, which every test shares."""
+
+import shutil
+from contextlib import ExitStack
+
+import pytest
+from support import Sandbox
+
+from vireo import Client, Limits
+
+
+@pytest.fixture(scope="session")
+def sandbox(tmp_path_factory):
+    sandbox = Sandbox(tmp_path_factory.mktemp("sandbox"))
+    try:
+        sandbox.first_output = sandbox.start_network()
+        yield sandbox
+    finally:
+        sandbox.run_vireo("network", "down", "--directory", sandbox.directory)
+        shutil.rmtree(sandbox.directory)
+
+
+@pytest.fixture
+def connect(sandbox):
+    """Returns a function that returns the client of a member."""
+    with ExitStack() as clients:
+        yield lambda member_id: clients.enter_context(Client.from_network(sandbox.directory, member_id))
+
+
+@pytest.fixture
+def client(connect):
+    return connect("client-1")
+
+
+@pytest.fixture
+def dealer(connect):
+    """A dealer that answers only when the test does."""
+    dealer = connect("dealer-2")
+    yield dealer
+    dealer.set_limits(Limits())
+    dealer.set_kill_switch(is_on=False)
+
+
+@pytest.fixture
+def order_id(request):
+    return request.node.name

@@ -1,0 +1,21 @@
+# shellcheck shell=bash
+# Sourced by the test scripts. Installs each missing Debian package and Rust tool.
+
+packages=(build-essential ca-certificates curl libquickfix-dev libssl-dev libxml2-utils openssl python3-venv)
+
+installed_count=$(dpkg-query --show --showformat='${db:Status-Status}\n' "${packages[@]}" 2>/dev/null |
+  grep --count --line-regexp installed || true)
+if [ "$installed_count" -lt "${#packages[@]}" ]; then
+  as_root=(env DEBIAN_FRONTEND=noninteractive)
+  [ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
+  "${as_root[@]}" apt-get update
+  "${as_root[@]}" apt-get install --yes --no-install-recommends "${packages[@]}"
+fi
+
+if ! command -v cargo >/dev/null; then
+  echo "error: cargo is not on PATH; install Rust 1.95 or later from https://rustup.rs" >&2
+  exit 1
+fi
+cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
+cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
+cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest
