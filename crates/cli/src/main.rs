@@ -1,5 +1,6 @@
 //! The `vireo` executable.
 
+mod api_bench;
 mod audit;
 mod bench;
 mod check;
@@ -54,6 +55,8 @@ enum Command {
     Simulate(simulate::SimulateArguments),
     /// Find the peak order rate of this machine, and write an HTML report
     Bench(bench::BenchArguments),
+    /// Compare the order latencies of one gateway's APIs
+    BenchApi(vireo_harness::api_bench::ApiBenchOptions),
     /// Create workload directories
     #[command(subcommand)]
     Workload(workload::WorkloadCommand),
@@ -96,6 +99,7 @@ fn main() -> ExitCode {
         Command::Replay(arguments) => replay::run_replay(arguments).map(|()| ExitCode::SUCCESS),
         Command::Check(arguments) => Ok(check::run_check(&arguments)),
         Command::Simulate(arguments) => simulate::run_simulation(&arguments),
+        Command::BenchApi(options) => api_bench::compare_apis(&options).map(|()| ExitCode::SUCCESS),
         Command::Bench(arguments) => bench::run_bench(arguments),
         Command::Workload(command) => workload::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Order(command) => member::orders::run_command(command),

@@ -1,5 +1,6 @@
 //! Local networks, replay, fault injection and history checking.
 
+pub mod api_bench;
 mod background_file;
 pub mod bench;
 pub mod challenger;
