@@ -82,7 +82,7 @@ impl clap::FromArgMatches for WorkloadArguments {
     }
 }
 
-// The replay itself runs on the main thread, and the workers carry its connections.
+// The replay itself runs on the main thread, and the workers carry deposits and the relays of partitions.
 #[tokio::main(worker_threads = 2)]
 pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
     let report_path = arguments.output.join(REPORT_FILE_NAME);

@@ -46,7 +46,7 @@ pub struct ReplayArguments {
     no_history: bool,
 }
 
-// The replay itself runs on the main thread, and the workers carry its connections.
+// The replay itself runs on the main thread, and the workers carry deposits and the relays of partitions.
 #[tokio::main(worker_threads = 2)]
 pub async fn run_replay(arguments: ReplayArguments) -> Result<()> {
     let ReplayArguments { workload_directory, output, profile, proof_scheme, network, speed, .. } = arguments;

@@ -168,7 +168,8 @@ fn check_history(path: &Path, expected_settled_count: usize) {
                 assert_eq!(headers.insert(*height, certificate.0.header), None);
             }
             HistoryRecord::OrderStatus { status, receipt: Some(receipt), .. } => {
-                receipt.proved.0.check_inclusion(&headers[&receipt.height]).unwrap();
+                assert_eq!(receipt.compute_record_root(), Some(headers[&receipt.height].record_root));
+                assert_eq!(receipt.get_proved_record().is_some(), status.is_final());
                 settled_order_ids.extend(status.is_final().then_some(&status.order_id));
             }
             _ => {}

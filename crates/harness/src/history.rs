@@ -1,8 +1,8 @@
 //! `history.jsonl`: what the members of a replay sent and received, for an independent checker.
 //!
 //! Each line is one [`HistoryEntry`], in the order in which the replay observed them. Amounts are in minor units
-//! and prices are encoded. Whatever is signed or hashed is kept as base64 of its borsh encoding, so a checker can
-//! verify it again. A receipt names its header by height, and that header is in an earlier entry, once.
+//! and prices are encoded. Headers and final receipts are kept as base64 of their borsh encoding, so a checker can
+//! verify them again. A receipt names its header by height, and that header is in an earlier entry, once.
 
 use std::{
     collections::BTreeMap,
@@ -97,7 +97,6 @@ pub enum HistoryRecord {
         requested_us: u64,
         sent_us: u64,
         member: MemberId,
-        request_id: Digest,
         nullifier: Nullifier,
         order_id: String,
         /// `None` for a decline.
@@ -140,7 +139,33 @@ pub enum HistoryRecord {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReceiptRecord {
     pub height: u64,
-    pub proved: Encoded<ProvedRecord>,
+    pub body: ReceiptBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReceiptBody {
+    /// Of a final status.
+    Proved(Encoded<ProvedRecord>),
+    /// Of an earlier status, whose record would be the largest part of the history: the root that its path implies.
+    RecordRoot(Option<Digest>),
+}
+
+impl ReceiptRecord {
+    pub fn get_proved_record(&self) -> Option<&ProvedRecord> {
+        match &self.body {
+            ReceiptBody::Proved(proved) => Some(&proved.0),
+            ReceiptBody::RecordRoot(_) => None,
+        }
+    }
+
+    /// Returns the record root that a valid receipt's header has, or `None` if the path was malformed.
+    pub fn compute_record_root(&self) -> Option<Digest> {
+        match &self.body {
+            ReceiptBody::Proved(proved) => proved.0.compute_root(),
+            ReceiptBody::RecordRoot(root) => *root,
+        }
+    }
 }
 
 /// A value whose JSON form is base64 of its borsh encoding.

@@ -128,8 +128,13 @@ pub struct ProvedRecord {
 }
 
 impl ProvedRecord {
+    /// Returns the record root that the path implies, or `None` if the path is malformed.
+    pub fn compute_root(&self) -> Option<Digest> {
+        self.path.compute_root(&self.record.compute_digest())
+    }
+
     pub fn check_inclusion(&self, header: &Header) -> Result<(), ReceiptError> {
-        ReceiptError::check_root(header, self.path.compute_root(&self.record.compute_digest()))
+        ReceiptError::check_root(header, self.compute_root())
     }
 }
 

@@ -268,7 +268,8 @@ fn reduce_status(
             TradeStage::Defended => Progress::Defended,
             TradeStage::Settled(position) | TradeStage::Rejected(position) => {
                 let outcome = receipt.as_ref().filter(|receipt| receipt.height == position.height);
-                let outcome = outcome.and_then(|receipt| get_final_outcome(&receipt.proved.0.record.event));
+                let outcome =
+                    outcome.and_then(|receipt| get_final_outcome(&receipt.get_proved_record()?.record.event));
                 let outcome = outcome.map(|(reference, is_settled)| (reference.nullifier, is_settled));
                 if outcome != Some((nullifier, matches!(trade.stage, TradeStage::Settled(_)))) {
                     violate!(context, P1, "order {nullifier:.16} was reported final without its receipt");
@@ -279,9 +280,7 @@ fn reduce_status(
         };
     }
     let has_failed = matches!(status.state, OrderState::Failed { failure, is_final: true } if failure != Failure::Duplicate);
-    let receipt = receipt.map(|ReceiptRecord { height, proved }| {
-        (height, proved.0.path.compute_root(&proved.0.record.compute_digest()))
-    });
+    let receipt = receipt.map(|receipt| (receipt.height, receipt.compute_record_root()));
     StatusObservation {
         order_key,
         client,

@@ -4,7 +4,7 @@ use std::fs;
 
 use vireo_checker::{Promise::*, Verdict};
 use vireo_gateway::api::{Failure, NewOrderLine, OrderState, OrderStatus};
-use vireo_harness::history::{HistoryRecord, ReceiptRecord};
+use vireo_harness::history::{HistoryRecord, ReceiptBody, ReceiptRecord};
 use vireo_protocol::{CertifiedHeader, wire::encode};
 use vireo_prover::testing::BOND_ID;
 use vireo_workload::FaultAction;
@@ -81,7 +81,12 @@ fn catch_an_acknowledged_block_on_no_node() {
 fn catch_a_final_status_without_a_receipt_or_with_a_forged_one() {
     let mut output = create_output();
     *find_status(&mut output, "proven").1 = None;
-    find_status(&mut output, "defended").1.as_mut().unwrap().proved.0.record.sequences[0] += 1;
+    let Some(ReceiptRecord { body: ReceiptBody::Proved(proved), .. }) =
+        find_status(&mut output, "defended").1
+    else {
+        unreachable!()
+    };
+    proved.0.record.sequences[0] += 1;
     let report = output.check_files();
     assert_violation(&report, P1, "reported final without its receipt");
     assert_violation(&report, P1, "is not in the block at height 2");

@@ -11,7 +11,9 @@ use vireo_gateway::api::{
 };
 use vireo_harness::{
     corrupt::FalseClaim,
-    history::{Encoded, HISTORY_FILE_NAME, HISTORY_VERSION, HistoryEntry, HistoryRecord, ReceiptRecord},
+    history::{
+        Encoded, HISTORY_FILE_NAME, HISTORY_VERSION, HistoryEntry, HistoryRecord, ReceiptBody, ReceiptRecord,
+    },
 };
 use vireo_ledger::{BlockInput, Ledger, MemoryStorage, verify_submissions};
 use vireo_market::MemberId;
@@ -194,7 +196,6 @@ impl Run {
                 requested_us: 0,
                 sent_us: 0,
                 member,
-                request_id: Digest::default(),
                 nullifier: self.compute_nullifier(order_id),
                 order_id: order_id.into(),
                 prices: Some(vec![price]),
@@ -279,7 +280,7 @@ impl Run {
                 member: parse_member("client-0"),
                 is_reply: false,
                 status: OrderStatus { order_id, nullifier, state: OrderState::Traded(trade) },
-                receipt: Some(ReceiptRecord { height, proved }),
+                receipt: Some(ReceiptRecord { height, body: ReceiptBody::Proved(proved) }),
             });
         }
         history

@@ -4,6 +4,7 @@
 //! time whatever became of earlier ones, and every latency counts from that time.
 
 mod accounts;
+mod connection_thread;
 mod funding;
 mod observer;
 mod outcome;

@@ -8,7 +8,7 @@ use vireo_gateway::api::{LedgerPosition, TradeStage, TradeStatus};
 use vireo_market::Market;
 use vireo_protocol::{Event, Genesis, Header, Mode, Receipt};
 
-use crate::history::{Encoded, HistoryRecord, HistoryWriter, ReceiptRecord};
+use crate::history::{Encoded, HistoryRecord, HistoryWriter, ReceiptBody, ReceiptRecord};
 
 /// Remembers one header for each height, so that its 11 signatures are verified and recorded once.
 #[derive(Default)]
@@ -27,6 +27,7 @@ impl ReceiptVerifier {
     pub fn record_receipt(
         &self,
         receipt: &Receipt,
+        is_final: bool,
         history: &HistoryWriter,
     ) -> anyhow::Result<ReceiptRecord> {
         let height = receipt.get_header().height;
@@ -34,7 +35,12 @@ impl ReceiptVerifier {
             let certificate = Encoded((*receipt.certificate).clone());
             history.append_record(HistoryRecord::Certificate { height, certificate })?;
         }
-        Ok(ReceiptRecord { height, proved: Encoded(receipt.proved.clone()) })
+        let body = if is_final {
+            ReceiptBody::Proved(Encoded(receipt.proved.clone()))
+        } else {
+            ReceiptBody::RecordRoot(receipt.proved.compute_root())
+        };
+        Ok(ReceiptRecord { height, body })
     }
 
     pub fn verify_receipt(&mut self, receipt: &Receipt, genesis: &Genesis) -> anyhow::Result<()> {

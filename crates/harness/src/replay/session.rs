@@ -9,7 +9,7 @@ use vireo_protocol::Genesis;
 use vireo_runtime::{SystemClock, WallClock};
 use vireo_workload::Workload;
 
-use super::{Observer, ReplayPlan};
+use super::{Observer, ReplayPlan, connection_thread::ConnectionThread};
 use crate::{
     history::{HISTORY_FILE_NAME, HISTORY_VERSION, HistoryRecord, HistoryWriter},
     network::Network,
@@ -17,6 +17,9 @@ use crate::{
 
 /// Each retry of a call waits twice as long as the last, up to this power of two times the gateway's hint.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+/// One thread could carry the peak rate, but would fall behind on a saturated machine.
+const CONNECTION_THREAD_COUNT: usize = 2;
 
 /// What every phase of a replay shares.
 pub(crate) struct Session<'a> {
@@ -30,6 +33,7 @@ pub(crate) struct Session<'a> {
     /// The client of each member's gateway, by member index. Members of one gateway share a connection.
     pub gateways: Vec<GatewayClient>,
     pub member_indexes: HashMap<MemberId, u32>,
+    _connection_threads: Vec<ConnectionThread>,
 }
 
 /// A gateway's name and its events.
@@ -48,15 +52,19 @@ impl<'a> Session<'a> {
                 market.get_member(&member.id).with_context(|| format!("unknown member {}", member.id))
             })
             .collect::<anyhow::Result<Vec<_>>>()?;
+        let connection_threads =
+            (0..CONNECTION_THREAD_COUNT).map(|_| ConnectionThread::spawn()).collect::<Result<Vec<_>, _>>()?;
         let (mut clients, mut event_streams) = (HashMap::new(), Vec::new());
         for node in &network.get_endpoints().nodes {
             let mut hosted_members =
                 listed_members.iter().filter(|member| member.gateway == node.key).peekable();
             if hosted_members.peek().is_some() {
                 let config = ClientConfig::new(node.read_operator_key()?, node.key, node.address.clone());
-                let client = GatewayClient::start(config).await?;
+                let runtime = &connection_threads[clients.len() % CONNECTION_THREAD_COUNT].runtime;
+                let client = runtime.spawn(GatewayClient::start(config)).await??;
                 // A dealer's receipts are those of its clients, so one copy is enough.
                 let with_receipts = hosted_members.any(|member| member.role == MemberRole::Client);
+                let _runtime_guard = runtime.enter();
                 event_streams.push((node.name.clone(), client.subscribe_events(with_receipts)));
                 clients.insert(node.key, client);
             }
@@ -85,8 +93,18 @@ impl<'a> Session<'a> {
                 .collect(),
         })?;
         let member_indexes = workload.members.iter().map(|member| member.id.clone()).zip(0..).collect();
-        let session =
-            Self { plan, workload, network, genesis, market, history, observer, gateways, member_indexes };
+        let session = Self {
+            plan,
+            workload,
+            network,
+            genesis,
+            market,
+            history,
+            observer,
+            gateways,
+            member_indexes,
+            _connection_threads: connection_threads,
+        };
         Ok((session, event_streams))
     }
 

@@ -1,19 +1,20 @@
 //! The trading phase: sends each order at its time, quotes for the dealers, and follows orders until they are final.
 //!
-//! One task owns all the state. Calls are futures in one set, so those that start together share a message.
+//! One task owns all the state, and works in steps between which its thread sleeps, so that nothing needs to wake it.
+//! Calls are futures in one set, and those that start in one step share a message.
 
-use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail};
-use futures_util::{
-    FutureExt, StreamExt,
-    future::LocalBoxFuture,
-    stream::{self, FuturesUnordered},
-};
-use tokio::time::MissedTickBehavior;
+use futures_util::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
+use tokio::task::{unconstrained, yield_now};
 use vireo_gateway::api::{
-    ApiError, ErrorCode, EventKind, Failure, MemberEvent, NewOrder, NewOrderLine, OrderReport, OrderState,
-    QuoteRequest, StreamItem, TradeStatus,
+    ApiError, ErrorCode, EventKind, EventStream, Failure, MemberEvent, NewOrder, NewOrderLine, OrderReport,
+    OrderState, QuoteRequest, StreamItem, TradeStatus,
 };
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
@@ -21,6 +22,7 @@ use vireo_workload::{Order, Workload};
 
 use super::{
     OverloadPolicy, Progress, TRADES_FILE_NAME,
+    connection_thread::finish_step,
     outcome::{Outcome, Timeline},
     receipts::{ReceiptVerifier, check_final_receipt},
     session::{NamedEventStream, ReplayClock, Session, compute_retry_delay, retry_call},
@@ -36,6 +38,8 @@ const STALL_MARGIN_MS: u64 = 180_000;
 const MAX_QUOTE_RETRIES: u32 = 2;
 /// Orders that are due at once are sent in groups of this size, between which responses are handled.
 const MAX_ORDERS_PER_STEP: usize = 256;
+/// Of one gateway, so that the receipts of a large block do not delay orders and quotes.
+const MAX_ITEMS_PER_STEP: usize = 64;
 
 /// An order that has been sent and is not final.
 struct OpenOrder {
@@ -87,37 +91,43 @@ impl<'a> Trader<'a> {
     pub async fn run(mut self, event_streams: Vec<NamedEventStream>) -> anyhow::Result<(Statistics, u64)> {
         let (session, clock) = (self.session, self.clock);
         let result = tokio::select! {
-            result = self.follow_orders(event_streams) => result,
+            result = unconstrained(self.follow_orders(event_streams)) => result,
             error = session.observer.watch_trading(session, clock) => Err(error),
         };
         result.and(self.trades_file.finish().with_context(|| format!("cannot write {TRADES_FILE_NAME}")))?;
         Ok((self.statistics, self.verifier.get_max_height()))
     }
 
-    async fn follow_orders(&mut self, event_streams: Vec<NamedEventStream>) -> anyhow::Result<()> {
-        let (gateway_names, event_streams): (Vec<_>, Vec<_>) = event_streams.into_iter().unzip();
-        let mut items = stream::select_all(event_streams.into_iter().enumerate().map(|(index, events)| {
-            stream::unfold(events, move |mut events| async move {
-                Some(((index, events.receive_item().await), events))
-            })
-            .boxed_local()
-        }));
-        let session = self.session;
-        let mut order_timer = pin!(session.wait_until(0));
-        let mut progress_timer = tokio::time::interval(PROGRESS_INTERVAL);
-        progress_timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    async fn follow_orders(&mut self, mut event_streams: Vec<NamedEventStream>) -> anyhow::Result<()> {
+        let mut next_progress_time = Instant::now();
         while self.get_next_due_us().is_some() || !self.open_orders.is_empty() {
-            tokio::select! {
-                () = &mut order_timer, if self.get_next_due_us().is_some() => {
-                    self.send_due_orders()?;
-                    order_timer.set(session.wait_until(self.get_next_due_us().unwrap_or(0)));
-                }
-                Some(completion) = self.calls.next() => self.handle_completion(completion)?,
-                Some((index, item)) = items.next() => self.handle_item(&gateway_names[index], item)?,
-                _ = progress_timer.tick() => self.check_progress()?,
+            let step_start = Instant::now();
+            if step_start >= next_progress_time {
+                next_progress_time = step_start + PROGRESS_INTERVAL;
+                self.check_progress()?;
             }
+            let mut has_backlog = self.send_due_orders()?;
+            for (gateway_name, events) in &mut event_streams {
+                has_backlog |= self.handle_ready_items(gateway_name, events)?;
+            }
+            while let Some(Some(completion)) = self.calls.next().now_or_never() {
+                self.handle_completion(completion)?;
+            }
+            if !has_backlog {
+                finish_step(step_start);
+            }
+            yield_now().await;
         }
         self.check_progress()
+    }
+
+    /// Returns whether more items may be ready.
+    fn handle_ready_items(&mut self, gateway_name: &str, events: &mut EventStream) -> anyhow::Result<bool> {
+        for _ in 0..MAX_ITEMS_PER_STEP {
+            let Some(item) = events.receive_item().now_or_never() else { return Ok(false) };
+            self.handle_item(gateway_name, item)?;
+        }
+        Ok(true)
     }
 
     fn get_next_due_us(&self) -> Option<u64> {
@@ -145,10 +155,13 @@ impl<'a> Trader<'a> {
         Ok(())
     }
 
-    fn send_due_orders(&mut self) -> anyhow::Result<()> {
+    /// Returns whether more orders may be due.
+    fn send_due_orders(&mut self) -> anyhow::Result<bool> {
         for _ in 0..MAX_ORDERS_PER_STEP {
             let now_us = self.session.history.get_time_us();
-            let Some(due_us) = self.get_next_due_us().filter(|&due_us| due_us <= now_us) else { break };
+            let Some(due_us) = self.get_next_due_us().filter(|&due_us| due_us <= now_us) else {
+                return Ok(false);
+            };
             let (order_index, order) = (self.sent_count, &self.workload.orders[self.sent_count]);
             let (due_ms, sent_ms) =
                 (self.clock.compute_replay_ms(due_us), self.clock.compute_replay_ms(now_us));
@@ -163,7 +176,7 @@ impl<'a> Trader<'a> {
                 self.submit_order(order_index, 0)?;
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     fn submit_order(&mut self, order_index: usize, retry_count: u32) -> anyhow::Result<()> {
@@ -263,16 +276,7 @@ impl<'a> Trader<'a> {
                 }
                 None => gateway.decline_request(member.clone(), request_id).await,
             };
-            HistoryRecord::Quote {
-                requested_us,
-                sent_us,
-                member,
-                request_id,
-                nullifier,
-                order_id,
-                prices,
-                result,
-            }
+            HistoryRecord::Quote { requested_us, sent_us, member, nullifier, order_id, prices, result }
         };
         self.calls.push(answer.map(Completion::Quoted).boxed_local());
     }
@@ -293,7 +297,9 @@ impl<'a> Trader<'a> {
             member: member.clone(),
             is_reply,
             status: status.clone(),
-            receipt: receipt.map(|receipt| self.verifier.record_receipt(receipt, history)).transpose()?,
+            receipt: receipt
+                .map(|receipt| self.verifier.record_receipt(receipt, status.is_final(), history))
+                .transpose()?,
         })?;
         let describe_failure = || format!("order {:?} of {member} has an invalid receipt", status.order_id);
         if let Some(receipt) = receipt {
