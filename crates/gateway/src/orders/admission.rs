@@ -8,54 +8,61 @@ use crate::api::{ApiError, ErrorCode};
 
 /// The bound on orders that have neither a trade nor a final failure.
 const MAX_OPEN_ORDERS: usize = 1 << 17;
-/// New orders are refused while the oldest queued one has waited this long for the window.
-const MAX_QUEUE_DELAY_MS: u64 = 2_000;
+/// A queue that has not been empty for this long is an overload, not a burst.
+const MAX_BURST_MS: u64 = 1_000;
+/// During an overload the queue holds the window divided by this, which is enough to keep the window full.
+const QUEUE_DIVISOR: usize = 4;
 /// Without a new block for this long, no attempt starts: it would hold dealers' notes without settling.
 const STALL_TIMEOUT_MS: u64 = 3_000;
 const MIN_WINDOW: usize = 32;
 const INITIAL_WINDOW: usize = 512;
 const MAX_WINDOW: usize = 8_192;
-/// A match that takes longer to reach the ledger shows congestion.
-const CONGESTED_LATENCY_MS: u64 = 1_500;
-/// So does a mean latency of this much until coordinators open auctions.
-const CONGESTED_OPEN_LATENCY_MS: u64 = 250;
+/// The latency at which the window neither grows nor shrinks, unless twice the lowest latency is more.
+const MIN_TARGET_LATENCY_MS: u64 = 700;
+/// An auction has several hops like the one to `Opened`, which the dealers' think time hides from measurement.
+const OPEN_LATENCY_WEIGHT: u64 = 3;
 const MIN_DECREASE_INTERVAL_MS: u64 = 250;
 
-/// A queue of orders, and a window on the attempts in progress that grows additively and shrinks multiplicatively.
+/// A queue of orders, and a window on the attempts in progress that holds their latency at a target.
+///
+/// The excess then waits here, where it costs nothing, and not in queues where it would outlast timeouts.
 pub(super) struct Admission {
-    /// Each order with the time at which it joined.
-    queue: VecDeque<(u64, Nullifier)>,
-    window: usize,
+    queue: VecDeque<Nullifier>,
+    /// When the queue was last empty or the ledger last stalled.
+    queued_since_ms: u64,
+    window: f64,
+    min_latency_ms: u64,
     next_decrease_ms: u64,
     height: u64,
     /// When the ledger counts as stalled, unless a new block arrives.
     stall_time_ms: u64,
-    /// The end of the latest stall. Only waiting after it is the window's doing.
-    resumed_ms: u64,
 }
 
 impl Default for Admission {
     fn default() -> Self {
-        let queue = VecDeque::new();
         Self {
-            queue,
-            window: INITIAL_WINDOW,
+            queue: VecDeque::new(),
+            queued_since_ms: 0,
+            window: INITIAL_WINDOW as f64,
+            min_latency_ms: u64::MAX,
             next_decrease_ms: 0,
             height: 0,
             stall_time_ms: 0,
-            resumed_ms: 0,
         }
     }
 }
 
 impl Admission {
     pub fn check_capacity(&self, now_ms: u64, open_order_count: usize) -> Result<(), ApiError> {
-        let is_delayed =
-            |(queued_ms, _): &(u64, _)| now_ms >= self.resumed_ms.max(*queued_ms) + MAX_QUEUE_DELAY_MS;
+        let max_queue_length = self.get_window() / QUEUE_DIVISOR;
+        let is_overloaded = (self.queued_since_ms + MAX_BURST_MS..self.stall_time_ms).contains(&now_ms);
         let message = if open_order_count >= MAX_OPEN_ORDERS {
             format!("the gateway has {MAX_OPEN_ORDERS} open orders")
-        } else if now_ms < self.stall_time_ms && self.queue.front().is_some_and(is_delayed) {
-            format!("orders are waiting more than {MAX_QUEUE_DELAY_MS} ms for the network")
+        } else if is_overloaded && self.queue.len() >= max_queue_length {
+            format!(
+                "{} orders are waiting for the network, and the limit is {max_queue_length}",
+                self.queue.len()
+            )
         } else {
             return Ok(());
         };
@@ -63,29 +70,28 @@ impl Admission {
     }
 
     pub fn push_order(&mut self, now_ms: u64, nullifier: Nullifier) {
-        self.queue.push_back((now_ms, nullifier));
+        self.record_arrival(now_ms);
+        self.queue.push_back(nullifier);
     }
 
     /// Queues an order that has already had an attempt, ahead of those that have not.
     pub fn push_retry(&mut self, now_ms: u64, nullifier: Nullifier) {
-        let queued_ms = self.queue.front().map_or(now_ms, |(queued_ms, _)| *queued_ms);
-        self.queue.push_front((queued_ms, nullifier));
+        self.record_arrival(now_ms);
+        self.queue.push_front(nullifier);
     }
 
     pub fn can_start_order(&self, now_ms: u64, attempt_count: usize) -> bool {
-        !self.queue.is_empty() && attempt_count < self.window && now_ms < self.stall_time_ms
+        !self.queue.is_empty() && attempt_count < self.get_window() && now_ms < self.stall_time_ms
     }
 
     pub fn pop_order(&mut self, now_ms: u64, attempt_count: usize) -> Option<Nullifier> {
-        self.can_start_order(now_ms, attempt_count)
-            .then(|| self.queue.pop_front())?
-            .map(|(_, nullifier)| nullifier)
+        self.can_start_order(now_ms, attempt_count).then(|| self.queue.pop_front())?
     }
 
     pub fn record_height(&mut self, now_ms: u64, height: u64) {
         if height > self.height {
             if now_ms >= self.stall_time_ms {
-                self.resumed_ms = now_ms;
+                self.queued_since_ms = now_ms;
             }
             (self.height, self.stall_time_ms) = (height, now_ms + STALL_TIMEOUT_MS);
         }
@@ -99,18 +105,35 @@ impl Admission {
         open_latency_ms: u64,
         attempt_count: usize,
     ) {
-        if ledger_latency_ms >= CONGESTED_LATENCY_MS || open_latency_ms >= CONGESTED_OPEN_LATENCY_MS {
-            self.record_congestion(now_ms);
-        } else if 2 * attempt_count >= self.window && now_ms >= self.next_decrease_ms {
-            self.window = MAX_WINDOW.min(self.window + 1);
+        let latency_ms = ledger_latency_ms + OPEN_LATENCY_WEIGHT * open_latency_ms;
+        self.min_latency_ms = self.min_latency_ms.min(latency_ms);
+        let ratio = latency_ms as f64 / MIN_TARGET_LATENCY_MS.max(2 * self.min_latency_ms) as f64;
+        // One window of trades thus doubles the window at low latency, and otherwise corrects half of the error.
+        let step = if ratio <= 0.5 { 1.0 } else { (1.0 - ratio.min(2.0)) / 2.0 };
+        if step < 0.0 || (2 * attempt_count >= self.get_window() && now_ms >= self.next_decrease_ms) {
+            self.set_window(self.window + step);
         }
     }
 
     pub fn record_congestion(&mut self, now_ms: u64) {
         if now_ms >= self.next_decrease_ms {
-            self.window = MIN_WINDOW.max(self.window - self.window / 4);
+            self.set_window(self.window * 0.75);
             self.next_decrease_ms = now_ms + MIN_DECREASE_INTERVAL_MS;
         }
+    }
+
+    fn record_arrival(&mut self, now_ms: u64) {
+        if self.queue.is_empty() {
+            self.queued_since_ms = now_ms;
+        }
+    }
+
+    fn get_window(&self) -> usize {
+        self.window as usize
+    }
+
+    fn set_window(&mut self, window: f64) {
+        self.window = window.clamp(MIN_WINDOW as f64, MAX_WINDOW as f64);
     }
 }
 
@@ -126,12 +149,15 @@ mod tests {
     }
 
     #[test]
-    fn refuse_orders_with_a_retry_hint_once_the_queue_is_delayed() {
-        let admission = create_admission();
+    fn refuse_orders_with_a_retry_hint_while_a_long_queue_outlasts_a_burst() {
+        let mut admission = create_admission();
+        (1..INITIAL_WINDOW / QUEUE_DIVISOR).for_each(|_| admission.push_order(500, Nullifier([0; 32])));
 
-        assert_eq!(admission.check_capacity(MAX_QUEUE_DELAY_MS - 1, 1), Ok(()));
-        let error = admission.check_capacity(MAX_QUEUE_DELAY_MS, 1).unwrap_err();
+        assert_eq!(admission.check_capacity(MAX_BURST_MS - 1, 1), Ok(()));
+        let error = admission.check_capacity(MAX_BURST_MS, 1).unwrap_err();
         assert!(error.code == ErrorCode::Overloaded && error.retry_after_ms.is_some());
+        assert!(admission.pop_order(MAX_BURST_MS, 0).is_some());
+        assert_eq!(admission.check_capacity(MAX_BURST_MS, 1), Ok(()));
     }
 
     #[test]
@@ -147,10 +173,27 @@ mod tests {
     }
 
     #[test]
-    fn shrink_the_window_once_for_a_burst_of_late_trades() {
+    fn hold_the_latency_at_the_target_whatever_the_capacity_and_the_base_latency() {
+        for (trades_per_second, base_ms, expected_ms) in
+            [(100, 200, 700), (5_000, 200, 700), (200, 3_000, 6_000)]
+        {
+            let mut admission = create_admission();
+            admission.record_trade(0, base_ms, 0, 1);
+            let mut latency_ms = 0;
+            for _ in 0..40 {
+                let attempt_count = admission.get_window();
+                latency_ms = base_ms.max(attempt_count as u64 * 1_000 / trades_per_second);
+                (0..attempt_count).for_each(|_| admission.record_trade(0, latency_ms, 0, attempt_count));
+            }
+            assert!(latency_ms.abs_diff(expected_ms) <= expected_ms / 20, "latency_ms {latency_ms}");
+        }
+    }
+
+    #[test]
+    fn shrink_the_window_once_for_a_burst_of_refusals() {
         let mut admission = create_admission();
 
-        (0..100).for_each(|_| admission.record_trade(10, CONGESTED_LATENCY_MS, 0, INITIAL_WINDOW));
+        (0..100).for_each(|_| admission.record_congestion(10));
 
         assert!(admission.can_start_order(10, INITIAL_WINDOW * 3 / 4 - 1));
         assert!(!admission.can_start_order(10, INITIAL_WINDOW * 3 / 4));
