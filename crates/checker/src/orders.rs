@@ -125,7 +125,7 @@ impl<'a> OrderAudit<'a> {
     fn compute_cash(&self, legs: &LineLegs, amounts: &LineAmounts) -> Option<u128> {
         let market = self.context.market;
         let instrument = market.get_instrument_by_assets(&legs.assets)?;
-        let accrued = instrument.compute_accrued(amounts.quantity, market.settlement_date).ok()?;
+        let accrued = instrument.compute_accrued(amounts.quantity, amounts.settlement_date).ok()?;
         let scale = u128::from(PRICE_SCALE);
         Some(
             (u128::from(amounts.quantity) * u128::from(amounts.price) + scale / 2) / scale

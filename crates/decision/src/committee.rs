@@ -1,10 +1,10 @@
-//! A member's fixed view of the network, which its core shares with its jobs.
+//! A member's view of the network, which its core shares with its jobs.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::CryptoRng;
 use vireo_crypto::{Digest, PublicKey, Signature, SignatureBatch, SigningKey};
-use vireo_market::{Market, messages::get_coordinator_index};
+use vireo_market::{Market, Order, check_order, messages::get_coordinator_index};
 use vireo_protocol::{
     DecisionCertificate, Genesis, Venue, VenueId,
     limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
@@ -44,6 +44,7 @@ impl MemberSet {
 /// Verified signatures over one root.
 pub(crate) type Signatures = BTreeMap<MemberIndex, Signature>;
 
+#[derive(Clone)]
 pub(crate) struct Committee {
     pub genesis: Arc<Genesis>,
     pub market: Arc<Market>,
@@ -95,6 +96,12 @@ impl Committee {
 
     pub fn find_gateway(&self, account: &PublicKey) -> Option<PublicKey> {
         self.market.get_member_by_account(account).map(|member| member.gateway)
+    }
+
+    /// Returns whether `order` fails under this member's market, and claims a later one.
+    pub fn is_ahead_of_market(&self, order: &Order) -> bool {
+        order.request.terms.market_sequence > self.market.get_sequence()
+            && check_order(&self.market, order, self.venue).is_err()
     }
 
     pub fn sign_root(&self, root: &Digest) -> Signature {

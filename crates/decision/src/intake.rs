@@ -22,6 +22,7 @@ const CLOSE_DELAY_MS: u64 = 10;
 /// The least time between two requests to the dealers of one order.
 const REQUEST_INTERVAL_MS: u64 = 250;
 const BUSY_RETRY_MS: u32 = 200;
+const MARKET_RETRY_MS: u32 = 50;
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(crate) enum ExpiryError {
@@ -121,10 +122,17 @@ impl DecisionCore {
         if is_overloaded || self.book.is_full() || !self.disputes.has_ledger_time() {
             return Err(OrderRefusal::Busy { retry_after_ms: BUSY_RETRY_MS });
         }
-        check_order(&self.committee.market, order, self.committee.venue)
-            .map_err(|error| error.to_string())
-            .and_then(|()| self.check_expiry(order).map_err(|error| error.to_string()))
-            .map_err(|reason| OrderRefusal::Invalid { reason })
+        let market = &self.committee.market;
+        match check_order(market, order, self.committee.venue) {
+            Ok(()) => {
+                self.check_expiry(order).map_err(|error| OrderRefusal::Invalid { reason: error.to_string() })
+            }
+            // Either the gateway or this member lacks a market update, so another attempt may be valid.
+            Err(_) if order.request.terms.market_sequence != market.get_sequence() => {
+                Err(OrderRefusal::Busy { retry_after_ms: MARKET_RETRY_MS })
+            }
+            Err(error) => Err(OrderRefusal::Invalid { reason: error.to_string() }),
+        }
     }
 
     /// Dates the auction from `age_ms`. That only ever brings the deadline of a tracked auction forward.

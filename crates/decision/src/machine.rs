@@ -73,6 +73,11 @@ impl DecisionCore {
         Ok(core)
     }
 
+    /// Continues under `market`, which is a later state of the current one.
+    pub fn set_market(&mut self, market: Arc<Market>) {
+        Arc::make_mut(&mut self.committee).market = market;
+    }
+
     /// Returns the number of auctions in memory.
     pub fn get_auction_count(&self) -> usize {
         self.book.get_auction_count()

@@ -97,6 +97,8 @@ impl DecisionCore {
             || *total_byte_count + byte_count > MAX_REVIEW_BYTES
             || self.signer.reviews.contains_key(&(coordinator, batch_id))
             || auctions.iter().any(|auction| auction.check_response_order().is_err())
+            // The coordinator repeats an unanswered proposal, whereas objections would make it drop the auctions.
+            || auctions.iter().any(|auction| self.committee.is_ahead_of_market(&auction.order))
         {
             return;
         }

@@ -89,6 +89,8 @@ pub(crate) fn decode_order(
             "OrdType (40) must be 2 for an order with a limit price, and 1 for one without",
         ));
     }
+    // Every date in the message is the market's, as checked above.
+    let has_date = message.find_text(tag::SETTL_DATE)?.is_some() || has_leg_date(message)?;
     Ok(NewOrder {
         order_id,
         reference: message.find_text(tag::TEXT)?.unwrap_or_default().to_owned(),
@@ -100,7 +102,16 @@ pub(crate) fn decode_order(
             Mode::Optimistic
         },
         path_count: 1,
+        settlement_date: has_date.then_some(context.market.settlement_date),
     })
+}
+
+fn has_leg_date(message: &Message) -> Result<bool, OrderError> {
+    if message.get_type() != Some(MessageType::NewOrderMultileg) {
+        return Ok(false);
+    }
+    let legs = message.list_entries(tag::NO_LEGS, tag::LEG_SYMBOL)?;
+    Ok(legs.iter().any(|leg| matches!(leg.find_text(tag::LEG_SETTL_DATE), Ok(Some(_)))))
 }
 
 fn decode_legs(context: &Context, message: &Message) -> Result<Vec<NewOrderLine>, OrderError> {

@@ -345,12 +345,12 @@ impl TradeReporter<'_> {
             .add_field(tag::CURRENCY, get_dealt_currency(instrument))
             .add_field(tag::TRANSACT_TIME, self.time)
             .add_field(tag::TRADE_DATE, format_date(self.trade.trade_time.to_datetime()))
-            .add_field(tag::SETTL_DATE, format_date(self.market.settlement_date))
+            .add_field(tag::SETTL_DATE, format_date(line.settlement_date))
             .add_field(tag::GROSS_TRADE_AMT, instrument.format_cash(line.principal))
             .add_field(tag::NET_MONEY, instrument.format_cash(line.cash));
         match &instrument.kind {
             InstrumentKind::Bond(bond) => (body.add_field(tag::PRICE_TYPE, 1))
-                .add_field(tag::NUM_DAYS_INTEREST, bond.count_accrued_days(self.market.settlement_date))
+                .add_field(tag::NUM_DAYS_INTEREST, bond.count_accrued_days(line.settlement_date))
                 .add_field(tag::ACCRUED_INTEREST_AMT, instrument.format_cash(line.accrued)),
             InstrumentKind::Fx { .. } => (body
                 .add_field(tag::SETTL_CURR_AMT, instrument.format_cash(line.cash)))

@@ -92,6 +92,11 @@ impl Context {
         self.market.quote_timeout_ms + ORDER_EXPIRY_MARGIN_MS
     }
 
+    pub fn is_suspended(&self, account: AccountIndex) -> bool {
+        let member = self.market.get_member_by_account(&self.accounts[account].keys.get_account());
+        member.is_some_and(|member| member.is_suspended)
+    }
+
     /// Returns an independent generator for a job.
     pub fn fork_rng(&mut self) -> ChaCha12Rng {
         ChaCha12Rng::from_rng(&mut self.rng)

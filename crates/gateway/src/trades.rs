@@ -52,9 +52,9 @@ impl PendingTrade {
 /// Returns `None` unless the memo's price explains its cash, since no commitment in the event covers the price.
 fn create_trade_line(market: &Market, legs: &LineLegs, amounts: &LineAmounts) -> Option<TradeLine> {
     let instrument = market.get_instrument_by_assets(&legs.assets)?;
-    let LineAmounts { quantity, price, cash } = *amounts;
+    let LineAmounts { quantity, price, cash, settlement_date } = *amounts;
     let principal = compute_principal(quantity, price).ok()?;
-    let accrued = instrument.compute_accrued(quantity, market.settlement_date).ok()?;
+    let accrued = instrument.compute_accrued(quantity, settlement_date).ok()?;
     let (instrument, side) = (instrument.id.clone(), legs.assets.side);
     (principal.checked_add(accrued) == Some(cash)).then_some(TradeLine {
         instrument,
@@ -64,6 +64,7 @@ fn create_trade_line(market: &Market, legs: &LineLegs, amounts: &LineAmounts) ->
         principal,
         accrued,
         cash,
+        settlement_date,
     })
 }
 

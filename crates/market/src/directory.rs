@@ -10,9 +10,14 @@ use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, define_bytes, hash};
 use vireo_protocol::{AssetId, LineAssets, Side};
 
-use crate::{Asset, Currency, Date, Instrument, InstrumentError, InstrumentId, InstrumentKind, MemberId};
+use crate::{
+    Asset, Currency, Date, Instrument, InstrumentError, InstrumentId, InstrumentKind, MarketHistory, MemberId,
+};
 
 pub const MARKET_VERSION: u32 = 1;
+/// After a roll, an order may name the previous date if it expires within the quote timeout plus this time. That
+/// covers every attempt that a gateway signed before the roll, or in the four seconds after it.
+pub const ROLL_OVERLAP_MS: u64 = 10_000;
 
 define_bytes! {
     /// The X25519 key to which a payment's memo is encrypted.
@@ -36,7 +41,7 @@ pub enum MemberRole {
     Client,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub id: MemberId,
@@ -44,6 +49,9 @@ pub struct Member {
     pub address: Address,
     /// The node key of the gateway that hosts this member.
     pub gateway: PublicKey,
+    /// A suspended member can neither order nor quote.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_suspended: bool,
 }
 
 /// The unvalidated content of a market file.
@@ -51,7 +59,7 @@ pub struct Member {
 #[serde(deny_unknown_fields)]
 pub struct MarketSpec {
     pub version: u32,
-    /// Accrued interest runs to this date.
+    /// The accrued interest of a new order runs to this date. A past trade has its own.
     pub settlement_date: Date,
     /// An auction closes at the latest this long after the client sent its order.
     pub quote_timeout_ms: u64,
@@ -67,6 +75,9 @@ pub struct MarketSpec {
     pub currencies: Vec<Currency>,
     pub instruments: Vec<Instrument>,
     pub members: Vec<Member>,
+    /// The updates that the other fields already reflect.
+    #[serde(default)]
+    pub history: MarketHistory,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -164,6 +175,18 @@ impl Deref for Market {
 }
 
 impl Market {
+    /// Returns whether an order that expires at ledger time `expiry_ms` may name `settlement_date`.
+    ///
+    /// The answer depends on no clock, so all nodes that have applied the same updates agree.
+    pub fn is_open_date(&self, settlement_date: Date, expiry_ms: u64) -> bool {
+        let overlap_ms = self.quote_timeout_ms.saturating_add(ROLL_OVERLAP_MS);
+        settlement_date == self.settlement_date
+            || self.history.last_roll.is_some_and(|roll| {
+                settlement_date == roll.previous_date
+                    && expiry_ms <= roll.ledger_time_ms.saturating_add(overlap_ms)
+            })
+    }
+
     pub fn get_member(&self, id: &MemberId) -> Option<&Member> {
         self.member_indexes_by_id.get(id).map(|&index| &self.members[index])
     }

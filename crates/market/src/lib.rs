@@ -2,6 +2,7 @@
 
 mod accrued;
 mod auction;
+mod change;
 mod currency;
 mod date;
 mod decimal;
@@ -16,6 +17,7 @@ mod verifier;
 
 pub use accrued::{BondInstrument, CouponFrequency, CouponRate, DayCount};
 pub use auction::*;
+pub use change::*;
 pub use currency::{Asset, Currency};
 pub use date::Date;
 pub use decimal::{

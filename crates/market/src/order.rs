@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, Opening, PublicKey, Secret, impl_redacted_debug};
 use vireo_protocol::{OrderAuthorization, Signed};
 
-use crate::InstrumentId;
+use crate::{Date, InstrumentId};
 
 pub const MAX_REFERENCE_BYTES: usize = 128;
 
@@ -23,8 +23,16 @@ pub enum RequestField {
 }
 
 impl RequestField {
-    pub fn derive_opening(self, request_secret: &Secret, line_index: usize, amount: u64) -> Opening {
-        Opening::new(amount, request_secret.derive_blinding("vireo/request-blinding", &(self, line_index)))
+    /// The blinding depends on `settlement_date`, so the commitment on the ledger also fixes the trade's date.
+    pub fn derive_opening(
+        self,
+        request_secret: &Secret,
+        settlement_date: Date,
+        line_index: usize,
+        amount: u64,
+    ) -> Opening {
+        let context = (self, settlement_date, line_index);
+        Opening::new(amount, request_secret.derive_blinding("vireo/request-blinding", &context))
     }
 }
 
@@ -41,6 +49,10 @@ pub struct RequestTerms {
     /// The client's free text for its dealers, such as a FIX `QuoteReqID`.
     pub reference: String,
     pub lines: Vec<RequestLine>,
+    /// The date to which the lines' interest accrues.
+    pub settlement_date: Date,
+    /// The [`crate::Market::get_sequence`] of the client's gateway. It only tells a retry from a refusal.
+    pub market_sequence: u64,
     /// Fresh for each attempt. It determines the blindings of the quantities and the accrued interest.
     pub request_secret: Secret,
     /// The digest of the [`AuctionTerms`], which dealers do not see.
@@ -56,9 +68,10 @@ impl RequestTerms {
     /// Returns the openings of the quantity and the accrued interest of each line.
     pub fn list_openings(&self) -> impl Iterator<Item = (Opening, Opening)> {
         self.lines.iter().enumerate().map(|(index, line)| {
+            let (secret, date) = (&self.request_secret, self.settlement_date);
             (
-                RequestField::Quantity.derive_opening(&self.request_secret, index, line.quantity),
-                RequestField::Accrued.derive_opening(&self.request_secret, index, line.accrued),
+                RequestField::Quantity.derive_opening(secret, date, index, line.quantity),
+                RequestField::Accrued.derive_opening(secret, date, index, line.accrued),
             )
         })
     }

@@ -21,6 +21,10 @@ pub enum VerificationError {
     TermsMismatch,
     #[error("the client's account is not a member")]
     UnknownClient,
+    #[error("the member is suspended")]
+    Suspended,
+    #[error("the settlement_date is not the market's")]
+    WrongDate,
     #[error("the dealers are not distinct dealer accounts in ascending order")]
     InvalidDealers,
     #[error("the order does not name the responding dealer")]
@@ -52,15 +56,18 @@ fn ensure(condition: bool, error: VerificationError) -> Result<(), VerificationE
 }
 
 /// Checks everything about a request but its signature and openings.
-fn check_request(market: &Market, request: &Request, venue: VenueId) -> Result<(), VerificationError> {
+pub fn check_request(market: &Market, request: &Request, venue: VenueId) -> Result<(), VerificationError> {
     let (authorization, terms) = (&request.authorization.body, &request.terms);
     authorization.check_shape(venue)?;
     let line_count = authorization.lines.len();
     check_count("plaintext lines", terms.lines.len(), line_count, line_count)?;
     check_count("reference bytes", terms.reference.len(), 0, MAX_REFERENCE_BYTES)?;
-    ensure(market.get_member_by_account(&authorization.client).is_some(), VerificationError::UnknownClient)?;
+    let client =
+        market.get_member_by_account(&authorization.client).ok_or(VerificationError::UnknownClient)?;
+    ensure(!client.is_suspended, VerificationError::Suspended)?;
     ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
-    let date = market.settlement_date;
+    let date = terms.settlement_date;
+    ensure(market.is_open_date(date, authorization.expiry_ms), VerificationError::WrongDate)?;
     for (index, (signed, line)) in authorization.lines.iter().zip(&terms.lines).enumerate() {
         let instrument = (market.get_instrument(&line.instrument))
             .filter(|instrument| instrument.check_tradable(date).is_ok())
@@ -162,6 +169,8 @@ impl<'a> Verifier<'a> {
         check_response(order, response)?;
         match response {
             Response::Quote(Quote { authorization: Signed { body, signature }, terms }) => {
+                let dealer = self.market.get_member_by_account(&body.dealer);
+                ensure(!dealer.is_some_and(|dealer| dealer.is_suspended), VerificationError::Suspended)?;
                 for (commitment, price) in body.prices.iter().zip(terms.list_price_openings()) {
                     self.openings.add(commitment, &price);
                 }

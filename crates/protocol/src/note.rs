@@ -75,7 +75,7 @@ pub struct Memo(pub Vec<u8>);
 impl Memo {
     /// Returns the length of either side's memo of a trade. It depends on `line_count` alone.
     pub const fn get_trade_length(line_count: usize) -> usize {
-        96 + 24 * line_count
+        96 + 28 * line_count
     }
 
     /// Returns the length of a payout's memo. It depends on `output_count` alone.

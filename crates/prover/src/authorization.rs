@@ -106,6 +106,8 @@ pub fn create_order(
     let request_terms = RequestTerms {
         reference: draft.reference,
         lines: request_lines,
+        settlement_date: market.settlement_date,
+        market_sequence: market.get_sequence(),
         request_secret: Secret::generate(rng),
         auction_digest: auction_terms.compute_digest(),
     };

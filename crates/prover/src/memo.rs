@@ -8,7 +8,7 @@ use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce, aead::Aead};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{Blinding, Opening, Secret, impl_redacted_debug};
-use vireo_market::{EncryptionKey, MemoKey, RequestField, derive_cash_opening};
+use vireo_market::{Date, EncryptionKey, MemoKey, RequestField, derive_cash_opening};
 use vireo_protocol::{Memo, wire::encode};
 use x25519_dalek::{PublicKey, StaticSecret};
 use zeroize::Zeroizing;
@@ -56,6 +56,8 @@ pub struct LineAmounts {
     pub price: u64,
     /// Principal plus accrued interest.
     pub cash: u64,
+    /// The date to which the interest accrued. The commitment to `quantity` covers it.
+    pub settlement_date: Date,
 }
 
 impl_redacted_debug!(LineAmounts);
@@ -85,7 +87,12 @@ impl TradeMemo {
     pub fn list_openings(&self) -> impl Iterator<Item = (Opening, Opening)> {
         self.lines.iter().enumerate().map(|(index, line)| {
             (
-                RequestField::Quantity.derive_opening(&self.request_secret, index, line.quantity),
+                RequestField::Quantity.derive_opening(
+                    &self.request_secret,
+                    line.settlement_date,
+                    index,
+                    line.quantity,
+                ),
                 derive_cash_opening(&self.trade_secret, index, line.cash),
             )
         })

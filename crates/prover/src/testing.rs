@@ -95,6 +95,7 @@ pub fn create_market_spec() -> MarketSpec {
         role,
         address: derive_test_keys(&name).address,
         gateway: derive_test_key(&format!("gateway-{name}")),
+        is_suspended: false,
     };
     MarketSpec {
         version: MARKET_VERSION,
@@ -113,6 +114,7 @@ pub fn create_market_spec() -> MarketSpec {
             },
         ],
         members: list_member_names().map(create_member).collect(),
+        history: Default::default(),
     }
 }
 

@@ -79,6 +79,7 @@ pub fn derive_matched_trade(
                 quantity: get_amount(line.quantity),
                 price: get_amount(line.price),
                 cash: get_amount(line.cash),
+                settlement_date: order.request.terms.settlement_date,
             })
             .collect(),
     };

@@ -36,7 +36,12 @@ fn create_trade(market: &Market, viewer: &Viewer, index: usize) -> TradeEffects 
     let memo = TradeMemo {
         request_secret: Secret::generate(&mut rng),
         trade_secret: Secret::generate(&mut rng),
-        lines: vec![LineAmounts { quantity, price, cash: cash.expect("the cash is in range") }],
+        lines: vec![LineAmounts {
+            quantity,
+            price,
+            cash: cash.expect("the cash is in range"),
+            settlement_date: market.settlement_date,
+        }],
     };
     let lines: Vec<_> = memo
         .list_openings()

@@ -69,7 +69,7 @@ pub fn create_blotter_table<'a>(
             format_optional(line_number),
             format_reference(&trade.nullifier, line_number),
             format_time(trade.accepted.wall_time_ms),
-            format_optional(priced.map(|_| market.settlement_date)),
+            format_optional(line.map(|line| line.settlement_date)),
             get_account_name(market, account),
             get_account_name(market, &trade.counterparty),
             format_optional(

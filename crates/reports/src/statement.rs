@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use vireo_crypto::{PublicKey, impl_redacted_debug};
-use vireo_market::{Market, compute_principal};
+use vireo_market::{Date, Market, compute_principal};
 use vireo_protocol::{AssetId, Header, LineAssets, Mode, Nullifier, Party, Side, VenueId};
 use vireo_prover::LineAmounts;
 
@@ -35,21 +35,22 @@ pub struct TradeLine {
     pub quantity: u64,
     /// Principal plus accrued interest.
     pub cash: u64,
-    /// `None` unless the memo's price explains `cash` at the market file's settlement date. Commitments on the
-    /// ledger cover `quantity` and `cash`, but not that price.
+    pub settlement_date: Date,
+    /// `None` unless the memo's price explains `cash` by the instrument's terms. Commitments on the ledger cover
+    /// `quantity`, `cash` and `settlement_date`, but not that price.
     pub pricing: Option<Pricing>,
 }
 
 impl TradeLine {
     pub fn new(market: &Market, assets: LineAssets, amounts: &LineAmounts) -> Self {
-        let LineAmounts { quantity, price, cash } = *amounts;
+        let LineAmounts { quantity, price, cash, settlement_date } = *amounts;
         let compute_pricing = || {
             let instrument = market.get_instrument_by_assets(&assets)?;
             let principal = compute_principal(quantity, price).ok()?;
-            let accrued = instrument.compute_accrued(quantity, market.settlement_date).ok()?;
+            let accrued = instrument.compute_accrued(quantity, settlement_date).ok()?;
             (principal.checked_add(accrued) == Some(cash)).then_some(Pricing { price, principal, accrued })
         };
-        Self { assets, quantity, cash, pricing: compute_pricing() }
+        Self { assets, quantity, cash, settlement_date, pricing: compute_pricing() }
     }
 
     /// Returns whether `party` buys or sells the traded asset.

@@ -88,6 +88,7 @@ impl Directory {
             role: MemberRole::Client,
             address: derive_test_keys(CLIENTS[1]).address,
             gateway: derive_test_key(GATEWAYS[0]),
+            is_suspended: false,
         });
         let others = [OPERATOR, CHALLENGER, "gateway-client-1", "gateway-dealer-3", "venue-0", "venue-1"];
         let names = market.members.iter().map(|member| member.id.as_str()).chain(others).map(str::to_owned);

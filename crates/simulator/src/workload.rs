@@ -129,6 +129,7 @@ fn create_order(
         dealers: dealers.iter().map(|dealer| get_member(dealer).id.clone()).collect(),
         mode: if rng.random_bool(0.6) { Mode::Optimistic } else { Mode::Proven },
         path_count: 1 + u8::from(rng.random_bool(0.2)),
+        settlement_date: None,
     };
     let silent_dealer = dealers.get(quote_count).copied().filter(|_| rng.random_bool(0.3));
     PlannedOrder { time_ms: 0, client, order, quotes, eligible_count, silent_dealer, is_undisturbed: false }

@@ -190,6 +190,7 @@ impl Run {
                 dealers: dealers.to_vec(),
                 mode: if order_id == "proven" { Mode::Proven } else { Mode::Optimistic },
                 path_count: 2,
+                settlement_date: None,
             };
             records.push(HistoryRecord::OrderSent { member: parse_member("client-0"), order });
             records.extend(dealers.into_iter().zip(PRICES).map(|(member, price)| HistoryRecord::Quote {
@@ -230,6 +231,7 @@ impl Run {
                 principal,
                 accrued,
                 cash,
+                settlement_date: market.settlement_date,
             }],
             accepted: header.into(),
             challenge_deadline_ledger_ms: deadline_ms,

@@ -40,7 +40,15 @@ pub fn create_order(
     dealers: Vec<MemberId>,
     mode: Mode,
 ) -> NewOrder {
-    NewOrder { order_id, reference: String::new(), lines, dealers, mode, path_count: 1 }
+    NewOrder {
+        order_id,
+        reference: String::new(),
+        lines,
+        dealers,
+        mode,
+        path_count: 1,
+        settlement_date: None,
+    }
 }
 
 /// Returns the orders of `client` in order of first appearance. The rows of a package share its `order_id`.

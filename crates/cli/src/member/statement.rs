@@ -108,8 +108,7 @@ pub async fn read_statement(
     if unpriced_count > 0 {
         eprintln!(
             "warning: {unpriced_count} trade lines have no price, principal or accrued interest, because these do \
-             not explain their net amounts at the market file's settlement_date {}",
-            market.settlement_date
+             not explain their net amounts by the instruments in the market file"
         );
     }
     Ok(statement)

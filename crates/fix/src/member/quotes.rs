@@ -218,6 +218,7 @@ fn describe_decline(reason: DeclineReason) -> &'static str {
         DeclineReason::KillSwitch => "kill_switch",
         DeclineReason::SizeLimit => "size_limit",
         DeclineReason::PriceBand => "price_band",
+        DeclineReason::Suspended => "suspended",
     }
 }
 
@@ -241,11 +242,11 @@ fn create_quote_request(context: &Context, request: &QuoteRequest) -> Body {
     let body = match &request.lines[..] {
         [line] => (body.add_field(tag::SIDE, format_side(line.side)))
             .add_field(tag::ORDER_QTY, get_instrument(line).format_quantity(line.quantity))
-            .add_field(tag::SETTL_DATE, format_date(market.settlement_date))
+            .add_field(tag::SETTL_DATE, format_date(request.settlement_date))
             .add_field(tag::CURRENCY, get_dealt_currency(get_instrument(line))),
         lines => {
             let body = (body.add_field(tag::SIDE, PACKAGE_SIDE))
-                .add_field(tag::SETTL_DATE, format_date(market.settlement_date))
+                .add_field(tag::SETTL_DATE, format_date(request.settlement_date))
                 .add_field(tag::NO_LEGS, lines.len());
             lines.iter().fold(body, |body, line| {
                 body.add_instrument(market, LEG_TAGS, &line.instrument)

@@ -99,7 +99,16 @@ impl ModelGateway {
             let price = listed.parse_price(price).unwrap();
             let principal = compute_principal(quantity, price).unwrap();
             let accrued = listed.compute_accrued(quantity, self.market.settlement_date).unwrap();
-            TradeLine { instrument, side, quantity, price, principal, accrued, cash: principal + accrued }
+            TradeLine {
+                instrument,
+                side,
+                quantity,
+                price,
+                principal,
+                accrued,
+                cash: principal + accrued,
+                settlement_date: self.market.settlement_date,
+            }
         };
         let accepted = LedgerPosition { height: 7, ledger_time_ms: 700 };
         let trade = TradeStatus {

@@ -22,6 +22,7 @@ fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &str) 
         client: parse_member(CLIENT),
         reference: reference.to_owned(),
         lines: lines.iter().map(create_line).collect(),
+        settlement_date: vireo_prover::testing::create_market_spec().settlement_date,
     };
     fixture.gateway.emit_event(DEALER, EventKind::Request(request));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
-use vireo_market::{Asset, InstrumentId, MemberId};
+use vireo_market::{Asset, Date, InstrumentId, MemberId};
 use vireo_protocol::{
     BondBalance, Mode, Nullifier, Receipt, Side, VenueId, VenueStatus,
     wire::{Channel, Message},
@@ -43,6 +43,8 @@ pub struct NewOrder {
     pub mode: Mode,
     /// 1, or 2 to send each attempt to two venues at once.
     pub path_count: u8,
+    /// With a date, the order fails rather than trade for another. Without, each attempt takes the market's.
+    pub settlement_date: Option<Date>,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

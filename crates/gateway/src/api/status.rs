@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, impl_redacted_debug};
-use vireo_market::{Asset, InstrumentId, MemberId};
+use vireo_market::{Asset, Date, InstrumentId, MemberId};
 use vireo_protocol::{Header, Mode, Nullifier, Party, Side, VenueId};
 
 /// The block in which something happened.
@@ -32,6 +32,8 @@ pub struct TradeLine {
     pub accrued: u64,
     /// `principal` plus `accrued`.
     pub cash: u64,
+    /// The date to which the interest accrued.
+    pub settlement_date: Date,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -92,7 +94,8 @@ pub enum Failure {
     NoTrade,
     /// The client's settled holdings do not cover the order.
     Unfunded,
-    /// The venues refused every attempt as invalid, or the order used all its attempts.
+    /// The venues refused every attempt as invalid, the order used all its attempts, or a market change has made
+    /// it invalid.
     Refused,
     /// An order with this id traded so long ago that the gateway no longer indexes it.
     Duplicate,
@@ -177,6 +180,8 @@ pub struct QuoteRequest {
     pub client: MemberId,
     pub reference: String,
     pub lines: Vec<RequestedLine>,
+    /// The date to which the lines' interest accrues. Around a roll it can be the previous business date.
+    pub settlement_date: Date,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -194,6 +199,8 @@ pub enum DeclineReason {
     SizeLimit,
     /// A price is outside its band.
     PriceBand,
+    /// The operators have suspended the dealer.
+    Suspended,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

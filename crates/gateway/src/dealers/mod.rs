@@ -72,6 +72,8 @@ struct Ask {
 pub(crate) struct Dealers {
     /// The requests of the current burst of inputs, which are verified together.
     unverified_asks: Vec<Ask>,
+    /// The requests that may be valid only under a market update that this gateway lacks.
+    deferred_asks: VecDeque<Ask>,
     /// The quote calls of the current burst of inputs.
     callers: Vec<(Caller, Digest, AccountIndex)>,
     /// By order digest.

@@ -74,7 +74,10 @@ impl Dealers {
         }
         check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
         let limits = &context.accounts[dealer].controls.limits;
-        if let Some(reason) = find_broken_limit(limits, &open.request.terms.lines, &prices) {
+        let suspension = context.is_suspended(dealer).then_some(DeclineReason::Suspended);
+        if let Some(reason) =
+            suspension.or_else(|| find_broken_limit(limits, &open.request.terms.lines, &prices))
+        {
             self.find_answer(&digest, dealer).expect("the answer was just found").prices = prices;
             self.decline_request(context, &digest, dealer, reason);
             return Ok(());

@@ -1,7 +1,7 @@
 //! Verifies incoming requests in batches, and passes each to its dealer once.
 
 use vireo_crypto::PublicKey;
-use vireo_market::{Request, VerificationError, Verifier};
+use vireo_market::{Request, VerificationError, Verifier, check_request};
 use vireo_protocol::VenueId;
 
 use super::{Answer, Ask, Dealers, OpenRequest};
@@ -13,6 +13,8 @@ use crate::{
 
 /// Past this count, requests are dropped and their auctions close without the dealer.
 const MAX_OPEN_REQUESTS: usize = 1 << 17;
+/// Past this count, the oldest request that waits for a market change is dropped.
+const MAX_DEFERRED_ASKS: usize = 1_024;
 /// How much longer than this gateway's own orders a quote may live, since estimates of ledger time differ.
 const EXPIRY_TOLERANCE_MS: u64 = 3_000;
 
@@ -62,6 +64,7 @@ impl OpenRequest {
             client: client.id.clone(),
             reference: terms.reference.clone(),
             lines: lines.collect(),
+            settlement_date: terms.settlement_date,
         })
     }
 }
@@ -86,8 +89,22 @@ impl Dealers {
         let ask = Ask { sender, venue, dealer, digest, request };
         if self.requests.contains_key(&digest) {
             self.add_ask(context, ask);
+        } else if ask.request.terms.market_sequence > context.market.get_sequence()
+            && check_request(&context.market, &ask.request, venue).is_err()
+        {
+            if self.deferred_asks.len() == MAX_DEFERRED_ASKS {
+                self.deferred_asks.pop_front();
+            }
+            self.deferred_asks.push_back(ask);
         } else if self.requests.len() + self.unverified_asks.len() < MAX_OPEN_REQUESTS {
             self.unverified_asks.push(ask);
+        }
+    }
+
+    /// Handles the requests that were ahead of the previous market.
+    pub fn handle_market_change(&mut self, context: &mut Context) {
+        for Ask { sender, venue, dealer, request, .. } in std::mem::take(&mut self.deferred_asks) {
+            self.handle_request(context, sender, venue, dealer, request);
         }
     }
 
@@ -125,6 +142,9 @@ impl Dealers {
                 response: None,
                 has_traded: false,
             });
+            if context.is_suspended(dealer) {
+                return self.decline_request(context, &digest, dealer, DeclineReason::Suspended);
+            }
             if context.accounts[dealer].controls.is_kill_switch_on {
                 return self.decline_request(context, &digest, dealer, DeclineReason::KillSwitch);
             }

@@ -84,6 +84,15 @@ impl GatewayCore {
         Ok(self)
     }
 
+    /// Continues under `market`, which is a later state of the current one.
+    pub fn set_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<Completion>) {
+        self.context.market = market;
+        self.run_with_effects(now_ms, effects, |Self { context, orders, dealers, .. }| {
+            orders.handle_market_change(context);
+            dealers.handle_market_change(context);
+        });
+    }
+
     /// Runs `run` with the driver's time and effects in the context.
     fn run_with_effects(
         &mut self,

@@ -163,6 +163,15 @@ impl Orders {
         self.timers.first().map(|(due_ms, _)| *due_ms)
     }
 
+    /// Queues again each order that waits for notes, so that no attempt is signed without a check under the
+    /// current market.
+    pub fn handle_market_change(&mut self, context: &mut Context) {
+        let reserving = self.orders.iter().filter(|(_, order)| matches!(order.phase, Phase::Reserving));
+        for nullifier in reserving.map(|(nullifier, _)| *nullifier).collect::<Vec<_>>() {
+            self.retry_order(context, nullifier, 0);
+        }
+    }
+
     /// Signs an attempt that spends `inputs`, and sends it once its expiry is synced.
     pub fn start_attempt(&mut self, context: &mut Context, nullifier: Nullifier, inputs: &[GroupId]) {
         let expiry_ms = context.estimate_ledger_time_ms() + context.get_order_lifetime_ms();
@@ -353,7 +362,7 @@ impl Orders {
         else {
             return;
         };
-        // The market file can change between two runs, so a recovered order may no longer be valid.
+        // A market change can make an accepted order invalid.
         let client = context.accounts[order.account].member.as_ref();
         if validate_order(&context.market, client, &order.stored.order).is_err()
             || order.stored.attempt_count == u16::MAX

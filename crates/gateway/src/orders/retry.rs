@@ -37,8 +37,8 @@ pub(super) struct RetryHistory {
 impl RetryHistory {
     /// Returns the accounts of the dealers that the next attempt asks.
     pub fn list_dealers(&self, market: &Market, order: &NewOrder) -> Vec<PublicKey> {
-        let accounts =
-            order.dealers.iter().filter_map(|id| market.get_member(id)).map(|member| member.address.account);
+        let dealers = order.dealers.iter().filter_map(|id| market.get_member(id));
+        let accounts = dealers.filter(|dealer| !dealer.is_suspended).map(|dealer| dealer.address.account);
         let count_refusals =
             |account: &PublicKey| self.refused_dealers.iter().filter(|other| *other == account).count();
         accounts.filter(|account| count_refusals(account) < MAX_DEALER_REFUSALS).collect()

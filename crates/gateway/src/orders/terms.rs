@@ -13,7 +13,7 @@ use vireo_protocol::{
 use vireo_wallet::Need;
 
 use crate::{
-    api::{ApiError, NewOrder, NewOrderLine},
+    api::{ApiError, ErrorCode, NewOrder, NewOrderLine},
     context::{check_id, create_argument_error},
 };
 
@@ -30,6 +30,15 @@ pub(super) fn validate_order(
     order: &NewOrder,
 ) -> Result<(), ApiError> {
     check_id("order_id", &order.order_id)?;
+    match client.and_then(|id| market.get_member(id)) {
+        Some(member) if !member.is_suspended => {}
+        Some(_) => return Err(ApiError::new(ErrorCode::Refused, "the member is suspended")),
+        None => return Err(ApiError::new(ErrorCode::Refused, "the member is not admitted")),
+    }
+    if let Some(date) = order.settlement_date.filter(|date| *date != market.settlement_date) {
+        let expected = market.settlement_date;
+        return Err(create_argument_error(format!("settlement_date is {date}, expected {expected}")));
+    }
     for (field, count, min, max) in [
         ("reference bytes", order.reference.len(), 0, MAX_REFERENCE_BYTES),
         ("lines", order.lines.len(), 1, MAX_LINES_PER_ORDER),
@@ -46,6 +55,9 @@ pub(super) fn validate_order(
                 "dealers lists {dealer}, which is not another dealer"
             )));
         }
+    }
+    if order.dealers.iter().filter_map(|id| market.get_member(id)).all(|dealer| dealer.is_suspended) {
+        return Err(ApiError::new(ErrorCode::Refused, "every one of dealers is suspended"));
     }
     for (line, line_number) in order.lines.iter().zip(1..) {
         validate_line(market, line)

@@ -393,5 +393,6 @@ pub fn create_order(order_id: &str, quantity: u64, mode: Mode) -> NewOrder {
         dealers: DEALERS.map(parse_member).into(),
         mode,
         path_count: 1,
+        settlement_date: None,
     }
 }

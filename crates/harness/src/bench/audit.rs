@@ -209,7 +209,16 @@ mod tests {
             let cash =
                 instrument.compute_cash(line.quantity, price, workload.scenario.settlement_date).unwrap();
             let (instrument, side, quantity) = (instrument.id.clone(), line.side, line.quantity);
-            TradeLine { instrument, side, quantity, price, principal: cash, accrued: 0, cash }
+            TradeLine {
+                instrument,
+                side,
+                quantity,
+                price,
+                principal: cash,
+                accrued: 0,
+                cash,
+                settlement_date: workload.scenario.settlement_date,
+            }
         });
         TradeStatus {
             nullifier: Nullifier([1; 32]),

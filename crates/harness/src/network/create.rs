@@ -168,7 +168,13 @@ impl<'a> NetworkBuilder<'a> {
                     ..HostedMember::new(id.clone(), seed, api_keys)
                 },
                 (
-                    Member { id: id.clone(), role: *role, address, gateway: gateway.key },
+                    Member {
+                        id: id.clone(),
+                        role: *role,
+                        address,
+                        gateway: gateway.key,
+                        is_suspended: false,
+                    },
                     MemberEndpoint {
                         id: id.clone(),
                         role: *role,
@@ -207,6 +213,7 @@ impl<'a> NetworkBuilder<'a> {
             currencies: self.spec.currencies.clone(),
             instruments: self.spec.instruments.clone(),
             members,
+            history: Default::default(),
         })?;
         // The market names the members and holds the asset salt, so it is not for everyone to read.
         Ok(write_secret_json::<MarketSpec>(self.layout.resolve_path(MARKET_FILE), &market)?)

@@ -237,6 +237,7 @@ mod tests {
                 principal: 0,
                 accrued: 0,
                 cash: 0,
+                settlement_date: workload.scenario.settlement_date,
             }],
             accepted: LedgerPosition::default(),
             challenge_deadline_ledger_ms: None,

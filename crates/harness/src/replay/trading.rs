@@ -368,5 +368,6 @@ pub(crate) fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
             .collect(),
         mode: order.mode,
         path_count: order.path_count,
+        settlement_date: None,
     }
 }

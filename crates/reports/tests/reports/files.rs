@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path, process::Command};
 
 use quick_xml::{Reader, events::Event};
 use tempfile::TempDir;
-use vireo_market::{Market, MarketSpec};
+use vireo_market::{InstrumentKind, Market, MarketSpec};
 use vireo_protocol::{Mode, PaymentKind, Side};
 use vireo_prover::testing::create_market_spec;
 use vireo_reports::{OrderIds, Statement, StatementBuilder, write_statement_files};
@@ -140,17 +140,29 @@ fn show_principal_accrued_and_net_apart() {
 #[test]
 fn omit_a_price_that_does_not_explain_the_net_amount() {
     let fixture = Fixture::with_trading_day();
+    let mut spec = create_market_spec();
+    let InstrumentKind::Bond(bond) = &mut spec.instruments[0].kind else { unreachable!() };
+    bond.coupon_percent = "4".parse().unwrap();
+    assert_eq!(list_first_block_trades(&fixture, spec), ["2027-01-29,1000000.00,,,1012741.17"]);
+}
+
+#[test]
+fn keep_the_date_and_the_accrued_interest_of_a_trade_after_a_roll() {
     let spec = MarketSpec { settlement_date: "2027-02-01".parse().unwrap(), ..create_market_spec() };
+    assert_eq!(
+        list_first_block_trades(&Fixture::with_trading_day(), spec),
+        ["2027-01-29,1000000.00,99.515625,17584.92,1012741.17"]
+    );
+}
+
+fn list_first_block_trades(fixture: &Fixture, spec: MarketSpec) -> Vec<String> {
     let (market, viewer) = (Market::try_from(spec).unwrap(), create_viewer("client-0"));
     let mut builder =
         StatementBuilder::new(&viewer, &market, fixture.get_block_time(0), fixture.get_block_time(1))
             .unwrap();
     builder.apply_receipts(&fixture.chain.list_receipts(viewer.account)).unwrap();
-    let files = read_files(&write_files(&fixture, &builder.finish().unwrap(), &market));
-    assert_eq!(
-        select_columns(&files["blotter.csv"], &["quantity", "price", "accrued", "net"]),
-        ["1000000.00,,,1012741.17"]
-    );
+    let files = read_files(&write_files(fixture, &builder.finish().unwrap(), &market));
+    select_columns(&files["blotter.csv"], &["settlement_date", "quantity", "price", "accrued", "net"])
 }
 
 #[test]

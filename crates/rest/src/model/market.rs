@@ -12,11 +12,13 @@ mirror_enum!(Role = MemberRole { Dealer, Client });
 pub(crate) struct Member {
     pub member_id: String,
     pub role: Role,
+    /// A suspended member can neither order nor quote.
+    pub is_suspended: bool,
 }
 
 impl From<&vireo_market::Member> for Member {
     fn from(member: &vireo_market::Member) -> Self {
-        Self { member_id: member.id.to_string(), role: member.role.into() }
+        Self { member_id: member.id.to_string(), role: member.role.into(), is_suspended: member.is_suspended }
     }
 }
 

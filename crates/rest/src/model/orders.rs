@@ -86,6 +86,7 @@ impl NewOrder {
             dealers: self.dealers.unwrap_or_else(list_all_dealers),
             mode: self.mode.unwrap_or(Mode::Optimistic).into(),
             path_count: self.path_count.unwrap_or(1),
+            settlement_date: None,
         })
     }
 }
@@ -183,6 +184,8 @@ pub(crate) struct TradeLine {
     accrued: String,
     /// What the buyer pays: `principal` plus `accrued`.
     net: String,
+    /// The date to which the interest accrued, as `YYYY-MM-DD`.
+    settlement_date: String,
 }
 
 impl TradeLine {
@@ -197,6 +200,7 @@ impl TradeLine {
             principal: instrument.format_cash(line.principal),
             accrued: instrument.format_cash(line.accrued),
             net: instrument.format_cash(line.cash),
+            settlement_date: line.settlement_date.to_string(),
         })
     }
 }

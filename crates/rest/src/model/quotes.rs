@@ -31,6 +31,8 @@ pub(crate) struct QuoteRequest {
     client: String,
     reference: String,
     lines: Vec<RequestLine>,
+    /// The date to which the interest accrues, as `YYYY-MM-DD`. Around a roll it can be the previous business date.
+    settlement_date: String,
 }
 
 impl QuoteRequest {
@@ -51,6 +53,7 @@ impl QuoteRequest {
             client: request.client.to_string(),
             reference: request.reference,
             lines: request.lines.iter().map(create_line).collect::<Option<_>>()?,
+            settlement_date: request.settlement_date.to_string(),
         })
     }
 }
@@ -102,7 +105,7 @@ mirror_enum!(
     /// - `insufficient`: its settled holdings do not cover the quote.
     /// - `reserved`: its holdings suffice, but trades that it has won hold them.
     /// - `kill_switch`, `size_limit`, `price_band`: one of its controls stopped the quote.
-    DeclineReason = api::DeclineReason { Dealer, Insufficient, Reserved, KillSwitch, SizeLimit, PriceBand }
+    DeclineReason = api::DeclineReason { Dealer, Insufficient, Reserved, KillSwitch, SizeLimit, PriceBand, Suspended }
 );
 
 #[derive(Serialize, ToSchema)]

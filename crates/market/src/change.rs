@@ -1,0 +1,179 @@
+//! Changes to a running market. The ledger orders them, and holds only a salted digest of each update.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vireo_crypto::{Digest, hash, impl_redacted_debug};
+
+use crate::{Asset, Date, Instrument, Market, MarketError, MarketSpec, Member, MemberId};
+
+/// The bound on an encoded [`MarketUpdate`]: about 4,000 members or 8,000 instruments.
+pub const MAX_UPDATE_BYTES: usize = 512 << 10;
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum MarketChange {
+    AdmitMember(Member),
+    /// The member can neither order nor quote. Its claims, transfers and withdrawals are not affected.
+    SuspendMember(MemberId),
+    ReinstateMember(MemberId),
+    ListInstrument {
+        instrument: Instrument,
+        /// The issuer index of each new asset of `instrument` that the first issuer does not issue.
+        #[serde(default)]
+        issuer_indexes: BTreeMap<Asset, u8>,
+    },
+    RollDate {
+        previous_date: Date,
+        settlement_date: Date,
+    },
+}
+
+/// Changes that apply together or not at all.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MarketUpdate {
+    /// Random, so that the digest does not confirm a guess of `changes`.
+    pub salt: Digest,
+    pub changes: Vec<MarketChange>,
+}
+
+impl_redacted_debug!(MarketChange);
+impl_redacted_debug!(MarketUpdate);
+
+impl MarketUpdate {
+    /// Returns the commitment that the operators sign and the ledger records.
+    pub fn compute_digest(&self) -> Digest {
+        hash("vireo/market-update", self)
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        borsh::object_length(self).expect("counting bytes cannot fail")
+    }
+}
+
+/// An update whose digest the ledger has recorded.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommittedUpdate {
+    pub ledger_time_ms: u64,
+    pub update: MarketUpdate,
+}
+
+/// The last roll of the business date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DateRoll {
+    pub previous_date: Date,
+    pub ledger_time_ms: u64,
+}
+
+/// What a market has applied since its network started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MarketHistory {
+    pub last_roll: Option<DateRoll>,
+    /// One for each digest on the ledger, in ledger order.
+    pub updates: Vec<CommittedUpdate>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChangeError {
+    #[error("the update has {0} bytes, expected at most {MAX_UPDATE_BYTES}")]
+    TooLarge(usize),
+    #[error("{0} is not a member")]
+    UnknownMember(MemberId),
+    #[error("the account of member {0} is a gateway's node key")]
+    GatewayAccount(MemberId),
+    #[error("issuer_indexes names asset {0}, which is already listed or is not an asset of the instrument")]
+    InvalidIssuerIndex(Asset),
+    #[error("previous_date is {previous_date}, but the market's settlement_date is {settlement_date}")]
+    WrongPreviousDate { previous_date: Date, settlement_date: Date },
+    #[error("settlement_date {settlement_date} must be after previous_date {previous_date}")]
+    DateNotLater { previous_date: Date, settlement_date: Date },
+    #[error(transparent)]
+    InvalidMarket(#[from] MarketError),
+}
+
+impl MarketSpec {
+    fn apply_change(&mut self, change: &MarketChange, ledger_time_ms: u64) -> Result<(), ChangeError> {
+        match change {
+            MarketChange::AdmitMember(member) => {
+                if member.address.account == member.gateway {
+                    return Err(ChangeError::GatewayAccount(member.id.clone()));
+                }
+                self.members.push(member.clone());
+            }
+            MarketChange::SuspendMember(id) | MarketChange::ReinstateMember(id) => {
+                let member = self.members.iter_mut().find(|member| member.id == *id);
+                member.ok_or_else(|| ChangeError::UnknownMember(id.clone()))?.is_suspended =
+                    matches!(change, MarketChange::SuspendMember(_));
+            }
+            MarketChange::ListInstrument { instrument, issuer_indexes } => {
+                // An asset's id depends on its issuer index, so a new index would strand the existing notes.
+                let is_new = |asset: &Asset| {
+                    has_asset(instrument, asset)
+                        && !self.instruments.iter().any(|listed| has_asset(listed, asset))
+                        && !matches!(asset, Asset::Currency(currency) if self.currencies.contains(currency))
+                };
+                if let Some(asset) = issuer_indexes.keys().find(|asset| !is_new(asset)) {
+                    return Err(ChangeError::InvalidIssuerIndex(asset.clone()));
+                }
+                self.issuer_indexes.extend(issuer_indexes.clone());
+                self.instruments.push(instrument.clone());
+            }
+            &MarketChange::RollDate { previous_date, settlement_date } => {
+                if previous_date != self.settlement_date {
+                    let settlement_date = self.settlement_date;
+                    return Err(ChangeError::WrongPreviousDate { previous_date, settlement_date });
+                }
+                if settlement_date <= previous_date {
+                    return Err(ChangeError::DateNotLater { previous_date, settlement_date });
+                }
+                self.settlement_date = settlement_date;
+                self.history.last_roll = Some(DateRoll { previous_date, ledger_time_ms });
+            }
+        }
+        Ok(())
+    }
+}
+
+fn has_asset(instrument: &Instrument, asset: &Asset) -> bool {
+    instrument.get_traded_asset() == *asset || instrument.get_cash_asset() == *asset
+}
+
+impl Market {
+    /// Returns the number of updates that this market has applied.
+    pub fn get_sequence(&self) -> u64 {
+        self.history.updates.len() as u64
+    }
+
+    /// Returns why `update` would have no effect as the next update, if it would not.
+    pub fn check_update(&self, update: &MarketUpdate) -> Result<(), ChangeError> {
+        self.apply_changes(&CommittedUpdate { ledger_time_ms: 0, update: update.clone() }).map(drop)
+    }
+
+    /// Returns the next market. An update that [`Self::check_update`] refuses only advances the sequence, so that
+    /// every node passes it in the same way and later updates still apply.
+    pub fn apply_update(&self, committed: &CommittedUpdate) -> Self {
+        self.apply_changes(committed).unwrap_or_else(|_| {
+            let mut spec = MarketSpec::clone(self);
+            spec.history.updates.push(committed.clone());
+            spec.try_into().expect("the history does not affect a market's validity")
+        })
+    }
+
+    fn apply_changes(&self, committed: &CommittedUpdate) -> Result<Self, ChangeError> {
+        let byte_count = committed.update.count_bytes();
+        if byte_count > MAX_UPDATE_BYTES {
+            return Err(ChangeError::TooLarge(byte_count));
+        }
+        let mut spec = MarketSpec::clone(self);
+        for change in &committed.update.changes {
+            spec.apply_change(change, committed.ledger_time_ms)?;
+        }
+        spec.history.updates.push(committed.clone());
+        Ok(spec.try_into()?)
+    }
+}

@@ -1,0 +1,149 @@
+//! Market updates, and what they change about which orders and quotes are valid.
+
+use std::sync::Arc;
+
+use vireo_crypto::Digest;
+use vireo_market::{
+    Auction, ChangeError, CommittedUpdate, Date, Instrument, InstrumentKind, MarketChange, MarketError,
+    MarketSpec, MarketUpdate, Member, ROLL_OVERLAP_MS, VerificationError, Verifier,
+};
+use vireo_protocol::Side;
+use vireo_prover::{
+    TradeMemo, derive_trade,
+    testing::{BOND_ID, TestNetwork, derive_test_keys},
+};
+
+const ROLL_TIME_MS: u64 = 100_000;
+
+fn create_update(changes: Vec<MarketChange>) -> MarketUpdate {
+    MarketUpdate { salt: Digest([7; 32]), changes }
+}
+
+fn apply_changes(network: &mut TestNetwork, changes: Vec<MarketChange>) {
+    let committed = CommittedUpdate { ledger_time_ms: ROLL_TIME_MS, update: create_update(changes) };
+    network.market = Arc::new(network.market.apply_update(&committed));
+}
+
+fn create_roll(network: &TestNetwork, date: &str) -> MarketChange {
+    MarketChange::RollDate { previous_date: network.market.settlement_date, settlement_date: date.parse().unwrap() }
+}
+
+fn roll_date(network: &mut TestNetwork, date: &str) {
+    let roll = create_roll(network, date);
+    apply_changes(network, vec![roll]);
+}
+
+fn create_auction(network: &mut TestNetwork) -> Auction {
+    let line = network.create_line(BOND_ID, Side::Buy, "1000000", None);
+    let draft = network.create_order_draft("order", vec![line], 2);
+    network.create_auction(draft, &[&["99.5"], &["99.6"]])
+}
+
+fn verify_auction(network: &mut TestNetwork, auction: &Auction) -> Result<(), VerificationError> {
+    let mut verifier = Verifier::new(&network.genesis, &network.market);
+    verifier.add_auction(auction, 0)?;
+    verifier.verify(&mut network.rng)
+}
+
+fn create_pair(id: &str, base_currency: &str) -> Instrument {
+    let kind = InstrumentKind::Fx { base_currency: base_currency.parse().unwrap() };
+    Instrument { id: id.parse().unwrap(), currency: "USD".parse().unwrap(), kind }
+}
+
+#[test]
+fn accept_the_previous_date_only_for_an_order_that_expires_soon_after_the_roll() {
+    let mut network = TestNetwork::default();
+    let (old_market, last_expiry_ms) =
+        (network.market.clone(), ROLL_TIME_MS + network.market.quote_timeout_ms + ROLL_OVERLAP_MS);
+    let [in_flight, late] = [last_expiry_ms, last_expiry_ms + 1].map(|expiry_ms| {
+        network.expiry_ms = expiry_ms;
+        create_auction(&mut network)
+    });
+    roll_date(&mut network, "2027-02-01");
+    let rolled = create_auction(&mut network);
+    assert_eq!(verify_auction(&mut network, &in_flight), Ok(()));
+    assert_eq!(verify_auction(&mut network, &late), Err(VerificationError::WrongDate));
+    assert_eq!(verify_auction(&mut network, &rolled), Ok(()));
+    // 167 and 170 of the 184 days of a coupon of 19,375.00.
+    let accrued = [&in_flight, &rolled].map(|auction| auction.order.request.terms.lines[0].accrued);
+    assert_eq!(accrued, [1_758_492, 1_790_082]);
+    network.market = old_market;
+    assert_eq!(verify_auction(&mut network, &rolled), Err(VerificationError::WrongDate));
+}
+
+#[test]
+fn refuse_a_bond_once_the_date_reaches_its_maturity() {
+    let mut network = TestNetwork::default();
+    roll_date(&mut network, "2034-08-15");
+    let auction = create_auction(&mut network);
+    assert_eq!(verify_auction(&mut network, &auction), Err(VerificationError::InvalidInstrument(0)));
+}
+
+#[test]
+fn bind_the_date_of_a_memo_to_the_committed_quantity() {
+    let mut network = TestNetwork::default();
+    let trade = derive_trade(&create_auction(&mut network)).unwrap().trade;
+    let mut memo = TradeMemo::open(&trade.dealer_memo, &derive_test_keys("dealer-0").viewing_key).unwrap();
+    let commit_quantity = |memo: &TradeMemo| memo.list_openings().next().unwrap().0.commit();
+    assert_eq!(memo.lines[0].settlement_date, network.market.settlement_date);
+    assert_eq!(commit_quantity(&memo), trade.order.body.lines[0].quantity);
+    memo.lines[0].settlement_date = Date::new(2027, 2, 1).unwrap();
+    assert_ne!(commit_quantity(&memo), trade.order.body.lines[0].quantity);
+}
+
+#[test]
+fn refuse_the_orders_and_quotes_of_a_member_until_it_is_reinstated() {
+    let mut network = TestNetwork::default();
+    let auction = create_auction(&mut network);
+    for member in ["client-0", "dealer-1"] {
+        apply_changes(&mut network, vec![MarketChange::SuspendMember(member.parse().unwrap())]);
+        assert_eq!(verify_auction(&mut network, &auction), Err(VerificationError::Suspended));
+        apply_changes(&mut network, vec![MarketChange::ReinstateMember(member.parse().unwrap())]);
+        assert_eq!(verify_auction(&mut network, &auction), Ok(()));
+    }
+}
+
+#[test]
+fn list_an_instrument_without_changing_any_asset_id() {
+    let mut network = TestNetwork::default();
+    let asset_ids = ["USD", "EUR", BOND_ID].map(|asset| network.get_asset_id(asset));
+    let instrument = create_pair("GBPUSD", "GBP");
+    apply_changes(&mut network, vec![MarketChange::ListInstrument { instrument, issuer_indexes: [].into() }]);
+    assert_eq!(["USD", "EUR", BOND_ID].map(|asset| network.get_asset_id(asset)), asset_ids);
+    assert!(!asset_ids.contains(&network.get_asset_id("GBP")));
+}
+
+#[test]
+fn pass_over_the_whole_of_an_invalid_update() {
+    let mut network = TestNetwork::default();
+    let (date, usd) = (network.market.settlement_date, "USD".parse().unwrap());
+    let later_date = "2027-03-01".parse().unwrap();
+    let duplicate = Member { id: "other".parse().unwrap(), ..network.market.members[0].clone() };
+    let cases = [
+        (MarketChange::AdmitMember(duplicate.clone()), MarketError::DuplicateMember(duplicate.id.clone()).into()),
+        (MarketChange::SuspendMember(duplicate.id.clone()), ChangeError::UnknownMember(duplicate.id)),
+        (
+            create_roll(&network, "2027-01-29"),
+            ChangeError::DateNotLater { previous_date: date, settlement_date: date },
+        ),
+        (
+            MarketChange::RollDate { previous_date: later_date, settlement_date: later_date },
+            ChangeError::WrongPreviousDate { previous_date: later_date, settlement_date: date },
+        ),
+        (
+            MarketChange::ListInstrument {
+                instrument: create_pair("GBPUSD", "GBP"),
+                issuer_indexes: [("USD".parse().unwrap(), 0)].into(),
+            },
+            ChangeError::InvalidIssuerIndex(usd),
+        ),
+    ];
+    let original = MarketSpec::clone(&network.market);
+    for ((change, expected), sequence) in cases.into_iter().zip(1..) {
+        let changes = vec![MarketChange::SuspendMember("client-0".parse().unwrap()), change];
+        assert_eq!(network.market.check_update(&create_update(changes.clone())), Err(expected));
+        apply_changes(&mut network, changes);
+        assert_eq!(network.market.get_sequence(), sequence);
+        assert!(MarketSpec { history: Default::default(), ..MarketSpec::clone(&network.market) } == original);
+    }
+}
