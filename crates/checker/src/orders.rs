@@ -79,6 +79,12 @@ impl<'a> OrderAudit<'a> {
                 is_exact,
                 "the cash of order {nullifier:.16} is not quantity times price plus accrued interest"
             );
+            require!(
+                context,
+                P9,
+                context.market.is_open_date(amounts.settlement_date, header.ledger_time_ms),
+                "order {nullifier:.16} traded for a settlement_date that was no longer open"
+            );
             self.priced_line_count += 1;
         }
         let Some(order) = self.observations.orders.get(&nullifier) else { return };

@@ -7,7 +7,7 @@ use std::{
 
 use vireo_gateway::{
     api::{ApiError, Call, EventCursor, EventPoll, Reply},
-    front_end::Credentials,
+    front_end::{Credentials, Directory},
 };
 use vireo_market::{Market, MemberId, MemberRole};
 use vireo_protocol::{CertifiedHeader, NetworkId};
@@ -76,6 +76,11 @@ pub struct Acceptor {
     events: EventReader,
 }
 
+fn list_dealers(market: &Market) -> Vec<MemberId> {
+    let dealers = market.members.iter().filter(|member| member.role == MemberRole::Dealer);
+    dealers.map(|dealer| dealer.id.clone()).collect()
+}
+
 impl Acceptor {
     /// Recovers the sessions in `entries`, the content of the acceptor's log.
     pub fn new(config: AcceptorConfig, entries: &[Vec<u8>]) -> anyhow::Result<Self> {
@@ -96,12 +101,11 @@ impl Acceptor {
             }
         })?;
         members.iter_mut().for_each(|member| member.session.count_unconfirmed_reports());
-        let dealers = market.members.iter().filter(|member| member.role == MemberRole::Dealer);
         let context = Context {
             time: Time::default(),
             network_id,
             instruments: Instruments::new(&market),
-            dealers: dealers.map(|dealer| dealer.id.clone()).collect(),
+            dealers: list_dealers(&market),
             market,
             log,
             calls: BTreeMap::new(),
@@ -128,6 +132,18 @@ impl Acceptor {
             changed_members,
             events,
         })
+    }
+
+    /// Continues under a later market, and opens a session for each newly hosted member.
+    pub fn set_directory(&mut self, Directory { market, credentials }: Directory) {
+        for identity in credentials.list_identities() {
+            self.member_indexes.entry(identity.member.clone()).or_insert_with(|| {
+                self.members.push(Member::new(self.members.len(), identity.clone()));
+                self.members.len() - 1
+            });
+        }
+        (self.context.instruments, self.context.dealers) = (Instruments::new(&market), list_dealers(&market));
+        (self.context.market, self.credentials) = (market, credentials);
     }
 
     pub fn handle_input(&mut self, time: Time, input: Input) {

@@ -10,7 +10,7 @@ use tokio::{
 };
 use vireo_gateway::{
     api::GatewayClient,
-    front_end::{Connection, FrontEnd},
+    front_end::{Connection, Directory, FrontEnd},
 };
 use vireo_runtime::{Log, SystemClock, WallClock, start_log_thread};
 
@@ -25,7 +25,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Serves FIX on `front_end` until its log fails.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
-    let FrontEnd { mut listener, client, credentials, market, genesis, data_directory, .. } = front_end;
+    let FrontEnd { mut listener, client, mut directory, genesis, data_directory, .. } = front_end;
+    let Directory { market, credentials } = directory.borrow_and_update().clone();
     let config = AcceptorConfig {
         network_id: *genesis.get_network_id(),
         market,
@@ -74,6 +75,9 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
                 driver.start_connection(last_id, connection);
             }
             _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_INPUTS) => {
+                if directory.has_changed()? {
+                    acceptor.set_directory(directory.borrow_and_update().clone());
+                }
                 let time = get_time();
                 inputs.drain(..).for_each(|input| acceptor.handle_input(time, input));
             }

@@ -2,13 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
-    ops::{Index, IndexMut},
+    ops::{Index, IndexMut, Range},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_market::{Market, MemberId};
-use vireo_protocol::Nullifier;
+use vireo_protocol::{Nullifier, limits::MAX_CURSORS_PER_READ};
 use vireo_prover::{AccountKeys, Funding};
 use vireo_wallet::{Allocation, Allocator, Funds, GroupId, Wallet};
 
@@ -21,6 +21,9 @@ pub(crate) type AccountIndex = usize;
 
 /// The index of the gateway's own account, whose key is the node key.
 pub(crate) const BOND_ACCOUNT: AccountIndex = 0;
+
+/// One read follows the members, the bond account and the configuration.
+const MAX_HOSTED_MEMBERS: usize = MAX_CURSORS_PER_READ - 2;
 
 /// What notes are reserved for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,38 +77,58 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     pub fn new(node_secret: &Secret, market: &Market, file: MembersFile) -> anyhow::Result<Self> {
+        let bond_account = Account::new(None, node_secret, file.operator_keys.clone());
+        let mut accounts = Self {
+            indexes_by_key: [(bond_account.keys.get_account(), BOND_ACCOUNT)].into(),
+            accounts: vec![bond_account],
+            indexes_by_member: HashMap::new(),
+            api_keys: file.operator_keys.iter().copied().collect(),
+            due_allocators: BTreeSet::new(),
+        };
+        accounts.add_members(market, file)?;
+        Ok(accounts)
+    }
+
+    /// Hosts each member of `file` that `market` lists and that is not hosted yet, and returns their indexes.
+    /// After an error, none is added.
+    pub fn add_members(&mut self, market: &Market, file: MembersFile) -> anyhow::Result<Range<AccountIndex>> {
         ensure!(
             file.version == MEMBERS_FILE_VERSION,
             "members file version {} is not supported, expected {MEMBERS_FILE_VERSION}",
             file.version
         );
-        let api_keys = file.list_api_keys().collect();
-        let mut accounts = vec![Account::new(None, node_secret, file.operator_keys)];
-        let gateway = accounts[BOND_ACCOUNT].keys.get_account();
-        let mut indexes_by_member = HashMap::new();
+        let gateway = self.accounts[BOND_ACCOUNT].keys.get_account();
+        let (mut ids, mut new_accounts) = (HashSet::new(), Vec::new());
         for hosted in file.members {
             let id = hosted.id;
-            let listed =
-                market.get_member(&id).with_context(|| format!("member {id} is not in the market file"))?;
+            ensure!(ids.insert(id.clone()), "member {id} is hosted twice");
+            let Some(listed) = market.get_member(&id).filter(|_| !self.is_hosted(&id)) else { continue };
             let account = Account::new(Some(id.clone()), &hosted.seed, hosted.api_keys);
             ensure!(
                 listed.address == account.keys.address,
                 "the seed of member {id} does not give its listed address"
             );
-            ensure!(
-                listed.gateway == gateway,
-                "the market file lists member {id} at gateway {}",
-                listed.gateway
-            );
+            ensure!(listed.gateway == gateway, "the market lists member {id} at gateway {}", listed.gateway);
             ensure!(listed.address.account != gateway, "member {id} has the gateway's node key");
-            ensure!(
-                indexes_by_member.insert(id.clone(), accounts.len()).is_none(),
-                "member {id} is hosted twice"
-            );
-            accounts.push(account);
+            new_accounts.push((id, account));
         }
-        let indexes_by_key = accounts.iter().map(|account| account.keys.get_account()).zip(0..).collect();
-        Ok(Self { accounts, indexes_by_key, indexes_by_member, api_keys, due_allocators: BTreeSet::new() })
+        let indexes = self.accounts.len()..self.accounts.len() + new_accounts.len();
+        ensure!(
+            indexes.end <= MAX_HOSTED_MEMBERS + 1,
+            "a gateway hosts at most {MAX_HOSTED_MEMBERS} members, got {}",
+            indexes.end - 1
+        );
+        for (index, (id, account)) in indexes.clone().zip(new_accounts) {
+            self.indexes_by_member.insert(id, index);
+            self.indexes_by_key.insert(account.keys.get_account(), index);
+            self.api_keys.extend(&account.api_keys);
+            self.accounts.push(account);
+        }
+        Ok(indexes)
+    }
+
+    pub fn is_hosted(&self, member: &MemberId) -> bool {
+        self.indexes_by_member.contains_key(member)
     }
 
     pub fn iter(&self) -> std::slice::Iter<'_, Account> {

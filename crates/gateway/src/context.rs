@@ -73,6 +73,8 @@ pub(crate) struct Context {
     pub ledger: LedgerClient,
     /// The latest block up to which every account's events are applied. `None` until the gateway has caught up.
     pub complete: Option<LedgerPosition>,
+    /// The accounts from this index on were added after `complete`, and may lack events.
+    pub complete_account_count: usize,
     pub accounts: Accounts,
     pub venues: Venues,
     pub auctions: AuctionRecorder,

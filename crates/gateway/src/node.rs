@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use anyhow::Context;
-use tokio::task::JoinSet;
+use tokio::{sync::watch, task::JoinSet};
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_market::Market;
 use vireo_runtime::{NodeConfig, read_json, read_secret_json, run_node_with_services};
@@ -12,7 +12,7 @@ use vireo_transport::Endpoint;
 use crate::{
     GatewayCore,
     api::{GatewayClient, MembersFile},
-    front_end::{Credentials, FrontEnd, Listener, Protocol},
+    front_end::{Credentials, Directory, FrontEnd, Listener, Protocol},
 };
 
 /// Runs the gateway that `config` describes until SIGTERM, and calls `serve_front_end` for each front end that
@@ -26,6 +26,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
     let mut members: MembersFile =
         read_secret_json(config.members_file.as_ref().context("a gateway requires members_file")?)?;
     let credentials = Arc::new(Credentials::new(&market, &members)?);
+    let (_directory_sender, directory) = watch::channel(Directory { market: market.clone(), credentials });
     let front_ends = register_front_ends(config, &mut members);
     let api_keys: Vec<_> = members.list_api_keys().collect();
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -43,8 +44,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
                 protocol,
                 listener: Listener::bind(address, tls_files)?,
                 client: GatewayClient::start_local(peer),
-                credentials: credentials.clone(),
-                market: market.clone(),
+                directory: directory.clone(),
                 genesis: genesis.clone(),
                 data_directory: config.data_directory.clone(),
             }));

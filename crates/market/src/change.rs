@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{Digest, hash, impl_redacted_debug};
+use vireo_crypto::{Digest, PublicKey, hash, impl_redacted_debug};
 
 use crate::{Asset, Date, Instrument, Market, MarketError, MarketSpec, Member, MemberId};
 
@@ -15,6 +15,11 @@ pub const MAX_UPDATE_BYTES: usize = 512 << 10;
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum MarketChange {
     AdmitMember(Member),
+    /// Tells the venues where a gateway that their address files lack listens, as `host:port`.
+    SetGatewayAddress {
+        gateway: PublicKey,
+        address: String,
+    },
     /// The member can neither order nor quote. Its claims, transfers and withdrawals are not affected.
     SuspendMember(MemberId),
     ReinstateMember(MemberId),
@@ -61,7 +66,7 @@ pub struct CommittedUpdate {
     pub update: MarketUpdate,
 }
 
-/// The last roll of the business date.
+/// A roll of the business date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DateRoll {
@@ -73,17 +78,20 @@ pub struct DateRoll {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MarketHistory {
-    pub last_roll: Option<DateRoll>,
+    pub rolls: Vec<DateRoll>,
+    pub gateway_addresses: BTreeMap<PublicKey, String>,
     /// One for each digest on the ledger, in ledger order.
     pub updates: Vec<CommittedUpdate>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ChangeError {
+pub enum UpdateError {
     #[error("the update has {0} bytes, expected at most {MAX_UPDATE_BYTES}")]
     TooLarge(usize),
     #[error("{0} is not a member")]
     UnknownMember(MemberId),
+    #[error("key {0} is not the gateway of any member")]
+    UnknownGateway(PublicKey),
     #[error("the account of member {0} is a gateway's node key")]
     GatewayAccount(MemberId),
     #[error("issuer_indexes names asset {0}, which is already listed or is not an asset of the instrument")]
@@ -97,17 +105,23 @@ pub enum ChangeError {
 }
 
 impl MarketSpec {
-    fn apply_change(&mut self, change: &MarketChange, ledger_time_ms: u64) -> Result<(), ChangeError> {
+    fn apply_change(&mut self, change: &MarketChange, ledger_time_ms: u64) -> Result<(), UpdateError> {
         match change {
             MarketChange::AdmitMember(member) => {
                 if member.address.account == member.gateway {
-                    return Err(ChangeError::GatewayAccount(member.id.clone()));
+                    return Err(UpdateError::GatewayAccount(member.id.clone()));
                 }
                 self.members.push(member.clone());
             }
+            MarketChange::SetGatewayAddress { gateway, address } => {
+                if self.members.iter().all(|member| member.gateway != *gateway) {
+                    return Err(UpdateError::UnknownGateway(*gateway));
+                }
+                self.history.gateway_addresses.insert(*gateway, address.clone());
+            }
             MarketChange::SuspendMember(id) | MarketChange::ReinstateMember(id) => {
                 let member = self.members.iter_mut().find(|member| member.id == *id);
-                member.ok_or_else(|| ChangeError::UnknownMember(id.clone()))?.is_suspended =
+                member.ok_or_else(|| UpdateError::UnknownMember(id.clone()))?.is_suspended =
                     matches!(change, MarketChange::SuspendMember(_));
             }
             MarketChange::ListInstrument { instrument, issuer_indexes } => {
@@ -118,7 +132,7 @@ impl MarketSpec {
                         && !matches!(asset, Asset::Currency(currency) if self.currencies.contains(currency))
                 };
                 if let Some(asset) = issuer_indexes.keys().find(|asset| !is_new(asset)) {
-                    return Err(ChangeError::InvalidIssuerIndex(asset.clone()));
+                    return Err(UpdateError::InvalidIssuerIndex(asset.clone()));
                 }
                 self.issuer_indexes.extend(issuer_indexes.clone());
                 self.instruments.push(instrument.clone());
@@ -126,13 +140,13 @@ impl MarketSpec {
             &MarketChange::RollDate { previous_date, settlement_date } => {
                 if previous_date != self.settlement_date {
                     let settlement_date = self.settlement_date;
-                    return Err(ChangeError::WrongPreviousDate { previous_date, settlement_date });
+                    return Err(UpdateError::WrongPreviousDate { previous_date, settlement_date });
                 }
                 if settlement_date <= previous_date {
-                    return Err(ChangeError::DateNotLater { previous_date, settlement_date });
+                    return Err(UpdateError::DateNotLater { previous_date, settlement_date });
                 }
                 self.settlement_date = settlement_date;
-                self.history.last_roll = Some(DateRoll { previous_date, ledger_time_ms });
+                self.history.rolls.push(DateRoll { previous_date, ledger_time_ms });
             }
         }
         Ok(())
@@ -149,8 +163,19 @@ impl Market {
         self.history.updates.len() as u64
     }
 
+    /// Returns as many updates from `first_index` on as fit one message, and at least one if there is any.
+    pub fn list_updates(&self, first_index: u64) -> &[CommittedUpdate] {
+        let updates = self.history.updates.get(first_index as usize..).unwrap_or_default();
+        let mut byte_count = 0;
+        let fitting_updates = updates.iter().take_while(|committed| {
+            byte_count += committed.update.count_bytes();
+            byte_count <= MAX_UPDATE_BYTES
+        });
+        &updates[..fitting_updates.count().max(1).min(updates.len())]
+    }
+
     /// Returns why `update` would have no effect as the next update, if it would not.
-    pub fn check_update(&self, update: &MarketUpdate) -> Result<(), ChangeError> {
+    pub fn check_update(&self, update: &MarketUpdate) -> Result<(), UpdateError> {
         self.apply_changes(&CommittedUpdate { ledger_time_ms: 0, update: update.clone() }).map(drop)
     }
 
@@ -164,10 +189,10 @@ impl Market {
         })
     }
 
-    fn apply_changes(&self, committed: &CommittedUpdate) -> Result<Self, ChangeError> {
+    fn apply_changes(&self, committed: &CommittedUpdate) -> Result<Self, UpdateError> {
         let byte_count = committed.update.count_bytes();
         if byte_count > MAX_UPDATE_BYTES {
-            return Err(ChangeError::TooLarge(byte_count));
+            return Err(UpdateError::TooLarge(byte_count));
         }
         let mut spec = MarketSpec::clone(self);
         for change in &committed.update.changes {

@@ -180,11 +180,10 @@ impl Market {
     /// The answer depends on no clock, so all nodes that have applied the same updates agree.
     pub fn is_open_date(&self, settlement_date: Date, expiry_ms: u64) -> bool {
         let overlap_ms = self.quote_timeout_ms.saturating_add(ROLL_OVERLAP_MS);
+        let mut open_rolls = (self.history.rolls.iter().rev())
+            .take_while(|roll| expiry_ms <= roll.ledger_time_ms.saturating_add(overlap_ms));
         settlement_date == self.settlement_date
-            || self.history.last_roll.is_some_and(|roll| {
-                settlement_date == roll.previous_date
-                    && expiry_ms <= roll.ledger_time_ms.saturating_add(overlap_ms)
-            })
+            || open_rolls.any(|roll| roll.previous_date == settlement_date)
     }
 
     pub fn get_member(&self, id: &MemberId) -> Option<&Member> {

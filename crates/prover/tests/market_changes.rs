@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use vireo_crypto::Digest;
 use vireo_market::{
-    Auction, ChangeError, CommittedUpdate, Date, Instrument, InstrumentKind, MarketChange, MarketError,
-    MarketSpec, MarketUpdate, Member, ROLL_OVERLAP_MS, VerificationError, Verifier,
+    Auction, CommittedUpdate, Date, Instrument, InstrumentKind, MarketChange, MarketError, MarketSpec,
+    MarketUpdate, Member, ROLL_OVERLAP_MS, UpdateError, VerificationError, Verifier,
 };
 use vireo_protocol::Side;
 use vireo_prover::{
@@ -25,7 +25,10 @@ fn apply_changes(network: &mut TestNetwork, changes: Vec<MarketChange>) {
 }
 
 fn create_roll(network: &TestNetwork, date: &str) -> MarketChange {
-    MarketChange::RollDate { previous_date: network.market.settlement_date, settlement_date: date.parse().unwrap() }
+    MarketChange::RollDate {
+        previous_date: network.market.settlement_date,
+        settlement_date: date.parse().unwrap(),
+    }
 }
 
 fn roll_date(network: &mut TestNetwork, date: &str) {
@@ -120,22 +123,25 @@ fn pass_over_the_whole_of_an_invalid_update() {
     let later_date = "2027-03-01".parse().unwrap();
     let duplicate = Member { id: "other".parse().unwrap(), ..network.market.members[0].clone() };
     let cases = [
-        (MarketChange::AdmitMember(duplicate.clone()), MarketError::DuplicateMember(duplicate.id.clone()).into()),
-        (MarketChange::SuspendMember(duplicate.id.clone()), ChangeError::UnknownMember(duplicate.id)),
+        (
+            MarketChange::AdmitMember(duplicate.clone()),
+            MarketError::DuplicateMember(duplicate.id.clone()).into(),
+        ),
+        (MarketChange::SuspendMember(duplicate.id.clone()), UpdateError::UnknownMember(duplicate.id)),
         (
             create_roll(&network, "2027-01-29"),
-            ChangeError::DateNotLater { previous_date: date, settlement_date: date },
+            UpdateError::DateNotLater { previous_date: date, settlement_date: date },
         ),
         (
             MarketChange::RollDate { previous_date: later_date, settlement_date: later_date },
-            ChangeError::WrongPreviousDate { previous_date: later_date, settlement_date: date },
+            UpdateError::WrongPreviousDate { previous_date: later_date, settlement_date: date },
         ),
         (
             MarketChange::ListInstrument {
                 instrument: create_pair("GBPUSD", "GBP"),
                 issuer_indexes: [("USD".parse().unwrap(), 0)].into(),
             },
-            ChangeError::InvalidIssuerIndex(usd),
+            UpdateError::InvalidIssuerIndex(usd),
         ),
     ];
     let original = MarketSpec::clone(&network.market);

@@ -9,8 +9,8 @@ use axum::{
 };
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
-use vireo_gateway::front_end::Identity;
-use vireo_market::MemberId;
+use vireo_gateway::front_end::{Directory, Identity};
+use vireo_market::{Market, MemberId};
 
 use crate::{
     error::{Error, ErrorCode, Result},
@@ -23,6 +23,8 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// An authenticated request. It is the only way for a route to reach the [`Service`].
 pub(crate) struct Caller {
     pub identity: Arc<Identity>,
+    /// As of the start of the request.
+    pub market: Arc<Market>,
     pub service: Arc<Service>,
     _permit: OwnedSemaphorePermit,
 }
@@ -53,10 +55,11 @@ impl FromRequestParts<Arc<Service>> for Caller {
         let create_error = |message| Error::new(ErrorCode::Unauthenticated, message);
         let token = find_bearer_token(parts)
             .ok_or_else(|| create_error("expected the header Authorization: Bearer TOKEN"))?;
-        let identity = (service.credentials.authenticate(token).cloned())
+        let Directory { market, credentials } = service.directory.borrow().clone();
+        let identity = (credentials.authenticate(token).cloned())
             .ok_or_else(|| create_error("the token belongs to no member of this gateway"))?;
         let _permit = service.acquire_request_permit(&identity.member)?;
-        Ok(Self { identity, service: service.clone(), _permit })
+        Ok(Self { identity, market, service: service.clone(), _permit })
     }
 }
 

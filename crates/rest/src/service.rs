@@ -2,8 +2,9 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use vireo_gateway::{api::GatewayClient, front_end::Credentials};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use vireo_gateway::{api::GatewayClient, front_end::Directory};
 use vireo_market::{Market, MemberId};
 use vireo_protocol::Genesis;
 
@@ -21,6 +22,7 @@ const MAX_REQUESTS_PER_MEMBER: usize = 2048;
 /// Counts WebSockets and the requests that wait for events.
 const MAX_STREAMS_PER_MEMBER: usize = 256;
 
+#[derive(Clone)]
 struct Quota {
     requests: Arc<Semaphore>,
     streams: Arc<Semaphore>,
@@ -29,11 +31,11 @@ struct Quota {
 pub(crate) struct Service {
     /// May act for every hosted member, so each call must name the member of a [`crate::extract::Caller`].
     pub client: GatewayClient,
-    pub credentials: Arc<Credentials>,
-    pub market: Arc<Market>,
+    pub directory: watch::Receiver<Directory>,
     pub genesis: Arc<Genesis>,
     pub hub: Arc<Hub>,
-    quotas: HashMap<MemberId, Quota>,
+    /// For each hosted member that has made a request.
+    quotas: Mutex<HashMap<MemberId, Quota>>,
 }
 
 fn acquire_permit(permits: &Arc<Semaphore>, max_count: usize, name: &str) -> Result<OwnedSemaphorePermit> {
@@ -43,29 +45,30 @@ fn acquire_permit(permits: &Arc<Semaphore>, max_count: usize, name: &str) -> Res
 }
 
 impl Service {
-    pub fn new(
-        client: GatewayClient,
-        credentials: Arc<Credentials>,
-        market: Arc<Market>,
-        genesis: Arc<Genesis>,
-    ) -> Self {
+    pub fn new(client: GatewayClient, directory: watch::Receiver<Directory>, genesis: Arc<Genesis>) -> Self {
         let client = client.with_call_timeout(CALL_TIMEOUT);
+        let hub = Arc::new(Hub::new(client.clone(), directory.clone()));
+        Self { client, directory, genesis, hub, quotas: Mutex::default() }
+    }
+
+    pub fn get_market(&self) -> Arc<Market> {
+        self.directory.borrow().market.clone()
+    }
+
+    fn get_quota(&self, member: &MemberId) -> Quota {
         let create_quota = || Quota {
             requests: Arc::new(Semaphore::new(MAX_REQUESTS_PER_MEMBER)),
             streams: Arc::new(Semaphore::new(MAX_STREAMS_PER_MEMBER)),
         };
-        let identities = credentials.list_identities();
-        let quotas = identities.iter().map(|identity| (identity.member.clone(), create_quota())).collect();
-        let hub = Arc::new(Hub::new(client.clone(), market.clone(), identities));
-        Self { client, credentials, market, genesis, hub, quotas }
+        self.quotas.lock().entry(member.clone()).or_insert_with(create_quota).clone()
     }
 
     pub fn acquire_request_permit(&self, member: &MemberId) -> Result<OwnedSemaphorePermit> {
-        acquire_permit(&self.quotas[member].requests, MAX_REQUESTS_PER_MEMBER, "requests")
+        acquire_permit(&self.get_quota(member).requests, MAX_REQUESTS_PER_MEMBER, "requests")
     }
 
     pub fn acquire_stream_permit(&self, member: &MemberId) -> Result<OwnedSemaphorePermit> {
-        acquire_permit(&self.quotas[member].streams, MAX_STREAMS_PER_MEMBER, "event streams and waits")
+        acquire_permit(&self.get_quota(member).streams, MAX_STREAMS_PER_MEMBER, "event streams and waits")
     }
 
     /// Returns once the gateway is complete at `min_height`, after which no read predates that block.

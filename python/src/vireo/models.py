@@ -69,6 +69,7 @@ class Block(_Output):
 class Member(_Output):
     member_id: str
     role: Role
+    is_suspended: bool
 
 
 class Status(Member):
@@ -149,6 +150,7 @@ class RequestLine(_Output):
 class TradeLine(RequestLine, Price):
     principal: Decimal
     net: Decimal
+    settlement_date: date
 
 
 class Trade(_Output):
@@ -185,7 +187,8 @@ class Quote(_Output):
     request_id: str
     status: Literal["waiting", "sent", "declined", "matched", "lost", "expired"]
     reason: (
-        Literal["dealer", "insufficient", "reserved", "kill_switch", "size_limit", "price_band"] | None
+        Literal["dealer", "insufficient", "reserved", "kill_switch", "size_limit", "price_band", "suspended"]
+        | None
     ) = None
 
 
@@ -218,6 +221,7 @@ class RequestEvent(_Event):
     client: str
     reference: str
     lines: list[RequestLine]
+    settlement_date: date
 
 
 class QuoteEvent(Quote, _Event):

@@ -228,7 +228,8 @@ fn reduce_trade(context: Context, account: PublicKey, trade: &TradeStatus) -> Re
     let counterparty = counterparty.unwrap_or(PublicKey([0; 32]));
     let accounts =
         if trade.party == Party::Client { (account, counterparty) } else { (counterparty, account) };
-    let amounts: Vec<_> = trade.lines.iter().map(|line| (line.quantity, line.price, line.cash)).collect();
+    let amounts: Vec<_> =
+        trade.lines.iter().map(|line| (line.quantity, line.price, line.cash, line.settlement_date)).collect();
     ReportedTrade {
         acceptance: compute_acceptance(
             accounts,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
-use vireo_market::{Asset, Date, InstrumentId, MemberId};
+use vireo_market::{Asset, CommittedUpdate, Date, InstrumentId, MemberId};
 use vireo_protocol::{
     BondBalance, Mode, Nullifier, Receipt, Side, VenueId, VenueStatus,
     wire::{Channel, Message},
@@ -94,6 +94,7 @@ pub enum Call {
     ListRequestInstruments { member: MemberId, request_id: Digest },
     SetDealerLimits { member: MemberId, limits: DealerLimits },
     SetKillSwitch { member: MemberId, is_on: bool },
+    ListMarketUpdates { first_index: u64 },
 }
 
 impl_redacted_debug!(Call);
@@ -136,6 +137,7 @@ pub enum Reply {
     Failures(Vec<FailedOrder>),
     Controls(Controls),
     Instruments(Vec<InstrumentId>),
+    MarketUpdates(Vec<CommittedUpdate>),
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id that the caller chooses.

@@ -8,7 +8,7 @@ use std::{
 
 use tokio::sync::{mpsc, oneshot};
 use vireo_crypto::{Digest, PublicKey, SigningKey};
-use vireo_market::{InstrumentId, MemberId};
+use vireo_market::{InstrumentId, Market, MemberId};
 use vireo_protocol::{Nullifier, Receipt, VenueId};
 use vireo_transport::{Endpoint, EndpointConfig, LocalPeer};
 
@@ -101,6 +101,18 @@ impl GatewayClient {
         tokio::time::timeout(self.call_timeout, exchange).await.ok().flatten().unwrap_or_else(|| {
             Err(ApiError::new(ErrorCode::Timeout, format!("no reply within {:?}", self.call_timeout)))
         })
+    }
+
+    /// Returns `market` with the updates that the gateway has applied since.
+    pub async fn update_market(&self, mut market: Market) -> Result<Market, ApiError> {
+        loop {
+            let call = Call::ListMarketUpdates { first_index: market.get_sequence() };
+            let updates = call!(self, call, Reply::MarketUpdates(updates) => updates)?;
+            if updates.is_empty() {
+                return Ok(market);
+            }
+            market = updates.iter().fold(market, |market, update| market.apply_update(update));
+        }
     }
 
     /// Returns once the order is durable. A duplicate returns the original's status, and an order that reuses

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Market, MemberId, MemberRole};
 use vireo_protocol::{NetworkId, Nullifier, compute_order_nullifier};
@@ -32,12 +32,12 @@ pub struct Credentials {
 }
 
 impl Credentials {
+    /// Omits the members of `file` that `market` has not admitted.
     pub fn new(market: &Market, file: &MembersFile) -> anyhow::Result<Self> {
         let (mut identities, mut identities_by_hash) = (Vec::new(), HashMap::new());
         for hosted in &file.members {
             let member = hosted.id.clone();
-            let listed = market.get_member(&member);
-            let role = listed.with_context(|| format!("member {member} is not in the market file"))?.role;
+            let Some(role) = market.get_member(&member).map(|listed| listed.role) else { continue };
             let AccountKeys { address, viewing_key, .. } = AccountKeys::from_seed(&hosted.seed);
             let (may_challenge, account) = (hosted.may_challenge, address.account);
             let identity = Arc::new(Identity { member, role, may_challenge, account, viewing_key });

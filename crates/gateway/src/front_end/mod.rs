@@ -10,6 +10,7 @@ use std::{path::PathBuf, sync::Arc};
 
 pub use credentials::{Credentials, Identity};
 pub use listener::{Connection, Listener, MAX_CONNECTIONS};
+use tokio::sync::watch;
 use vireo_market::Market;
 use vireo_protocol::Genesis;
 
@@ -21,14 +22,21 @@ pub enum Protocol {
     Fix,
 }
 
+/// The market, and the credentials of the hosted members that it lists. A later one only adds members.
+#[derive(Clone)]
+pub struct Directory {
+    pub market: Arc<Market>,
+    pub credentials: Arc<Credentials>,
+}
+
 pub struct FrontEnd {
     pub protocol: Protocol,
     pub listener: Listener,
     /// May act for every hosted member and for the operator, so the front end must confine each caller to the
     /// [`Identity`] of its token. It has an event stream of its own.
     pub client: GatewayClient,
-    pub credentials: Arc<Credentials>,
-    pub market: Arc<Market>,
+    /// It changes before the core emits any event that depends on the change.
+    pub directory: watch::Receiver<Directory>,
     pub genesis: Arc<Genesis>,
     /// The gateway's locked data directory, in which a front end may keep a subdirectory.
     pub data_directory: PathBuf,

@@ -32,9 +32,10 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         Call::Challenge { .. } | Call::WithdrawBond { .. } => {
             accounts.authorize_operator(key).map(|()| BOND_ACCOUNT)
         }
-        Call::GetBond { .. } | Call::GetVenue { .. } | Call::PollEvents(_) => {
-            accounts.authorize_reader(key).map(|()| BOND_ACCOUNT)
-        }
+        Call::GetBond { .. }
+        | Call::GetVenue { .. }
+        | Call::PollEvents(_)
+        | Call::ListMarketUpdates { .. } => accounts.authorize_reader(key).map(|()| BOND_ACCOUNT),
     }
 }
 
@@ -64,7 +65,7 @@ impl GatewayCore {
             Call::GetControls { .. } => get_controls(context, caller, account),
             Call::SetDealerLimits { limits, .. } => set_limits(context, caller, account, limits),
             Call::SetKillSwitch { is_on, .. } => dealers.set_kill_switch(context, caller, account, is_on),
-            _ if context.complete.is_none() => {
+            _ if account >= context.complete_account_count => {
                 Err(ApiError::new(ErrorCode::Unavailable, "the gateway is catching up"))
             }
             Call::GetBalances { min_height, .. }
@@ -109,6 +110,9 @@ impl GatewayCore {
             }
             Call::GetBond { account, .. } => reads.read_bond(context, caller, account),
             Call::GetVenue { venue, .. } => reads.read_venue(context, caller, venue),
+            Call::ListMarketUpdates { first_index } => {
+                Ok(Some(Reply::MarketUpdates(context.market.list_updates(first_index).to_vec())))
+            }
             Call::PollEvents(poll) => {
                 context.events.add_poll(context.now_ms, caller, poll);
                 Ok(None)

@@ -124,6 +124,7 @@ impl GatewayCore {
 
     fn handle_complete(&mut self, header: &Header) {
         let Self { context, orders, dealers, payments, reads, .. } = self;
+        context.complete_account_count = context.accounts.iter().len();
         if context.complete.replace(header.into()).is_none() {
             tracing::info!(height = header.height, "caught up with the ledger");
             report_pending_trades(context);

@@ -1,17 +1,16 @@
 //! The gateway's core, which routes each input to its component.
 
 mod calls;
+mod changes;
 mod ledger_updates;
 
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
-use anyhow::ensure;
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_client::{ClientOptions, LedgerClient};
 use vireo_market::{Market, messages::ToMember};
 use vireo_protocol::{
     Stream,
-    limits::MAX_CURSORS_PER_READ,
     rpc::Cursor,
     wire::{Channel, Envelope},
 };
@@ -45,17 +44,13 @@ pub struct GatewayCore {
 impl GatewayCore {
     /// Recovers the state in `node.entries`, which may be empty or old.
     pub fn new(node: NodeContext, market: Arc<Market>, members: MembersFile) -> anyhow::Result<Self> {
-        let member_count = members.members.len();
-        ensure!(
-            member_count < MAX_CURSORS_PER_READ,
-            "a gateway hosts fewer than {MAX_CURSORS_PER_READ} members, got {member_count}"
-        );
         let mut rng = ChaCha12Rng::from_seed(*node.seed.derive_secret("vireo/gateway", &()).expose_bytes());
         let mut context = Context {
             now_ms: 0,
             effects: Effects::default(),
             ledger: LedgerClient::new(node.genesis.clone(), &node.seed, ClientOptions::for_gateway()),
             complete: None,
+            complete_account_count: 0,
             accounts: Accounts::new(&node.secret, &market, members)?,
             venues: Venues::new(&node.genesis, rng.random::<u16>().into()),
             auctions: Default::default(),
@@ -82,15 +77,6 @@ impl GatewayCore {
     pub(crate) fn with_auction_archive(mut self, data_directory: &Path) -> anyhow::Result<Self> {
         self.context.auctions = AuctionRecorder::start(data_directory)?;
         Ok(self)
-    }
-
-    /// Continues under `market`, which is a later state of the current one.
-    pub fn set_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<Completion>) {
-        self.context.market = market;
-        self.run_with_effects(now_ms, effects, |Self { context, orders, dealers, .. }| {
-            orders.handle_market_change(context);
-            dealers.handle_market_change(context);
-        });
     }
 
     /// Runs `run` with the driver's time and effects in the context.

@@ -199,6 +199,7 @@ fn create_schedule(market: &Market, options: &ApiBenchOptions, round: u32) -> Ve
             limit_price: None,
         };
         let order = NewOrder {
+            settlement_date: None,
             order_id: format!("{round}-{index}"),
             reference: String::new(),
             lines: vec![line],

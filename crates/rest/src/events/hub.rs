@@ -5,14 +5,14 @@ use std::{
     sync::Arc,
 };
 
+use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
-use vireo_crypto::PublicKey;
 use vireo_gateway::{
     api::{
         EventCursor, EventKind, EventPoll, GatewayClient, MemberEvent, OrderState, OrderStatus,
         PaymentUpdate, TradeUpdate,
     },
-    front_end::Identity,
+    front_end::Directory,
 };
 use vireo_market::{Market, MemberId};
 
@@ -40,15 +40,16 @@ impl Queue {
     }
 }
 
-struct MemberStream {
-    account: PublicKey,
-    queue: watch::Sender<Queue>,
+struct Queues {
+    /// Where every queue started when it was last cleared, which is also the start of a new one.
+    start: EventCursor,
+    by_member: HashMap<MemberId, watch::Sender<Queue>>,
 }
 
 pub(crate) struct Hub {
     client: GatewayClient,
-    market: Arc<Market>,
-    streams: HashMap<MemberId, MemberStream>,
+    directory: watch::Receiver<Directory>,
+    queues: Mutex<Queues>,
     /// The sequence of the first event that no queue has received yet.
     next_sequence: watch::Sender<u64>,
     /// Polling starts with the first subscription, so a gateway without one pays nothing for it.
@@ -56,18 +57,15 @@ pub(crate) struct Hub {
 }
 
 impl Hub {
-    pub fn new(client: GatewayClient, market: Arc<Market>, identities: &[Arc<Identity>]) -> Self {
-        let create_stream = |identity: &Arc<Identity>| {
-            let queue = watch::Sender::new(Queue { start: EventCursor::END, events: VecDeque::new() });
-            (identity.member.clone(), MemberStream { account: identity.account, queue })
-        };
-        Self {
-            client,
-            market,
-            streams: identities.iter().map(create_stream).collect(),
-            next_sequence: watch::Sender::new(0),
-            started: OnceCell::new(),
-        }
+    pub fn new(client: GatewayClient, directory: watch::Receiver<Directory>) -> Self {
+        let queues = Mutex::new(Queues { start: EventCursor::END, by_member: HashMap::new() });
+        Self { client, directory, queues, next_sequence: watch::Sender::new(0), started: OnceCell::new() }
+    }
+
+    fn get_queue(&self, member: &MemberId) -> watch::Sender<Queue> {
+        let Queues { start, by_member } = &mut *self.queues.lock();
+        let create_queue = || watch::Sender::new(Queue { start: *start, events: VecDeque::new() });
+        by_member.entry(member.clone()).or_insert_with(create_queue).clone()
     }
 
     /// Returns the queue of `member`, whose start is no later than any stream head that is read afterwards.
@@ -79,7 +77,7 @@ impl Hub {
             Ok(())
         };
         self.started.get_or_try_init(start_polling).await?;
-        Ok(self.streams[member].queue.subscribe())
+        Ok(self.get_queue(member).subscribe())
     }
 
     /// Returns once the queues have every event that the core has emitted so far. A subscription must exist.
@@ -91,15 +89,17 @@ impl Hub {
     }
 
     fn clear_queues(&self, start: EventCursor) {
-        for stream in self.streams.values() {
-            stream.queue.send_replace(Queue { start, events: VecDeque::new() });
+        let mut queues = self.queues.lock();
+        queues.start = start;
+        for queue in queues.by_member.values() {
+            queue.send_replace(Queue { start, events: VecDeque::new() });
         }
     }
 
     async fn poll_events(self: Arc<Self>, mut cursor: EventCursor) {
         let mut certificates = BTreeMap::new();
-        // The stream and the line count of each retained event, oldest first.
-        let (mut arrivals, mut line_count) = (VecDeque::<(&MemberStream, usize)>::new(), 0);
+        // The queue and the line count of each retained event, oldest first.
+        let (mut arrivals, mut line_count) = (VecDeque::<(watch::Sender<Queue>, usize)>::new(), 0);
         loop {
             self.next_sequence.send_replace(cursor.sequence);
             let cached_heights = certificates.keys().copied().collect();
@@ -120,19 +120,20 @@ impl Hub {
                 (arrivals, line_count) = (VecDeque::new(), 0);
                 self.clear_queues(EventCursor { sequence: first_sequence, ..cursor });
             }
+            let market = self.directory.borrow().market.clone();
             for (sequence, event) in (first_sequence..).zip(events) {
-                let (stream, event_line_count) = (&self.streams[&event.member], count_lines(&event.kind));
-                if let Some(body) = create_body(&self.market, stream.account, event) {
-                    stream.queue.send_modify(|queue| queue.events.push_back((sequence, Arc::new(body))));
-                    arrivals.push_back((stream, event_line_count));
+                let (queue, event_line_count) = (self.get_queue(&event.member), count_lines(&event.kind));
+                if let Some(body) = create_body(&market, event) {
+                    queue.send_modify(|queue| queue.events.push_back((sequence, Arc::new(body))));
+                    arrivals.push_back((queue, event_line_count));
                     line_count += event_line_count;
                 }
             }
-            while let Some((stream, event_line_count)) =
+            while let Some((queue, event_line_count)) =
                 arrivals.pop_front_if(|_| line_count > MAX_RETAINED_LINES)
             {
                 line_count -= event_line_count;
-                stream.queue.send_if_modified(|queue| {
+                queue.send_if_modified(|queue| {
                     let (sequence, _) = queue.events.pop_front().expect("each arrival is in its queue");
                     queue.start.sequence = sequence + 1;
                     false
@@ -157,7 +158,8 @@ fn count_lines(kind: &EventKind) -> usize {
 }
 
 /// Returns `None` for a split, and for a trade's status that the core repeats without a new ledger event.
-fn create_body(market: &Market, account: PublicKey, event: MemberEvent) -> Option<EventBody> {
+fn create_body(market: &Market, event: MemberEvent) -> Option<EventBody> {
+    let account = market.get_member(&event.member)?.address.account;
     let create_trade_body = |order_id, status| {
         let update = TradeUpdate::from_status(account, event.receipt.as_ref()?, order_id, status)?;
         Some(EventBody::from_trade(market, update))

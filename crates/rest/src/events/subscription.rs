@@ -117,9 +117,10 @@ impl Subscription {
     }
 
     async fn replay_ledger(&mut self, end: &StreamHead, max_count: usize) -> Result<Vec<Event>> {
-        let (client, market) = (&self.service.client, &self.service.market);
+        let client = &self.service.client;
         let page =
             client.list_trade_updates(self.identity.member.clone(), self.cursor.ledger_sequence).await?;
+        let market = &self.service.get_market();
         let trades = page.updates.into_iter().map(|update| EventBody::from_trade(market, update));
         let payments = page.payments.into_iter().map(|update| EventBody::from_payment(market, update));
         let mut bodies: Vec<_> = trades
@@ -145,7 +146,7 @@ impl Subscription {
             if self.cursor.failure_tag == end.last_failure_tag {
                 break;
             }
-            let order = Order::new(&self.service.market, order.into(), None);
+            let order = Order::new(&self.service.get_market(), order.into(), None);
             events.push(self.pass_event(Arc::new(EventBody::Order(order))));
         }
         Ok(events)

@@ -27,6 +27,8 @@ impl From<&vireo_market::Member> for Member {
 pub(crate) struct Status {
     pub member_id: String,
     pub role: Role,
+    /// A suspended member can neither order nor quote.
+    pub is_suspended: bool,
     pub network_id: String,
     /// The latest block up to which the gateway has verified that it lacks no event.
     pub complete: Block,

@@ -21,6 +21,10 @@ pub(super) async fn get_status(
     Ok(Json(Status {
         member_id: caller.identity.member.to_string(),
         role: caller.identity.role.into(),
+        is_suspended: caller
+            .market
+            .get_member(&caller.identity.member)
+            .is_some_and(|member| member.is_suspended),
         network_id: caller.genesis.get_network_id().to_string(),
         complete: head.complete.into(),
         settlement_date: caller.market.settlement_date.to_string(),

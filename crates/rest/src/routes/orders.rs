@@ -80,7 +80,7 @@ async fn report_order(
         None => call.await?,
     };
     let receipt = report.receipt.map(|receipt| Receipt::new(caller.identity.account, &receipt));
-    Ok(Json(Order::new(&caller.market, report.status, receipt)))
+    Ok(Json(Order::new(&caller.get_market(), report.status, receipt)))
 }
 
 async fn wait_for_final_report(
