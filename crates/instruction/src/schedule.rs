@@ -118,6 +118,9 @@ impl Schedule {
     }
 
     /// Extends the turn, once, if `proposer` owns it.
+    ///
+    /// Another member's takeover can execute before this member has the header that ends the turn, so an owner
+    /// whose turn is overdue by the estimate gets its penalty here.
     pub fn record_proposal(&mut self, time: Time, id: BatchId, proposer: usize) {
         if self.conduct[proposer].is_ended_by_proposal {
             self.conduct[proposer].penalty_end_ms = self.conduct[proposer].penalty_end_ms.min(time.now_ms);
@@ -125,6 +128,11 @@ impl Schedule {
         if self.turns.get(&id).is_some_and(|turn| turn.owner == proposer && !turn.has_proposal) {
             let is_ready = self.ready.contains(&id);
             self.restart_turn(time, id, true, is_ready);
+        } else if self.turns.get(&id).is_some_and(|turn| {
+            turn.owner != proposer
+                && time.ledger_ms >= turn.started.ledger_ms + self.compute_timeout_ms(time.now_ms)
+        }) {
+            self.penalize_owner(time, id);
         }
     }
 
@@ -169,6 +177,11 @@ impl Schedule {
 
     /// Penalizes the owner, and passes its turn on.
     pub fn time_out_turn(&mut self, time: Time, id: BatchId) {
+        self.penalize_owner(time, id);
+        self.pass_turn(time, id);
+    }
+
+    fn penalize_owner(&mut self, time: Time, id: BatchId) {
         let Some(turn) = self.turns.get(&id) else { return };
         let conduct = &mut self.conduct[turn.owner];
         if turn.owner != self.member_index && !turn.is_short && time.now_ms >= conduct.penalty_end_ms {
@@ -185,7 +198,6 @@ impl Schedule {
             *conduct =
                 Conduct { penalty_ms, penalty_end_ms, is_ended_by_proposal: !turn.has_proposal, ..*conduct };
         }
-        self.pass_turn(time, id);
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
