@@ -51,12 +51,12 @@ fn keep_the_encoding_of_submissions() {
     assert_eq!(
         submissions.each_ref().map(summarize_encoding),
         [
-            "1090 e245d1144f2ba6ca",
-            "1532 f911428b2416c49a",
-            "473 98813485febbfc31",
-            "146 cc1afc5cff8ff765",
+            "1098 c02f4d174b07618d",
+            "1540 a080cb27b146b19c",
+            "473 29e6285dacb76ae6",
+            "146 e3c0677bc9fee44f",
             "141 e7f0484a4105d08a",
-            "489 b1d85418c9595be0"
+            "489 3d6f6ef9411769d3"
         ]
     );
 }
@@ -111,7 +111,7 @@ fn keep_the_encoding_of_blocks_and_reads() {
     ];
     assert_eq!(
         summaries,
-        ["32 665ed916e415cb1e", "108 aa0b6754a4ab08f1", "5291 e0d44da224179913", "111 47395db9d276ea27"]
+        ["32 82d87862898874c9", "108 aa0b6754a4ab08f1", "2695 b1a97fe393d8fcc0", "111 47395db9d276ea27"]
     );
 }
 
