@@ -42,8 +42,9 @@ pub struct KeyGenerationArguments {
 impl NodeArguments {
     fn initialize_process(&self) -> Result<NodeConfig> {
         self.parent_id.map_or(Ok(()), exit_with_parent)?;
-        initialize_node_process()?;
-        Ok(NodeConfig::load(&self.config)?)
+        let config = NodeConfig::load(&self.config)?;
+        initialize_node_process(&config)?;
+        Ok(config)
     }
 }
 

@@ -14,7 +14,8 @@ pub struct BondBalance {
     pub locked: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum BondChange {
     /// Signed by the bond issuer, who has received the collateral. It opens the account if necessary.
     TopUp(u64),
@@ -43,7 +44,7 @@ impl BondOperation {
 }
 
 /// What limits a venue's claims, besides its bond.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct VenueStatus {
     /// The evidence weight of the venue's pending and challenged claims.
     pub pending_weight: u64,

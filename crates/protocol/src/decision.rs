@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// The winning quote's score: see [`crate::compute_score`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct Ranking {
     pub side: Side,
     pub winner: Commitment,

@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// Identifies one trade and the accounts that it concerns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct TradeReference {
     /// The order's nullifier, which also names the trade's claim.
     pub nullifier: Nullifier,
@@ -29,7 +29,7 @@ impl TradeReference {
 }
 
 /// The two legs of one line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct LineLegs {
     pub assets: LineAssets,
     pub quantity: Commitment,
@@ -37,14 +37,14 @@ pub struct LineLegs {
 }
 
 /// What a trade does to one party's notes at once, whether or not the legs are held in escrow.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct PartyEffects {
     pub spent_notes: Vec<Nullifier>,
     pub change: Vec<Output>,
     pub memo: Memo,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct TradeEffects {
     pub reference: TradeReference,
     pub attempt: u16,
@@ -88,7 +88,21 @@ pub fn list_leg_notes<'a>(
 }
 
 /// Why execution refused an item of a valid submission. A refusal moves no note and no bond.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    thiserror::Error,
+    serde::Serialize,
+    strum::IntoStaticStr,
+    strum::VariantNames,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Refusal {
     #[error("the nullifier is already consumed")]
     DuplicateNullifier,
@@ -119,7 +133,19 @@ impl Refusal {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    strum::IntoStaticStr,
+    strum::VariantNames,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Event {
     /// Final: a proven trade moved all its legs.
     TradeSettled(TradeEffects),
@@ -187,7 +213,20 @@ pub enum Event {
 }
 
 /// A numbered sequence of events that one reader follows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum Stream {
     /// Everything that concerns an account's notes or bond, except the bonds of a venue's claims.
     Account(PublicKey),

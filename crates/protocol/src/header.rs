@@ -8,7 +8,7 @@ use vireo_crypto::{Digest, MerklePath, MerkleTree, PublicKey, Signature, Signatu
 
 use crate::{Genesis, NetworkId, Record, VenueId, limits::SETTLEMENT_QUORUM};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct Header {
     /// The first block has height 1.
     pub height: u64,

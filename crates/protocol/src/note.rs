@@ -48,7 +48,7 @@ impl Note {
 }
 
 /// A note that is yet to receive its owner and origin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct Output {
     pub asset: AssetId,
     pub commitment: Commitment,
@@ -69,8 +69,8 @@ impl Output {
 }
 
 /// Openings encrypted to one account, from which that account restores its notes.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Memo(pub Vec<u8>);
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct Memo(#[serde(with = "hex")] pub Vec<u8>);
 
 impl Memo {
     /// Returns the length of either side's memo of a trade. It depends on `line_count` alone.

@@ -5,7 +5,8 @@ use vireo_crypto::{Digest, Proof, PublicKey, Signature, hash};
 
 use crate::{InputNote, Memo, NetworkId, Note, Nullifier, Output};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum PaymentKind {
     /// The sender is the issuer of every output's asset. There are no inputs.
     Deposit,
@@ -16,7 +17,7 @@ pub enum PaymentKind {
 }
 
 /// The outputs of a payment that go to one account.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct Payout {
     pub owner: PublicKey,
     pub outputs: Vec<Output>,
@@ -64,7 +65,7 @@ pub struct Payment {
 }
 
 /// What an applied payment did to the ledger.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct PaymentEffects {
     pub kind: PaymentKind,
     pub nullifier: Nullifier,

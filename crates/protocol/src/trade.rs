@@ -36,7 +36,7 @@ impl Party {
 }
 
 /// Who delivers which asset on one line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct LineAssets {
     pub side: Side,
     pub traded_asset: AssetId,

@@ -12,6 +12,7 @@ use vireo_crypto::{PublicKey, Secret};
 use vireo_protocol::Genesis;
 use vireo_transport::AddressBook;
 
+use crate::LogFormat;
 use crate::files::{
     DirectoryLock, FileError, get_parent_directory, lock_directory, read_json, read_key_file, read_toml,
 };
@@ -83,6 +84,14 @@ pub struct NodeConfig {
     pub tls_key_file: Option<PathBuf>,
     /// For an issuer or a challenger: the only key from which it accepts operator commands.
     pub operator_key: Option<PublicKey>,
+    /// Where the node serves `/metrics`, `/healthz` and `/readyz`, over HTTP without authentication.
+    pub metrics_listen_address: Option<SocketAddr>,
+    /// Where this process also serves the web console, over HTTP without authentication.
+    pub console_listen_address: Option<SocketAddr>,
+    /// The default is text.
+    pub log_format: Option<LogFormat>,
+    /// Replaces standard error, and is rotated by size.
+    pub log_file: Option<PathBuf>,
 }
 
 impl NodeConfig {
@@ -102,6 +111,7 @@ impl NodeConfig {
             &mut config.members_file,
             &mut config.tls_certificate_file,
             &mut config.tls_key_file,
+            &mut config.log_file,
         ];
         for field in required_paths.into_iter().chain(optional_paths.into_iter().flatten()) {
             *field = get_parent_directory(path).join(&field);

@@ -7,6 +7,7 @@ mod files;
 mod linger;
 mod log;
 mod log_thread;
+mod logging;
 mod machine;
 mod process;
 pub mod simulation;
@@ -21,6 +22,7 @@ pub use log::{
     Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, MAX_ENTRY_BYTES, RecoveredEntries,
 };
 pub use log_thread::{CommandSender, ExitReceiver, start_log_thread};
+pub use logging::{LogFormat, MAX_LOG_FILE_BYTES};
 pub use machine::*;
 pub use process::{initialize_node_process, raise_open_file_limit, wait_for_termination};
 pub use status::{Status, StatusRequest};

@@ -4,19 +4,13 @@ use std::io;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
-const DEFAULT_LOG_FILTER: &str = "info,commonware_consensus=error,lsm_tree=error";
+use crate::{NodeConfig, logging::initialize_logging};
 
-/// Logs to stderr under the filter in `VIREO_LOG`, makes a panic on any thread end the process,
-/// and raises the open-file limit. The executable calls it once, before it runs a node.
-pub fn initialize_node_process() -> io::Result<()> {
-    let filter = std::env::var("VIREO_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::new(filter))
-        .with_writer(io::stderr)
-        .with_ansi(false)
-        .init();
+/// Starts the diagnostic log of `config`, makes a panic on any thread end the process, and raises the open-file
+/// limit. The executable calls it once, before it runs a node.
+pub fn initialize_node_process(config: &NodeConfig) -> anyhow::Result<()> {
+    initialize_logging(config)?;
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
@@ -24,7 +18,7 @@ pub fn initialize_node_process() -> io::Result<()> {
     }));
     // A core dump would hold keys and plaintext.
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
-    raise_open_file_limit()
+    Ok(raise_open_file_limit()?)
 }
 
 /// Raises the soft limit on open files to the hard limit.

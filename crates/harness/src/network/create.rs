@@ -23,7 +23,7 @@ use super::{
     endpoints::ENDPOINTS_VERSION,
     key_generation::generate_group_keys,
     layout::{
-        ADDRESSES_FILE, DATA_DIRECTORY, ENDPOINTS_FILE, GENESIS_FILE, KEYS_DIRECTORY, MARKET_FILE,
+        ADDRESSES_FILE, DATA_DIRECTORY, ENDPOINTS_FILE, GENESIS_FILE, KEYS_DIRECTORY, LOG_FILE, MARKET_FILE,
         NODES_DIRECTORY,
     },
     ports::PortBlock,
@@ -61,8 +61,15 @@ pub async fn create_network(directory: &Path, spec: &NetworkSpec, executable: &P
 
     let issuer = NodeId::Issuer.to_string();
     let gateways = ports.list_gateways(&nodes, &members, tokens)?;
-    let endpoints =
-        Endpoints { version: ENDPOINTS_VERSION, profile: spec.profile, issuer, nodes, members, gateways };
+    let endpoints = Endpoints {
+        version: ENDPOINTS_VERSION,
+        profile: spec.profile,
+        issuer,
+        console_url: ports.get_console_url(),
+        nodes,
+        members,
+        gateways,
+    };
     write_secret_json(layout.get_endpoints_file(), &endpoints)?;
     remove_incomplete_marker(&layout)
 }
@@ -248,13 +255,20 @@ impl<'a> NetworkBuilder<'a> {
             tls_certificate_file: None,
             tls_key_file: None,
             operator_key: has_operator_key.then(|| derive_public_key(&node.operator_secret)),
+            metrics_listen_address: Some(self.ports.get_metrics_address(index)),
+            // No trade depends on a challenger, and it sees only public data.
+            console_listen_address: (id == NodeId::Challenger(0)).then(|| self.ports.get_console_address()),
+            log_format: None,
+            log_file: Some(LOG_FILE.into()),
         };
         write_toml(self.layout.get_config_file(&name), &config)?;
         Ok(NodeEndpoint {
             name,
             role,
+            committee: role,
             key: node.key,
             address: config.listen_address.to_string(),
+            metrics_url: self.ports.get_metrics_url(index),
             operator_key_file,
         })
     }

@@ -22,6 +22,7 @@ pub struct Endpoints {
     pub profile: Profile,
     /// The name of the node that issues every asset and every bond.
     pub issuer: String,
+    pub console_url: String,
     pub nodes: Vec<NodeEndpoint>,
     pub members: Vec<MemberEndpoint>,
     /// In the order of `members`.
@@ -45,9 +46,12 @@ pub struct GatewayEndpoint {
 pub struct NodeEndpoint {
     pub name: String,
     pub role: Role,
+    /// The kind of committee, as a fault scenario names it. Outside the three kinds it equals `role` too.
+    pub committee: Role,
     pub key: PublicKey,
     /// `host:port`.
     pub address: String,
+    pub metrics_url: String,
     /// The key that commands an issuer, a challenger or a gateway. A gateway's also acts for all of its members.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operator_key_file: Option<PathBuf>,

@@ -15,6 +15,7 @@ pub(super) const ENDPOINTS_FILE: &str = "endpoints.json";
 pub(super) const KEYS_DIRECTORY: &str = "keys";
 pub(super) const NODES_DIRECTORY: &str = "nodes";
 pub(super) const DATA_DIRECTORY: &str = "data";
+pub(super) const LOG_FILE: &str = "node.log";
 
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -65,7 +66,7 @@ impl Layout {
     }
 
     pub fn get_log_file(&self, name: &str) -> PathBuf {
-        self.get_node_directory(name).join("node.log")
+        self.get_node_directory(name).join(LOG_FILE)
     }
 
     pub(super) fn resolve_path(&self, relative_path: impl AsRef<Path>) -> PathBuf {

@@ -25,9 +25,11 @@ use super::{Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint, la
 const MAX_NODE_COUNT: usize = 255;
 const MAX_GATEWAY_COUNT: usize = 64;
 const FRONT_END_OFFSET: usize = 1 + SETTLEMENT_NODE_COUNT + MAX_NODE_COUNT;
-/// The reservation, the consensus ports, one port for each node, and then two more for each gateway.
-const BLOCK_PORT_COUNT: u16 = (FRONT_END_OFFSET + 2 * MAX_GATEWAY_COUNT) as u16;
-const FIRST_PORT: u16 = 26 * BLOCK_PORT_COUNT;
+const CONSOLE_OFFSET: usize = FRONT_END_OFFSET + 2 * MAX_GATEWAY_COUNT;
+/// The reservation, the consensus ports, one port for each node, two more for each gateway, the console, and then
+/// each node's metrics.
+const BLOCK_PORT_COUNT: u16 = (CONSOLE_OFFSET + 1 + MAX_NODE_COUNT) as u16;
+const FIRST_PORT: u16 = 16 * BLOCK_PORT_COUNT;
 const EPHEMERAL_RANGE_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
 pub(super) struct PortBlock {
@@ -65,6 +67,10 @@ impl PortBlock {
                 consensus_listen_address: block.get_consensus_address(index, node.role),
                 rest_listen_address: stored_config.rest_listen_address.map(|_| block.get_rest_address(index)),
                 fix_listen_address: stored_config.fix_listen_address.map(|_| block.get_fix_address(index)),
+                metrics_listen_address: Some(block.get_metrics_address(index)),
+                console_listen_address: stored_config
+                    .console_listen_address
+                    .map(|_| block.get_console_address()),
                 ..stored_config.clone()
             };
             if config == stored_config { Ok(()) } else { write_toml(&path, &config) }
@@ -75,7 +81,11 @@ impl PortBlock {
             write_json(&path, &addresses)?;
         }
         if endpoints.create_address_book() != addresses.rpc {
-            endpoints.nodes.iter_mut().for_each(|node| node.address = addresses.rpc[&node.key].clone());
+            for (index, node) in endpoints.nodes.iter_mut().enumerate() {
+                node.address = addresses.rpc[&node.key].clone();
+                node.metrics_url = block.get_metrics_url(index);
+            }
+            endpoints.console_url = block.get_console_url();
             let tokens = endpoints.gateways.iter().map(|gateway| gateway.token.clone());
             endpoints.gateways = block.list_gateways(&endpoints.nodes, &endpoints.members, tokens)?;
             write_secret_json(layout.get_endpoints_file(), &endpoints)?;
@@ -111,6 +121,22 @@ impl PortBlock {
 
     pub(super) fn get_fix_address(&self, node_index: usize) -> SocketAddr {
         self.get_address(FRONT_END_OFFSET + MAX_GATEWAY_COUNT + node_index % MAX_GATEWAY_COUNT)
+    }
+
+    pub(super) fn get_metrics_address(&self, node_index: usize) -> SocketAddr {
+        self.get_address(CONSOLE_OFFSET + 1 + node_index)
+    }
+
+    pub(super) fn get_metrics_url(&self, node_index: usize) -> String {
+        format!("http://{}/metrics", self.get_metrics_address(node_index))
+    }
+
+    pub(super) fn get_console_address(&self) -> SocketAddr {
+        self.get_address(CONSOLE_OFFSET)
+    }
+
+    pub(super) fn get_console_url(&self) -> String {
+        format!("http://{}/", self.get_console_address())
     }
 
     /// `tokens` are in the order of `members`.
