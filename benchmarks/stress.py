@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Generate workloads that stress notes, auctions and bonds, and check that every order settles on time.
 
-    scenarios/stress.py generate DIRECTORY [NAME ...]    write each workload to DIRECTORY/NAME
-    scenarios/stress.py run [NAME ...]                   replay each on real processes, and print its figures
+    benchmarks/stress.py generate DIRECTORY [NAME ...]    write each workload to DIRECTORY/NAME
+    benchmarks/stress.py run [NAME ...]                   replay each on real processes, and print its figures
 
 A workload passes if `vireo check` finds no violation, and every order settles at the best quote and on time. The
 files of a failed run are kept. VIREO names the executable (default: target/release/vireo), and PROFILE the network's
