@@ -22,5 +22,6 @@ pub use proof::{
 };
 pub use secret::Secret;
 pub use signature::{
-    InvalidSignature, PublicKey, Signature, SignatureBatch, SigningKey, with_signature_cache,
+    InvalidSignature, PublicKey, Signature, SignatureBatch, SigningKey, encode_signed_message,
+    with_signature_cache,
 };

@@ -5,8 +5,11 @@
 
 use std::{cell::RefCell, collections::HashSet, sync::LazyLock};
 
+use commonware_codec::{DecodeExt, EncodeFixed};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing as ed25519;
+use commonware_parallel::Sequential;
 use curve25519_dalek::constants::EIGHT_TORSION;
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use rand::CryptoRng;
 
 use crate::bytes::impl_redacted_debug;
@@ -18,7 +21,7 @@ define_bytes!(
 );
 
 define_bytes!(
-    /// An Ed25519 signature over the 32 bytes of a [`Digest`].
+    /// An Ed25519 signature over [`encode_signed_message`] of a [`Digest`].
     pub struct Signature([u8; 64])
 );
 
@@ -26,6 +29,20 @@ define_bytes!(
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("invalid signature")]
 pub struct InvalidSignature;
+
+/// Separates these signatures from those that the same node key makes for TLS and for consensus.
+const NAMESPACE: &[u8] = b"vireo";
+/// Fewer signatures than this are faster to verify one by one.
+const MIN_BATCH_SIZE: usize = 5;
+
+/// Returns the RFC 8032 message of a signature of `digest`: the byte 5, `vireo`, and the digest.
+pub fn encode_signed_message(digest: &Digest) -> Vec<u8> {
+    commonware_utils::union_unique(NAMESPACE, &digest.0)
+}
+
+fn decode_bytes<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+    T::decode(commonware_codec::Copying(bytes)).expect("the library accepts any bytes of the right length")
+}
 
 type SignedDigest = (PublicKey, Digest, Signature);
 
@@ -53,32 +70,32 @@ fn cache_signature(signed: SignedDigest) {
 }
 
 /// An Ed25519 private key.
-#[derive(Clone, PartialEq, Eq)]
-pub struct SigningKey(ed25519_zebra::SigningKey);
+#[derive(Clone)]
+pub struct SigningKey(ed25519::SigningKey);
 
 impl_redacted_debug!(SigningKey);
 
 impl SigningKey {
     /// Uses the bytes of `secret` as the RFC 8032 seed.
     pub fn from_secret(secret: &Secret) -> Self {
-        Self(ed25519_zebra::SigningKey::from_bytes(secret.expose_bytes()))
+        Self(decode_bytes(secret.expose_bytes()))
     }
 
     /// Returns the public key, which is cached.
     pub fn get_public_key(&self) -> PublicKey {
-        PublicKey(self.0.verification_key().into())
+        PublicKey(self.0.verifying_key().encode_fixed())
     }
 
     /// Signs `digest` deterministically.
     pub fn sign(&self, digest: &Digest) -> Signature {
-        let signature = Signature(self.0.sign(&digest.0).to_bytes());
+        let signature = Signature(self.0.sign(NAMESPACE, &digest.0).encode_fixed());
         cache_signature((self.get_public_key(), *digest, signature));
         signature
     }
 
     /// Returns the RFC 8032 seed.
     pub fn expose_seed(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.0.encode_fixed()
     }
 }
 
@@ -91,10 +108,9 @@ impl PublicKey {
         if is_cached(&(*self, *digest, *signature)) {
             return Ok(());
         }
-        VerificationKey::try_from(self.0)
-            .and_then(|key| key.verify(&signature.0.into(), &digest.0))
-            .map(|()| cache_signature((*self, *digest, *signature)))
-            .map_err(|_| InvalidSignature)
+        let key: ed25519::VerifyingKey = decode_bytes(&self.0);
+        let is_valid = key.verify(NAMESPACE, &digest.0, &decode_bytes(&signature.0));
+        is_valid.then(|| cache_signature((*self, *digest, *signature))).ok_or(InvalidSignature)
     }
 
     /// Recognizes every encoding of the eight torsion points by its y coordinate, without decompression.
@@ -121,8 +137,7 @@ impl PublicKey {
 /// Verifies many signatures with one multiscalar multiplication. Signatures under one key share a term.
 #[derive(Default)]
 pub struct SignatureBatch {
-    verifier: batch::Verifier,
-    is_nonempty: bool,
+    entries: Vec<(ed25519::VerifyingKey, Digest, ed25519::Signature)>,
     has_small_order_key: bool,
 }
 
@@ -136,20 +151,30 @@ impl SignatureBatch {
     pub fn add(&mut self, public_key: &PublicKey, digest: &Digest, signature: &Signature) {
         self.has_small_order_key |= public_key.is_small_order();
         if !is_cached(&(*public_key, *digest, *signature)) {
-            self.is_nonempty = true;
-            self.verifier.queue((VerificationKeyBytes::from(public_key.0), signature.0.into(), &digest.0));
+            self.entries.push((decode_bytes(&public_key.0), *digest, decode_bytes(&signature.0)));
         }
     }
 
     /// Succeeds exactly when [`PublicKey::verify`] accepts every queued signature. Signers must not be able
     /// to predict `rng`.
     pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), InvalidSignature> {
-        if self.has_small_order_key {
-            return Err(InvalidSignature);
-        }
-        if !self.is_nonempty {
-            return Ok(());
-        }
-        self.verifier.verify(rng).map_err(|_| InvalidSignature)
+        let is_valid = if self.has_small_order_key {
+            false
+        } else if self.entries.len() < MIN_BATCH_SIZE {
+            self.entries.iter().all(|(key, digest, signature)| key.verify(NAMESPACE, &digest.0, signature))
+        } else {
+            ed25519::VerifyingKey::verify_batch(
+                rng,
+                &self.entries,
+                |_, (public_key, digest, signature)| BatchEntry {
+                    namespace: NAMESPACE,
+                    message: &digest.0,
+                    public_key,
+                    signature,
+                },
+                &Sequential,
+            )
+        };
+        is_valid.then_some(()).ok_or(InvalidSignature)
     }
 }

@@ -5,7 +5,9 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand::SeedableRng;
 use rand::rngs::ChaCha20Rng;
 use sha2::{Digest as _, Sha512};
-use vireo_crypto::{Digest, PublicKey, Secret, Signature, SignatureBatch, SigningKey, hash};
+use vireo_crypto::{
+    Digest, PublicKey, Secret, Signature, SignatureBatch, SigningKey, encode_signed_message, hash,
+};
 
 type Item = (PublicKey, Digest, Signature);
 
@@ -27,7 +29,8 @@ fn is_batch_valid(items: &[Item]) -> bool {
 fn is_valid(item: Item) -> bool {
     let is_valid = item.0.verify(&item.1, &item.2).is_ok();
     assert_eq!(is_batch_valid(&[item]), is_valid);
-    assert_eq!(is_batch_valid(&[create_item(0), item, create_item(1), create_item(3)]), is_valid);
+    let large_batch: Vec<_> = (0..4).map(create_item).chain([item]).chain((4..10).map(create_item)).collect();
+    assert_eq!(is_batch_valid(&large_batch), is_valid);
     is_valid
 }
 
@@ -66,7 +69,7 @@ fn refuses_errors_that_cancel() {
         *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
         item
     });
-    assert!(!is_batch_valid(&items));
+    assert!(!is_batch_valid(&(1..10).map(create_item).chain(items).collect::<Vec<_>>()));
 }
 
 #[test]
@@ -90,8 +93,8 @@ fn accepts_torsion_components_as_zip_215_requires() {
         for nonce_torsion in EIGHT_TORSION {
             let public_key = PublicKey((EdwardsPoint::mul_base(&secret) + key_torsion).compress().0);
             let nonce_point = EdwardsPoint::mul_base(&nonce) + nonce_torsion;
-            let input = [nonce_point.compress().0, public_key.0, digest.0];
-            let challenge = Scalar::from_hash(Sha512::new_with_prefix(input.as_flattened()));
+            let input = [&nonce_point.compress().0[..], &public_key.0, b"\x05vireo", &digest.0];
+            let challenge = Scalar::from_hash(Sha512::new_with_prefix(input.concat()));
             assert!(is_valid((
                 public_key,
                 digest,
@@ -105,7 +108,13 @@ fn accepts_torsion_components_as_zip_215_requires() {
 fn signatures_verify_in_the_frost_library() {
     let (public_key, digest, signature) = create_item(0);
     let key = frost_ed25519::VerifyingKey::deserialize(&public_key.0).unwrap();
-    assert_eq!(key.verify(&digest.0, &frost_ed25519::Signature::deserialize(&signature.0).unwrap()), Ok(()));
+    assert_eq!(
+        key.verify(
+            &encode_signed_message(&digest),
+            &frost_ed25519::Signature::deserialize(&signature.0).unwrap()
+        ),
+        Ok(())
+    );
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use frost_ed25519::{self as frost, CheaterDetection, SigningPackage, round1, round2};
 use rand_chacha::ChaCha12Rng;
-use vireo_crypto::{Digest, Secret, Signature, define_bytes};
+use vireo_crypto::{Digest, Secret, Signature, define_bytes, encode_signed_message};
 use vireo_protocol::limits::{INSTRUCTION_THRESHOLD, VENUE_COMMITTEE_SIZE};
 
 use crate::key_share::{KeyShare, create_frost_rng, find_member_index, get_identifier};
@@ -100,7 +100,7 @@ impl SigningAttempt {
                 return Err(SigningError::InvalidSigners);
             }
         }
-        Ok(Self(SigningPackage::new(commitments, &digest.0)))
+        Ok(Self(SigningPackage::new(commitments, &encode_signed_message(digest))))
     }
 
     pub fn sign(&self, key_share: &KeyShare, nonces: Nonces) -> Result<SignatureShare, SigningError> {

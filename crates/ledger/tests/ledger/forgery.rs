@@ -276,7 +276,7 @@ fn sign_with_frost(
             (nonces, (*signer.identifier(), commitments))
         })
         .unzip();
-    let package = frost::SigningPackage::new(commitments, &digest.0);
+    let package = frost::SigningPackage::new(commitments, &vireo_crypto::encode_signed_message(digest));
     let mut response = Scalar::ZERO;
     for (signer, nonces) in signers.iter().zip(&nonces) {
         let (identifier, share, group_key) =
