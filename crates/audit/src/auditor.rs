@@ -13,7 +13,7 @@ use std::{
 
 use vireo_ledger::{BlockInput, Ledger, LedgerError, MemoryStorage, StateTree, ValidationError};
 use vireo_protocol::{
-    BondChange, Event, Genesis, Header, Nullifier, ReceiptError, Record, StateKey, StateValue,
+    BondChange, ChangeError, Event, Genesis, Header, Nullifier, ReceiptError, Record, StateKey, StateValue,
 };
 
 use crate::{
@@ -27,6 +27,8 @@ pub enum Violation {
     WrongHeight(u64),
     #[error(transparent)]
     Uncertified(#[from] ReceiptError),
+    #[error(transparent)]
+    InvalidChange(#[from] ChangeError),
     #[error("the consensus block is not the one that the header names")]
     WrongConsensusBlock,
     #[error("submission {index} is malformed, or is not the one that the consensus block names")]
@@ -92,8 +94,9 @@ pub fn audit_history(
     thread::scope(|scope| {
         let (sender, chunks) = mpsc::sync_channel(0);
         scope.spawn(move || {
+            let mut configuration = genesis.clone();
             loop {
-                let chunk = verify_chunk(genesis, &mut history);
+                let chunk = verify_chunk(&mut configuration, &mut history);
                 let is_last = chunk.as_ref().map_or(true, Vec::is_empty);
                 if sender.send(chunk).is_err() || is_last {
                     return;
@@ -178,7 +181,8 @@ impl Auditor {
             | Event::ClaimSettled { .. }
             | Event::InstructionRefused { .. }
             | Event::BatchExecuted { .. }
-            | Event::OperationRefused { .. } => {}
+            | Event::OperationRefused { .. }
+            | Event::ConfigurationChanged(_) => {}
         }
         Ok(())
     }

@@ -28,9 +28,9 @@ struct LocatedSubmission {
     submission: Submission,
 }
 
-/// Reads and verifies the next blocks. The result is empty at the end of the history.
+/// Reads and verifies the next blocks, and applies their changes to `genesis`. The result is empty at the end.
 pub(crate) fn verify_chunk(
-    genesis: &Genesis,
+    genesis: &mut Arc<Genesis>,
     history: &mut HistoryReader<impl Read>,
 ) -> Result<Vec<VerifiedBlock>, AuditError> {
     let (mut frames, mut byte_count) = (Vec::new(), 0);
@@ -42,8 +42,24 @@ pub(crate) fn verify_chunk(
     }
     let first_height = frames.first().map_or(0, |(height, _)| *height);
     // Collecting the results in order makes the error that is reported independent of thread timing.
-    let decoded: Vec<_> =
-        frames.into_par_iter().map(|(height, bytes)| decode_block(genesis, height, &bytes)).collect();
+    let decode_frame = |(height, bytes): (u64, Vec<u8>)| {
+        let block =
+            borsh::from_slice::<HistoryBlock>(&bytes).map_err(|_| HistoryError::Malformed { height })?;
+        Ok((height, block))
+    };
+    let mut decoded: Vec<Result<_, AuditError>> = frames.into_par_iter().map(decode_frame).collect();
+    for result in &mut decoded {
+        if let Ok((height, block)) = result
+            && let Err(error) =
+                genesis.apply_receipts(block.certified.list_change_receipts(), &mut rand::rng())
+        {
+            *result = Err(AuditError::Violation { height: *height, violation: error.into() });
+        }
+    }
+    let genesis = &**genesis;
+    let decoded: Vec<_> = (decoded.into_par_iter())
+        .map(|result| result.and_then(|(height, block)| check_block(genesis, height, block)))
+        .collect();
     let (mut blocks, mut groups, mut group_bytes) = (Vec::new(), Vec::<Vec<_>>::new(), GROUP_BYTES);
     for result in decoded {
         let (block, submissions) = result?;
@@ -68,12 +84,11 @@ pub(crate) fn verify_chunk(
 }
 
 /// Checks the certificate and the records, and that the certified header commits to each submission.
-fn decode_block(
+fn check_block(
     genesis: &Genesis,
     height: u64,
-    bytes: &[u8],
+    block: HistoryBlock,
 ) -> Result<(VerifiedBlock, Vec<LocatedSubmission>), AuditError> {
-    let block: HistoryBlock = borsh::from_slice(bytes).map_err(|_| HistoryError::Malformed { height })?;
     let (header, create_error) =
         (&block.certified.certificate.header, |violation| AuditError::Violation { height, violation });
     if header.height != height {

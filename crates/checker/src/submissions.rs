@@ -45,10 +45,19 @@ pub(crate) struct ValidEvidence {
 
 /// What one valid submission allows.
 enum Authorization {
-    Trades { batch_digest: Digest, trades: Vec<AuthorizedTrade> },
-    Operation { digest: Digest, event: Event, expiry_ms: u64 },
+    Trades {
+        batch_digest: Digest,
+        trades: Vec<AuthorizedTrade>,
+    },
+    Operation {
+        digest: Digest,
+        event: Event,
+        expiry_ms: u64,
+    },
     Challenges(ChallengeBatch),
     Evidence(Vec<ValidEvidence>),
+    /// The event of a change holds its signatures, which the model checks.
+    Change,
 }
 
 /// The valid moves of the challenge game in one block. Whether they take effect depends on the state.
@@ -85,6 +94,7 @@ impl Verifier<'_> {
                 check_condition(result.is_ok(), Promise::P5, "has an invalid challenger's signature")?;
                 Authorization::Challenges(batch.body)
             }
+            Submission::Change(_) => Authorization::Change,
             Submission::Bond(signed) => {
                 let (operation, bond_issuer) = (signed.body, genesis.bond_issuer);
                 let (digest, account, change) =
@@ -122,9 +132,14 @@ impl Verifier<'_> {
     ) -> Result<HashMap<Digest, VenueId>, Defect> {
         const INVALID: Defect = (Promise::P9, "has an invalid decision certificate");
         let (genesis, mut batch) = (self.context.genesis, SignatureBatch::new());
-        for DecisionCertificate { venue, root, signatures } in certificates {
-            let members = &genesis.get_venue(*venue).ok_or(INVALID)?.decision_nodes;
-            let digest = DecisionCertificate::compute_signing_digest(genesis.get_network_id(), *venue, root);
+        for certificate @ DecisionCertificate { venue, revision, root, signatures } in certificates {
+            let members = &genesis.get_key_set(&certificate.get_key_set()).ok_or(INVALID)?.decision_nodes;
+            let digest = DecisionCertificate::compute_signing_digest(
+                genesis.get_network_id(),
+                *venue,
+                *revision,
+                root,
+            );
             if signatures.len() < DECISION_QUORUM || !signatures.is_sorted_by(|left, right| left.0 < right.0)
             {
                 return Err(INVALID);
@@ -155,8 +170,9 @@ impl Verifier<'_> {
     fn verify_instructions(&mut self, batch: &InstructionBatch) -> Result<Authorization, Defect> {
         let (genesis, venue) = (self.context.genesis, batch.venue);
         let summaries: Vec<_> = batch.instructions.iter().map(Instruction::compute_summary).collect();
-        let batch_digest = compute_batch_digest(genesis.get_network_id(), venue, &summaries);
-        let quorum_key = genesis.get_venue(venue).map(|venue| venue.instruction_key);
+        let batch_digest = compute_batch_digest(genesis.get_network_id(), venue, batch.revisions, &summaries);
+        let [_, key_set] = batch.revisions.list_key_sets(venue);
+        let quorum_key = genesis.get_key_set(&key_set).map(|venue| venue.instruction_key);
         let is_signed = quorum_key.is_some_and(|key| key.verify(&batch_digest, &batch.signature).is_ok());
         check_condition(is_signed, Promise::P9, "has an invalid threshold signature")?;
         self.context.findings.add_count(Promise::P9, "threshold signatures", 1);
@@ -344,6 +360,7 @@ pub(crate) fn audit_submissions(
                     audit.moves.challenges.entry(claim).or_default().push(batch.challenger);
                 }
             }
+            Authorization::Change => {}
             Authorization::Evidence(items) => {
                 items
                     .into_iter()

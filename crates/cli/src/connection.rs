@@ -31,7 +31,7 @@ impl NetworkArguments {
     pub fn load_network(&self) -> Result<NetworkFiles> {
         let endpoints = Endpoints::load(&self.network)?;
         let layout = Layout::new(&self.network)?;
-        let genesis = Arc::new(read_json(layout.get_genesis_file())?);
+        let genesis = vireo_runtime::read_configuration(layout.get_genesis_file())?;
         Ok(NetworkFiles { endpoints, layout, genesis, timeout: Duration::from_secs(self.timeout) })
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
-    EncodedSubmission, Genesis, Header, StateKey,
+    Configuration, EncodedSubmission, Genesis, Header, Receipt, StateKey,
     rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
     wire::{Envelope, Outbox},
 };
@@ -71,7 +71,10 @@ struct SentRequest {
 }
 
 pub struct LedgerClient {
-    genesis: Arc<Genesis>,
+    /// The node to ask for changes at the next [`LedgerClient::advance`].
+    change_source: Option<PublicKey>,
+    /// Whether the driver has yet to receive the configuration, with its addresses.
+    is_configuration_new: bool,
     options: ClientOptions,
     rng: ChaCha12Rng,
     nodes: NodeSelector,
@@ -88,10 +91,11 @@ impl LedgerClient {
     pub fn new(genesis: Arc<Genesis>, seed: &Secret, options: ClientOptions) -> Self {
         let mut rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/ledger-client", &()).expose_bytes());
         let mut client = Self {
-            verifier: Verifier::new(genesis.clone(), ChaCha12Rng::from_rng(&mut rng)),
+            verifier: Verifier::new(genesis, ChaCha12Rng::from_rng(&mut rng)),
             // A random first id keeps a response to an earlier process from matching a request of this one.
             next_id: u64::from(rand::RngExt::random::<u32>(&mut rng)) << 31,
-            genesis,
+            change_source: None,
+            is_configuration_new: false,
             options,
             rng,
             nodes: NodeSelector::default(),
@@ -112,7 +116,7 @@ impl LedgerClient {
 
     /// Sends `submission` to every node until a [`LedgerUpdate::Submission`] reports the returned digest.
     pub fn submit(&mut self, now_ms: u64, submission: EncodedSubmission, outbox: &mut Outbox) -> Digest {
-        self.submissions.submit(now_ms, submission, &self.genesis.settlement_nodes, outbox)
+        self.submissions.submit(now_ms, submission, &self.verifier.genesis.settlement_nodes, outbox)
     }
 
     /// Starts a read that a [`LedgerUpdate::Read`] with the returned id answers.
@@ -134,6 +138,11 @@ impl LedgerClient {
         }
     }
 
+    /// Returns the genesis file with every change up to [`Self::get_header`], and possibly later ones.
+    pub fn get_configuration(&self) -> &Arc<Configuration> {
+        &self.verifier.genesis
+    }
+
     /// Returns the highest header that the client has verified.
     pub fn get_header(&self) -> Option<&Header> {
         self.verifier.get_latest().map(|(header, _)| header)
@@ -143,7 +152,8 @@ impl LedgerClient {
     ///
     /// The addition is capped at what an audit interval can hide, since ledger time stops during a halt.
     pub fn estimate_ledger_time_ms(&self, now_ms: u64) -> u64 {
-        let max_addition_ms = self.options.audit_interval_ms + self.genesis.parameters.max_time_step_ms;
+        let max_addition_ms =
+            self.options.audit_interval_ms + self.verifier.genesis.parameters.max_time_step_ms;
         let estimate = |(header, received_ms): &(Header, u64)| {
             header.ledger_time_ms + now_ms.saturating_sub(*received_ms).min(max_addition_ms)
         };
@@ -160,6 +170,9 @@ impl LedgerClient {
             }
             Some((node_index, LedgerResponse::Read { request_id, result })) => {
                 self.handle_result(now_ms, node_index, request_id, result, &mut updates);
+            }
+            Some((node_index, LedgerResponse::Changes { receipts, change_count })) => {
+                updates.extend(self.apply_changes(now_ms, node_index, receipts, change_count));
             }
             None => {}
         }
@@ -178,8 +191,17 @@ impl LedgerClient {
 
     /// Sends due requests and reports timeouts. The embedding core calls it from its own `advance`.
     pub fn advance(&mut self, now_ms: u64, outbox: &mut Outbox) -> Vec<LedgerUpdate> {
+        if std::mem::take(&mut self.is_configuration_new) {
+            outbox.configuration = Some(self.verifier.genesis.clone());
+        }
+        if let Some(node) = self.change_source.take() {
+            outbox.send(
+                node,
+                &LedgerRequest::GetChanges { change_count: self.verifier.genesis.get_change_count() },
+            );
+        }
         let expired_digests =
-            self.submissions.advance(now_ms, &self.genesis.settlement_nodes, outbox).into_iter();
+            self.submissions.advance(now_ms, &self.verifier.genesis.settlement_nodes, outbox).into_iter();
         let outcome = SubmissionOutcome::TimedOut;
         let mut updates: Vec<_> = expired_digests
             .map(|digest| LedgerUpdate::Submission { digest, outcome: outcome.clone() })
@@ -204,11 +226,36 @@ impl LedgerClient {
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        if self.is_configuration_new || self.change_source.is_some() {
+            return Some(0);
+        }
         self.tasks.values().map(|task| task.due_ms).chain(self.submissions.get_next_deadline_ms()).min()
     }
 
+    /// `node_change_count` is the node's own claim, which costs one request for each valid response.
+    fn apply_changes(
+        &mut self,
+        now_ms: u64,
+        node_index: usize,
+        receipts: Vec<Arc<Receipt>>,
+        node_change_count: u32,
+    ) -> Option<LedgerUpdate> {
+        let previous_count = self.verifier.genesis.get_change_count();
+        let node = self.verifier.genesis.settlement_nodes[node_index];
+        if let Err(error) = self.verifier.apply_changes(receipts) {
+            tracing::warn!(node_index, %error, "a settlement node returned an invalid change");
+            self.nodes.record_failure(now_ms, node_index);
+        }
+        let change_count = self.verifier.genesis.get_change_count();
+        (change_count > previous_count).then(|| {
+            self.is_configuration_new = true;
+            self.change_source = (node_change_count > change_count).then_some(node);
+            LedgerUpdate::Configuration(self.verifier.genesis.clone())
+        })
+    }
+
     fn find_node(&self, peer: &PublicKey) -> Option<usize> {
-        self.genesis.settlement_nodes.iter().position(|node| node == peer)
+        self.verifier.genesis.settlement_nodes.iter().position(|node| node == peer)
     }
 
     fn allocate_id(&mut self) -> u64 {
@@ -239,7 +286,10 @@ impl LedgerClient {
         let max_wait_ms = self.options.max_wait_ms;
         task.due_ms = now_ms + u64::from(max_wait_ms) + RESPONSE_TIMEOUT_MS;
         let request = ReadRequest { request_id, min_height: self.verifier.get_height(), max_wait_ms, query };
-        outbox.send(self.genesis.settlement_nodes[task.node_index], &LedgerRequest::Read(request.clone()));
+        outbox.send(
+            self.verifier.genesis.settlement_nodes[task.node_index],
+            &LedgerRequest::Read(request.clone()),
+        );
         self.sent_requests.insert(
             request_id,
             SentRequest { purpose, node_index: task.node_index, sent_ms: now_ms, request },
@@ -269,8 +319,12 @@ impl LedgerClient {
                 }
             }),
         };
-        if let Err(error) = &verified {
-            tracing::warn!(node_index, %error, "a settlement node returned an invalid result");
+        match &verified {
+            Ok(()) => {}
+            Err(ResponseError::UnknownChange) => {
+                self.change_source = Some(self.verifier.genesis.settlement_nodes[node_index]);
+            }
+            Err(error) => tracing::warn!(node_index, %error, "a settlement node returned an invalid result"),
         }
         let is_valid = is_available && verified.is_ok();
         if !is_valid {

@@ -1,4 +1,4 @@
-//! Ledger client that verifies receipts and reads against the genesis keys.
+//! Ledger client that verifies receipts and reads from the genesis keys on, and follows configuration changes.
 //!
 //! [`LedgerClient`] is a synchronous component for a core to embed. It trusts no single settlement node: it
 //! verifies every certificate, never accepts state older than a header that it holds, and regularly asks another
@@ -15,10 +15,12 @@ use std::sync::Arc;
 pub use client::{ClientOptions, LedgerClient};
 pub use submissions::SubmissionOutcome;
 use vireo_crypto::Digest;
-use vireo_protocol::{CertifiedBlock, Header, Receipt, StateValue, Stream};
+use vireo_protocol::{CertifiedBlock, Configuration, Header, Receipt, StateValue, Stream};
 
 #[derive(Clone, Debug)]
 pub enum LedgerUpdate {
+    /// The configuration after one or more new changes. It precedes every other update from their heights on.
+    Configuration(Arc<Configuration>),
     /// The next record of a subscribed stream. A record in two subscribed streams is delivered for each.
     Receipt {
         stream: Stream,

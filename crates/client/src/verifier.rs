@@ -4,17 +4,20 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rand::rngs::ChaCha12Rng;
 use vireo_protocol::{
-    CertifiedBlock, CertifiedHeader, Genesis, Header, InvalidStateProof, QuorumError, Receipt, ReceiptError,
-    StateKey, StateValue, Stream,
+    CertifiedBlock, CertifiedHeader, ChangeError, Genesis, Header, InvalidStateProof, QuorumError, Receipt,
+    ReceiptError, StateKey, StateValue, Stream,
+    limits::MAX_CHANGES_PER_RESPONSE,
     rpc::{BlockRecords, ProvedState},
 };
 
 /// The number of recent certificates that are not verified again.
 const CACHED_CERTIFICATE_COUNT: usize = 16;
 
-/// Each of these shows that the answering node is faulty.
+/// Each of these, except [`Self::UnknownChange`], shows that the answering node is faulty.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ResponseError {
+    #[error("the header follows a change that the client has not learned")]
+    UnknownChange,
     #[error(transparent)]
     Certificate(#[from] QuorumError),
     #[error(transparent)]
@@ -30,7 +33,7 @@ pub(crate) enum ResponseError {
 }
 
 pub(crate) struct Verifier {
-    genesis: Arc<Genesis>,
+    pub genesis: Arc<Genesis>,
     rng: ChaCha12Rng,
     cached_certificates: VecDeque<Arc<CertifiedHeader>>,
     /// The highest verified header, and the local time at which it arrived.
@@ -94,6 +97,7 @@ impl Verifier {
             if block.certificate.header.height != height {
                 return Err(ResponseError::Mismatch);
             }
+            self.check_changes_known(&block.certificate.header)?;
             block.verify(&self.genesis, &mut self.rng)?;
             self.record_header(now_ms, block.certificate.header);
         }
@@ -105,18 +109,30 @@ impl Verifier {
         &mut self,
         now_ms: u64,
         certificate: CertifiedHeader,
-    ) -> Result<Arc<CertifiedHeader>, QuorumError> {
+    ) -> Result<Arc<CertifiedHeader>, ResponseError> {
         if let Some(cached) =
             self.cached_certificates.iter().find(|cached| cached.header == certificate.header)
         {
             return Ok(cached.clone());
         }
+        self.check_changes_known(&certificate.header)?;
         certificate.verify(&self.genesis, &mut self.rng)?;
         self.record_header(now_ms, certificate.header);
         let certificate = Arc::new(certificate);
         self.cached_certificates.truncate(CACHED_CERTIFICATE_COUNT - 1);
         self.cached_certificates.push_front(certificate.clone());
         Ok(certificate)
+    }
+
+    /// Applies the valid prefix of `receipts`.
+    pub fn apply_changes(&mut self, receipts: Vec<Arc<Receipt>>) -> Result<bool, ChangeError> {
+        self.genesis.apply_receipts(receipts.into_iter().take(MAX_CHANGES_PER_RESPONSE), &mut self.rng)
+    }
+
+    fn check_changes_known(&self, header: &Header) -> Result<(), ResponseError> {
+        (header.change_count <= self.genesis.get_change_count())
+            .then_some(())
+            .ok_or(ResponseError::UnknownChange)
     }
 
     fn record_header(&mut self, now_ms: u64, header: Header) {

@@ -75,6 +75,7 @@ fn create_fault(name: &str) -> Fault {
     match name {
         "silent" => Box::new(|_| None),
         "refusing" => Box::new(|response| match response {
+            LedgerResponse::Changes { .. } => None,
             LedgerResponse::Submitted { digest, .. } => Some(LedgerResponse::Submitted {
                 digest,
                 status: SubmitStatus::Invalid { reason: "lie".into() },
@@ -155,7 +156,9 @@ fn deliver_every_record_once_and_in_order_before_reporting_completeness() {
                 LedgerUpdate::Submission { outcome, .. } => {
                     stored_count += usize::from(*outcome == SubmissionOutcome::Stored)
                 }
-                LedgerUpdate::Read { .. } => panic!("no read was started"),
+                LedgerUpdate::Read { .. } | LedgerUpdate::Configuration(_) => {
+                    panic!("no read or change was started")
+                }
             }
         }
         nullifiers.sort();

@@ -113,6 +113,11 @@ impl PublicKey {
         is_valid.then(|| cache_signature((*self, *digest, *signature))).ok_or(InvalidSignature)
     }
 
+    /// Returns whether any signature can verify under this key.
+    pub fn is_valid(&self) -> bool {
+        !self.is_small_order() && curve25519_dalek::edwards::CompressedEdwardsY(self.0).decompress().is_some()
+    }
+
     /// Recognizes every encoding of the eight torsion points by its y coordinate, without decompression.
     fn is_small_order(&self) -> bool {
         fn clear_sign(mut bytes: [u8; 32]) -> [u8; 32] {

@@ -116,6 +116,7 @@ impl Committee {
     pub fn create_certificate(&self, root: Digest, signatures: &Signatures) -> Option<DecisionCertificate> {
         (signatures.len() >= DECISION_QUORUM).then(|| DecisionCertificate {
             venue: self.venue,
+            revision: self.genesis.get_revisions(self.venue).decision,
             root,
             signatures: signatures.clone().into_iter().take(DECISION_QUORUM).collect(),
         })
@@ -129,7 +130,8 @@ impl Committee {
     }
 
     fn compute_signing_digest(&self, root: &Digest) -> Digest {
-        DecisionCertificate::compute_signing_digest(self.genesis.get_network_id(), self.venue, root)
+        let revision = self.genesis.get_revisions(self.venue).decision;
+        DecisionCertificate::compute_signing_digest(self.genesis.get_network_id(), self.venue, revision, root)
     }
 }
 

@@ -36,6 +36,7 @@ fn main() -> anyhow::Result<()> {
     let verified = VerifiedBatch::new(&genesis, 0, &batch, &mut network.rng)?;
     let create_draft = |()| {
         BatchDraft::new(
+            &genesis,
             0,
             (0..TRADE_COUNT).map(|index| verified.create_draft(index, Mode::Optimistic)).collect(),
         )

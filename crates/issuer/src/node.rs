@@ -323,7 +323,9 @@ impl IssuerCore {
                         .extract_if(.., |_, expiry_ms| *expiry_ms <= header.ledger_time_ms);
                     self.queue.extend(expired.map(|(nullifier, _)| nullifier));
                 }
-                LedgerUpdate::Submission { .. } | LedgerUpdate::Read { .. } => {}
+                LedgerUpdate::Configuration(_)
+                | LedgerUpdate::Submission { .. }
+                | LedgerUpdate::Read { .. } => {}
             }
         }
     }

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Digest, MerklePath, Relation, Signature, SignatureBatch, hash};
 
 use crate::{
-    Committed, Genesis, NetworkId, QuorumError, Side, VenueId, compute_margin, header::add_quorum_signatures,
-    limits::DECISION_QUORUM,
+    Committed, Configuration, KeySet, NetworkId, QuorumError, Revision, Side, VenueCommittee, VenueId,
+    compute_margin, header::add_quorum_signatures, limits::DECISION_QUORUM,
 };
 
 /// The winning quote's score: see [`crate::compute_score`].
@@ -49,20 +49,41 @@ pub fn append_ranking<T: Committed>(
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DecisionCertificate {
     pub venue: VenueId,
+    /// The revision of the decision committee that signed.
+    pub revision: Revision,
     pub root: Digest,
     /// Member indexes in ascending order, with their signatures.
     pub signatures: Vec<(u8, Signature)>,
 }
 
 impl DecisionCertificate {
-    pub fn compute_signing_digest(network_id: &NetworkId, venue: VenueId, root: &Digest) -> Digest {
-        hash("vireo/decision-batch", &(network_id, venue, root))
+    pub fn compute_signing_digest(
+        network_id: &NetworkId,
+        venue: VenueId,
+        revision: Revision,
+        root: &Digest,
+    ) -> Digest {
+        hash("vireo/decision-batch", &(network_id, venue, revision, root))
+    }
+
+    pub fn get_key_set(&self) -> KeySet {
+        KeySet { venue: self.venue, committee: VenueCommittee::Decision, revision: self.revision }
     }
 
     /// Checks the signer set and adds the signatures to `batch`, which the caller must verify.
-    pub fn add_signatures(&self, genesis: &Genesis, batch: &mut SignatureBatch) -> Result<(), QuorumError> {
-        let venue = genesis.get_venue(self.venue).ok_or(QuorumError::UnknownVenue(self.venue))?;
-        let digest = Self::compute_signing_digest(genesis.get_network_id(), self.venue, &self.root);
+    pub fn add_signatures(
+        &self,
+        configuration: &Configuration,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), QuorumError> {
+        let key_set = self.get_key_set();
+        let venue = configuration.get_key_set(&key_set).ok_or(QuorumError::UnknownKeySet(key_set))?;
+        let digest = Self::compute_signing_digest(
+            configuration.get_network_id(),
+            self.venue,
+            self.revision,
+            &self.root,
+        );
         add_quorum_signatures(&venue.decision_nodes, DECISION_QUORUM, &digest, &self.signatures, batch)
     }
 }

@@ -5,7 +5,7 @@ use vireo_crypto::{Commitment, Digest, PublicKey, hash};
 
 use crate::{
     BondBalance, BondChange, LineAssets, Memo, Note, Nullifier, Output, Party, PaymentEffects, Ranking,
-    VenueId, VenueStatus,
+    SignedChange, VenueId, VenueStatus,
 };
 
 /// Identifies one trade and the accounts that it concerns.
@@ -210,6 +210,8 @@ pub enum Event {
         account: PublicKey,
         refusal: Refusal,
     },
+    /// Final. A change whose number is not the next one has no event.
+    ConfigurationChanged(Box<SignedChange>),
 }
 
 /// A numbered sequence of events that one reader follows.
@@ -234,6 +236,8 @@ pub enum Stream {
     Disputes(VenueId),
     /// The execution of a venue's instruction batches.
     Batches(VenueId),
+    /// The configuration changes. The sequence of each is its number minus one.
+    Changes,
 }
 
 impl Event {
@@ -248,6 +252,10 @@ impl Event {
             | Self::InstructionRefused { reference, .. } => Some(reference),
             _ => None,
         }
+    }
+
+    pub fn find_change(&self) -> Option<&SignedChange> {
+        if let Self::ConfigurationChanged(signed) = self { Some(signed) } else { None }
     }
 
     /// Returns the distinct streams that contain this event.
@@ -277,6 +285,7 @@ impl Event {
                 vec![Stream::Account(*account), Stream::Account(*bond_issuer)]
             }
             Self::OperationRefused { account, .. } => vec![Stream::Account(*account)],
+            Self::ConfigurationChanged(_) => vec![Stream::Changes],
         };
         streams.sort_unstable();
         streams.dedup();

@@ -1,12 +1,12 @@
 //! The public constitution of a network. It names keys and parameters, never members or instruments.
 
-use std::{collections::BTreeSet, ops::Deref};
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{ProofScheme, PublicKey, define_bytes, hash};
+use vireo_crypto::{ProofScheme, PublicKey, define_bytes};
 
-use crate::limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE};
+use crate::limits::{MAX_OPERATORS, SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE};
 
 pub const GENESIS_VERSION: u32 = 1;
 
@@ -69,12 +69,21 @@ pub struct OpeningBond {
     pub amount: u64,
 }
 
-/// The unvalidated content of a genesis file.
+/// The keys of which `threshold` must sign each [`crate::Change`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operators {
+    pub keys: Vec<PublicKey>,
+    pub threshold: u8,
+}
+
+/// The unvalidated content of a genesis file. A [`crate::Configuration`] holds a validated one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisSpec {
     pub version: u32,
     pub parameters: Parameters,
+    pub operators: Operators,
     pub settlement_nodes: [PublicKey; SETTLEMENT_NODE_COUNT],
     pub venues: Vec<Venue>,
     /// Indexed by [`crate::AssetId::get_issuer_index`].
@@ -94,54 +103,23 @@ pub enum GenesisError {
     DuplicateKey { field: &'static str, key: PublicKey },
 }
 
-/// A validated [`GenesisSpec`] with its network id.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "GenesisSpec", into = "GenesisSpec")]
-pub struct Genesis {
-    network_id: NetworkId,
-    spec: GenesisSpec,
-}
-
-impl Genesis {
-    pub fn get_network_id(&self) -> &NetworkId {
-        &self.network_id
+impl GenesisSpec {
+    /// Returns the keys of the settlement nodes and of every venue's nodes.
+    pub fn list_node_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        let venue_nodes =
+            self.venues.iter().flat_map(|venue| [&venue.decision_nodes, &venue.instruction_nodes]);
+        self.settlement_nodes.iter().chain(venue_nodes.flatten())
     }
 
-    pub fn get_venue(&self, venue: VenueId) -> Option<&Venue> {
-        self.venues.get(usize::from(venue))
-    }
-
-    /// Returns the cap on one venue's pending evidence weight.
-    pub fn get_venue_weight_cap(&self) -> u64 {
-        self.parameters.max_evidence_weight / self.venues.len() as u64
-    }
-}
-
-impl Deref for Genesis {
-    type Target = GenesisSpec;
-
-    fn deref(&self) -> &GenesisSpec {
-        &self.spec
-    }
-}
-
-impl From<Genesis> for GenesisSpec {
-    fn from(genesis: Genesis) -> Self {
-        genesis.spec
-    }
-}
-
-impl TryFrom<GenesisSpec> for Genesis {
-    type Error = GenesisError;
-
-    fn try_from(spec: GenesisSpec) -> Result<Self, GenesisError> {
+    pub(crate) fn validate(&self) -> Result<(), GenesisError> {
         const DAY_MS: u64 = 86_400_000;
         const MAX_BOND: u64 = 1 << 32;
-        if spec.version != GENESIS_VERSION {
-            return Err(GenesisError::UnsupportedVersion(spec.version));
+        if self.version != GENESIS_VERSION {
+            return Err(GenesisError::UnsupportedVersion(self.version));
         }
-        let parameters = &spec.parameters;
-        let bond_total = spec.opening_bonds.iter().fold(0, |total, bond| bond.amount.saturating_add(total));
+        let parameters = &self.parameters;
+        let operator_count = self.operators.keys.len() as u64;
+        let bond_total = self.opening_bonds.iter().fold(0, |total, bond| bond.amount.saturating_add(total));
         for (field, actual, min, max) in [
             ("challenge_window_ms", parameters.challenge_window_ms, 1, DAY_MS),
             ("response_window_ms", parameters.response_window_ms, 1, DAY_MS),
@@ -149,20 +127,20 @@ impl TryFrom<GenesisSpec> for Genesis {
             ("suspension_ms", parameters.suspension_ms, 0, DAY_MS),
             ("claim_bond", parameters.claim_bond, 1, MAX_BOND),
             ("challenge_bond", parameters.challenge_bond, 1, MAX_BOND),
-            ("the number of venues", spec.venues.len() as u64, 1, VenueId::MAX.into()),
-            ("the number of issuers", spec.issuers.len() as u64, 1, 256),
+            ("the number of venues", self.venues.len() as u64, 1, VenueId::MAX.into()),
+            ("the number of issuers", self.issuers.len() as u64, 1, 256),
+            ("the number of operators.keys", operator_count, 1, MAX_OPERATORS as u64),
+            ("operators.threshold", self.operators.threshold.into(), 1, operator_count),
             ("the total of opening_bonds", bond_total, 0, i64::MAX as u64),
         ] {
             if !(min..=max).contains(&actual) {
                 return Err(GenesisError::OutOfRange { field, min, max, actual });
             }
         }
-        let venue_nodes =
-            spec.venues.iter().flat_map(|venue| [&venue.decision_nodes, &venue.instruction_nodes]);
-        check_distinct("the node keys", spec.settlement_nodes.iter().chain(venue_nodes.flatten()))?;
-        check_distinct("the venues' bond accounts", spec.venues.iter().map(|venue| &venue.bond_account))?;
-        check_distinct("opening_bonds", spec.opening_bonds.iter().map(|bond| &bond.account))?;
-        Ok(Self { network_id: NetworkId(hash("vireo/genesis", &spec).0), spec })
+        check_distinct("the node keys", self.list_node_keys())?;
+        check_distinct("operators.keys", self.operators.keys.iter())?;
+        check_distinct("the venues' bond accounts", self.venues.iter().map(|venue| &venue.bond_account))?;
+        check_distinct("opening_bonds", self.opening_bonds.iter().map(|bond| &bond.account))
     }
 }
 

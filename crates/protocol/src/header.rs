@@ -6,12 +6,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{Digest, MerklePath, MerkleTree, PublicKey, Signature, SignatureBatch, hash};
 
-use crate::{Genesis, NetworkId, Record, VenueId, limits::SETTLEMENT_QUORUM};
+use crate::{Configuration, KeySet, NetworkId, Record, limits::SETTLEMENT_QUORUM};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct Header {
     /// The first block has height 1.
     pub height: u64,
+    /// The epoch whose committee certifies this header.
+    pub epoch: u32,
+    /// Whether this block replaces a settlement node, so that the next block belongs to the next epoch.
+    pub is_last_of_epoch: bool,
+    /// The number of configuration changes up to and including this block.
+    pub change_count: u32,
     /// The digest of the previous header, or zero at height 1.
     pub parent: Digest,
     /// The digest of the consensus block, which names the executed submissions.
@@ -40,8 +46,12 @@ pub enum QuorumError {
     WrongSignatureCount { expected: usize, actual: usize },
     #[error("signer index {0} is repeated, out of order or outside the committee")]
     InvalidSigner(u8),
-    #[error("venue {0} is not in the genesis file")]
-    UnknownVenue(VenueId),
+    #[error("venue {} has no {:?} committee of revision {}", .0.venue, .0.committee, .0.revision)]
+    UnknownKeySet(KeySet),
+    #[error("epoch {0} begins with a configuration change that the verifier lacks")]
+    UnknownEpoch(u32),
+    #[error("the header names epoch {actual}, but its height belongs to epoch {expected}")]
+    WrongEpoch { expected: u32, actual: u32 },
     #[error("a signature of the certificate is invalid")]
     InvalidSignature,
 }
@@ -73,16 +83,23 @@ pub(crate) fn add_quorum_signatures(
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedHeader {
     pub header: Header,
-    /// Eleven indexes into the genesis file's settlement nodes, in ascending order, with their signatures.
+    /// Eleven indexes into the epoch's settlement nodes, in ascending order, with their signatures.
     pub signatures: Vec<(u8, Signature)>,
 }
 
 impl CertifiedHeader {
-    pub fn verify(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<(), QuorumError> {
-        let digest = self.header.compute_digest(genesis.get_network_id());
+    pub fn verify(&self, configuration: &Configuration, rng: &mut impl CryptoRng) -> Result<(), QuorumError> {
+        let epoch = configuration.find_epoch(self.header.height);
+        if self.header.epoch > configuration.get_current_epoch().number {
+            return Err(QuorumError::UnknownEpoch(self.header.epoch));
+        }
+        if self.header.epoch != epoch.number {
+            return Err(QuorumError::WrongEpoch { expected: epoch.number, actual: self.header.epoch });
+        }
+        let digest = self.header.compute_digest(configuration.get_network_id());
         let mut batch = SignatureBatch::new();
         add_quorum_signatures(
-            &genesis.settlement_nodes,
+            &epoch.settlement_nodes,
             SETTLEMENT_QUORUM,
             &digest,
             &self.signatures,
@@ -103,11 +120,11 @@ pub enum ReceiptError {
 impl ReceiptError {
     fn check_certificate(
         header: &CertifiedHeader,
-        genesis: &Genesis,
+        configuration: &Configuration,
         rng: &mut impl CryptoRng,
     ) -> Result<(), Self> {
         header
-            .verify(genesis, rng)
+            .verify(configuration, rng)
             .map_err(|source| Self::Uncertified { height: header.header.height, source })
     }
 
@@ -138,7 +155,7 @@ impl ProvedRecord {
     }
 }
 
-/// Proof of one event that anyone can verify offline from the genesis file.
+/// Proof of one event that anyone can verify offline from the genesis file and the earlier changes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
     pub certificate: Arc<CertifiedHeader>,
@@ -154,9 +171,13 @@ impl Receipt {
         &self.proved.record.event
     }
 
-    pub fn verify(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<(), ReceiptError> {
+    pub fn verify(
+        &self,
+        configuration: &Configuration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), ReceiptError> {
         self.proved.check_inclusion(self.get_header())?;
-        ReceiptError::check_certificate(&self.certificate, genesis, rng)
+        ReceiptError::check_certificate(&self.certificate, configuration, rng)
     }
 }
 
@@ -168,9 +189,25 @@ pub struct CertifiedBlock {
 }
 
 impl CertifiedBlock {
-    pub fn verify(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<(), ReceiptError> {
-        ReceiptError::check_certificate(&self.certificate, genesis, rng)?;
+    pub fn verify(
+        &self,
+        configuration: &Configuration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), ReceiptError> {
+        ReceiptError::check_certificate(&self.certificate, configuration, rng)?;
         ReceiptError::check_root(&self.certificate.header, Some(build_record_tree(&self.records).get_root()))
+    }
+
+    /// Returns the receipts of the block's configuration changes, for [`Configuration::apply_receipts`].
+    pub fn list_change_receipts(&self) -> Vec<Arc<Receipt>> {
+        let changes =
+            self.records.iter().enumerate().filter(|(_, record)| record.event.find_change().is_some());
+        let create_receipt = |(index, record): (usize, &Record)| {
+            let path = build_record_tree(&self.records).create_path(index);
+            let certificate = Arc::new(self.certificate.clone());
+            Arc::new(Receipt { certificate, proved: ProvedRecord { record: record.clone(), path } })
+        };
+        changes.map(create_receipt).collect()
     }
 }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Commitment, Digest, Proof, Signature, hash};
 
-use crate::{DecisionCertificate, NetworkId, ProvedDecision, Trade, VenueId};
+use crate::{DecisionCertificate, NetworkId, ProvedDecision, Trade, VenueId, VenueRevisions};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -53,6 +53,7 @@ impl Instruction {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct InstructionBatch {
     pub venue: VenueId,
+    pub revisions: VenueRevisions,
     pub instructions: Vec<Instruction>,
     /// The result of [`list_change`]. A node that need not verify the batch executes it without curve arithmetic.
     pub change: Vec<Commitment>,
@@ -74,9 +75,10 @@ pub fn list_change(instructions: &[Instruction]) -> Vec<Commitment> {
 pub fn compute_batch_digest(
     network_id: &NetworkId,
     venue: VenueId,
+    revisions: VenueRevisions,
     summaries: &[InstructionSummary],
 ) -> Digest {
-    hash("vireo/instruction-batch", &(network_id, venue, summaries))
+    hash("vireo/instruction-batch", &(network_id, venue, revisions, summaries))
 }
 
 /// Returns the proof context, which binds every commitment that the batch's relation is derived from.

@@ -4,6 +4,8 @@
 //! Every `*_ms` field is on ledger time unless its name says otherwise.
 
 mod bond;
+mod change;
+mod configuration;
 mod decision;
 mod dispute;
 mod event;
@@ -22,6 +24,8 @@ mod trade_values;
 pub mod wire;
 
 pub use bond::*;
+pub use change::*;
+pub use configuration::*;
 pub use decision::*;
 pub use dispute::*;
 pub use event::*;

@@ -24,3 +24,10 @@ pub const MAX_PROVED_VALUES: usize = 8192;
 pub const MAX_SUBMISSION_BYTES: usize = 8 << 20;
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 pub const MAX_CURSORS_PER_READ: usize = 8192;
+
+pub const MAX_OPERATORS: usize = 64;
+/// The longest that a venue's superseded keys can stay valid.
+pub const MAX_OVERLAP_MS: u64 = 86_400_000;
+/// A DNS name, a colon and a port.
+pub const MAX_ADDRESS_BYTES: usize = 260;
+pub const MAX_CHANGES_PER_RESPONSE: usize = 64;

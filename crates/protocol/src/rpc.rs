@@ -2,11 +2,13 @@
 //!
 //! Reads are stateless long polls. A reader therefore sets its own pace, and can continue at any node.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Digest;
 
 use crate::{
-    CertifiedBlock, CertifiedHeader, EncodedSubmission, ProvedRecord, StateKey, StateProof, Stream,
+    CertifiedBlock, CertifiedHeader, EncodedSubmission, ProvedRecord, Receipt, StateKey, StateProof, Stream,
     wire::{Channel, Message},
 };
 
@@ -14,6 +16,10 @@ use crate::{
 pub enum LedgerRequest {
     Submit(EncodedSubmission),
     Read(ReadRequest),
+    /// Asks for the changes whose number is above `change_count`. A node answers at once, even while it catches up.
+    GetChanges {
+        change_count: u32,
+    },
 }
 
 impl Message for LedgerRequest {
@@ -56,8 +62,30 @@ pub enum Query {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LedgerResponse {
-    Submitted { digest: Digest, status: SubmitStatus },
-    Read { request_id: u64, result: ReadResult },
+    Submitted {
+        digest: Digest,
+        status: SubmitStatus,
+    },
+    Read {
+        request_id: u64,
+        result: ReadResult,
+    },
+    /// The next changes, at most [`crate::limits::MAX_CHANGES_PER_RESPONSE`], and the node's word on its total.
+    Changes {
+        receipts: Vec<Arc<Receipt>>,
+        change_count: u32,
+    },
+}
+
+impl LedgerResponse {
+    /// Answers [`LedgerRequest::GetChanges`].
+    pub fn from_changes(configuration: &crate::Configuration, change_count: u32) -> Self {
+        let receipts = configuration.list_receipts_after(change_count);
+        Self::Changes {
+            receipts: receipts.take(crate::limits::MAX_CHANGES_PER_RESPONSE).collect(),
+            change_count: configuration.get_change_count(),
+        }
+    }
 }
 
 impl Message for LedgerResponse {

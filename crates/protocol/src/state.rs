@@ -7,13 +7,17 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, PublicKey, hash};
 
-use crate::{BondBalance, Stream, VenueId, VenueStatus};
+use crate::{BondBalance, KeySet, Stream, VenueId, VenueStatus};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum StateKey {
     RecordCount(Stream),
     Bond(PublicKey),
     Venue(VenueId),
+    /// Present for a venue that a change has added.
+    BondAccount(VenueId),
+    /// Present for the keys that a change has introduced or superseded.
+    KeySet(KeySet),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,6 +25,9 @@ pub enum StateValue {
     RecordCount(u64),
     Bond(BondBalance),
     Venue(VenueStatus),
+    Account(PublicKey),
+    /// The ledger time from which a key set is invalid, or `u64::MAX` for a current one.
+    Expiry(u64),
 }
 
 impl StateKey {

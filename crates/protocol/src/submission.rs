@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vireo_crypto::{Digest, hash};
 
-use crate::{BondOperation, ChallengeBatch, EvidenceBatch, InstructionBatch, Payment, Signed, wire::encode};
+use crate::{
+    BondOperation, ChallengeBatch, EvidenceBatch, InstructionBatch, Payment, Signed, SignedChange,
+    wire::encode,
+};
 
 /// A submission is valid or invalid as a whole, whatever the ledger's state. Its items then succeed or are
 /// refused one by one, in execution.
@@ -15,6 +18,25 @@ pub enum Submission {
     Bond(Signed<BondOperation>),
     Challenges(Signed<ChallengeBatch>),
     Evidence(EvidenceBatch),
+    Change(Box<SignedChange>),
+}
+
+impl Submission {
+    /// Returns the number of changes that a [`crate::Configuration`] needs to validate this submission. Every
+    /// configuration with at least that many gives the same result.
+    pub fn get_required_change_count(&self) -> u32 {
+        let find_latest = |certificates: &[crate::DecisionCertificate]| {
+            certificates.iter().map(|certificate| certificate.revision).max().unwrap_or_default()
+        };
+        match self {
+            Self::Instructions(InstructionBatch { revisions, certificates, .. }) => {
+                find_latest(certificates).max(revisions.decision).max(revisions.instruction)
+            }
+            Self::Evidence(batch) => find_latest(&batch.certificates),
+            Self::Change(signed) => signed.change.number.saturating_sub(1),
+            Self::Payment(_) | Self::Bond(_) | Self::Challenges(_) => 0,
+        }
+    }
 }
 
 /// The encoding of a [`Submission`], which nodes hash, store and relay without decoding it again.

@@ -1,8 +1,12 @@
 //! Typed messages between authenticated peers, independent of any socket.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vireo_crypto::PublicKey;
+
+use crate::Configuration;
 
 /// Identifies the type of a payload. The numbers are part of the wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -81,6 +85,8 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 #[derive(Debug, Default)]
 pub struct Outbox {
     pub envelopes: Vec<Envelope>,
+    /// A configuration that the core has newly learned. Its addresses must reach the transport before `envelopes`.
+    pub configuration: Option<Arc<Configuration>>,
 }
 
 impl Outbox {

@@ -4,7 +4,7 @@ use rand::CryptoRng;
 use vireo_crypto::{Digest, Opening, Proof, ProofError, Relation, Signature, prove};
 use vireo_protocol::{
     Backing, DecisionCertificate, Genesis, Instruction, InstructionBatch, InstructionSummary, Mode, VenueId,
-    compute_batch_context, compute_batch_digest, list_change,
+    VenueRevisions, compute_batch_context, compute_batch_digest, list_change,
 };
 
 use crate::{CertifiedDecision, DerivedTrade, evidence::list_certificates};
@@ -19,13 +19,18 @@ pub struct InstructionDraft {
 /// An instruction batch that lacks its proof and its signature.
 pub struct BatchDraft {
     pub venue: VenueId,
+    pub revisions: VenueRevisions,
     pub instructions: Vec<Instruction>,
     pub certificates: Vec<DecisionCertificate>,
     pub relation: Relation<Opening>,
 }
 
 impl BatchDraft {
-    pub fn new(venue: VenueId, drafts: Vec<InstructionDraft>) -> Self {
+    /// Drafts a batch for the venue's latest instruction quorum in `genesis` to sign.
+    pub fn new(genesis: &Genesis, venue: VenueId, drafts: Vec<InstructionDraft>) -> Self {
+        let latest = genesis.get_revisions(venue);
+        let decision = drafts.iter().map(|draft| draft.decision.certificate.revision).min();
+        let revisions = VenueRevisions { decision: decision.unwrap_or(latest.decision), ..latest };
         let proven_drafts = drafts.iter().filter(|draft| draft.mode == Mode::Proven);
         let certificates = list_certificates(proven_drafts.map(|draft| &draft.decision));
         let mut relation = Relation::default();
@@ -43,14 +48,14 @@ impl BatchDraft {
             };
             instructions.push(Instruction { trade: derived.trade, backing });
         }
-        Self { venue, instructions, certificates, relation }
+        Self { venue, revisions, instructions, certificates, relation }
     }
 
     /// Returns the digest that the instruction quorum signs.
     pub fn compute_digest(&self, genesis: &Genesis) -> Digest {
         let summaries: Vec<InstructionSummary> =
             self.instructions.iter().map(Instruction::compute_summary).collect();
-        compute_batch_digest(genesis.get_network_id(), self.venue, &summaries)
+        compute_batch_digest(genesis.get_network_id(), self.venue, self.revisions, &summaries)
     }
 
     pub fn create_proof(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<Proof, ProofError> {
@@ -59,9 +64,10 @@ impl BatchDraft {
     }
 
     pub fn into_batch(self, proof: Proof, signature: Signature) -> InstructionBatch {
-        let Self { venue, instructions, certificates, .. } = self;
+        let Self { venue, revisions, instructions, certificates, .. } = self;
         InstructionBatch {
             venue,
+            revisions,
             change: list_change(&instructions),
             instructions,
             certificates,

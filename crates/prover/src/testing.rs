@@ -9,9 +9,9 @@ use vireo_market::{
     Market, MarketSpec, Member, MemberRole, Response,
 };
 use vireo_protocol::{
-    AssetId, CertifiedHeader, Decision, DecisionCertificate, GENESIS_VERSION, Genesis, GenesisSpec, Header,
-    InstructionBatch, Mode, OpeningBond, Parameters, Payment, PaymentKind, ProvedDecision, Side, Venue,
-    VenueId,
+    AssetId, CertifiedBlock, CertifiedHeader, ChangeAction, Decision, DecisionCertificate, GENESIS_VERSION,
+    Genesis, GenesisSpec, Header, InstructionBatch, Mode, NodeAddress, OpeningBond, Operators, Parameters,
+    Payment, PaymentKind, ProvedDecision, Side, SignedChange, Venue, VenueId,
     limits::{DECISION_QUORUM, SETTLEMENT_QUORUM},
 };
 
@@ -24,6 +24,8 @@ pub const VENUE_COUNT: VenueId = 2;
 /// Members are named `dealer-0`, `client-0` and so on, and each is hosted by `gateway-<member>`.
 pub const DEALER_COUNT: usize = 4;
 pub const CLIENT_COUNT: usize = 2;
+/// Of `operator-0` to `operator-2`.
+pub const OPERATOR_THRESHOLD: u8 = 2;
 pub const OPENING_BOND: u64 = 1_000_000;
 pub const BOND_ID: &str = "US91282CLF67";
 pub const FX_ID: &str = "EURUSD";
@@ -42,10 +44,18 @@ pub fn derive_test_key(name: &str) -> PublicKey {
     SigningKey::from_secret(&derive_test_secret(name)).get_public_key()
 }
 
-fn sign_as_committee(prefix: &str, quorum: usize, digest: &Digest) -> Vec<(u8, Signature)> {
-    let sign =
-        |index| SigningKey::from_secret(&derive_test_secret(&format!("{prefix}-{index}"))).sign(digest);
-    (0..quorum as u8).map(|index| (index, sign(index))).collect()
+/// Signs with the first `quorum` of `members` that still have their keys from [`create_genesis_spec`].
+fn sign_as_committee(
+    prefix: &str,
+    members: &[PublicKey],
+    quorum: usize,
+    digest: &Digest,
+) -> Vec<(u8, Signature)> {
+    let sign = |(index, member): (u8, &PublicKey)| {
+        let signing_key = SigningKey::from_secret(&derive_test_secret(&format!("{prefix}-{index}")));
+        (signing_key.get_public_key() == *member).then(|| (index, signing_key.sign(digest)))
+    };
+    (0..).zip(members).filter_map(sign).take(quorum).collect()
 }
 
 fn list_member_names() -> impl Iterator<Item = (String, MemberRole)> {
@@ -69,6 +79,10 @@ pub fn create_genesis_spec(parameters: Parameters) -> GenesisSpec {
     GenesisSpec {
         version: GENESIS_VERSION,
         parameters,
+        operators: Operators {
+            keys: (0..3).map(|index| derive_test_key(&format!("operator-{index}"))).collect(),
+            threshold: OPERATOR_THRESHOLD,
+        },
         settlement_nodes: std::array::from_fn(|index| derive_test_key(&format!("settlement-{index}"))),
         venues: (0..VENUE_COUNT).map(create_venue).collect(),
         issuers: vec![derive_test_key("issuer")],
@@ -248,9 +262,16 @@ impl TestNetwork {
     pub fn certify_decisions(&self, venue: VenueId, decisions: Vec<Decision>) -> Vec<CertifiedDecision> {
         let tree = MerkleTree::new(decisions.iter().map(Decision::compute_digest).collect());
         let root = tree.get_root();
-        let digest = DecisionCertificate::compute_signing_digest(self.genesis.get_network_id(), venue, &root);
-        let signatures = sign_as_committee(&format!("decision-{venue}"), DECISION_QUORUM, &digest);
-        let certificate = Arc::new(DecisionCertificate { venue, root, signatures });
+        let revision = self.genesis.get_revisions(venue).decision;
+        let digest = DecisionCertificate::compute_signing_digest(
+            self.genesis.get_network_id(),
+            venue,
+            revision,
+            &root,
+        );
+        let members = &self.genesis.venues[usize::from(venue)].decision_nodes;
+        let signatures = sign_as_committee(&format!("decision-{venue}"), members, DECISION_QUORUM, &digest);
+        let certificate = Arc::new(DecisionCertificate { venue, revision, root, signatures });
         let certify = |(index, decision)| CertifiedDecision {
             proved: ProvedDecision { decision, path: tree.create_path(index) },
             certificate: certificate.clone(),
@@ -276,7 +297,7 @@ impl TestNetwork {
                 (InstructionDraft { derived, decision, mode }, defence)
             })
             .unzip();
-        (BatchDraft::new(venue, drafts), defences)
+        (BatchDraft::new(&self.genesis, venue, drafts), defences)
     }
 
     pub fn complete_batch(&mut self, draft: BatchDraft) -> InstructionBatch {
@@ -288,7 +309,25 @@ impl TestNetwork {
 
     pub fn certify_header(&self, header: Header) -> CertifiedHeader {
         let digest = header.compute_digest(self.genesis.get_network_id());
-        CertifiedHeader { header, signatures: sign_as_committee("settlement", SETTLEMENT_QUORUM, &digest) }
+        let nodes = &self.genesis.find_epoch(header.height).settlement_nodes;
+        let signatures = sign_as_committee("settlement", nodes, SETTLEMENT_QUORUM, &digest);
+        CertifiedHeader { header, signatures }
+    }
+
+    /// Applies the configuration changes of `block` to `genesis`.
+    pub fn apply_changes(&mut self, block: &CertifiedBlock) {
+        let result = self.genesis.apply_receipts(block.list_change_receipts(), &mut self.rng);
+        result.expect("the ledger has executed the changes");
+    }
+
+    /// Returns the next change, with the signatures of a threshold of the genesis file's operators.
+    pub fn sign_change(&self, action: ChangeAction, addresses: Vec<NodeAddress>) -> SignedChange {
+        let change = self.genesis.create_change(action, addresses).expect("the action applies");
+        let mut signed = SignedChange::new(change);
+        for index in 0..OPERATOR_THRESHOLD {
+            signed.add_signature(&derive_test_keys(&format!("operator-{index}")).signing_key);
+        }
+        signed
     }
 
     /// Deposits 10^12 minor units for each line's leg that `payer` delivers.

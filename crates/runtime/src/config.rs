@@ -168,8 +168,16 @@ impl NodeConfig {
         read_key_file(&self.key_file)
     }
 
+    /// Reads the genesis file, the changes beside it, and the changes that this node has saved.
     pub fn load_genesis(&self) -> Result<Arc<Genesis>, FileError> {
-        read_json(&self.genesis_file).map(Arc::new)
+        let mut configuration = crate::read_configuration(&self.genesis_file)?;
+        crate::read_changes(&self.get_changes_file(), &mut configuration)?;
+        Ok(configuration)
+    }
+
+    /// Returns the file in which this node saves the changes that it learns.
+    pub fn get_changes_file(&self) -> PathBuf {
+        self.data_directory.join(crate::CHANGES_FILE)
     }
 
     pub fn load_addresses(&self) -> Result<Addresses, FileError> {

@@ -75,7 +75,7 @@ pub fn run_node_with_services<C: Core + 'static>(
     let (log, entries) = Log::open(config.data_directory.join("log"))?;
     tracing::info!(name = config.name, address = %config.listen_address, entry_count = entries.len(), "starting");
     let seed = Secret::generate(&mut rand::rng());
-    let core = create_core(NodeContext { secret, signing_key, genesis, seed, entries })?;
+    let core = create_core(NodeContext { secret, signing_key, genesis: genesis.clone(), seed, entries })?;
 
     let linger = Arc::new(Mutex::new(Linger::new(std::time::Instant::now())));
     let sleep_if_busy = {
@@ -88,6 +88,7 @@ pub fn run_node_with_services<C: Core + 'static>(
     runtime.block_on(async {
         let termination = wait_for_termination()?;
         let (endpoint, event_receiver) = Endpoint::start(endpoint_config).await?;
+        endpoint.add_changed_peers(&genesis);
         let (completion_sender, completion_receiver) = mpsc::unbounded_channel();
         let workers = Workers::start(config.worker_thread_count, completion_sender.clone())?;
         let (log_sender, mut log_exit) = start_log_thread(log, completion_sender)?;
@@ -96,6 +97,7 @@ pub fn run_node_with_services<C: Core + 'static>(
             effects: Effects::default(),
             started_at: Instant::now(),
             endpoint: endpoint.clone(),
+            changes_file: config.get_changes_file(),
             event_receiver,
             completion_receiver,
             workers,
@@ -125,6 +127,7 @@ struct Driver<C: Core> {
     effects: Effects<C::Completion>,
     started_at: Instant,
     endpoint: Endpoint,
+    changes_file: std::path::PathBuf,
     event_receiver: mpsc::Receiver<TransportEvent>,
     completion_receiver: mpsc::UnboundedReceiver<C::Completion>,
     workers: Workers<C::Completion>,
@@ -196,9 +199,13 @@ impl<C: Core> Driver<C> {
             let _ = self.log_sender.send(std::mem::take(&mut self.effects.log_commands));
         }
         self.effects.jobs.drain(..).for_each(|job| self.workers.submit_job(job));
-        for envelope in self.effects.outbox.envelopes.drain(..) {
-            self.endpoint.send(envelope);
+        if let Some(configuration) = &self.effects.outbox.configuration
+            && let Err(error) = crate::write_changes(&self.changes_file, configuration)
+        {
+            // The settlement nodes supply the changes again after a restart.
+            tracing::warn!("cannot save the configuration changes: {:#}", anyhow!(error));
         }
+        self.endpoint.send_outbox(&mut self.effects.outbox);
     }
 }
 

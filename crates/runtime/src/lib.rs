@@ -1,5 +1,6 @@
 //! The driver that runs a synchronous core behind sockets, timers, worker threads and a durable log.
 
+mod changes_file;
 mod clock;
 mod config;
 mod driver;
@@ -14,6 +15,7 @@ pub mod simulation;
 mod status;
 mod workers;
 
+pub use changes_file::{CHANGES_FILE, ChangeReceipt, read_changes, read_configuration, write_changes};
 pub use clock::{SystemClock, WallClock};
 pub use config::{Addresses, NodeConfig, Role};
 pub use driver::{NodeContext, run_node, run_node_with_services};

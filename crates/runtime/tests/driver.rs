@@ -15,7 +15,7 @@ use common::{SquareStore, Store, Stored};
 use tokio::{sync::mpsc::Receiver, time::timeout};
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::{
-    GENESIS_VERSION, GenesisSpec, Parameters, Venue,
+    GENESIS_VERSION, GenesisSpec, Operators, Parameters, Venue,
     wire::{Envelope, Message},
 };
 use vireo_runtime::{
@@ -51,6 +51,7 @@ fn create_node(directory: &Path) -> NodeConfig {
     let genesis = GenesisSpec {
         version: GENESIS_VERSION,
         parameters: Parameters::default(),
+        operators: Operators { keys: vec![key], threshold: 1 },
         settlement_nodes: list_keys(0),
         venues: vec![venue],
         issuers: vec![key],

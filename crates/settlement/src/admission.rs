@@ -64,7 +64,7 @@ fn check_expiry(submission: &Submission, ledger_time_ms: u64) -> Result<(), Subm
         Submission::Payment(payment) => Some(payment.body.expiry_ms),
         Submission::Bond(operation) => Some(operation.body.expiry_ms),
         Submission::Challenges(batch) => Some(batch.body.expiry_ms),
-        Submission::Evidence(_) => None,
+        Submission::Evidence(_) | Submission::Change(_) => None,
     };
     match expiry_ms {
         Some(expiry_ms) if expiry_ms <= ledger_time_ms => Err(SubmitStatus::Invalid {

@@ -52,7 +52,9 @@ impl TestChain {
         };
         let executed = self.ledger.execute_block(input).expect("memory storage cannot fail");
         let certificate = self.network.certify_header(executed.header);
-        self.blocks.push(CertifiedBlock { certificate, records: executed.records });
+        let block = CertifiedBlock { certificate, records: executed.records };
+        self.network.apply_changes(&block);
+        self.blocks.push(block);
     }
 
     /// Returns a challenge of `claim` by the account `challenger`.

@@ -11,7 +11,7 @@ use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_ledger::{BlockInput, Ledger, MemoryStorage, VerifiedSubmission, verify_submissions};
 use vireo_protocol::{
-    EncodedSubmission, Event, GenesisSpec, Submission,
+    CertifiedBlock, Configuration, EncodedSubmission, Event, GenesisSpec, Submission,
     rpc::{LedgerRequest, LedgerResponse, ReadRequest, SubmitStatus},
 };
 use vireo_prover::testing::TestNetwork;
@@ -54,6 +54,11 @@ impl Chain {
         let input = BlockInput { block_digest, wall_time_ms, submissions: &submissions };
         let executed = self.ledger.execute_block(input).expect("memory storage cannot fail");
         let certificate = self.network.certify_header(executed.header);
+        if executed.header.change_count > self.network.genesis.get_change_count() {
+            let block =
+                CertifiedBlock { certificate: certificate.clone(), records: executed.records.clone() };
+            self.network.apply_changes(&block);
+        }
         self.history.push_block(certificate, Arc::new(executed), self.ledger.get_state().tree.clone());
     }
 }
@@ -85,6 +90,11 @@ impl MemoryCommittee {
     /// Adds `submission` to the next block, if it is valid.
     pub fn submit(&self, submission: &Submission) -> SubmitStatus {
         self.0.borrow_mut().submit(&EncodedSubmission::new(submission))
+    }
+
+    /// Returns the genesis file with the changes that the ledger has executed.
+    pub fn get_configuration(&self) -> Arc<Configuration> {
+        self.0.borrow().network.genesis.clone()
     }
 
     /// Stops or resumes the creation of blocks, as the loss of a quorum would.
@@ -124,6 +134,11 @@ impl Core for MemoryNode {
             Ok(LedgerRequest::Read(request)) => {
                 let due_ms = now_ms + u64::from(request.max_wait_ms);
                 self.waiting_reads.push((envelope.peer, request, due_ms));
+            }
+            Ok(LedgerRequest::GetChanges { change_count }) => {
+                let response =
+                    LedgerResponse::from_changes(&self.committee.get_configuration(), change_count);
+                effects.outbox.send(envelope.peer, &response);
             }
             Err(_) => {}
         }

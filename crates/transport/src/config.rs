@@ -77,8 +77,4 @@ impl EndpointConfig {
             handshake_timeout: Duration::from_secs(5),
         }
     }
-
-    pub(crate) fn is_trusted(&self, peer: &PublicKey) -> bool {
-        self.trusted_peers.contains(peer) || self.addresses.contains_key(peer)
-    }
 }

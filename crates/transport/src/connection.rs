@@ -69,7 +69,7 @@ async fn receive_messages(
     peer: &Peer,
     mut reader: impl AsyncRead + Unpin,
 ) -> io::Result<Infallible> {
-    let is_trusted = shared.config.is_trusted(&peer.key);
+    let is_trusted = shared.is_trusted(&peer.key);
     loop {
         let (channel, payload_bytes) = read_header(&mut reader, peer.quota.max_payload_bytes).await?;
         let charged_bytes = get_charged_bytes(payload_bytes);

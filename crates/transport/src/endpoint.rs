@@ -7,14 +7,18 @@ use std::{
     sync::Arc,
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::{runtime::Handle, sync::mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use vireo_crypto::PublicKey;
-use vireo_protocol::{limits::MAX_MESSAGE_BYTES, wire::Envelope};
+use vireo_protocol::{
+    Configuration,
+    limits::MAX_MESSAGE_BYTES,
+    wire::{Envelope, Outbox},
+};
 
 use crate::{
-    EndpointConfig, LocalPeer,
+    AddressBook, EndpointConfig, LocalPeer,
     frame::Frame,
     local::create_loopback,
     peer::{ConnectionId, Direction, Peer, Registration},
@@ -54,13 +58,14 @@ pub struct Endpoint {
 impl Endpoint {
     /// Starts an endpoint on the current tokio runtime, and returns it with the receiver of its events.
     pub async fn start(
-        config: EndpointConfig,
+        mut config: EndpointConfig,
     ) -> Result<(Self, mpsc::Receiver<TransportEvent>), TransportError> {
         let (event_sender, event_receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let shared = Arc::new(Shared {
             own_key: config.signing_key.get_public_key(),
             identity: TlsIdentity::new(&config.signing_key)?,
             untrusted_rate_limiter: RateLimiter::new(config.max_untrusted_bytes_per_second),
+            addresses: RwLock::new(std::mem::take(&mut config.addresses)),
             config,
             peers: Mutex::default(),
             event_sender,
@@ -110,6 +115,31 @@ impl Endpoint {
         }
     }
 
+    /// Sends and clears the content of `outbox`.
+    pub fn send_outbox(&self, outbox: &mut Outbox) {
+        if let Some(configuration) = outbox.configuration.take() {
+            self.add_changed_peers(&configuration);
+        }
+        outbox.envelopes.drain(..).for_each(|envelope| self.send(envelope));
+    }
+
+    /// Makes `key` a trusted peer at `address`, unless it already has an address.
+    pub fn add_peer(&self, key: PublicKey, address: &str) {
+        self.shared.addresses.write().entry(key).or_insert_with(|| address.to_owned());
+        // A peer's quota is fixed, so one that connected while it was untrusted must connect again.
+        let mut peers = self.shared.peers.lock();
+        if peers.untrusted_keys.contains(&key)
+            && let Some(peer) = peers.remove_peer(&key)
+        {
+            peer.close_connections();
+        }
+    }
+
+    /// Adds each node that a change of `configuration` has introduced.
+    pub fn add_changed_peers(&self, configuration: &Configuration) {
+        configuration.list_addresses().for_each(|node| self.add_peer(node.key, &node.address));
+    }
+
     /// Connects an in-process peer, which receives everything sent to `key`. The caller vouches for `key`, which
     /// must differ from the endpoint's own.
     pub async fn connect_local_peer(&self, key: PublicKey) -> LocalPeer {
@@ -143,6 +173,8 @@ impl PeerTable {
 pub(crate) struct Shared {
     pub(crate) own_key: PublicKey,
     pub(crate) config: EndpointConfig,
+    /// Starts as the addresses of `config`. No other lock is taken while it is held.
+    addresses: RwLock<AddressBook>,
     pub(crate) identity: TlsIdentity,
     pub(crate) untrusted_rate_limiter: RateLimiter,
     /// Locked before any peer's state.
@@ -163,6 +195,14 @@ impl Shared {
         let _ = self.event_sender.send(event).await;
     }
 
+    pub(crate) fn is_trusted(&self, key: &PublicKey) -> bool {
+        self.config.trusted_peers.contains(key) || self.has_address(key)
+    }
+
+    fn has_address(&self, key: &PublicKey) -> bool {
+        self.addresses.read().contains_key(key)
+    }
+
     fn create_peer(&self, key: PublicKey, is_trusted: bool) -> Arc<Peer> {
         let quota = if is_trusted { self.config.trusted_quota } else { self.config.untrusted_quota };
         Arc::new(Peer::new(key, quota, self.config.max_queue_age))
@@ -173,19 +213,20 @@ impl Shared {
         if let Some(peer) = peers.by_key.get(&key) {
             return Some(peer.clone());
         }
-        self.config.addresses.get(&key)?;
+        self.has_address(&key).then_some(())?;
         Some(peers.by_key.entry(key).or_insert(self.create_peer(key, true)).clone())
     }
 
     fn start_dialer(self: &Arc<Self>, peer: Arc<Peer>) {
-        if let Some(address) = self.config.addresses.get(&peer.key) {
-            self.spawn_task(dial_peer(self.clone(), peer, address.clone()));
+        let address = self.addresses.read().get(&peer.key).cloned();
+        if let Some(address) = address {
+            self.spawn_task(dial_peer(self.clone(), peer, address));
         }
     }
 
     pub(crate) fn add_connection(&self, key: PublicKey, direction: Direction) -> (Arc<Peer>, Registration) {
-        let is_trusted = direction == Direction::Local || self.config.is_trusted(&key);
         let mut peers = self.peers.lock();
+        let is_trusted = direction == Direction::Local || self.is_trusted(&key);
         if is_trusted {
             peers.untrusted_keys.remove(&key);
         } else if !peers.by_key.contains_key(&key) {
@@ -216,7 +257,7 @@ impl Shared {
                 return;
             }
             let is_current = peers.by_key.get(&peer.key).is_some_and(|current| Arc::ptr_eq(current, peer));
-            if is_current && !peer.is_connected() && !self.config.addresses.contains_key(&peer.key) {
+            if is_current && !peer.is_connected() && !self.has_address(&peer.key) {
                 peers.remove_peer(&peer.key);
             }
         }

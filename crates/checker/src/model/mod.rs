@@ -179,6 +179,7 @@ impl<'a> LedgerModel<'a> {
                     BondChange::Withdrawal(amount) => self.change_collateral(account, -i128::from(amount)),
                 }
             }
+            Event::ConfigurationChanged(_) => {}
             Event::OperationRefused { digest, .. } => self.consume_nullifier(Nullifier(digest.0)),
         }
     }

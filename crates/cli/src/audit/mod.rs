@@ -8,17 +8,17 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
 use vireo_protocol::Genesis;
-use vireo_runtime::read_json;
+use vireo_runtime::read_configuration;
 
 #[derive(clap::Args)]
 pub struct GenesisArgument {
-    /// The network's genesis.json, from a source that you trust
+    /// The network's genesis.json, from a source that you trust. A changes.json beside it is verified and applied
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
 }
 
 impl GenesisArgument {
     fn load_genesis(&self) -> Result<Arc<Genesis>> {
-        Ok(Arc::new(read_json(&self.genesis)?))
+        Ok(read_configuration(&self.genesis)?)
     }
 }

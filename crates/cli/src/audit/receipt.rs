@@ -101,6 +101,12 @@ fn summarize_event(event: &Event) -> EventSummary {
         Event::OperationRefused { nullifier, account, .. } => {
             summarize_operation("operation_refused", false, nullifier, vec![("account", *account)])
         }
+        Event::ConfigurationChanged(_) => EventSummary {
+            name: "configuration_changed",
+            is_final: true,
+            nullifier: None,
+            accounts: Vec::new(),
+        },
         Event::BatchExecuted { .. } => {
             EventSummary { name: "batch_executed", is_final: false, nullifier: None, accounts: Vec::new() }
         }

@@ -223,7 +223,8 @@ fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) 
     let auction = fixture.create_auction();
     let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
     let signature = SigningKey::from_secret(&derive_test_secret("decision-0-0")).sign(&order_digest);
-    let certificate = DecisionCertificate { venue: 0, root: order_digest, signatures: vec![(0, signature)] };
+    let certificate =
+        DecisionCertificate { venue: 0, revision: 0, root: order_digest, signatures: vec![(0, signature)] };
     let mut lies = vec![
         PeerMessage::Pending { order_digests: vec![order_digest] },
         PeerMessage::Inquiry { order_digests: vec![order_digest] },

@@ -39,6 +39,7 @@ impl GatewayCore {
                     let ((account, receipt), opened) = opened_events.next().expect("each receipt was opened");
                     self.apply_receipt(*account, sequence, receipt, &opened);
                 }
+                LedgerUpdate::Configuration(_) => {}
                 LedgerUpdate::Complete(header) => self.handle_complete(&header),
                 LedgerUpdate::Submission { digest, outcome } => {
                     self.payments.handle_submission(&mut self.context, &digest, &outcome);
@@ -118,7 +119,10 @@ impl GatewayCore {
             Event::OperationRefused { nullifier, digest, refusal, .. } => {
                 payments.handle_refusal(context, &nullifier, digest, refusal)
             }
-            Event::TradeSettled(_) | Event::BondChanged { .. } | Event::BatchExecuted { .. } => {}
+            Event::TradeSettled(_)
+            | Event::BondChanged { .. }
+            | Event::BatchExecuted { .. }
+            | Event::ConfigurationChanged(_) => {}
         }
     }
 

@@ -376,7 +376,7 @@ impl Fixture {
             }
         });
         if self.is_instructing {
-            self.submit_batch(BatchDraft::new(venue, drafts.collect()));
+            self.submit_batch(BatchDraft::new(&self.network.genesis, venue, drafts.collect()));
         }
         self.auctions.extend(auctions.into_iter().map(|auction| (venue, auction)));
     }

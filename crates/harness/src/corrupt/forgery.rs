@@ -20,7 +20,7 @@ pub(super) fn derive_losing_trade(mut auction: Auction) -> Option<DerivedTrade> 
     derive_trade(&auction).ok()
 }
 
-pub(super) fn create_claim_draft(venue: VenueId, trades: Vec<DerivedTrade>) -> BatchDraft {
+pub(super) fn create_claim_draft(genesis: &Genesis, venue: VenueId, trades: Vec<DerivedTrade>) -> BatchDraft {
     let mut relation = Relation::default();
     let create_claim = |derived: DerivedTrade| {
         derived.values.append_to(&mut relation);
@@ -28,7 +28,13 @@ pub(super) fn create_claim_draft(venue: VenueId, trades: Vec<DerivedTrade>) -> B
         Instruction { trade: derived.trade, backing }
     };
     let instructions = trades.into_iter().map(create_claim).collect();
-    BatchDraft { venue, instructions, certificates: Vec::new(), relation }
+    BatchDraft {
+        revisions: genesis.get_revisions(venue),
+        venue,
+        instructions,
+        certificates: Vec::new(),
+        relation,
+    }
 }
 
 pub(super) fn prove_and_sign(

@@ -99,7 +99,7 @@ impl ForgingCore {
             height: 0,
         });
         let batch = PendingBatch { claims: claims.collect(), expiry_ms };
-        let draft = create_claim_draft(self.venue, trades);
+        let draft = create_claim_draft(&self.genesis, self.venue, trades);
         if self.pending_batches.insert(draft.compute_digest(&self.genesis), batch).is_none() {
             let (genesis, key_shares) = (self.genesis.clone(), self.key_shares.clone());
             effects.spawn_job(Priority::Urgent, move || {
@@ -115,7 +115,9 @@ impl ForgingCore {
                 LedgerUpdate::Complete(header) => {
                     self.pending_batches.retain(|_, batch| header.ledger_time_ms < batch.expiry_ms);
                 }
-                LedgerUpdate::Submission { .. } | LedgerUpdate::Read { .. } => {}
+                LedgerUpdate::Configuration(_)
+                | LedgerUpdate::Submission { .. }
+                | LedgerUpdate::Read { .. } => {}
             }
         }
     }
@@ -144,6 +146,7 @@ impl ForgingCore {
         let Effects { outbox, jobs, log_commands } = honest_effects;
         assert!(log_commands.is_empty(), "an instruction core keeps no log");
         effects.outbox.envelopes.extend(outbox.envelopes);
+        effects.outbox.configuration = outbox.configuration.or(effects.outbox.configuration.take());
         for job in jobs {
             effects.spawn_job(job.priority, move || Completion::Honest((job.run)()));
         }

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use vireo_crypto::{Digest, PublicKey, Secret, SigningKey};
 use vireo_gateway::api::{HostedMember, MembersFile, Token, hash_token};
 use vireo_market::{MARKET_VERSION, Market, MarketSpec, Member, MemberId};
-use vireo_protocol::{GENESIS_VERSION, Genesis, GenesisSpec, OpeningBond, Venue};
+use vireo_protocol::{GENESIS_VERSION, Genesis, GenesisSpec, OpeningBond, Operators, Venue};
 use vireo_prover::AccountKeys;
 use vireo_runtime::{
     NodeConfig, Role, create_private_directory, lock_directory, raise_open_file_limit, write_json,
@@ -290,9 +290,16 @@ impl<'a> NetworkBuilder<'a> {
         let bonds =
             venue_bonds.chain(challengers.map(|node| (node.key, self.spec.compute_challenger_bond())));
         let issuer_key = self.nodes[&NodeId::Issuer].key;
+        let create_operator = |index| {
+            let secret = generate_secret();
+            self.write_key(&format!("operator-{index}"), &secret)?;
+            Ok(derive_public_key(&secret))
+        };
+        let operators = Operators { keys: (0..5).map(create_operator).collect::<Result<_>>()?, threshold: 3 };
         let genesis = Genesis::try_from(GenesisSpec {
             version: GENESIS_VERSION,
             parameters: self.spec.parameters.clone(),
+            operators,
             settlement_nodes: self.list_keys(NodeId::Settlement),
             opening_bonds: bonds.map(|(account, amount)| OpeningBond { account, amount }).collect(),
             venues,

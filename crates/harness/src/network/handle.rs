@@ -187,7 +187,7 @@ impl Network {
     }
 
     pub fn load_genesis(&self) -> Result<Arc<Genesis>> {
-        Ok(Arc::new(read_json(self.layout.resolve_path(GENESIS_FILE))?))
+        Ok(vireo_runtime::read_configuration(self.layout.resolve_path(GENESIS_FILE))?)
     }
 
     pub fn load_addresses(&self) -> Result<Addresses> {

@@ -34,6 +34,7 @@ impl InstructionCore {
         for update in updates {
             match update {
                 LedgerUpdate::Receipt { receipt, .. } => self.handle_receipt(now_ms, &receipt),
+                LedgerUpdate::Configuration(_) => {}
                 LedgerUpdate::Complete(header) => self.defender.prune_witnesses(header.ledger_time_ms),
                 LedgerUpdate::Submission { digest, outcome } => {
                     let sources = self.deliveries.remove(&digest).unwrap_or_default();

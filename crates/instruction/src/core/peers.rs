@@ -91,7 +91,9 @@ impl InstructionCore {
         proposer: usize,
         summaries: &[InstructionSummary],
     ) -> Option<Digest> {
-        let batch_digest = compute_batch_digest(self.genesis.get_network_id(), self.venue_id, summaries);
+        let revisions = self.genesis.get_revisions(self.venue_id);
+        let batch_digest =
+            compute_batch_digest(self.genesis.get_network_id(), self.venue_id, revisions, summaries);
         let Some(execution) = self.proposals.add_proposal(proposer, batch_digest, summaries) else {
             return Some(batch_digest);
         };

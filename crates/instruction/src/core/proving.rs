@@ -91,7 +91,7 @@ impl InstructionCore {
         if selection.drafts.is_empty() {
             return;
         }
-        let draft = BatchDraft::new(self.venue_id, selection.drafts);
+        let draft = BatchDraft::new(&self.genesis, self.venue_id, selection.drafts);
         let summaries: Vec<_> = draft.instructions.iter().map(Instruction::compute_summary).collect();
         let Some(batch_digest) = self.register_proposal(now_ms, self.member_index, &summaries) else {
             return;

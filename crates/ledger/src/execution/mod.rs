@@ -3,6 +3,7 @@
 
 mod rules;
 mod transition;
+mod venues;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -11,7 +12,7 @@ use vireo_protocol::{
     BondBalance, CertifiedBlock, Genesis, Header, Nullifier, Record, StateKey, StateValue, build_record_tree,
 };
 
-use self::{rules::Executor, transition::Transition};
+use self::{rules::Executor, transition::Transition, venues::VenueTable};
 use crate::{SetHash, StateTree, Storage, VerifiedSubmission};
 
 /// The most claims that one block finalizes. The rest follow in the next blocks, earliest deadline first.
@@ -74,6 +75,7 @@ impl LedgerState {
     }
 }
 
+/// Reads only what no change affects from its [`Genesis`]. Its own state holds the effects of the changes.
 #[derive(Clone, Debug)]
 pub struct Ledger<S> {
     genesis: Arc<Genesis>,
@@ -82,6 +84,7 @@ pub struct Ledger<S> {
     /// Every open claim, by [`crate::Claim::get_deadline_ms`].
     deadlines: BTreeSet<(u64, Nullifier)>,
     bond_total: u64,
+    venues: VenueTable,
 }
 
 impl<S: Storage> Ledger<S> {
@@ -96,11 +99,13 @@ impl<S: Storage> Ledger<S> {
         let claims = storage.list_claims();
         let deadlines =
             claims.iter().map(|claim| (claim.get_deadline_ms(), claim.reference.nullifier)).collect();
-        let bonds = state.tree.list_entries().into_iter().filter_map(|(_, value)| match value {
+        let entries = state.tree.list_entries();
+        let venues = VenueTable::new(genesis.get_genesis_spec(), &entries);
+        let bonds = entries.into_iter().filter_map(|(_, value)| match value {
             StateValue::Bond(balance) => Some(balance.available + balance.locked),
             _ => None,
         });
-        Self { genesis, storage, deadlines, bond_total: bonds.sum(), state }
+        Self { genesis, storage, deadlines, bond_total: bonds.sum(), venues, state }
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{
     BondChange, BondOperation, ChallengeBatch, Event, Nullifier, Parameters, PaymentEffects, PaymentKind,
-    Record, Refusal, StateKey, Stream, VenueId,
+    Record, Refusal, SignedChange, StateKey, Stream, VenueId,
 };
 
 use super::{LedgerError, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK, Transition};
@@ -61,7 +61,17 @@ impl<'a, S: Storage> Executor<'a, S> {
             Action::Instructions(batch) => self.execute_batch(batch),
             Action::Payment { effects, expiry_ms } => self.execute_payment(effects, *expiry_ms),
             Action::Bond { operation, digest } => self.execute_bond_operation(operation, *digest),
+            Action::Change(signed) => self.execute_change(signed),
         })
+    }
+
+    /// Validation has checked `signed` against the changes before its number. Nothing follows an epoch's last change.
+    fn execute_change(&mut self, signed: &SignedChange) -> Result<(), S> {
+        let header = &self.transition.header;
+        if signed.change.number != header.change_count + 1 || header.is_last_of_epoch {
+            return Ok(());
+        }
+        self.emit_event(Event::ConfigurationChanged(Box::new(signed.clone())))
     }
 
     fn emit_event(&mut self, event: Event) -> Result<(), S> {
@@ -70,10 +80,13 @@ impl<'a, S: Storage> Executor<'a, S> {
         Ok(())
     }
 
+    /// A decision committee defends the claims that were accepted while its keys were valid, however late.
     fn execute_evidence(&mut self, evidence: &VerifiedEvidence) -> Result<(), S> {
         if let Some(claim) = self.get_claim_before_deadline(&evidence.claim)
             && let Dispute::Open { challenger, .. } = claim.dispute
-            && evidence.venue == claim.reference.venue
+            && evidence.key_set.venue == claim.reference.venue
+            && let accepted_at_ms = claim.challenge_deadline_ms - self.get_parameters().challenge_window_ms
+            && self.transition.ledger.venues.is_valid(&evidence.key_set, accepted_at_ms)
             && evidence.trade_digest == claim.reference.trade_digest
             && evidence.ranking == claim.ranking
             && evidence.weight <= claim.evidence_weight
@@ -121,8 +134,12 @@ impl<'a, S: Storage> Executor<'a, S> {
         events.into_iter().try_for_each(|event| self.emit_event(event))
     }
 
+    /// A batch under expired keys has no event, so those keys cannot grow the state.
     fn execute_batch(&mut self, batch: &VerifiedBatch) -> Result<(), S> {
-        if self.is_consumed(&Nullifier(batch.digest.0))? {
+        let is_valid = |key_set| self.transition.ledger.venues.is_valid(key_set, self.now_ms);
+        if !batch.revisions.list_key_sets(batch.venue).iter().all(is_valid)
+            || self.is_consumed(&Nullifier(batch.digest.0))?
+        {
             return Ok(());
         }
         let mut refusals = Vec::new();
@@ -182,7 +199,8 @@ impl<'a, S: Storage> Executor<'a, S> {
     fn find_claim_refusal(&self, venue: VenueId, evidence_weight: u16) -> Option<Refusal> {
         let status = self.transition.get_venue_status(venue);
         let bond = self.transition.get_bond(self.get_bond_account(venue));
-        let weight_cap = self.transition.ledger.genesis.get_venue_weight_cap();
+        let weight_cap =
+            self.get_parameters().max_evidence_weight / self.transition.ledger.venues.get_active_count();
         if self.now_ms < status.suspended_until_ms {
             Some(Refusal::VenueSuspended)
         } else if bond.available < self.get_parameters().claim_bond {
@@ -289,6 +307,10 @@ impl<'a, S: Storage> Executor<'a, S> {
     }
 
     fn get_bond_account(&self, venue: VenueId) -> PublicKey {
-        self.transition.ledger.genesis.venues[usize::from(venue)].bond_account
+        self.transition
+            .ledger
+            .venues
+            .get_bond_account(venue)
+            .expect("a venue with valid keys has a bond account")
     }
 }

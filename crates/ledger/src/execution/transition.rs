@@ -4,8 +4,8 @@ use std::{collections::HashMap, sync::Arc};
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{
-    BondBalance, BondChange, Event, Header, LineLegs, Note, Nullifier, Party, StateKey, StateValue, Stream,
-    TradeEffects, TradeReference, VenueId, VenueStatus, list_leg_notes,
+    BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, StateKey,
+    StateValue, Stream, TradeEffects, TradeReference, VenueId, VenueStatus, list_leg_notes,
 };
 
 use super::{Ledger, LedgerError};
@@ -38,6 +38,8 @@ impl<'a, S: Storage> Transition<'a, S> {
         let step_ms = (wall_time_ms - previous.wall_time_ms).min(ledger.genesis.parameters.max_time_step_ms);
         let header = Header {
             height: previous.height + 1,
+            epoch: previous.epoch + u32::from(previous.is_last_of_epoch),
+            change_count: previous.change_count,
             parent: ledger.compute_parent_digest(),
             block_digest,
             wall_time_ms,
@@ -131,6 +133,13 @@ impl<'a, S: Storage> Transition<'a, S> {
                 };
                 self.adjust_bond(account, amount, 0)?;
                 self.ledger.bond_total = add_signed(self.ledger.bond_total, amount)?;
+            }
+            Event::ConfigurationChanged(signed) => {
+                let change = &signed.change;
+                self.header.change_count = change.number;
+                self.header.is_last_of_epoch =
+                    matches!(change.action, ChangeAction::ReplaceSettlementNode { .. });
+                self.changes.extend(self.ledger.venues.apply_change(change, self.header.ledger_time_ms));
             }
         }
         Ok(())
@@ -241,7 +250,7 @@ impl<'a, S: Storage> Transition<'a, S> {
     }
 
     fn get_bond_account(&self, venue: VenueId) -> Result<PublicKey, Contradiction> {
-        Ok(self.ledger.genesis.get_venue(venue).ok_or("a venue is not in the genesis file")?.bond_account)
+        self.ledger.venues.get_bond_account(venue).ok_or("a venue does not exist")
     }
 
     fn lock_bond(&mut self, account: PublicKey, amount: u64) -> Result<(), Contradiction> {

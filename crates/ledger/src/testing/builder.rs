@@ -131,7 +131,7 @@ impl SubmissionBuilder {
             Mode::Optimistic => (vec![Backing::Claim { evidence_weight: 4 }; trades.len()], Vec::new()),
             Mode::Proven => {
                 let decisions = trades.iter().map(|trade| self.create_decision(trade)).collect();
-                let (decisions, certificate) = certify_decisions(venue, decisions);
+                let (decisions, certificate) = certify_decisions(&self.genesis, venue, decisions);
                 (decisions.into_iter().map(Backing::Evidence).collect(), vec![certificate])
             }
         };
@@ -140,6 +140,7 @@ impl SubmissionBuilder {
             instructions.map(|(trade, backing)| Instruction { trade, backing }).collect();
         Submission::Instructions(InstructionBatch {
             venue,
+            revisions: self.genesis.get_revisions(venue),
             change: vireo_protocol::list_change(&instructions),
             instructions,
             certificates,
@@ -156,7 +157,7 @@ impl SubmissionBuilder {
     /// Returns evidence in which `venue` certifies a decision for each claim.
     pub fn create_evidence(&self, venue: VenueId, items: Vec<(Nullifier, Decision)>) -> Submission {
         let (claims, decisions): (Vec<_>, _) = items.into_iter().unzip();
-        let (decisions, certificate) = certify_decisions(venue, decisions);
+        let (decisions, certificate) = certify_decisions(&self.genesis, venue, decisions);
         let evidence =
             claims.into_iter().zip(decisions).map(|(claim, decision)| Evidence { claim, decision });
         let (evidence, certificates) = (evidence.collect(), vec![certificate]);
@@ -205,10 +206,22 @@ impl SubmissionBuilder {
     }
 }
 
-fn certify_decisions(venue: VenueId, decisions: Vec<Decision>) -> (Vec<ProvedDecision>, DecisionCertificate) {
+fn certify_decisions(
+    genesis: &Genesis,
+    venue: VenueId,
+    decisions: Vec<Decision>,
+) -> (Vec<ProvedDecision>, DecisionCertificate) {
     let tree = MerkleTree::new(decisions.iter().map(Decision::compute_digest).collect());
     let signatures = (0..DECISION_QUORUM as u8).map(|index| (index, NO_SIGNATURE)).collect();
     let prove = |(index, decision)| ProvedDecision { decision, path: tree.create_path(index) };
     let decisions = decisions.into_iter().enumerate().map(prove).collect();
-    (decisions, DecisionCertificate { venue, root: tree.get_root(), signatures })
+    (
+        decisions,
+        DecisionCertificate {
+            venue,
+            revision: genesis.get_revisions(venue).decision,
+            root: tree.get_root(),
+            signatures,
+        },
+    )
 }

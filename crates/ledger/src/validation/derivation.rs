@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use vireo_crypto::{Commitment, Digest, Point, Proof, PublicKey, Relation};
 use vireo_protocol::{
-    AssetId, Backing, Decision, DecisionCertificate, EvidenceBatch, Genesis, InputNote, InstructionBatch,
-    LineLegs, Memo, Output, PartyEffects, Payment, PaymentEffects, PaymentKind, ProvedDecision, Ranking,
-    Submission, Trade, TradeEffects, TradeReference, VenueId, append_ranking, compute_batch_context,
-    compute_score, list_input_assets, list_input_nullifiers,
+    AssetId, Backing, Configuration, Decision, DecisionCertificate, EvidenceBatch, InputNote,
+    InstructionBatch, KeySet, LineLegs, Memo, Output, PartyEffects, Payment, PaymentEffects, PaymentKind,
+    ProvedDecision, Ranking, Submission, Trade, TradeEffects, TradeReference, append_ranking,
+    compute_batch_context, compute_score, list_input_assets, list_input_nullifiers,
 };
 
 use super::{Action, Digests, ValidationError, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
@@ -21,7 +21,7 @@ pub(super) struct Statement<'a> {
 
 /// Derives the action of `submission`, which must have passed [`super::check_shape`].
 pub(super) fn derive_action<'a>(
-    genesis: &Genesis,
+    configuration: &Configuration,
     submission: &'a Submission,
     digests: &Digests,
 ) -> Result<(Action, Option<Statement<'a>>), ValidationError> {
@@ -29,7 +29,7 @@ pub(super) fn derive_action<'a>(
     let mut relation = Relation::default();
     let (action, context, proof) = match submission {
         Submission::Instructions(batch) => {
-            let verified = derive_instructions(genesis, batch, digests)?;
+            let verified = derive_instructions(configuration, batch, digests)?;
             append_instructions(&mut relation, batch)?;
             (
                 Action::Instructions(verified),
@@ -41,11 +41,12 @@ pub(super) fn derive_action<'a>(
             (Action::Evidence(derive_evidence(batch, &mut relation)?), digest, &batch.proof)
         }
         Submission::Payment(payment) => {
-            let effects = derive_payment(genesis, payment, digest, &mut relation)?;
+            let effects = derive_payment(configuration, payment, digest, &mut relation)?;
             (Action::Payment { effects, expiry_ms: payment.body.expiry_ms }, digest, &payment.proof)
         }
         Submission::Challenges(batch) => return Ok((Action::Challenges(batch.body.clone()), None)),
         Submission::Bond(operation) => return Ok((Action::Bond { operation: operation.body, digest }, None)),
+        Submission::Change(signed) => return Ok((Action::Change(signed.clone()), None)),
     };
     Ok((action, Some(Statement { context, relation, proof })))
 }
@@ -69,7 +70,7 @@ fn append_instructions(
 
 /// Derives the effects of `batch`, taking its listed change on trust.
 pub(super) fn derive_instructions(
-    genesis: &Genesis,
+    configuration: &Configuration,
     batch: &InstructionBatch,
     digests: &Digests,
 ) -> Result<VerifiedBatch, ValidationError> {
@@ -83,10 +84,10 @@ pub(super) fn derive_instructions(
             if (proved.decision.trade_digest, proved.decision.ranking) != (summary.trade_digest, ranking) {
                 return Err(ValidationError::DecisionMismatch { index });
             }
-            certificates.find_venue(proved, index)?;
+            certificates.find_key_set(proved, index)?;
         }
         let reference = TradeReference {
-            nullifier: trade.order.body.compute_nullifier(genesis.get_network_id()),
+            nullifier: trade.order.body.compute_nullifier(configuration.get_network_id()),
             trade_digest: summary.trade_digest,
             client: trade.order.body.client,
             dealer: trade.quote.body.dealer,
@@ -101,7 +102,12 @@ pub(super) fn derive_instructions(
         });
     }
     certificates.check_all_used()?;
-    Ok(VerifiedBatch { venue: batch.venue, digest: digests.submission, instructions })
+    Ok(VerifiedBatch {
+        venue: batch.venue,
+        revisions: batch.revisions,
+        digest: digests.submission,
+        instructions,
+    })
 }
 
 fn derive_ranking(trade: &Trade) -> Result<Ranking, ValidationError> {
@@ -147,12 +153,12 @@ fn derive_evidence(
     let mut certificates = CertificateUsage::new(&batch.certificates);
     let mut items = Vec::with_capacity(batch.evidence.len());
     for (index, evidence) in batch.evidence.iter().enumerate() {
-        let venue = certificates.find_venue(&evidence.decision, index)?;
+        let key_set = certificates.find_key_set(&evidence.decision, index)?;
         let decision = &evidence.decision.decision;
         append_decision(relation, decision, decision.ranking.winner.decompress()?)?;
         items.push(VerifiedEvidence {
             claim: evidence.claim,
-            venue,
+            key_set,
             trade_digest: decision.trade_digest,
             ranking: decision.ranking,
             weight: decision.get_evidence_weight(),
@@ -173,7 +179,7 @@ fn append_decision(
 }
 
 fn derive_payment(
-    genesis: &Genesis,
+    configuration: &Configuration,
     payment: &Payment,
     digest: Digest,
     relation: &mut Relation<Point>,
@@ -196,7 +202,7 @@ fn derive_payment(
     }
     Ok(PaymentEffects {
         kind: body.kind,
-        nullifier: body.compute_nullifier(genesis.get_network_id()),
+        nullifier: body.compute_nullifier(configuration.get_network_id()),
         digest,
         sender: body.sender,
         spent_notes: list_input_nullifiers(body.sender, &body.inputs).collect(),
@@ -215,14 +221,14 @@ impl<'a> CertificateUsage<'a> {
         Self { certificates, is_used: vec![false; certificates.len()] }
     }
 
-    /// Returns the venue of the first certificate that covers `proved`, the decision of item `index`.
-    fn find_venue(&mut self, proved: &ProvedDecision, index: usize) -> Result<VenueId, ValidationError> {
+    /// Returns the signers of the first certificate that covers `proved`, the decision of item `index`.
+    fn find_key_set(&mut self, proved: &ProvedDecision, index: usize) -> Result<KeySet, ValidationError> {
         let certificate_index = proved
             .compute_root()
             .and_then(|root| self.certificates.iter().position(|certificate| certificate.root == root))
             .ok_or(ValidationError::MissingCertificate { index })?;
         self.is_used[certificate_index] = true;
-        Ok(self.certificates[certificate_index].venue)
+        Ok(self.certificates[certificate_index].get_key_set())
     }
 
     fn check_all_used(&self) -> Result<(), ValidationError> {

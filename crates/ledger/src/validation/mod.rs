@@ -7,7 +7,9 @@ mod verified;
 
 use rand::CryptoRng;
 use vireo_crypto::{InvalidCommitment, ProofBatch, ProofError, SignatureBatch};
-use vireo_protocol::{AssetId, Genesis, QuorumError, ShapeError, Submission, TradeError, VenueId};
+use vireo_protocol::{
+    AssetId, ChangeError, Configuration, QuorumError, Revision, ShapeError, Submission, TradeError, VenueId,
+};
 
 pub(crate) use self::verified::{Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
 use self::{
@@ -24,8 +26,13 @@ pub use self::{
 pub enum ValidationError {
     #[error(transparent)]
     Shape(#[from] ShapeError),
-    #[error("venue {0} is not in the genesis file")]
-    UnknownVenue(VenueId),
+    /// The only error that is no verdict: the verifier must first learn more changes.
+    #[error("the submission relies on change {required_count}, but the last known one is {change_count}")]
+    UnknownChange { required_count: u32, change_count: u32 },
+    #[error(transparent)]
+    Change(#[from] ChangeError),
+    #[error("a batch of decision revision {min_revision} holds a certificate of revision {actual}")]
+    OlderCertificate { min_revision: Revision, actual: Revision },
     #[error("instruction {index} is a claim, which its order does not allow")]
     ClaimNotAllowed { index: usize },
     #[error("a batch of venue {expected} holds a certificate of venue {actual}")]
@@ -63,31 +70,33 @@ pub enum ValidationError {
 /// All signatures share one batch verification and all proofs another; a failed batch is bisected. A submission
 /// with an invalid signature costs no proof verification. Submitters must not be able to predict `rng`.
 pub fn verify_submissions(
-    genesis: &Genesis,
+    configuration: &Configuration,
     submissions: &[Submission],
     rng: &mut impl CryptoRng,
 ) -> Vec<Result<VerifiedSubmission, ValidationError>> {
     let mut hashed: Vec<_> = submissions
         .iter()
         .map(|submission| {
-            check_shape(genesis, submission)?;
-            Ok((submission, Digests::compute(genesis, submission)))
+            check_shape(configuration, submission)?;
+            Ok((submission, Digests::compute(configuration, submission)))
         })
         .collect();
     reject_invalid(&mut hashed, &mut |group| {
         let mut batch = SignatureBatch::new();
         for (submission, digests) in group.iter().flatten() {
-            signatures::add_signatures(genesis, submission, digests, &mut batch)?;
+            signatures::add_signatures(configuration, submission, digests, &mut batch)?;
         }
         batch.verify(rng).map_err(|_| ValidationError::InvalidSignature)
     });
 
     let mut derived: Vec<_> = hashed
         .into_iter()
-        .map(|result| result.and_then(|(submission, digests)| derive_action(genesis, submission, &digests)))
+        .map(|result| {
+            result.and_then(|(submission, digests)| derive_action(configuration, submission, &digests))
+        })
         .collect();
     reject_invalid(&mut derived, &mut |group| {
-        let mut batch = ProofBatch::new(genesis.parameters.proof_scheme);
+        let mut batch = ProofBatch::new(configuration.parameters.proof_scheme);
         for statement in group.iter().flatten().filter_map(|(_, statement)| statement.as_ref()) {
             batch.add(&statement.context, &statement.relation, statement.proof)?;
         }
@@ -100,16 +109,16 @@ pub fn verify_submissions(
 ///
 /// Use it only for a submission that this node verified before a restart, or that 11 nodes have verified.
 pub fn derive_submission(
-    genesis: &Genesis,
+    configuration: &Configuration,
     submission: &Submission,
 ) -> Result<VerifiedSubmission, ValidationError> {
-    check_shape(genesis, submission)?;
-    let digests = Digests::compute(genesis, submission);
+    check_shape(configuration, submission)?;
+    let digests = Digests::compute(configuration, submission);
     Ok(VerifiedSubmission(match submission {
         Submission::Instructions(batch) => {
-            Action::Instructions(derive_instructions(genesis, batch, &digests)?)
+            Action::Instructions(derive_instructions(configuration, batch, &digests)?)
         }
-        _ => derive_action(genesis, submission, &digests)?.0,
+        _ => derive_action(configuration, submission, &digests)?.0,
     }))
 }
 

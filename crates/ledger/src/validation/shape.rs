@@ -2,24 +2,32 @@
 
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
-    Backing, BondChange, DecisionCertificate, EvidenceBatch, Genesis, InstructionBatch, Memo, Payment,
-    PaymentKind, Payout, Submission, check_count, check_evidence_weight, check_inputs,
+    Backing, BondChange, Configuration, DecisionCertificate, EvidenceBatch, InstructionBatch, KeySet, Memo,
+    Payment, PaymentKind, Payout, QuorumError, Submission, check_count, check_evidence_weight, check_inputs,
     limits::{
         DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH, MAX_EVIDENCE_PER_BATCH, MAX_INSTRUCTIONS_PER_BATCH,
-        MAX_OUTPUTS_PER_PAYMENT, MAX_PROVED_VALUES, MAX_SUBMISSION_BYTES,
+        MAX_OPERATORS, MAX_OUTPUTS_PER_PAYMENT, MAX_PROVED_VALUES, MAX_SUBMISSION_BYTES,
     },
 };
 
 use super::ValidationError;
 
 /// Checks every limit and structural rule. It is cheap enough to run before queueing `submission`.
-pub fn check_shape(genesis: &Genesis, submission: &Submission) -> Result<(), ValidationError> {
+pub fn check_shape(configuration: &Configuration, submission: &Submission) -> Result<(), ValidationError> {
     let byte_count = borsh::object_length(submission).unwrap_or(usize::MAX);
     check_count("bytes of a submission", byte_count, 0, MAX_SUBMISSION_BYTES)?;
+    let (required_count, change_count) =
+        (submission.get_required_change_count(), configuration.get_change_count());
+    if required_count > change_count {
+        return Err(ValidationError::UnknownChange { required_count, change_count });
+    }
     match submission {
-        Submission::Instructions(batch) => check_instructions(genesis, batch),
-        Submission::Evidence(batch) => check_evidence(genesis, batch),
-        Submission::Payment(payment) => check_payment(genesis, payment),
+        Submission::Change(signed) => {
+            Ok(check_count("operator signatures", signed.signatures.len(), 0, MAX_OPERATORS)?)
+        }
+        Submission::Instructions(batch) => check_instructions(configuration, batch),
+        Submission::Evidence(batch) => check_evidence(configuration, batch),
+        Submission::Payment(payment) => check_payment(configuration, payment),
         Submission::Challenges(batch) => {
             Ok(check_count("challenges", batch.body.claims.len(), 1, MAX_CHALLENGES_PER_BATCH)?)
         }
@@ -30,8 +38,15 @@ pub fn check_shape(genesis: &Genesis, submission: &Submission) -> Result<(), Val
     }
 }
 
-fn check_instructions(genesis: &Genesis, batch: &InstructionBatch) -> Result<(), ValidationError> {
-    genesis.get_venue(batch.venue).ok_or(ValidationError::UnknownVenue(batch.venue))?;
+fn check_instructions(
+    configuration: &Configuration,
+    batch: &InstructionBatch,
+) -> Result<(), ValidationError> {
+    batch
+        .revisions
+        .list_key_sets(batch.venue)
+        .into_iter()
+        .try_for_each(|key_set| check_key_set(configuration, key_set))?;
     check_count("instructions", batch.instructions.len(), 1, MAX_INSTRUCTIONS_PER_BATCH)?;
     let mut value_count = 0;
     for (index, instruction) in batch.instructions.iter().enumerate() {
@@ -52,10 +67,18 @@ fn check_instructions(genesis: &Genesis, batch: &InstructionBatch) -> Result<(),
     if let Some(foreign) = batch.certificates.iter().find(|certificate| certificate.venue != batch.venue) {
         return Err(ValidationError::ForeignCertificate { expected: batch.venue, actual: foreign.venue });
     }
-    check_certificates(genesis, &batch.certificates, batch.instructions.len())
+    let min_revision = batch.revisions.decision;
+    if let Some(older) = batch.certificates.iter().find(|certificate| certificate.revision < min_revision) {
+        return Err(ValidationError::OlderCertificate { min_revision, actual: older.revision });
+    }
+    check_certificates(configuration, &batch.certificates, batch.instructions.len())
 }
 
-fn check_evidence(genesis: &Genesis, batch: &EvidenceBatch) -> Result<(), ValidationError> {
+fn check_key_set(configuration: &Configuration, key_set: KeySet) -> Result<(), QuorumError> {
+    configuration.get_key_set(&key_set).map(drop).ok_or(QuorumError::UnknownKeySet(key_set))
+}
+
+fn check_evidence(configuration: &Configuration, batch: &EvidenceBatch) -> Result<(), ValidationError> {
     check_count("evidence items", batch.evidence.len(), 1, MAX_EVIDENCE_PER_BATCH)?;
     let mut value_count = 0;
     for evidence in &batch.evidence {
@@ -63,17 +86,17 @@ fn check_evidence(genesis: &Genesis, batch: &EvidenceBatch) -> Result<(), Valida
         value_count += evidence.decision.decision.rivals.len();
     }
     check_count("proved values", value_count, 0, MAX_PROVED_VALUES)?;
-    check_certificates(genesis, &batch.certificates, batch.evidence.len())
+    check_certificates(configuration, &batch.certificates, batch.evidence.len())
 }
 
 fn check_certificates(
-    genesis: &Genesis,
+    configuration: &Configuration,
     certificates: &[DecisionCertificate],
     max_count: usize,
 ) -> Result<(), ValidationError> {
     check_count("certificates", certificates.len(), 0, max_count)?;
     for certificate in certificates {
-        genesis.get_venue(certificate.venue).ok_or(ValidationError::UnknownVenue(certificate.venue))?;
+        check_key_set(configuration, certificate.get_key_set())?;
         check_count(
             "certificate signatures",
             certificate.signatures.len(),
@@ -84,7 +107,7 @@ fn check_certificates(
     Ok(())
 }
 
-fn check_payment(genesis: &Genesis, payment: &Payment) -> Result<(), ValidationError> {
+fn check_payment(configuration: &Configuration, payment: &Payment) -> Result<(), ValidationError> {
     let body = &payment.body;
     let output_count = body.payouts.iter().map(|payout| payout.outputs.len()).sum();
     check_count("outputs", output_count, 1, MAX_OUTPUTS_PER_PAYMENT)?;
@@ -99,20 +122,24 @@ fn check_payment(genesis: &Genesis, payment: &Payment) -> Result<(), ValidationE
     match body.kind {
         PaymentKind::Deposit => {
             check_count("input notes of a deposit", body.inputs.len(), 0, 0)?;
-            body.payouts.iter().try_for_each(|payout| check_issuer(genesis, &body.sender, payout))
+            body.payouts.iter().try_for_each(|payout| check_issuer(configuration, &body.sender, payout))
         }
         PaymentKind::Transfer => Ok(check_inputs(&body.inputs)?),
         PaymentKind::Withdrawal => {
             check_inputs(&body.inputs)?;
-            check_issuer(genesis, &body.payouts[0].owner, &body.payouts[0])
+            check_issuer(configuration, &body.payouts[0].owner, &body.payouts[0])
         }
     }
 }
 
 /// Checks that `account` is the issuer of every asset of `payout`.
-fn check_issuer(genesis: &Genesis, account: &PublicKey, payout: &Payout) -> Result<(), ValidationError> {
+fn check_issuer(
+    configuration: &Configuration,
+    account: &PublicKey,
+    payout: &Payout,
+) -> Result<(), ValidationError> {
     let mut assets = payout.outputs.iter().map(|output| output.asset);
-    match assets.find(|asset| genesis.issuers.get(asset.get_issuer_index()) != Some(account)) {
+    match assets.find(|asset| configuration.issuers.get(asset.get_issuer_index()) != Some(account)) {
         Some(asset) => Err(ValidationError::WrongIssuer(asset)),
         None => Ok(()),
     }

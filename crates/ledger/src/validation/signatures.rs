@@ -2,8 +2,8 @@
 
 use vireo_crypto::{Digest, SignatureBatch};
 use vireo_protocol::{
-    BondChange, Genesis, Instruction, InstructionSummary, Submission, compute_batch_digest,
-    compute_evidence_context,
+    BondChange, Configuration, Instruction, InstructionSummary, QuorumError, Submission,
+    compute_batch_digest, compute_evidence_context,
 };
 
 use super::ValidationError;
@@ -17,18 +17,19 @@ pub(super) struct Digests {
 }
 
 impl Digests {
-    pub fn compute(genesis: &Genesis, submission: &Submission) -> Self {
-        let network_id = genesis.get_network_id();
+    pub fn compute(configuration: &Configuration, submission: &Submission) -> Self {
+        let network_id = configuration.get_network_id();
         let mut summaries = Vec::new();
         let submission = match submission {
             Submission::Instructions(batch) => {
                 summaries.extend(batch.instructions.iter().map(Instruction::compute_summary));
-                compute_batch_digest(network_id, batch.venue, &summaries)
+                compute_batch_digest(network_id, batch.venue, batch.revisions, &summaries)
             }
             Submission::Evidence(batch) => compute_evidence_context(network_id, &batch.evidence),
             Submission::Payment(payment) => payment.body.compute_digest(network_id),
             Submission::Challenges(batch) => batch.body.compute_digest(network_id),
             Submission::Bond(operation) => operation.body.compute_digest(network_id),
+            Submission::Change(signed) => signed.change.compute_digest(),
         };
         Self { submission, summaries }
     }
@@ -36,7 +37,7 @@ impl Digests {
 
 /// Queues every signature that `submission` needs in `signatures`.
 pub(super) fn add_signatures(
-    genesis: &Genesis,
+    configuration: &Configuration,
     submission: &Submission,
     digests: &Digests,
     signatures: &mut SignatureBatch,
@@ -44,11 +45,12 @@ pub(super) fn add_signatures(
     let digest = &digests.submission;
     match submission {
         Submission::Instructions(batch) => {
-            let venue = &genesis.venues[usize::from(batch.venue)];
+            let [_, key_set] = batch.revisions.list_key_sets(batch.venue);
+            let venue = configuration.get_key_set(&key_set).ok_or(QuorumError::UnknownKeySet(key_set))?;
             signatures.add(&venue.instruction_key, digest, &batch.signature);
             for Instruction { trade, .. } in &batch.instructions {
                 let (order, quote) = (&trade.order, &trade.quote);
-                let order_digest = order.body.compute_digest(genesis.get_network_id());
+                let order_digest = order.body.compute_digest(configuration.get_network_id());
                 signatures.add(&order.body.client, &order_digest, &order.signature);
                 signatures.add(
                     &quote.body.dealer,
@@ -57,12 +59,12 @@ pub(super) fn add_signatures(
                 );
             }
             for certificate in &batch.certificates {
-                certificate.add_signatures(genesis, signatures)?;
+                certificate.add_signatures(configuration, signatures)?;
             }
         }
         Submission::Evidence(batch) => {
             for certificate in &batch.certificates {
-                certificate.add_signatures(genesis, signatures)?;
+                certificate.add_signatures(configuration, signatures)?;
             }
         }
         Submission::Payment(payment) => {
@@ -74,11 +76,12 @@ pub(super) fn add_signatures(
         Submission::Challenges(batch) => signatures.add(&batch.body.challenger, digest, &batch.signature),
         Submission::Bond(operation) => {
             let signer = match operation.body.change {
-                BondChange::TopUp(_) => &genesis.bond_issuer,
+                BondChange::TopUp(_) => &configuration.bond_issuer,
                 BondChange::Withdrawal(_) => &operation.body.account,
             };
             signatures.add(signer, digest, &operation.signature);
         }
+        Submission::Change(signed) => configuration.check_signed_change(signed)?,
     }
     Ok(())
 }

@@ -2,7 +2,8 @@
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{
-    BondOperation, ChallengeBatch, Nullifier, PaymentEffects, Ranking, TradeEffects, VenueId,
+    BondOperation, ChallengeBatch, ChangeAction, KeySet, Nullifier, PaymentEffects, Ranking, SignedChange,
+    TradeEffects, VenueId, VenueRevisions,
 };
 
 /// A valid submission without its signatures and proof. Only validation constructs one.
@@ -15,7 +16,7 @@ pub enum SubmissionClass {
     Evidence,
     Challenges,
     Instructions,
-    /// A payment or a bond operation.
+    /// A payment, a bond operation or a configuration change.
     Operation,
 }
 
@@ -26,11 +27,13 @@ pub(crate) enum Action {
     Instructions(VerifiedBatch),
     Payment { effects: PaymentEffects, expiry_ms: u64 },
     Bond { operation: BondOperation, digest: Digest },
+    Change(Box<SignedChange>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct VerifiedBatch {
     pub venue: VenueId,
+    pub revisions: VenueRevisions,
     pub digest: Digest,
     pub instructions: Vec<VerifiedInstruction>,
 }
@@ -45,11 +48,11 @@ pub(crate) struct VerifiedInstruction {
     pub quote_expiry_ms: u64,
 }
 
-/// A decision that `venue` certified and whose ranking is proved. Execution compares it with the claim.
+/// A decision that `key_set` certified and whose ranking is proved. Execution compares it with the claim.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct VerifiedEvidence {
     pub claim: Nullifier,
-    pub venue: VenueId,
+    pub key_set: KeySet,
     pub trade_digest: Digest,
     pub ranking: Ranking,
     pub weight: u16,
@@ -61,7 +64,7 @@ impl VerifiedSubmission {
             Action::Evidence(_) => SubmissionClass::Evidence,
             Action::Challenges(_) => SubmissionClass::Challenges,
             Action::Instructions(_) => SubmissionClass::Instructions,
-            Action::Payment { .. } | Action::Bond { .. } => SubmissionClass::Operation,
+            Action::Payment { .. } | Action::Bond { .. } | Action::Change(_) => SubmissionClass::Operation,
         }
     }
 
@@ -71,14 +74,14 @@ impl VerifiedSubmission {
             Action::Evidence(items) => items.len(),
             Action::Challenges(batch) => batch.claims.len(),
             Action::Instructions(batch) => batch.instructions.len(),
-            Action::Payment { .. } | Action::Bond { .. } => 1,
+            Action::Payment { .. } | Action::Bond { .. } | Action::Change(_) => 1,
         }
     }
 
-    /// Returns the ledger time from which no item can succeed. Evidence has none of its own.
+    /// Returns the ledger time from which no item can succeed. Evidence and changes have none of their own.
     pub fn get_expiry_ms(&self) -> Option<u64> {
         match &self.0 {
-            Action::Evidence(_) => None,
+            Action::Evidence(_) | Action::Change(_) => None,
             Action::Challenges(batch) => Some(batch.expiry_ms),
             Action::Instructions(batch) => {
                 batch.instructions.iter().map(|item| item.order_expiry_ms.min(item.quote_expiry_ms)).max()
@@ -95,6 +98,11 @@ impl VerifiedSubmission {
             Action::Challenges(batch) => batch.claims.clone(),
             _ => Vec::new(),
         }
+    }
+
+    /// Returns whether this is a change that ends the epoch, if its number is the next one.
+    pub fn can_end_epoch(&self) -> bool {
+        matches!(&self.0, Action::Change(signed) if matches!(signed.change.action, ChangeAction::ReplaceSettlementNode { .. }))
     }
 
     /// Returns the signer of a batch of challenges.

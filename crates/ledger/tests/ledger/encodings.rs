@@ -51,12 +51,12 @@ fn keep_the_encoding_of_submissions() {
     assert_eq!(
         submissions.each_ref().map(summarize_encoding),
         [
-            "1098 c02f4d174b07618d",
-            "1540 a080cb27b146b19c",
-            "473 29e6285dacb76ae6",
+            "1106 9ccb7c9c766e4a87",
+            "1552 ecf8181ee8108710",
+            "473 0a5b9a21d6286a73",
             "146 e3c0677bc9fee44f",
-            "141 e7f0484a4105d08a",
-            "489 3d6f6ef9411769d3"
+            "141 57c3cddf86947cb2",
+            "493 f4b1a4f1693b923a"
         ]
     );
 }
@@ -111,7 +111,7 @@ fn keep_the_encoding_of_blocks_and_reads() {
     ];
     assert_eq!(
         summaries,
-        ["32 82d87862898874c9", "108 aa0b6754a4ab08f1", "2695 b1a97fe393d8fcc0", "111 47395db9d276ea27"]
+        ["32 0a39fa438972d000", "108 aa0b6754a4ab08f1", "5792 eee6d8b083783f5d", "111 47395db9d276ea27"]
     );
 }
 

@@ -6,14 +6,21 @@ use vireo_ledger::{
     testing::{BOND_ASSET, CASH_ASSET},
 };
 use vireo_protocol::{
-    AssetId, Backing, BondChange, InputNote, InstructionBatch, Memo, Mode, NoteOrigin, Nullifier, Party,
-    Payment, PaymentKind, ProvedDecision, ShapeError, Side, Submission, Trade, limits::*,
+    AssetId, Backing, BondChange, InputNote, InstructionBatch, KeySet, Memo, Mode, NoteOrigin, Nullifier,
+    Party, Payment, PaymentKind, ProvedDecision, QuorumError, ShapeError, Side, Submission, Trade,
+    VenueCommittee, limits::*,
 };
 use vireo_prover::testing::derive_test_key;
 
 use crate::chain::{Chain, get_input};
 
 /// Returns the error of `submission`. A count that is out of range is reduced to the name of its field.
+const UNKNOWN_VENUE: ValidationError = ValidationError::Quorum(QuorumError::UnknownKeySet(KeySet {
+    venue: 2,
+    committee: VenueCommittee::Decision,
+    revision: 0,
+}));
+
 fn find_error(chain: &Chain, submission: &Submission) -> Option<String> {
     derive_submission(&chain.builder.genesis, submission).err().map(|error| match error {
         ValidationError::Shape(ShapeError::CountOutOfRange { field, .. }) => field.to_owned(),
@@ -101,7 +108,7 @@ fn check_the_structure_of_a_batch() {
         describe_count("instructions"),
     );
     check(claim, &|batch| repeat_instruction(batch, 0), describe_count("instructions"));
-    check(claim, &|batch| batch.venue = 2, describe_error(ValidationError::UnknownVenue(2)));
+    check(claim, &|batch| batch.venue = 2, describe_error(UNKNOWN_VENUE));
     check(
         claim,
         &|batch| batch.proof.0 = vec![0; MAX_SUBMISSION_BYTES],
@@ -231,7 +238,7 @@ fn check_the_structure_of_disputes_and_bond_operations() {
         (0, MAX_EVIDENCE_PER_BATCH + 1, 0, describe_count("evidence items")),
         (0, 0, 0, describe_count("evidence items")),
         (0, 1, MAX_QUOTES_PER_ORDER, describe_count("rivals")),
-        (2, 1, 0, describe_error(ValidationError::UnknownVenue(2))),
+        (2, 1, 0, describe_error(UNKNOWN_VENUE)),
     ] {
         let mut decision = chain.builder.create_decision(&trade);
         decision.rivals = vec![Commitment::default(); rival_count];

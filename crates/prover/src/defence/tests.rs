@@ -83,8 +83,12 @@ fn create_batch(batch_index: usize) -> DefenceBatch {
         rivals: Vec::new(),
     };
     let decisions: Vec<_> = (0..CLAIMS_PER_BATCH).map(create_decision).collect();
-    let certificate =
-        DecisionCertificate { venue: 0, root: hash("vireo/root", &batch_index), signatures: Vec::new() };
+    let certificate = DecisionCertificate {
+        venue: 0,
+        revision: 0,
+        root: hash("vireo/root", &batch_index),
+        signatures: Vec::new(),
+    };
     DefenceBatch::new(
         Arc::new(certificate),
         decisions.iter().map(|decision| (decision, Some(&witness))),

@@ -115,6 +115,7 @@ pub(crate) enum ReceiptKind {
     PaymentApplied,
     BondChanged,
     OperationRefused,
+    ConfigurationChanged,
 }
 
 /// Proof of one ledger event, signed by 11 of the 16 settlement nodes.
@@ -151,6 +152,7 @@ impl Receipt {
                 (ReceiptKind::InstructionRefused, Some(reference.nullifier))
             }
             Event::BatchExecuted { .. } => (ReceiptKind::BatchExecuted, None),
+            Event::ConfigurationChanged(_) => (ReceiptKind::ConfigurationChanged, None),
             Event::PaymentApplied(effects) => (ReceiptKind::PaymentApplied, Some(effects.nullifier)),
             Event::BondChanged { nullifier, .. } => (ReceiptKind::BondChanged, Some(*nullifier)),
             Event::OperationRefused { nullifier, .. } => (ReceiptKind::OperationRefused, Some(*nullifier)),

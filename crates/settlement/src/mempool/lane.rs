@@ -9,7 +9,7 @@ const MIB: usize = 1 << 20;
 pub enum Lane {
     Evidence,
     Challenges,
-    /// Payments and bond operations. They precede instructions, which may spend a split of the same block.
+    /// Payments, bond operations and changes. They precede instructions, which may spend a split of the same block.
     Operations,
     Instructions,
 }
@@ -25,7 +25,7 @@ impl Lane {
             Submission::Evidence(_) => Self::Evidence,
             Submission::Challenges(_) => Self::Challenges,
             Submission::Instructions(_) => Self::Instructions,
-            Submission::Payment(_) | Submission::Bond(_) => Self::Operations,
+            Submission::Payment(_) | Submission::Bond(_) | Submission::Change(_) => Self::Operations,
         }
     }
 

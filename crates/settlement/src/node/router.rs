@@ -100,6 +100,10 @@ impl Router {
                     encoded,
                 );
             }
+            LedgerRequest::GetChanges { change_count } => {
+                let response = LedgerResponse::from_changes(&self.shared.genesis, change_count);
+                self.shared.endpoint.send(Envelope::new(sender, &response));
+            }
             LedgerRequest::Read(request) => {
                 let read = Read { reader: sender, request };
                 if !self.shared.is_serving() && !is_committee_member {

@@ -4,11 +4,12 @@ use std::sync::{Arc, LazyLock};
 
 use vireo_crypto::{Secret, SigningKey, hash};
 use vireo_protocol::{
-    BondChange, BondOperation, EncodedSubmission, GENESIS_VERSION, Genesis, GenesisSpec, Parameters, Signed,
-    Submission, Venue,
+    BondChange, BondOperation, EncodedSubmission, GENESIS_VERSION, Genesis, GenesisSpec, Operators,
+    Parameters, Signed, Submission, Venue,
 };
 
 pub const EXPIRY_MS: u64 = 3_600_000;
+const OPERATOR_INDEX: usize = 49;
 const BOND_ISSUER_INDEX: usize = 50;
 /// The key of the account that [`create_top_up`] credits.
 pub const ACCOUNT_INDEX: usize = 51;
@@ -34,6 +35,7 @@ pub fn create_genesis() -> Arc<Genesis> {
         let spec = GenesisSpec {
             version: GENESIS_VERSION,
             parameters: Parameters::default(),
+            operators: Operators { keys: vec![get_key(OPERATOR_INDEX)], threshold: 1 },
             settlement_nodes: std::array::from_fn(get_key),
             venues: vec![venue],
             issuers: vec![get_key(42)],

@@ -36,7 +36,8 @@ impl Adversary {
     }
 
     fn submit_instruction(&mut self, venue: VenueId, instruction: InstructionDraft, triple: [usize; 3]) {
-        let (genesis, mut draft) = (&DIRECTORY.genesis, BatchDraft::new(venue, vec![instruction]));
+        let (genesis, mut draft) =
+            (&DIRECTORY.genesis, BatchDraft::new(&DIRECTORY.genesis, venue, vec![instruction]));
         // An overdraft has no proof, so the forger proves that the change is zero.
         draft.relation.values.iter_mut().for_each(|opening| opening.value = opening.value.max(0));
         let proof = draft.create_proof(genesis, &mut self.rng).expect("every value is in range");

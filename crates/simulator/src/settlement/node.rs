@@ -198,6 +198,10 @@ impl SettlementNode {
             }
             _ => match envelope.decode().ok()? {
                 LedgerRequest::Submit(encoded) => self.admit_submission(sender, &encoded, outbox),
+                LedgerRequest::GetChanges { change_count } => {
+                    outbox.send(sender, &LedgerResponse::from_changes(&DIRECTORY.genesis, change_count));
+                    None
+                }
                 LedgerRequest::Read(request) => {
                     let due_ms = now_ms + u64::from(request.max_wait_ms);
                     if !self.answer_read(sender, &request, now_ms >= due_ms, outbox) {

@@ -186,5 +186,5 @@ fn keep_the_encoding_of_log_entries_and_table_rows() {
         format!("{} {:.16}", entries.len(), hash("snapshot", &entries)),
         format!("{} {:.16}", rows.len(), hash("snapshot", &rows)),
     ];
-    assert_eq!(summaries, ["41 8ca405a652aa3847", "535 599ca87b43397f3b"]);
+    assert_eq!(summaries, ["41 9c786f6c7b4e510d", "530 510d1cd1eb43fd09"]);
 }

@@ -1,0 +1,65 @@
+//! The file that holds a network's certified changes. It needs no trust, as each receipt is verified on reading.
+
+use std::{path::Path, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{Configuration, Receipt, wire::encode};
+
+use crate::{FileError, read_json, write_json};
+
+/// The name of the file, beside a genesis file and in a node's data directory.
+pub const CHANGES_FILE: &str = "changes.json";
+const CHANGES_VERSION: u32 = 1;
+
+/// The receipt of a change, which in text is the hexadecimal form of its encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct ChangeReceipt(pub Arc<Receipt>);
+
+impl TryFrom<String> for ChangeReceipt {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let receipt = hex::decode(text).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
+        receipt.map(Self).ok_or("expected the hexadecimal encoding of a receipt")
+    }
+}
+
+impl From<ChangeReceipt> for String {
+    fn from(receipt: ChangeReceipt) -> Self {
+        hex::encode(encode(&receipt.0))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChangesFile {
+    version: u32,
+    changes: Vec<ChangeReceipt>,
+}
+
+/// Reads a genesis file, and applies the [`CHANGES_FILE`] beside it.
+pub fn read_configuration(genesis_file: impl AsRef<Path>) -> Result<Arc<Configuration>, FileError> {
+    let mut configuration = Arc::new(read_json(&genesis_file)?);
+    read_changes(&genesis_file.as_ref().with_file_name(CHANGES_FILE), &mut configuration)?;
+    Ok(configuration)
+}
+
+/// Verifies the changes in `path` that `configuration` lacks, and applies them. An absent file holds none.
+pub fn read_changes(path: &Path, configuration: &mut Arc<Configuration>) -> Result<(), FileError> {
+    if !path.exists() {
+        return Ok(());
+    }
+    let create_error = |reason| FileError::Invalid { path: path.to_owned(), reason };
+    let ChangesFile { version, changes } = read_json(path)?;
+    if version != CHANGES_VERSION {
+        return Err(create_error(format!("version {version} is not supported, expected {CHANGES_VERSION}")));
+    }
+    let result = configuration.apply_receipts(changes.into_iter().map(|change| change.0), &mut rand::rng());
+    result.map(drop).map_err(|error| create_error(error.to_string()))
+}
+
+pub fn write_changes(path: &Path, configuration: &Configuration) -> Result<(), FileError> {
+    let changes = configuration.list_receipts_after(0).map(ChangeReceipt).collect();
+    write_json(path, &ChangesFile { version: CHANGES_VERSION, changes })
+}
