@@ -96,7 +96,12 @@ impl Member {
             Some(MessageType::QuoteRequestReject) => self.handle_decline(context, message),
             _ => {
                 let reason = BusinessRejectReason::UnsupportedMessageType;
-                return self.session.reject_request(context, message, reason, "unsupported MsgType");
+                let text = match message.get_text(tag::MSG_TYPE) {
+                    Ok("F" | "G" | "AC") => "an order cannot be cancelled or replaced",
+                    Ok("Z") => "a quote is firm until it expires; ValidUntilTime (62) shortens that",
+                    _ => "unsupported MsgType",
+                };
+                return self.session.reject_request(context, message, reason, text);
             }
         };
         if let Err(error) = result {
@@ -127,12 +132,11 @@ impl Member {
 
     pub fn handle_event(&mut self, context: &mut Context, event: MemberEvent) {
         match event.kind {
-            EventKind::Order(OrderStatus { state: OrderState::Traded(trade), .. })
-            | EventKind::Trade(trade) => {
-                // An event without a receipt repeats a status, and has no position in the account's stream.
-                if let Some(receipt) = event.receipt {
-                    self.handle_trade_event(context, trade, &receipt);
-                }
+            EventKind::Order(OrderStatus { order_id, state: OrderState::Traded(trade), .. }) => {
+                self.handle_trade_event(context, Some(order_id), trade, event.receipt.as_deref())
+            }
+            EventKind::Trade(trade) => {
+                self.handle_trade_event(context, None, trade, event.receipt.as_deref())
             }
             EventKind::Order(status) => self.update_order(context, status.nullifier, status.state),
             EventKind::Request(request) => self.forward_request(context, request),

@@ -302,6 +302,18 @@ impl Member {
         let Some(stored) = self.orders.open.get(&nullifier).map(|open| &open.stored.value) else { return };
         let reporter = stored.create_reporter(context, nullifier);
         let (report, is_possible_resend) = match state {
+            OrderState::Failed { failure: Failure::Duplicate, .. } => {
+                let (execution_id, reason) =
+                    (self.session.create_unique_id(context), OrderRejectReason::DuplicateOrder);
+                (
+                    reporter.create_rejection(
+                        execution_id,
+                        reason,
+                        "an earlier order with this ClOrdID has traded",
+                    ),
+                    false,
+                )
+            }
             // An order that was never acknowledged may repeat one whose cancellation has been reported.
             &OrderState::Failed { failure, .. } => (
                 reporter.create_transition(Status::Canceled, describe_failure(failure)),

@@ -29,7 +29,7 @@ pub(crate) struct TradeCursor {
 /// A trade whose fills are reported, and whose final event is not.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PendingTrade {
-    /// The ClOrdID of its reports. `None` for a client's order that did not come through FIX.
+    /// The ClOrdID of its reports. `None` for a client's order that the gateway no longer has.
     pub order_id: Option<String>,
     pub status: TradeStatus,
     pub trade_time: UtcTimestamp,
@@ -150,9 +150,12 @@ impl Member {
     pub(super) fn handle_trade_event(
         &mut self,
         context: &mut Context,
+        order_id: Option<String>,
         status: TradeStatus,
-        receipt: &Receipt,
+        receipt: Option<&Receipt>,
     ) {
+        // An event without a receipt repeats a status, and has no position in the account's stream.
+        let Some(receipt) = receipt else { return };
         let own_stream = Stream::Account(self.identity.account);
         let Some((_, sequence)) =
             receipt.proved.record.list_positions().find(|(stream, _)| *stream == own_stream)
@@ -177,7 +180,7 @@ impl Member {
                 sequence,
                 height: header.height,
                 wall_time_ms: header.wall_time_ms,
-                order_id: None,
+                order_id,
                 change,
             },
         );
@@ -191,7 +194,8 @@ impl Member {
                 let nullifier = status.nullifier;
                 let order_id = match status.party {
                     Party::Client => (self.close_order(context, nullifier))
-                        .or_else(|| self.trades.pending.get(&nullifier)?.value.order_id.clone()),
+                        .or_else(|| self.trades.pending.get(&nullifier)?.value.order_id.clone())
+                        .or(update.order_id),
                     Party::Dealer => Some(nullifier.to_string()),
                 };
                 let (member, trade) =

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng, seq::IteratorRandom};
-use vireo_gateway::api::{OrderState, TradeStage};
+use vireo_gateway::api::{Failure, OrderState, TradeStage};
 
 use crate::{fixture::*, wire::Fields};
 
@@ -111,9 +111,9 @@ fn advance_order(fixture: &mut Fixture, rng: &mut ChaCha12Rng) {
     let Some((_, status)) = open_orders.choose(rng).cloned() else { return };
     let (gateway, order_id, is_unusual) = (&mut fixture.gateway, &status.order_id, rng.random_ratio(1, 4));
     match status.state {
-        OrderState::Open if is_unusual => gateway.fail_order(order_id, false),
+        OrderState::Open if is_unusual => gateway.fail_order(order_id, Failure::NoTrade, false),
         OrderState::Open => gateway.start_trade(order_id, "99.5"),
-        OrderState::Failed { .. } => gateway.fail_order(order_id, true),
+        OrderState::Failed { .. } => gateway.fail_order(order_id, Failure::NoTrade, true),
         _ => gateway.advance_trade(order_id, if is_unusual { REJECTED } else { SETTLED }),
     }
 }

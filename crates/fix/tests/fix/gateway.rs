@@ -141,9 +141,9 @@ impl ModelGateway {
         });
     }
 
-    pub fn fail_order(&mut self, order_id: &str, is_final: bool) {
+    pub fn fail_order(&mut self, order_id: &str, failure: Failure, is_final: bool) {
         let status = self.get_status(order_id);
-        status.state = OrderState::Failed { failure: Failure::NoTrade, is_final };
+        status.state = OrderState::Failed { failure, is_final };
         let event = EventKind::Order(status.clone());
         self.emit_event(CLIENT, event);
     }
@@ -171,7 +171,7 @@ impl ModelGateway {
             let update = TradeUpdate {
                 sequence,
                 height: receipt.get_header().height,
-                order_id: None,
+                order_id: (trade.party == Party::Client).then(|| order_id.to_owned()),
                 wall_time_ms: receipt.get_header().wall_time_ms,
                 change: create_change(trade),
             };

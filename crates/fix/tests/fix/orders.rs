@@ -1,4 +1,4 @@
-use vireo_gateway::api::{ErrorCode, TradeStage};
+use vireo_gateway::api::{Call, ErrorCode, Failure, NewOrder, TradeStage};
 use vireo_protocol::Mode;
 
 use crate::fixture::*;
@@ -78,9 +78,9 @@ fn cancel_an_order_only_once_its_failure_is_final() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);
     fixture.submit_order(&mut client, "A1");
-    fixture.gateway.fail_order("A1", false);
+    fixture.gateway.fail_order("A1", Failure::NoTrade, false);
     fixture.expect_messages(&client, &["150=6|39=6|151=100.00|58=no_trade"]);
-    fixture.gateway.fail_order("A1", true);
+    fixture.gateway.fail_order("A1", Failure::NoTrade, true);
     fixture.restart_process();
     fixture.log_on(&mut client, "");
     fixture.expect_messages(&client, &["35=A", "150=4|39=4|11=A1|151=0|58=no_trade"]);
@@ -115,6 +115,39 @@ fn answer_a_retry_with_the_status_of_the_original() {
     let mut other_client = fixture.start_session(OTHER_CLIENT);
     fixture.submit_order(&mut other_client, "A1");
     assert_eq!(fixture.gateway.orders.len(), 2);
+}
+
+#[test]
+fn reject_an_order_whose_id_the_ledger_refuses_as_a_duplicate() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.fail_order("A1", Failure::Duplicate, true);
+    fixture.expect_messages(&client, &["150=8|39=8|103=6|11=A1"]);
+}
+
+#[test]
+fn name_the_order_in_the_fill_of_another_api() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    let (order, _) = fixture.gateway.orders.values().next().unwrap().clone();
+    for order_id in ["live", "absent"] {
+        let order = NewOrder { order_id: order_id.to_owned(), ..order.clone() };
+        fixture
+            .gateway
+            .answer_call(&Call::SubmitOrder { member: parse_member(CLIENT), order })
+            .unwrap()
+            .unwrap();
+    }
+
+    fixture.gateway.start_trade("live", "99.5");
+    fixture.expect_messages(&client, &["150=F|11=live"]);
+    fixture.close_connection(client.connection);
+    fixture.gateway.start_trade("absent", "99.5");
+    fixture.run_until_idle();
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A", "150=F|11=absent"]);
 }
 
 #[test]

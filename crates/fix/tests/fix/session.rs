@@ -136,6 +136,7 @@ fn reject_an_invalid_message_and_consume_its_number() {
     let mut client = fixture.start_session(CLIENT);
     for (fields, reply) in [
         ("35=F|11=A2|41=A1".to_owned(), "35=j|372=F|379=A2|380=3"),
+        ("35=Z|117=Q1|298=1".to_owned(), "35=j|372=Z|379=Q1|380=3"),
         (BOND_ORDER.to_owned(), "35=3|371=11|373=1"),
         (format!("{BOND_ORDER}|11="), "35=3|371=11|373=4"),
         (format!("{BOND_ORDER}|11=A\n1"), "35=3|371=11|373=6"),
