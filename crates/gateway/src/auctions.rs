@@ -1,10 +1,12 @@
 //! The archive of match notices, from which a client shows a trade's losing quotes to a third party.
 //!
 //! Notices are stored unverified, at most one from each node that an attempt names, so a faulty node can neither
-//! displace a correct one nor fill the disk. Nothing waits for the archive, and nothing is pruned from it.
+//! displace a correct one nor fill the disk. Nothing waits for the archive. Past its byte budget the oldest
+//! segment is deleted, and a full segment never changes, so an operator can copy it elsewhere before that.
 
 use std::{
     collections::{HashMap, VecDeque},
+    ops::RangeInclusive,
     path::Path,
     sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
     thread,
@@ -22,7 +24,13 @@ use vireo_runtime::{Log, LogError, LogOptions, LogPosition, LogReader};
 
 use crate::venues::DecisionNode;
 
-const ARCHIVE_DIRECTORY: &str = "auctions";
+/// Within a gateway's data directory.
+pub const AUCTION_DIRECTORY: &str = "auctions";
+/// Holds about 20 million auctions of three quotes.
+const DEFAULT_BYTE_BUDGET: u64 = 16 << 30;
+/// The budget is divided into this many segments, if their size allows it. Each holds a file descriptor.
+const SEGMENT_COUNT: u64 = 64;
+const SEGMENT_BYTES: RangeInclusive<u64> = 4 << 10..=1 << 30;
 const ARCHIVE_VERSION: u32 = 1;
 /// A notice is accepted until this many later attempts have been signed.
 const MAX_EXPECTED_ATTEMPTS: usize = 1 << 16;
@@ -42,13 +50,14 @@ pub(crate) struct AuctionRecorder {
 
 impl AuctionRecorder {
     /// Opens the archive, and starts the thread that appends to it.
-    pub fn start(data_directory: &Path) -> anyhow::Result<Self> {
-        let end = LogPosition { segment_index: u32::MAX, offset: 0 };
-        let options = LogOptions { first_recovered_position: Some(end), ..LogOptions::default() };
-        let log = Log::open_with(data_directory.join(ARCHIVE_DIRECTORY), options, |_| Ok::<_, LogError>(()))?;
+    pub fn start(data_directory: &Path, byte_budget: Option<u64>) -> anyhow::Result<Self> {
+        let archive = Archive::open(
+            &data_directory.join(AUCTION_DIRECTORY),
+            byte_budget.unwrap_or(DEFAULT_BYTE_BUDGET),
+        )?;
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
         thread::Builder::new().name("auctions".into()).spawn(move || {
-            if let Err(error) = append_entries(log, &receiver) {
+            if let Err(error) = archive.append_entries(&receiver) {
                 tracing::error!(
                     error = format!("{:#}", anyhow::Error::from(error)),
                     "the auction archive has failed"
@@ -102,27 +111,46 @@ fn is_within_limits(notice: &MatchNotice) -> bool {
         && notice.decision.path.siblings.len() <= MAX_PATH_LENGTH
 }
 
-fn append_entries(mut log: Log, entries: &Receiver<Vec<u8>>) -> Result<(), LogError> {
-    while let Ok(first_entry) = entries.recv() {
-        let (mut next_entry, sync_at) = (Ok::<_, RecvTimeoutError>(first_entry), Instant::now() + SYNC_DELAY);
-        while let Ok(entry) = next_entry {
-            log.append(&entry, 0)?;
-            log.flush()?;
-            let Some(timeout) = sync_at.checked_duration_since(Instant::now()) else { break };
-            next_entry = entries.recv_timeout(timeout);
-        }
-        log.sync()?;
-    }
-    Ok(())
+struct Archive {
+    log: Log,
+    max_segment_count: usize,
 }
 
-/// Returns the unverified notices of one trade from the archive of a running or stopped gateway.
+impl Archive {
+    fn open(directory: &Path, byte_budget: u64) -> Result<Self, LogError> {
+        let segment_bytes = (byte_budget / SEGMENT_COUNT).clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end());
+        let end = LogPosition { segment_index: u32::MAX, offset: 0 };
+        let options = LogOptions { segment_bytes: segment_bytes as u32, first_recovered_position: Some(end) };
+        let log = Log::open_with(directory, options, |_| Ok::<_, LogError>(()))?;
+        Ok(Self { log, max_segment_count: (byte_budget / segment_bytes) as usize })
+    }
+
+    fn append_entries(mut self, entries: &Receiver<Vec<u8>>) -> Result<(), LogError> {
+        while let Ok(first_entry) = entries.recv() {
+            let (mut next_entry, sync_at) =
+                (Ok::<_, RecvTimeoutError>(first_entry), Instant::now() + SYNC_DELAY);
+            while let Ok(entry) = next_entry {
+                self.log.append(&entry, 0)?;
+                self.log.flush()?;
+                let Some(timeout) = sync_at.checked_duration_since(Instant::now()) else { break };
+                next_entry = entries.recv_timeout(timeout);
+            }
+            self.log.sync()?;
+            for path in self.log.keep_newest_segments(self.max_segment_count)? {
+                tracing::warn!(path = %path.display(), "deleted the oldest auctions, which exceed auction_byte_budget");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the unverified notices of one trade from the archive of a running or stopped gateway, or from a copy.
 pub fn find_match_notices(
-    data_directory: &Path,
+    directory: &Path,
     trade_digest: &Digest,
 ) -> anyhow::Result<Vec<(DecisionCertificate, MatchNotice)>> {
-    let (directory, mut found) = (data_directory.join(ARCHIVE_DIRECTORY), Vec::new());
-    LogReader::default().scan_directory(&directory, |entry| {
+    let mut found = Vec::new();
+    LogReader::default().scan_directory(directory, |entry| {
         let Ok((ARCHIVE_VERSION, certificate, notices)) =
             borsh::from_slice::<(u32, DecisionCertificate, Vec<MatchNotice>)>(&entry.bytes)
         else {
@@ -163,9 +191,23 @@ mod tests {
         drop(recorder);
 
         let directory = tempfile::tempdir().unwrap();
-        append_entries(Log::open(directory.path().join(ARCHIVE_DIRECTORY)).unwrap().0, &receiver).unwrap();
+        Archive::open(directory.path(), DEFAULT_BYTE_BUDGET).unwrap().append_entries(&receiver).unwrap();
         let found = find_match_notices(directory.path(), &decision.proved.decision.trade_digest).unwrap();
         assert_eq!(found, vec![((*decision.certificate).clone(), create_notice(1)); 2]);
         assert_eq!(find_match_notices(directory.path(), &Digest::default()).unwrap(), []);
+    }
+
+    #[test]
+    fn keep_the_newest_entries_within_the_budget_across_restarts() {
+        let (directory, byte_budget) = (tempfile::tempdir().unwrap(), 4 * SEGMENT_BYTES.start());
+        for bytes in [0..10, 10..12] {
+            let (sender, receiver) = mpsc::channel();
+            bytes.for_each(|byte| sender.send(vec![byte; *SEGMENT_BYTES.start() as usize]).unwrap());
+            drop(sender);
+            Archive::open(directory.path(), byte_budget).unwrap().append_entries(&receiver).unwrap();
+        }
+
+        let first_bytes: Vec<_> = Log::open(directory.path()).unwrap().1.map(|entry| entry[0]).collect();
+        assert_eq!(first_bytes, [8, 9, 10, 11]);
     }
 }

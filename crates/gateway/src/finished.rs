@@ -15,7 +15,8 @@ use vireo_protocol::Nullifier;
 
 use crate::api::{ApiError, ErrorCode, Failure};
 
-/// Past this count the oldest entry is dropped, so the id of an order without a trade can be used again.
+/// Past this count the oldest entry is dropped. Its id can then be used again if it had no trade, and otherwise ends
+/// in [`Failure::Duplicate`] when the ledger refuses it.
 const MAX_FINISHED_ENTRIES: usize = 1 << 20;
 
 /// A short hash of a call's arguments, which tells a repeated call from a reused id.
@@ -64,12 +65,19 @@ fn create_key(nullifier: &Nullifier) -> Key {
     std::array::from_fn(|index| nullifier.0[index])
 }
 
-#[derive(Default)]
 pub(crate) struct FinishedIndex {
     positions: HashMap<Key, u64>,
     /// Oldest first. The front has position `dropped_count`.
     entries: VecDeque<Entry>,
     dropped_count: u64,
+    pub max_entry_count: usize,
+}
+
+impl Default for FinishedIndex {
+    fn default() -> Self {
+        let (positions, entries) = Default::default();
+        Self { positions, entries, dropped_count: 0, max_entry_count: MAX_FINISHED_ENTRIES }
+    }
 }
 
 impl FinishedIndex {
@@ -97,7 +105,7 @@ impl FinishedIndex {
             *known_order_id = order_id.or(known_order_id.take());
             return;
         }
-        if self.entries.len() >= MAX_FINISHED_ENTRIES
+        while self.entries.len() >= self.max_entry_count
             && let Some((oldest_key, ..)) = self.entries.pop_front()
         {
             self.positions.remove(&oldest_key);
@@ -118,6 +126,6 @@ impl BorshDeserialize for FinishedIndex {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let entries = VecDeque::<Entry>::deserialize_reader(reader)?;
         let positions = entries.iter().map(|(key, ..)| *key).zip(0..).collect();
-        Ok(Self { positions, entries, dropped_count: 0 })
+        Ok(Self { positions, entries, ..Self::default() })
     }
 }

@@ -22,7 +22,7 @@ mod trades;
 mod venues;
 mod watcher;
 
-pub use auctions::find_match_notices;
+pub use auctions::{AUCTION_DIRECTORY, find_match_notices};
 pub use context::Completion;
 pub use gateway::GatewayCore;
 pub use node::run_gateway_node;

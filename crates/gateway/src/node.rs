@@ -54,8 +54,10 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         }
         Ok(())
     };
-    let create_core =
-        |node| GatewayCore::new(node, market.clone(), members)?.with_auction_archive(&config.data_directory);
+    let create_core = |node| {
+        GatewayCore::new(node, market.clone(), members)?
+            .with_auction_archive(&config.data_directory, config.auction_byte_budget)
+    };
     run_node_with_services(config, api_keys, create_core, run_services)
 }
 

@@ -7,7 +7,7 @@ use serde_json::json;
 use vireo_audit::{
     CertifiedAuction, DisclosedTrade, Disclosure, read_disclosure_file, write_disclosure_file,
 };
-use vireo_gateway::find_match_notices;
+use vireo_gateway::{AUCTION_DIRECTORY, find_match_notices};
 use vireo_market::Market;
 use vireo_protocol::{Event, Party};
 use vireo_reports::{
@@ -35,6 +35,9 @@ pub struct DiscloseArguments {
     /// Leave out the auction. A dealer's disclosure never has it
     #[arg(long)]
     without_quotes: bool,
+    /// A copy of the gateway's data/auctions directory, or of some of its files [default: the gateway's own]
+    #[arg(long, value_name = "DIR", conflicts_with = "without_quotes")]
+    auctions: Option<PathBuf>,
     #[command(flatten)]
     account: ViewerArguments,
 }
@@ -52,7 +55,7 @@ pub struct VerifyArguments {
 }
 
 pub async fn disclose_trade(
-    DiscloseArguments { subject, output, without_quotes, account }: DiscloseArguments,
+    DiscloseArguments { subject, output, without_quotes, auctions, account }: DiscloseArguments,
 ) -> Result<()> {
     check_absent(&output)?;
     let network = account.network.load_network()?;
@@ -65,7 +68,7 @@ pub async fn disclose_trade(
         .context("it is not a trade of this account, or is a false claim whose memo cannot be decrypted")?;
     let mut trade = disclosure.verify(&network.genesis, &market)?;
     if trade.reference.client == viewer.account && !without_quotes {
-        (disclosure, trade) = add_auction(&network, &market, &disclosure, &trade)
+        (disclosure, trade) = add_auction(&network, auctions, &market, &disclosure, &trade)
             .context("cannot add the losing quotes; --without-quotes discloses the trade alone")?;
     }
     write_disclosure_file(&output, &disclosure)?;
@@ -77,18 +80,22 @@ pub async fn disclose_trade(
     ))
 }
 
-/// Returns `disclosure` with the first valid notice in the archive of the client's gateway.
+/// Returns `disclosure` with the first valid notice in `auction_directory`, or else at the client's gateway.
 fn add_auction(
     network: &NetworkFiles,
+    auction_directory: Option<PathBuf>,
     market: &Market,
     disclosure: &Disclosure,
     trade: &DisclosedTrade,
 ) -> Result<(Disclosure, DisclosedTrade)> {
     let client =
         market.get_member_by_account(&trade.reference.client).context("the client is not a member")?;
-    let data_directory = network.load_gateway_config(&client.id)?.data_directory;
-    let mut result = Err(anyhow!("the gateway's archive has no notice of this auction"));
-    for (certificate, notice) in find_match_notices(&data_directory, &trade.reference.trade_digest)? {
+    let directory = match auction_directory {
+        Some(directory) => directory,
+        None => network.load_gateway_config(&client.id)?.data_directory.join(AUCTION_DIRECTORY),
+    };
+    let mut result = Err(anyhow!("{} has no notice of this auction", directory.display()));
+    for (certificate, notice) in find_match_notices(&directory, &trade.reference.trade_digest)? {
         let auction = Some(CertifiedAuction::new(certificate, notice.decision, notice.quotes));
         let candidate = Disclosure { auction, ..disclosure.clone() };
         match candidate.verify(&network.genesis, market) {

@@ -73,9 +73,18 @@ impl GatewayCore {
         Ok(Self { context, orders, dealers, payments, watcher, reads })
     }
 
+    /// Replaces the default bound on the finished orders and payments whose outcomes a repeated id returns.
+    pub fn set_max_finished_count(&mut self, max_count: usize) {
+        self.context.finished.max_entry_count = max_count;
+    }
+
     /// Keeps the auctions of hosted clients from now on, in an archive under `data_directory`.
-    pub(crate) fn with_auction_archive(mut self, data_directory: &Path) -> anyhow::Result<Self> {
-        self.context.auctions = AuctionRecorder::start(data_directory)?;
+    pub(crate) fn with_auction_archive(
+        mut self,
+        data_directory: &Path,
+        byte_budget: Option<u64>,
+    ) -> anyhow::Result<Self> {
+        self.context.auctions = AuctionRecorder::start(data_directory, byte_budget)?;
         Ok(self)
     }
 

@@ -80,7 +80,10 @@ impl Orders {
                 None => {
                     return Err(ApiError::new(
                         ErrorCode::NotFound,
-                        format!("order_id {order_id:?} is unknown"),
+                        format!(
+                            "order_id {order_id:?} is unknown, or older than the gateway's last {} finished orders",
+                            context.finished.max_entry_count
+                        ),
                     ));
                 }
             }

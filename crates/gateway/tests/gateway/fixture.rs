@@ -15,7 +15,7 @@ use vireo_protocol::{
     wire::Envelope,
 };
 use vireo_prover::{BatchDraft, CertifiedDecision, InstructionDraft, derive_trade, testing::*};
-use vireo_runtime::simulation::Simulation;
+use vireo_runtime::simulation::{NodeHandle, Simulation};
 use vireo_testkit::MemoryCommittee;
 
 pub const CLIENT: &str = "client-0";
@@ -47,6 +47,7 @@ struct PendingCall {
 
 pub struct Fixture {
     pub simulation: Simulation,
+    pub client_gateway: NodeHandle<GatewayCore>,
     pub committee: MemoryCommittee,
     pub network: TestNetwork,
     /// The price that each dealer quotes for every line. A dealer without one does not answer.
@@ -100,7 +101,7 @@ impl Fixture {
             IssuerCore::new(&secret, genesis.clone(), market.clone(), api_key, &startup.seed, startup.entries)
                 .unwrap()
         });
-        for member in [CLIENT, DEALERS[0], DEALERS[1]] {
+        let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(|member| {
             let (genesis, market) = (network.genesis.clone(), network.market.clone());
             simulation.add_node(get_gateway(member), move |startup| {
                 let hosted = HostedMember {
@@ -113,8 +114,8 @@ impl Fixture {
                 let node =
                     startup.into_context(derive_test_secret(&format!("gateway-{member}")), genesis.clone());
                 GatewayCore::new(node, market.clone(), MembersFile::new(vec![hosted], vec![api_key])).unwrap()
-            });
-        }
+            })
+        });
         let mut fixture = Self {
             instruction_nodes: network
                 .genesis
@@ -123,6 +124,7 @@ impl Fixture {
                 .flat_map(|venue| venue.instruction_nodes)
                 .collect(),
             simulation,
+            client_gateway: gateways[0],
             committee,
             network,
             prices: [(DEALERS[0], "99.75"), (DEALERS[1], "99.5")].into(),

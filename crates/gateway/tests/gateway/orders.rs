@@ -65,6 +65,26 @@ fn return_original_status_for_duplicate_and_refuse_conflict_at_every_stage() {
 }
 
 #[test]
+fn trade_once_if_a_duplicate_is_older_than_the_index_of_finished_orders() {
+    let mut fixture = Fixture::new_funded(2);
+    fixture.simulation.call_core(fixture.client_gateway, |core, _, _| core.set_max_finished_count(1));
+    let orders = ["old", "new"].map(|order_id| create_order(order_id, MILLION, Mode::Proven));
+    for order in &orders {
+        fixture.submit_order(order).unwrap();
+        fixture.wait_for_settlement(&order.order_id, DEALERS[1]);
+    }
+    let balance = fixture.get_balance(CLIENT, "USD");
+    fixture.events.clear();
+
+    assert_eq!(fixture.submit_order(&orders[0]).unwrap().status.state, OrderState::Open);
+
+    let expected = create_failure(Failure::Duplicate, true);
+    assert_eq!(fixture.wait_for_state("old", OrderStatus::is_final), expected);
+    assert_eq!(fixture.submit_order(&orders[0]).unwrap().status.state, expected);
+    assert_eq!((fixture.count_trades(), fixture.get_balance(CLIENT, "USD")), (2, balance));
+}
+
+#[test]
 fn report_no_trade_as_final_only_after_the_attempt_expires() {
     let mut fixture = Fixture::new_funded(3);
     fixture.run_for(10_000);

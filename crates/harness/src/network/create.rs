@@ -250,6 +250,7 @@ impl<'a> NetworkBuilder<'a> {
                 .then(|| get_shared_path(MARKET_FILE)),
             key_share_file: (role == Role::Instruction).then(|| KEY_SHARE_FILE.into()),
             members_file: (role == Role::Gateway).then(|| MEMBERS_FILE.into()),
+            auction_byte_budget: None,
             rest_listen_address: (role == Role::Gateway).then(|| self.ports.get_rest_address(index)),
             fix_listen_address: (role == Role::Gateway).then(|| self.ports.get_fix_address(index)),
             tls_certificate_file: None,

@@ -259,6 +259,19 @@ impl Log {
         Ok(())
     }
 
+    /// Deletes the oldest full segments until at most `max_count` segments remain, and returns their paths.
+    pub fn keep_newest_segments(&mut self, max_count: usize) -> Result<Vec<PathBuf>, LogError> {
+        let (mut segments, mut paths) = (self.reader.segments.write(), Vec::new());
+        while segments.len() > max_count.max(1)
+            && let Some((index, segment)) = segments.pop_first()
+        {
+            self.sealed_segments.remove(&index);
+            fs::remove_file(&segment.path).map_err(LogError::from_io(&segment.path))?;
+            paths.push(segment.path.clone());
+        }
+        Ok(paths)
+    }
+
     fn get_active_length(&self) -> u64 {
         self.active.written_length + self.buffer.len() as u64
     }
