@@ -7,7 +7,10 @@ use vireo_runtime::wait_for_termination;
 #[tokio::main(worker_threads = 2)]
 pub async fn compare_apis(options: &ApiBenchOptions) -> Result<()> {
     let executable = std::env::current_exe()?;
-    println!("{} orders/s for {} s in each run, after a warm-up", options.rate, options.seconds);
+    println!(
+        "{} orders/s for {} s in each run, after a warm-up; latencies in ms",
+        options.rate, options.seconds
+    );
     println!("{}", RunReport::HEADER);
     tokio::select! {
         biased;

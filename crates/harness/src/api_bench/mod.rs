@@ -1,6 +1,7 @@
 //! Offers the same open-loop orders to one gateway through each of its APIs in turn, and compares their latencies.
 //!
-//! Each run has a new sandbox, so no API pays for the state or the subscriptions of another.
+//! Each run has a new sandbox, so no API pays for the state or the subscriptions of another. In each, a second member
+//! of the gateway sends a few orders through the native API: a probe that meets the same disk and CPU contention.
 
 mod fix;
 mod native;
@@ -22,7 +23,7 @@ use vireo_market::{Market, MemberId, MemberRole};
 use vireo_protocol::{Mode, Side};
 
 use crate::{
-    network::{Endpoints, GatewayEndpoint, Network, Profile, create_network},
+    network::{Endpoints, GatewayEndpoint, MemberEndpoint, Network, Profile, create_network},
     replay::Percentiles,
     sandbox::{create_sandbox_spec, fund_sandbox, list_automatic_dealers},
 };
@@ -31,6 +32,8 @@ use crate::{
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Precedes the measured orders at the same rate, while connections open and wallets adapt their note pools.
 const WARM_UP_SECONDS: u32 = 3;
+/// The probe adds one order for this many.
+const ORDERS_PER_PROBE: u32 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Api {
@@ -53,9 +56,6 @@ pub struct ApiBenchOptions {
     /// The runs of each API, which alternate
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=100))]
     pub rounds: u32,
-    /// The size of the network
-    #[arg(long, default_value_t)]
-    pub profile: Profile,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,31 +110,39 @@ impl Observer {
 }
 
 /// Latencies count from the time at which an order was due, and omit the warm-up. The counts include it.
-pub struct RunReport {
-    pub api: Api,
-    pub round: u32,
+pub struct ClientReport {
     pub order_count: usize,
     pub settled_count: usize,
     pub acknowledgement_ms: Option<Percentiles>,
     pub trade_ms: Option<Percentiles>,
 }
 
+pub struct RunReport {
+    pub api: Api,
+    pub round: u32,
+    pub load: ClientReport,
+    pub probe: ClientReport,
+}
+
 impl RunReport {
-    pub const HEADER: &str =
-        "round  api      orders  settled  ack p50 ms  ack p99 ms  trade p50 ms  trade p99 ms";
+    pub const HEADER: &str = "round  api      orders  settled  ack p50  ack p99  probe p50  probe p99  \
+                              added p50  added p99  trade p50  trade p99";
 }
 
 impl fmt::Display for RunReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { round, order_count, settled_count, .. } = self;
+        let Self { round, load: ClientReport { order_count, settled_count, .. }, .. } = self;
         let api = format!("{:?}", self.api).to_lowercase();
         write!(formatter, "{round:>5}  {api:<6} {order_count:>8} {settled_count:>8}")?;
-        for (percentiles, width) in [(self.acknowledgement_ms, 12), (self.trade_ms, 14)] {
-            let (p50, p99) =
-                percentiles.map_or((f32::NAN, f32::NAN), |percentiles| (percentiles.p50, percentiles.p99));
-            write!(formatter, "{p50:>width$.1}{p99:>width$.1}")?;
-        }
-        Ok(())
+        let [ack, probe, trade] =
+            [self.load.acknowledgement_ms, self.probe.acknowledgement_ms, self.load.trade_ms].map(
+                |percentiles| {
+                    percentiles.map_or([f32::NAN; 2], |percentiles| [percentiles.p50, percentiles.p99])
+                },
+            );
+        let added = [ack[0] - probe[0], ack[1] - probe[1]];
+        ([(ack, 9), (probe, 11), (added, 11), (trade, 11)].into_iter())
+            .try_for_each(|([p50, p99], width)| write!(formatter, "{p50:>width$.1}{p99:>width$.1}"))
     }
 }
 
@@ -160,36 +168,43 @@ async fn run_on_new_sandbox(
     round: u32,
 ) -> Result<RunReport> {
     let directory = tempfile::tempdir()?;
-    create_network(directory.path(), &create_sandbox_spec(options.profile), executable).await?;
+    create_network(directory.path(), &create_sandbox_spec(Profile::Small), executable).await?;
     let network = Network::start(directory.path(), executable).await?;
     fund_sandbox(&network).await?;
-    let (endpoints, market) = (network.get_endpoints().clone(), network.load_market()?);
-    let member = endpoints.members.iter().find(|member| member.role == MemberRole::Client);
-    let member = member.context("the sandbox has no client")?.id.clone();
-    let schedule = create_schedule(&market, options, round);
-    let ((order_sender, orders), (observer, observations)) =
-        (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-    let context = ClientContext { endpoints, market, member, orders, observer: Observer(observer) };
-    let mut clients = JoinSet::new();
-    match api {
-        Api::Native => clients.spawn(native::run_client(context)),
-        Api::Rest => clients.spawn(rest::run_client(context)),
-        Api::Fix => clients.spawn(fix::run_client(context)),
+    let (endpoints, market) = (network.get_endpoints(), network.load_market()?);
+    let clients: Vec<_> =
+        endpoints.members.iter().filter(|member| member.role == MemberRole::Client).collect();
+    let measure_client = async |api, member: &MemberEndpoint, rate, seed| {
+        let schedule = create_schedule(&market, rate, options.seconds, seed);
+        let ((order_sender, orders), (observer, observations)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (endpoints, market, member) = (endpoints.clone(), market.clone(), member.id.clone());
+        let context = ClientContext { endpoints, market, member, orders, observer: Observer(observer) };
+        let mut tasks = JoinSet::new();
+        match api {
+            Api::Native => tasks.spawn(native::run_client(context)),
+            Api::Rest => tasks.spawn(rest::run_client(context)),
+            Api::Fix => tasks.spawn(fix::run_client(context)),
+        };
+        tokio::select! {
+            biased;
+            Some(result) = tasks.join_next() => result?.and(Err(anyhow!("the client has stopped"))),
+            report = measure_orders(schedule, order_sender, observations) => report,
+        }
     };
-    let report = tokio::select! {
-        biased;
-        Some(result) = clients.join_next() => result?.and(Err(anyhow!("the client has stopped"))),
-        report = measure_run(api, round, schedule, order_sender, observations) => report,
-    };
+    let (load, probe) = tokio::try_join!(
+        measure_client(api, clients[0], options.rate, 2 * round),
+        measure_client(Api::Native, clients[1], options.rate.div_ceil(ORDERS_PER_PROBE), 2 * round + 1),
+    )?;
     network.check_processes()?;
-    report
+    Ok(RunReport { api, round, load, probe })
 }
 
 /// Returns each order with its offset. Each instrument is about twice as busy as the next.
-fn create_schedule(market: &Market, options: &ApiBenchOptions, round: u32) -> Vec<(Duration, NewOrder)> {
-    let (mut rng, mut offset) = (ChaCha12Rng::seed_from_u64(round.into()), Duration::ZERO);
+fn create_schedule(market: &Market, rate: u32, seconds: u32, seed: u32) -> Vec<(Duration, NewOrder)> {
+    let (mut rng, mut offset) = (ChaCha12Rng::seed_from_u64(seed.into()), Duration::ZERO);
     let create_order = |index| {
-        offset += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / f64::from(options.rate));
+        offset += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / f64::from(rate));
         let instrument =
             &market.instruments[rng.random::<u32>().trailing_zeros() as usize % market.instruments.len()];
         let line = NewOrderLine {
@@ -200,7 +215,7 @@ fn create_schedule(market: &Market, options: &ApiBenchOptions, round: u32) -> Ve
         };
         let order = NewOrder {
             settlement_date: None,
-            order_id: format!("{round}-{index}"),
+            order_id: format!("order-{index}"),
             reference: String::new(),
             lines: vec![line],
             dealers: list_automatic_dealers(),
@@ -209,17 +224,15 @@ fn create_schedule(market: &Market, options: &ApiBenchOptions, round: u32) -> Ve
         };
         (offset, order)
     };
-    (0..options.rate * (WARM_UP_SECONDS + options.seconds)).map(create_order).collect()
+    (0..rate * (WARM_UP_SECONDS + seconds)).map(create_order).collect()
 }
 
 /// Fails if an order reaches a milestone twice.
-async fn measure_run(
-    api: Api,
-    round: u32,
+async fn measure_orders(
     schedule: Vec<(Duration, NewOrder)>,
     order_sender: mpsc::UnboundedSender<NewOrder>,
     mut observations: mpsc::UnboundedReceiver<Observation>,
-) -> Result<RunReport> {
+) -> Result<ClientReport> {
     let mut receive_observation = async || {
         timeout(STALL_TIMEOUT, observations.recv()).await.ok().flatten().context("the orders have stalled")
     };
@@ -250,5 +263,5 @@ async fn measure_run(
     let [acknowledged_ms, traded_ms, ..] = samples_ms;
     let [acknowledgement_ms, trade_ms] = [acknowledged_ms, traded_ms].map(Percentiles::compute);
     let settled_count = counts[Milestone::Settled as usize];
-    Ok(RunReport { api, round, order_count, settled_count, acknowledgement_ms, trade_ms })
+    Ok(ClientReport { order_count, settled_count, acknowledgement_ms, trade_ms })
 }
