@@ -2,19 +2,22 @@
 
 use std::{
     collections::{HashSet, VecDeque},
+    ops::Range,
     sync::Arc,
+    thread::available_parallelism,
     time::Duration,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::{
     sync::mpsc,
+    task::JoinSet,
     time::{Instant, timeout_at},
 };
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::{
-    CertifiedBlock, Genesis, Header, Receipt, Stream,
+    CertifiedBlock, Genesis, Header, Receipt, StateKey, StateValue, Stream,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
     wire::{Envelope, Outbox},
@@ -24,9 +27,13 @@ use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 /// How long the remaining nodes get to report a later header once a quorum has answered, and the resend interval.
 const HEADER_ROUND: Duration = Duration::from_millis(300);
 const CLIENT_OPTIONS: ClientOptions = ClientOptions { max_wait_ms: 1_000, audit_interval_ms: 1_000 };
+/// A page of trades has about 2 MiB, which a node returns in one response.
+const RECEIPTS_PER_PAGE: u64 = 2_048;
+const MAX_READERS: u64 = 32;
 
 pub struct LedgerReader {
     genesis: Arc<Genesis>,
+    addresses: AddressBook,
     endpoint: Endpoint,
     events: mpsc::Receiver<TransportEvent>,
     client: LedgerClient,
@@ -39,11 +46,15 @@ pub struct LedgerReader {
 impl LedgerReader {
     pub async fn start(genesis: Arc<Genesis>, addresses: AddressBook, timeout: Duration) -> Result<Self> {
         let secret = Secret::generate(&mut rand::rng());
-        let config = EndpointConfig { addresses, ..EndpointConfig::new(SigningKey::from_secret(&secret)) };
+        let config = EndpointConfig {
+            addresses: addresses.clone(),
+            ..EndpointConfig::new(SigningKey::from_secret(&secret))
+        };
         let (endpoint, events) = Endpoint::start(config).await?;
         let client = LedgerClient::new(genesis.clone(), &secret, CLIENT_OPTIONS);
         Ok(Self {
             genesis,
+            addresses,
             endpoint,
             events,
             client,
@@ -89,57 +100,101 @@ impl LedgerReader {
 
     /// Returns at least one block, from `first_height` on.
     pub async fn read_blocks(&mut self, first_height: u64) -> Result<Vec<CertifiedBlock>> {
-        let deadline = Instant::now() + self.timeout;
-        loop {
-            let mut outbox = Outbox::default();
-            let read_id = self.client.read(self.get_time_ms(), Query::Blocks { first_height }, &mut outbox);
-            self.send_messages(outbox);
-            loop {
-                match self.receive_update(deadline).await {
-                    Some(LedgerUpdate::Read { request_id, result }) if request_id == read_id => {
-                        match result {
-                            Ok(VerifiedRead::Blocks(blocks)) => return Ok(blocks),
-                            _ => break,
-                        }
-                    }
-                    Some(_) => {}
-                    None => {
-                        bail!("no settlement node returned block {first_height} within {:?}", self.timeout)
-                    }
-                }
-            }
-        }
+        let select = |read| if let VerifiedRead::Blocks(blocks) = read { Some(blocks) } else { None };
+        (self.read_until(Query::Blocks { first_height }, select).await)
+            .with_context(|| format!("cannot read block {first_height}"))
     }
 
     /// Passes every receipt of `account` up to `last_height` to `visit_receipts`, in order and in batches.
     ///
-    /// It returns only once a certified count, or a later receipt, shows that none is missing.
+    /// A certified count shows that none is missing. Pages are downloaded from several nodes and verified on several
+    /// threads at once, since a day's receipts have a certificate for almost every trade.
     pub async fn visit_receipts(
         mut self,
         account: PublicKey,
         last_height: u64,
         mut visit_receipts: impl FnMut(&[Arc<Receipt>]) -> Result<()>,
     ) -> Result<()> {
-        self.client.subscribe(Cursor { stream: Stream::Account(account), sequence: 0 });
-        self.client.request_audit(self.get_time_ms());
-        self.updates.clear();
-        let (mut batch, mut deadline) = (Vec::new(), Instant::now() + self.timeout);
-        loop {
-            match self.receive_update(deadline).await {
-                Some(LedgerUpdate::Receipt { receipt, .. }) if receipt.get_header().height > last_height => {
-                    break;
+        let stream = Stream::Account(account);
+        let record_count = self.read_record_count(stream, last_height).await?;
+        let page_count = record_count.div_ceil(RECEIPTS_PER_PAGE);
+        let reader_count = page_count.min(MAX_READERS).min(available_parallelism()?.get() as u64 + 1);
+        let (mut tasks, mut page_receivers) = (JoinSet::new(), Vec::new());
+        for first_page in 0..reader_count {
+            let mut reader = Self::start(self.genesis.clone(), self.addresses.clone(), self.timeout).await?;
+            let (page_sender, page_receiver) = mpsc::channel(1);
+            page_receivers.push(page_receiver);
+            tasks.spawn(async move {
+                for page in (first_page..page_count).step_by(reader_count as usize) {
+                    let sequences =
+                        page * RECEIPTS_PER_PAGE..record_count.min((page + 1) * RECEIPTS_PER_PAGE);
+                    if page_sender.send(reader.read_receipts(stream, sequences).await).await.is_err() {
+                        return;
+                    }
                 }
-                Some(LedgerUpdate::Receipt { receipt, .. }) => batch.push(receipt),
-                Some(LedgerUpdate::Complete(header)) if header.height >= last_height => break,
-                Some(_) => self.client.request_audit(self.get_time_ms()),
-                None => bail!("no settlement node returned the account's receipts within {:?}", self.timeout),
-            }
-            if self.updates.is_empty() && !batch.is_empty() {
-                visit_receipts(&std::mem::take(&mut batch))?;
-                deadline = Instant::now() + self.timeout;
+            });
+        }
+        for page in 0..page_count {
+            let receipts = page_receivers[(page % reader_count) as usize].recv().await;
+            let receipts = receipts.context("a reader of receipts has panicked")??;
+            let end_index = receipts.partition_point(|receipt| receipt.get_header().height <= last_height);
+            visit_receipts(&receipts[..end_index])?;
+            if end_index < receipts.len() {
+                break;
             }
         }
-        visit_receipts(&batch)
+        Ok(())
+    }
+
+    /// Returns the certified length of `stream` at `min_height` or later.
+    async fn read_record_count(&mut self, stream: Stream, min_height: u64) -> Result<u64> {
+        let select = |read| match read {
+            VerifiedRead::State { header, values } if header.height >= min_height => match values[..] {
+                [Some(StateValue::RecordCount(count))] => Some(count),
+                _ => Some(0),
+            },
+            _ => None,
+        };
+        (self.read_until(Query::State { keys: vec![StateKey::RecordCount(stream)] }, select).await)
+            .with_context(|| format!("cannot count the account's receipts at height {min_height}"))
+    }
+
+    async fn read_receipts(&mut self, stream: Stream, sequences: Range<u64>) -> Result<Vec<Arc<Receipt>>> {
+        let mut receipts = Vec::new();
+        while let sequence = sequences.start + receipts.len() as u64
+            && sequence < sequences.end
+        {
+            let (cursors, max_record_count) =
+                (vec![Cursor { stream, sequence }], (sequences.end - sequence) as u32);
+            let select =
+                |read| if let VerifiedRead::Records(receipts) = read { Some(receipts) } else { None };
+            let read = (self
+                .read_until(Query::Records { cursors, max_record_count, with_counts: false }, select)
+                .await)
+                .with_context(|| format!("cannot read receipt {sequence} of the account"))?;
+            receipts.extend(read.into_iter().take(max_record_count as usize));
+        }
+        Ok(receipts)
+    }
+
+    /// Repeats `query` until `select` accepts its verified result.
+    async fn read_until<T>(&mut self, query: Query, select: impl Fn(VerifiedRead) -> Option<T>) -> Result<T> {
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            let mut outbox = Outbox::default();
+            let read_id = self.client.read(self.get_time_ms(), query.clone(), &mut outbox);
+            self.send_messages(outbox);
+            let result = loop {
+                match self.receive_update(deadline).await {
+                    Some(LedgerUpdate::Read { request_id, result }) if request_id == read_id => break result,
+                    Some(_) => {}
+                    None => bail!("no settlement node returned a result within {:?}", self.timeout),
+                }
+            };
+            if let Some(value) = result.ok().and_then(&select) {
+                return Ok(value);
+            }
+        }
     }
 
     fn get_time_ms(&self) -> u64 {

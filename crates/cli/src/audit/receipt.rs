@@ -146,7 +146,7 @@ pub fn run_command(command: ReceiptCommand) -> Result<()> {
     }
 }
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main]
 async fn export_receipt(ExportArguments { subject, output, account }: ExportArguments) -> Result<()> {
     check_absent(&output)?;
     let network = account.network.load_network()?;

@@ -12,7 +12,7 @@ use vireo_transport::AddressBook;
 
 use super::{Layout, Profile};
 
-pub(super) const ENDPOINTS_VERSION: u32 = 1;
+pub const ENDPOINTS_VERSION: u32 = 1;
 
 /// It holds tokens, so only its owner may read the file. In the file, a relative path starts at the network's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

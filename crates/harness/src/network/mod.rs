@@ -20,7 +20,7 @@ mod process;
 mod spec;
 
 pub use create::create_network;
-pub use endpoints::{Endpoints, GatewayEndpoint, MemberEndpoint, NodeEndpoint};
+pub use endpoints::{ENDPOINTS_VERSION, Endpoints, GatewayEndpoint, MemberEndpoint, NodeEndpoint};
 pub use handle::{Network, NodeUsage};
 pub use layout::Layout;
 pub use process::exit_with_parent;
