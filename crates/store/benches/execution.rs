@@ -1,30 +1,18 @@
-//! Measures execution and storage of optimistic trades: `cargo bench -p vireo-store -- --help`.
+//! Measures execution and storage of optimistic trades: `cargo bench -p vireo-store --bench execution -- --help`.
 //!
 //! Blocks follow each other without pause and stand for 5,000 trades/s of ledger time. Times are CPU times.
 
-use std::{
-    fs,
-    path::Path,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+mod support;
+
+use std::time::{Duration, Instant};
 
 use clap::Parser;
-use rustix::time::{ClockId, clock_gettime};
-use vireo_crypto::Signature;
-use vireo_ledger::testing::{Traffic, TrafficOptions};
-use vireo_protocol::{
-    CertifiedHeader, Genesis, Parameters,
-    limits::SETTLEMENT_QUORUM,
-    rpc::{Cursor, Query},
-};
-use vireo_prover::testing::create_genesis_spec;
+use rustix::time::ClockId;
+use vireo_ledger::testing::Traffic;
+use vireo_protocol::rpc::{Cursor, Query};
 use vireo_store::{Store, StoreReader};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-const TRADES_PER_BLOCK: usize = 500;
+use crate::support::*;
 
 #[derive(Parser)]
 struct Arguments {
@@ -36,33 +24,6 @@ struct Arguments {
     /// Passed by `cargo bench`.
     #[arg(long, hide = true)]
     bench: bool,
-}
-
-fn read_cpu_time(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().unwrap()
-}
-
-fn read_background_cpu_time() -> Duration {
-    read_cpu_time(ClockId::ProcessCPUTime).saturating_sub(read_cpu_time(ClockId::ThreadCPUTime))
-}
-
-/// Returns the number after `field` in a file of `/proc/self`.
-fn read_process_counter(file_name: &str, field: &str) -> u64 {
-    let text = fs::read_to_string(Path::new("/proc/self").join(file_name)).unwrap();
-    text.split_whitespace().skip_while(|word| *word != field).nth(1).unwrap().parse().unwrap()
-}
-
-fn sum_file_bytes(path: &Path) -> u64 {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| sum_file_bytes(&entry.path())).sum(),
-        Err(_) => fs::metadata(path).map_or(0, |metadata| metadata.len()),
-    }
-}
-
-fn create_genesis() -> Arc<Genesis> {
-    let mut spec = create_genesis_spec(Parameters::default());
-    spec.opening_bonds.iter_mut().for_each(|bond| bond.amount = 1 << 40);
-    Arc::new(spec.try_into().unwrap())
 }
 
 /// Prints the time of a poll for the records of the block at `height`, on up to `max_cursor_count` streams.
@@ -90,15 +51,7 @@ fn main() {
     let Arguments { trade_count, report_interval, .. } = Arguments::parse();
     let (directory, genesis) = (tempfile::tempdir().unwrap(), create_genesis());
     let (mut store, reader) = Store::open(&directory, genesis.clone()).unwrap();
-    let options = TrafficOptions {
-        client_count: 3_000,
-        dealer_count: 40,
-        trades_per_block: TRADES_PER_BLOCK,
-        block_interval_ms: 100,
-        pool_size: 16,
-        is_adversarial: false,
-    };
-    let mut traffic = Traffic::new(genesis.clone(), 1, options);
+    let mut traffic = Traffic::new(genesis.clone(), 1, TRAFFIC_OPTIONS);
 
     println!("   trades  writer us  checkpoint us  slowest block ms  log B  tables B  written B  peak MB");
     let (mut writer_time, mut slowest_block) = (Duration::ZERO, Duration::ZERO);
@@ -107,8 +60,7 @@ fn main() {
         let block = traffic.create_block();
         let (start, start_cpu_time) = (Instant::now(), read_cpu_time(ClockId::ThreadCPUTime));
         let header = store.execute_block(block.as_input()).unwrap();
-        let signatures = (0..SETTLEMENT_QUORUM as u8).map(|index| (index, Signature([index; 64]))).collect();
-        store.add_certificate(CertifiedHeader { header, signatures }).unwrap();
+        store.add_certificate(create_certificate(header)).unwrap();
         slowest_block = slowest_block.max(start.elapsed());
         store.sync().unwrap();
         writer_time += read_cpu_time(ClockId::ThreadCPUTime) - start_cpu_time;

@@ -162,6 +162,16 @@ impl Store {
         Ok(())
     }
 
+    /// Writes `nullifiers` as a checkpoint would, without the blocks that consume them. `set_digest` omits them, so
+    /// no other node accepts a snapshot of this store.
+    #[cfg(feature = "testing")]
+    pub fn load_nullifiers(&mut self, nullifiers: impl Iterator<Item = vireo_protocol::Nullifier>) -> Result<()> {
+        self.writer.finish_checkpoint()?;
+        let mut batch = crate::tables::WriteBatch::default();
+        nullifiers.for_each(|id| batch.set_by_id(crate::tables::Table::Nullifiers, &id, Some(&())));
+        self.writer.shared.tables.write_batch(batch)
+    }
+
     fn append_block(&mut self, executed: ExecutedBlock) -> Result<()> {
         let (header, records) = (executed.header, CompressedRecords::compress(&executed.records));
         let record_bytes = records.uncompressed_bytes as usize;
