@@ -1,78 +1,181 @@
-//! Finds consensus blocks and submissions in the archives of settlement nodes, running or stopped.
+//! The archive: one copy of the whole history with its proofs, which grows at its end.
 //!
-//! Everything is indexed by the digest of its content, so a damaged or forged archive can only leave a gap.
+//! ```text
+//! archive.json  the format version and the network
+//! blocks/       a log with one zstd frame for each height from 1: its [`HistoryBlock`]
+//! ```
+//!
+//! A block's records repeat much of its submissions, so one frame for both stores those bytes once.
 
 use std::{
-    collections::HashMap,
-    path::PathBuf,
-    sync::{Arc, Mutex},
+    io::{self, Read},
+    path::{Path, PathBuf},
 };
 
-use rayon::prelude::*;
-use vireo_crypto::Digest;
-use vireo_protocol::{CertifiedBlock, EncodedSubmission, NetworkId};
-use vireo_runtime::{LogError, LogPosition, LogReader};
-use vireo_settlement::{Block, SubmissionLogEntry};
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{Header, NetworkId, wire::encode};
+use vireo_runtime::{
+    DirectoryLock, FileError, Log, LogEntry, LogError, LogOptions, LogReader, find_tail_position,
+    lock_directory, read_json, write_json,
+};
 
-use crate::HistoryBlock;
+use crate::{HistoryBlock, history::MAX_BLOCK_BYTES};
 
-#[derive(Default)]
-struct Index {
-    blocks: HashMap<Digest, Arc<Block>>,
-    /// The index of an archive, and the position in it.
-    submissions: HashMap<Digest, (usize, LogPosition)>,
+const ARCHIVE_VERSION: u32 = 1;
+const FORMAT_FILE: &str = "archive.json";
+const BLOCKS_DIRECTORY: &str = "blocks";
+const SEGMENT_BYTES: u32 = 256 << 20;
+const COMPRESSION_LEVEL: i32 = 3;
+/// The submissions of a block follow its records by less than this.
+const WINDOW_LOG: u32 = 25;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Log(#[from] LogError),
+    #[error("cannot compress a block")]
+    Compression(#[source] io::Error),
+    #[error("{0} is not an archive: it has no {FORMAT_FILE}")]
+    NotAnArchive(PathBuf),
+    #[error("archive version {0} is not supported, expected {ARCHIVE_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("the archive is of network {actual}, but the genesis file is of network {expected}")]
+    WrongNetwork { expected: NetworkId, actual: NetworkId },
+    #[error("the archive's block {height} is missing or malformed")]
+    Malformed { height: u64 },
+    #[error("block {height} does not extend the archive's last block, at height {last_height}")]
+    WrongParent { height: u64, last_height: u64 },
 }
 
-pub struct Archives {
-    /// Each keeps its files open, so a running node's pruning does not remove what is indexed.
-    readers: Vec<LogReader>,
-    index: Index,
+#[derive(Serialize, Deserialize)]
+struct Format {
+    version: u32,
+    network_id: NetworkId,
 }
 
-impl Archives {
-    /// Indexes each of `directories` up to its first error, and returns those errors too. It changes no file.
-    pub fn scan_directories(directories: &[PathBuf], network_id: &NetworkId) -> (Self, Vec<LogError>) {
-        let readers: Vec<_> = directories.iter().map(|_| LogReader::default()).collect();
-        let index = Mutex::new(Index::default());
-        let lock_index = || index.lock().expect("no holder of the lock panics");
-        let scan_directory = |(archive_index, directory): (usize, &PathBuf)| {
-            readers[archive_index].scan_directory(directory, |entry| {
-                match borsh::from_slice(&entry.bytes) {
-                    Ok(SubmissionLogEntry::Block(block)) => {
-                        let digest = block.compute_digest(network_id);
-                        lock_index().blocks.insert(digest, block);
-                    }
-                    Ok(SubmissionLogEntry::Submission(record)) => {
-                        let digest = record.encoded.compute_digest();
-                        lock_index().submissions.insert(digest, (archive_index, entry.position));
-                    }
-                    Err(_) => {
-                        return Err(LogError::Corrupt {
-                            path: directory.clone(),
-                            offset: entry.position.offset.into(),
-                        });
-                    }
-                }
-                Ok(())
-            })
-        };
-        let errors = directories.par_iter().enumerate().map(scan_directory).filter_map(Result::err).collect();
-        (Self { readers, index: index.into_inner().expect("no holder of the lock panics") }, errors)
+fn check_format(directory: &Path, expected: NetworkId) -> Result<(), ArchiveError> {
+    if !directory.join(FORMAT_FILE).exists() {
+        return Err(ArchiveError::NotAnArchive(directory.to_owned()));
     }
-
-    /// Returns `certified` with whatever the archives hold of its input.
-    pub fn complete_block(&self, certified: CertifiedBlock) -> HistoryBlock {
-        let consensus = self.index.blocks.get(&certified.certificate.header.block_digest);
-        let digests = consensus.iter().flat_map(|block| &block.submissions);
-        let submissions = digests.map(|digest| self.read_submission(digest)).collect();
-        HistoryBlock { certified, consensus: consensus.map(|block| Block::clone(block)), submissions }
-    }
-
-    fn read_submission(&self, digest: &Digest) -> Option<EncodedSubmission> {
-        let &(archive_index, position) = self.index.submissions.get(digest)?;
-        match borsh::from_slice(&self.readers[archive_index].read(position).ok()??).ok()? {
-            SubmissionLogEntry::Submission(record) => Some(record.encoded),
-            SubmissionLogEntry::Block(_) => None,
+    match read_json(directory.join(FORMAT_FILE))? {
+        Format { version, .. } if version != ARCHIVE_VERSION => {
+            Err(ArchiveError::UnsupportedVersion(version))
         }
+        Format { network_id: actual, .. } if actual != expected => {
+            Err(ArchiveError::WrongNetwork { expected, actual })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The retention key of an entry is its height.
+fn decode_entry(entry: &LogEntry) -> Result<HistoryBlock, ArchiveError> {
+    let decode_block = || {
+        let mut bytes = Vec::new();
+        zstd::Decoder::with_buffer(&entry.bytes[..])?.take(MAX_BLOCK_BYTES.into()).read_to_end(&mut bytes)?;
+        borsh::from_slice(&bytes)
+    };
+    decode_block().map_err(|_| ArchiveError::Malformed { height: entry.retention_key })
+}
+
+/// Appends to an archive, which it locks against other writers.
+pub struct ArchiveWriter {
+    network_id: NetworkId,
+    log: Log,
+    compressor: zstd::bulk::Compressor<'static>,
+    last_header: Option<Header>,
+    _directory_lock: DirectoryLock,
+}
+
+impl ArchiveWriter {
+    /// Opens the archive in `directory`, or creates one if that is absent or empty. It reads only the archive's end.
+    pub fn open(directory: &Path, network_id: NetworkId) -> Result<Self, ArchiveError> {
+        let directory_lock = lock_directory(directory)?;
+        if directory.read_dir().is_ok_and(|mut entries| entries.next().is_none()) {
+            write_json(directory.join(FORMAT_FILE), &Format { version: ARCHIVE_VERSION, network_id })?;
+        }
+        check_format(directory, network_id)?;
+        let (directory, mut last_entry) = (directory.join(BLOCKS_DIRECTORY), None);
+        let options = LogOptions {
+            segment_bytes: SEGMENT_BYTES,
+            first_recovered_position: find_tail_position(&directory)?,
+        };
+        let log = Log::open_with(directory, options, |entry| {
+            last_entry = Some(entry);
+            Ok::<_, LogError>(())
+        })?;
+        let last_block = last_entry.as_ref().map(decode_entry).transpose()?;
+        let mut compressor =
+            zstd::bulk::Compressor::new(COMPRESSION_LEVEL).map_err(ArchiveError::Compression)?;
+        compressor.window_log(WINDOW_LOG).map_err(ArchiveError::Compression)?;
+        let last_header = last_block.map(|block| block.certified.certificate.header);
+        Ok(Self { network_id, log, compressor, last_header, _directory_lock: directory_lock })
+    }
+
+    /// Returns the last height that was appended, or 0.
+    pub fn get_height(&self) -> u64 {
+        self.last_header.map_or(0, |header| header.height)
+    }
+
+    /// Appends the next height, which the caller has verified. It is durable after [`Self::sync`].
+    pub fn append_block(&mut self, block: &HistoryBlock) -> Result<(), ArchiveError> {
+        let (header, last_height) = (block.certified.certificate.header, self.get_height());
+        let parent = self.last_header.map(|last| last.compute_digest(&self.network_id)).unwrap_or_default();
+        if (header.height, header.parent) != (last_height + 1, parent) {
+            return Err(ArchiveError::WrongParent { height: header.height, last_height });
+        }
+        let frame = self.compressor.compress(&encode(block)).map_err(ArchiveError::Compression)?;
+        self.log.append(&frame, header.height)?;
+        self.last_header = Some(header);
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> Result<(), ArchiveError> {
+        Ok(self.log.sync()?)
+    }
+}
+
+/// Reads an archive as it was when it was opened, while a writer may extend it. It verifies only checksums.
+pub struct ArchiveReader {
+    blocks_directory: PathBuf,
+    height: u64,
+}
+
+impl ArchiveReader {
+    pub fn open(directory: &Path, network_id: NetworkId) -> Result<Self, ArchiveError> {
+        check_format(directory, network_id)?;
+        let (blocks_directory, mut height) = (directory.join(BLOCKS_DIRECTORY), 0);
+        LogReader::default().scan_from(
+            &blocks_directory,
+            find_tail_position(&blocks_directory)?,
+            |entry| {
+                height = entry.retention_key;
+                Ok::<_, LogError>(())
+            },
+        )?;
+        Ok(Self { blocks_directory, height })
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.height
+    }
+
+    /// Passes each block from height 1 to `last_height`, at most [`Self::get_height`], to `visit_block`.
+    pub fn visit_blocks<E: From<ArchiveError> + From<LogError>>(
+        &self,
+        last_height: u64,
+        mut visit_block: impl FnMut(HistoryBlock) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut height = 1;
+        LogReader::default().scan_directory(&self.blocks_directory, |entry| {
+            if height <= last_height && entry.retention_key == height {
+                visit_block(decode_entry(&entry)?)?;
+                height += 1;
+            }
+            Ok::<_, E>(())
+        })?;
+        if height <= last_height { Err(ArchiveError::Malformed { height }.into()) } else { Ok(()) }
     }
 }

@@ -6,12 +6,12 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_protocol::{CertifiedBlock, EncodedSubmission, Event, NetworkId, Record, wire::encode};
-use vireo_settlement::Block;
+use vireo_protocol::{CertifiedBlock, EncodedSubmission, NetworkId, wire::encode};
+use vireo_settlement::{Block, BlockProofs, needs_proofs};
 
 const MAGIC: [u8; 8] = *b"vireohst";
 const HISTORY_VERSION: u32 = 1;
-const MAX_BLOCK_BYTES: u32 = 1 << 30;
+pub(crate) const MAX_BLOCK_BYTES: u32 = 1 << 30;
 
 #[derive(Debug, thiserror::Error)]
 pub enum HistoryError {
@@ -41,7 +41,7 @@ struct Preamble {
     block_count: u64,
 }
 
-/// One height: what the committee certified, and as much of the block's input as the archives held.
+/// One height: what the committee certified, and as much of the block's input as the nodes held.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HistoryBlock {
     pub certified: CertifiedBlock,
@@ -52,13 +52,14 @@ pub struct HistoryBlock {
 }
 
 impl HistoryBlock {
-    /// Returns whether the block can be executed again. One in which only deadlines passed needs no input for
-    /// that, and nodes do not archive a consensus block without submissions.
+    pub fn new(certified: CertifiedBlock, proofs: Option<BlockProofs>) -> Self {
+        let (consensus, submissions) = proofs.map(|proofs| (proofs.block, proofs.submissions)).unzip();
+        Self { certified, consensus, submissions: submissions.into_iter().flatten().map(Some).collect() }
+    }
+
+    /// Returns whether the block can be executed again.
     pub fn has_all_proofs(&self) -> bool {
-        let is_deadline = |record: &Record| {
-            matches!(record.event, Event::ClaimSettled { .. } | Event::ClaimRejected { .. })
-        };
-        self.certified.records.iter().all(is_deadline)
+        !needs_proofs(&self.certified.records)
             || (self.consensus.is_some() && self.submissions.iter().all(Option::is_some))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -15,7 +15,9 @@ use vireo_protocol::{
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
 };
 use vireo_runtime::{LogPosition, LogReader};
-use vireo_settlement::{Block, SubmissionLogEntry};
+use vireo_settlement::{
+    Block, PENDING_DIRECTORY, PROOFS_DIRECTORY, Pack, SubmissionLogEntry, list_pack_indexes,
+};
 use vireo_store::LedgerLogEntry;
 
 use crate::{Context, Promise, report::require};
@@ -77,6 +79,8 @@ pub(crate) struct Logs {
     pub chain: Vec<ChainBlock>,
     consensus_blocks: HashMap<Digest, Arc<Block>>,
     submissions: HashMap<Digest, Vec<EntryLocation>>,
+    /// The directories whose packs hold each height.
+    pack_directories: HashMap<u64, Vec<Arc<PathBuf>>>,
 }
 
 #[derive(Default)]
@@ -85,6 +89,7 @@ struct NodeLogs {
     certificates: Vec<CertifiedHeader>,
     consensus_blocks: Vec<(Digest, Arc<Block>)>,
     submissions: Vec<(Digest, EntryLocation)>,
+    packed_heights: Vec<(u64, Arc<PathBuf>)>,
 }
 
 impl NodeLogs {
@@ -94,8 +99,8 @@ impl NodeLogs {
         let directory = layout.get_data_directory(&name);
         let results = [
             (Promise::P1, logs.scan_ledger(context, &directory.join("ledger/log"), node_index)),
-            (Promise::P9, logs.scan_submissions(context, &directory.join("archive"))),
-            (Promise::P9, logs.scan_submissions(context, &directory.join("pending"))),
+            (Promise::P9, logs.scan_packs(context, &directory.join(PROOFS_DIRECTORY))),
+            (Promise::P9, logs.scan_submissions(context, &directory.join(PENDING_DIRECTORY))),
         ];
         for (promise, result) in results {
             if let Err(error) = result {
@@ -142,6 +147,21 @@ impl NodeLogs {
         })
     }
 
+    fn scan_packs(&mut self, context: Context, directory: &Path) -> Result<()> {
+        let shared_directory = Arc::new(directory.to_owned());
+        for index in list_pack_indexes(directory)? {
+            let Some(pack) = Pack::open(directory, index?)? else { continue };
+            for height in pack.get_heights() {
+                let Some(block) = pack.read_proofs(height)?.map(|proofs| Arc::new(proofs.block)) else {
+                    continue;
+                };
+                self.consensus_blocks.push((block.compute_digest(context.genesis.get_network_id()), block));
+                self.packed_heights.push((height, shared_directory.clone()));
+            }
+        }
+        Ok(())
+    }
+
     fn scan_submissions(&mut self, context: Context, directory: &Path) -> Result<()> {
         let reader = LogReader::default();
         reader.scan_directory(directory, |entry| {
@@ -168,6 +188,9 @@ impl Logs {
             logs.consensus_blocks.extend(node.consensus_blocks);
             for (digest, location) in node.submissions {
                 logs.submissions.entry(digest).or_default().push(location);
+            }
+            for (height, directory) in node.packed_heights {
+                logs.pack_directories.entry(height).or_default().push(directory);
             }
             for copy in node.copies {
                 copies_by_height.entry(copy.header.height).or_default().push(copy);
@@ -213,13 +236,29 @@ impl Logs {
         self.chain.get(usize::try_from(height.checked_sub(1)?).ok()?).map(|block| &block.header)
     }
 
-    /// Returns the digests of the submissions that `header` executed, if some archive retains that list.
+    /// Returns the digests of the submissions that `header` executed, if some node retains that list.
     pub fn list_submission_digests(&self, header: &Header) -> Option<&[Digest]> {
         self.consensus_blocks.get(&header.block_digest).map(|block| &block.submissions[..])
     }
 
-    /// Returns the submission with `digest`, if some node retains an intact copy.
-    pub fn read_submission(&self, digest: &Digest) -> Option<EncodedSubmission> {
+    /// Returns each submission that `header` executed, with its digest, of which some node retains an intact copy.
+    pub fn read_submissions(&self, header: &Header) -> Vec<(Digest, EncodedSubmission)> {
+        let mut directories = self.pack_directories.get(&header.height).into_iter().flatten();
+        let mut packed = HashMap::new();
+        let read_submission = |digest: &Digest| {
+            while !packed.contains_key(digest)
+                && let Some(directory) = directories.next()
+            {
+                let proofs = Pack::read_height(directory, header.height).ok().flatten();
+                let submissions = proofs.into_iter().flat_map(|proofs| proofs.submissions);
+                packed.extend(submissions.map(|encoded| (encoded.compute_digest(), encoded)));
+            }
+            Some((*digest, packed.get(digest).cloned().or_else(|| self.read_pending_submission(digest))?))
+        };
+        self.list_submission_digests(header).unwrap_or_default().iter().filter_map(read_submission).collect()
+    }
+
+    fn read_pending_submission(&self, digest: &Digest) -> Option<EncodedSubmission> {
         self.submissions.get(digest)?.iter().find_map(|location| {
             match borsh::from_slice(&location.read_bytes().ok()?).ok()? {
                 SubmissionLogEntry::Submission(record) => {

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, HashMap};
 use rayon::prelude::*;
 use vireo_crypto::{Digest, Point, Proof, ProofBatch, PublicKey, Relation, Signature, SignatureBatch};
 use vireo_protocol::{
-    Backing, BondChange, ChallengeBatch, DecisionCertificate, Event, EvidenceBatch, Header, Instruction,
-    InstructionBatch, LineLegs, Nullifier, Output, Party, PartyEffects, Payment, PaymentEffects, PaymentKind,
-    ProvedDecision, Ranking, Record, Submission, Trade, TradeEffects, TradeReference, TradeValues, VenueId,
-    append_ranking, compute_batch_context, compute_batch_digest, compute_evidence_context, compute_score,
-    limits::DECISION_QUORUM, list_input_nullifiers,
+    Backing, BondChange, ChallengeBatch, DecisionCertificate, EncodedSubmission, Event, EvidenceBatch,
+    Header, Instruction, InstructionBatch, LineLegs, Nullifier, Output, Party, PartyEffects, Payment,
+    PaymentEffects, PaymentKind, ProvedDecision, Ranking, Record, Submission, Trade, TradeEffects,
+    TradeReference, TradeValues, VenueId, append_ranking, compute_batch_context, compute_batch_digest,
+    compute_evidence_context, compute_score, limits::DECISION_QUORUM, list_input_nullifiers,
 };
 
 use crate::{
@@ -333,9 +333,8 @@ pub(crate) fn audit_submissions(
 ) -> SubmissionAudit {
     let (height, now_ms, digests) =
         (header.height, header.ledger_time_ms, logs.list_submission_digests(header));
-    let verify_retained = |digest: &Digest| {
-        let submission =
-            logs.read_submission(digest)?.decode().map_err(|_| (Promise::P9, "cannot be decoded"));
+    let verify_retained = |(digest, encoded): (Digest, EncodedSubmission)| {
+        let submission = encoded.decode().map_err(|_| (Promise::P9, "cannot be decoded"));
         let result = submission.and_then(|submission| Verifier::verify_submission(context, submission));
         if let Err((promise, cause)) = result {
             context
@@ -344,7 +343,8 @@ pub(crate) fn audit_submissions(
         }
         result.ok()
     };
-    let authorizations: Vec<_> = digests.unwrap_or_default().par_iter().filter_map(verify_retained).collect();
+    let authorizations: Vec<_> =
+        logs.read_submissions(header).into_par_iter().filter_map(verify_retained).collect();
 
     let mut audit = SubmissionAudit::default();
     audit.moves.is_complete = digests.is_some_and(|digests| digests.len() == authorizations.len());

@@ -77,10 +77,10 @@ enum Command {
     /// Export a receipt, or verify one offline
     #[command(subcommand)]
     Receipt(audit::receipt::ReceiptCommand),
-    /// Export the ledger's history for an auditor
+    /// Archive the ledger's history, or export it for an auditor
     #[command(subcommand)]
     History(audit::history::HistoryCommand),
-    /// Re-verify an exported history offline. The exit status is 1 if a check fails, and 3 if proofs are missing
+    /// Re-verify an archived or exported history offline. The exit status is 1 if a check fails, and 3 if proofs are missing
     Audit(audit::history::AuditArguments),
     /// Run one node until SIGTERM
     Node(node::NodeArguments),

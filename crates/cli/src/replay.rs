@@ -44,6 +44,10 @@ pub struct ReplayArguments {
     /// Do not write history.jsonl, which `vireo check` needs
     #[arg(long)]
     no_history: bool,
+    /// Let the nodes delete each proof once its block is certified, which saves most of the disk space. Neither
+    /// `vireo check` nor `vireo audit` can then verify those proofs
+    #[arg(long, conflicts_with = "network")]
+    discard_proofs: bool,
 }
 
 // The replay itself runs on the main thread, and the workers carry deposits and the relays of partitions.
@@ -57,6 +61,7 @@ pub async fn run_replay(arguments: ReplayArguments) -> Result<()> {
         speed,
         overload_policy: arguments.on_overload,
         has_history: !arguments.no_history,
+        discards_proofs: arguments.discard_proofs,
     };
     let plan = ReplayPlan::load(&workload_directory, options)?;
 

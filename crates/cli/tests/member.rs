@@ -304,8 +304,6 @@ fn export_evidence(test: &TestNetwork) {
     test.run_vireo("trade disclose --order A1 --output trade.json", 0);
     test.run_vireo("trade disclose --order =P1 --output package.json", 0);
     test.run_vireo("history export --output history.bin", 0);
-    fs::create_dir(test.get_path("empty")).unwrap();
-    test.run_vireo("history export --output certified.bin --archive empty", 0);
 }
 
 fn verify_evidence_offline(test: &TestNetwork) {
@@ -339,10 +337,5 @@ fn verify_evidence_offline(test: &TestNetwork) {
 
     let audit = test.read_json(&format!("audit history.bin {GENESIS}"), 0);
     assert_eq!([&audit["trade_count"], &audit["challenged_claim_count"]], [4, 1]);
-    let incomplete = test.read_json(&format!("audit certified.bin {GENESIS}"), 3);
-    assert_eq!(
-        [&incomplete["verdict"], &incomplete["unproved_trade_count"]],
-        [&json!("incomplete"), &json!(4)]
-    );
     test.check_error("audit history.bin --genesis other.json", 1, "is of network");
 }

@@ -31,6 +31,7 @@ pub enum Channel {
     ChallengerRequest = 14,
     ChallengerResponse = 15,
     CertificateRequest = 16,
+    History = 24,
 }
 
 /// A type that travels on exactly one channel.

@@ -61,11 +61,15 @@ pub struct NodeConfig {
     pub worker_thread_count: usize,
     /// For a settlement node.
     pub consensus_listen_address: Option<SocketAddr>,
-    /// For a settlement node: the disk space for its share of the certified submissions. The default is 512 MiB.
-    pub archive_byte_budget: Option<u64>,
-    /// For a settlement node with an empty disk. It joins in a time that does not grow with the receipts, but never
-    /// holds those before the snapshot, so it is off by default. Turn it on for a new node on a long history, if
-    /// enough others hold that history. See `journal/consensus.md`.
+    /// For a settlement node: it deletes the proofs that `vireo history archive` has acknowledged with all these keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archiver_keys: Vec<PublicKey>,
+    /// For a settlement node: it deletes its oldest proofs above this total, archived or not. That bounds its disk
+    /// but leaves those heights unauditable, so set it only for benchmarks and tests. See `journal/history.md`.
+    pub discard_proofs_above_bytes: Option<u64>,
+    /// For a settlement node with an empty disk. It votes after a time that does not grow with the receipts, and
+    /// fetches those afterwards. It is off by default, since until then the receipts have one copy fewer than the
+    /// node's vote suggests. Turn it on for a new node on a long history. See `journal/history.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub start_from_snapshot: bool,
     /// The directory of members and instruments, which a settlement node must not have.

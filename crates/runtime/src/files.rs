@@ -79,6 +79,12 @@ pub fn write_toml<T: Serialize>(path: impl AsRef<Path>, value: &T) -> Result<(),
     write_text(path.as_ref(), toml::to_string(value), PUBLIC_FILE_MODE)
 }
 
+/// Writes `content` as it is, in a file of mode 0600.
+pub fn write_private_file(path: impl AsRef<Path>, content: &[u8]) -> Result<(), FileError> {
+    let path = path.as_ref();
+    write_atomically(path, content, SECRET_FILE_MODE).map(drop).map_err(FileError::from_io(path))
+}
+
 /// Writes `secret` as 64 hexadecimal digits, in a file of mode 0600.
 pub fn write_key_file(path: impl AsRef<Path>, secret: &Secret) -> Result<(), FileError> {
     write_text(path.as_ref(), io::Result::Ok(hex::encode(secret.expose_bytes())), SECRET_FILE_MODE)
@@ -120,7 +126,7 @@ pub fn create_private_directory(path: &Path) -> io::Result<()> {
     sync_directory(parent)
 }
 
-pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
+pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 

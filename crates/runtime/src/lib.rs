@@ -22,6 +22,7 @@ pub use driver::{NodeContext, run_node, run_node_with_services};
 pub use files::*;
 pub use log::{
     Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, MAX_ENTRY_BYTES, RecoveredEntries,
+    find_tail_position,
 };
 pub use log_thread::{CommandSender, ExitReceiver, start_log_thread};
 pub use logging::{LogFormat, MAX_LOG_FILE_BYTES};

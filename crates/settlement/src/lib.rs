@@ -11,6 +11,7 @@ mod block;
 mod catch_up;
 mod certification;
 mod chain;
+mod history;
 mod hold_back;
 mod mempool;
 mod message;
@@ -22,9 +23,13 @@ mod test_support;
 
 pub use admission::{LedgerHints, parse_submission};
 pub use block::{Block, MAX_SUBMISSIONS_PER_BLOCK, compute_genesis_digest};
+pub use history::{
+    BlockProofs, ClientStopped, HistoryClient, HistoryStatus, PROOFS_DIRECTORY, Pack, PackError,
+    list_pack_indexes, needs_proofs,
+};
 pub use mempool::{Candidate, Lane, Round, RoundItem, Source, SubmissionRecord};
 pub use message::{PeerMessage, ReplicaMessage, SnapshotPart, VoteReport};
-pub use node::{ARCHIVE_DIRECTORY, SubmissionLogEntry, run_settlement_node, run_settlement_node_until};
+pub use node::{PENDING_DIRECTORY, SubmissionLogEntry, run_settlement_node, run_settlement_node_until};
 pub use node_set::NodeIndex;
 pub use replica::{
     BLOCK_INTERVAL_MS, BlockLogCommand, Command, Effects, IDLE_BLOCK_INTERVAL_MS, Input, Job,

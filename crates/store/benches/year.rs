@@ -75,7 +75,8 @@ impl Node {
 
     /// Submits the ledger's first order, with new notes, and returns its event.
     fn submit_first_order(&mut self) -> Event {
-        let mut builder = SubmissionBuilder::new(create_genesis(), u64::MAX - self.store.get_certified_height());
+        let mut builder =
+            SubmissionBuilder::new(create_genesis(), u64::MAX - self.store.get_certified_height());
         let (cash_deposit, cash) = builder.create_deposit(PublicKey([1; 32]), CASH_ASSET, 1);
         let (bond_deposit, bonds) = builder.create_deposit(PublicKey([2; 32]), BOND_ASSET, 1);
         let mut trade = builder.create_trade(&cash, &bonds);
@@ -83,7 +84,10 @@ impl Node {
         let submissions: [Submission; 3] =
             [cash_deposit, bond_deposit, builder.create_batch(0, &[trade], Mode::Proven)];
         let submissions = submissions.map(|submission| builder.derive_submission(&submission));
-        self.execute_block(BlockInput { block_digest: Digest::default(), wall_time_ms: 0, submissions: &submissions }, 1);
+        self.execute_block(
+            BlockInput { block_digest: Digest::default(), wall_time_ms: 0, submissions: &submissions },
+            1,
+        );
         let mut events = self.read_latest_records().into_iter().map(|record| record.event);
         events.find(|event| event.find_trade().is_some()).unwrap()
     }
@@ -118,7 +122,10 @@ fn measure_store(directory: &Path, trade_count: usize) {
     let mut node = Node::open(directory);
     let restart_time = start.elapsed();
     let event = node.submit_first_order();
-    assert!(matches!(event, Event::InstructionRefused { refusal: Refusal::DuplicateNullifier, .. }), "{event:?}");
+    assert!(
+        matches!(event, Event::InstructionRefused { refusal: Refusal::DuplicateNullifier, .. }),
+        "{event:?}"
+    );
 
     let mut traffic = Traffic::new(create_genesis(), node.store.get_certified_height(), TRAFFIC_OPTIONS);
     let mut execute_trades = |trade_count: usize| {
@@ -133,7 +140,8 @@ fn measure_store(directory: &Path, trade_count: usize) {
             slowest_block = slowest_block.max(start.elapsed());
             traffic.observe_records(&node.read_latest_records());
         }
-        let times = [wall_time, writer_time, read_background_cpu_time().saturating_sub(start_background_time)];
+        let times =
+            [wall_time, writer_time, read_background_cpu_time().saturating_sub(start_background_time)];
         (times.map(|time| time.as_secs_f64() * 1e6 / trade_count as f64), slowest_block)
     };
     execute_trades(WARM_UP_TRADE_COUNT);

@@ -9,6 +9,7 @@ use vireo_protocol::{CertifiedHeader, Genesis, Nullifier};
 use vireo_runtime::LogPosition;
 
 use crate::{
+    backfill::BackfillProgress,
     cache::Changes,
     entry::Format,
     error::{Result, StoreError},
@@ -70,6 +71,7 @@ pub(crate) struct LoadedCheckpoint {
     pub summary: Option<CheckpointSummary>,
     pub state: LedgerState,
     pub claims: HashMap<Nullifier, Arc<Claim>>,
+    pub backfill: BackfillProgress,
 }
 
 impl LoadedCheckpoint {
@@ -80,6 +82,7 @@ impl LoadedCheckpoint {
                 summary: None,
                 state: LedgerState::from_genesis(genesis),
                 claims: HashMap::new(),
+                backfill: BackfillProgress::default(),
             });
         };
         format.check(genesis)?;
@@ -94,6 +97,11 @@ impl LoadedCheckpoint {
         }
         let claims = tables.list_values::<Arc<Claim>>(Table::Claims)?;
         let claims = claims.into_iter().map(|claim| (claim.reference.nullifier, claim)).collect();
-        Ok(Self { summary: Some(summary), state: LedgerState { header, tree, set_hash }, claims })
+        Ok(Self {
+            summary: Some(summary),
+            state: LedgerState { header, tree, set_hash },
+            claims,
+            backfill: BackfillProgress::load(tables)?,
+        })
     }
 }

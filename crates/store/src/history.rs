@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     sync::Arc,
 };
 
@@ -74,6 +74,22 @@ pub(crate) struct StreamTail {
 }
 
 impl StreamTail {
+    /// Adds the index rows of the positions at `indexes`.
+    pub fn add_rows(&self, stream: Stream, indexes: Range<usize>, batch: &mut WriteBatch) {
+        let mut first_sequence = self.first_sequence + indexes.start as u64;
+        for positions in self.positions[indexes].chunks(MAX_POSITIONS_PER_CHUNK) {
+            let first_height = positions[0].height;
+            let compute_offsets = |position: &RecordPosition| {
+                let offset = u32::try_from(position.height - first_height);
+                (offset.expect("a checkpoint spans fewer than 2^32 blocks"), position.index)
+            };
+            let offsets = positions.iter().map(compute_offsets).collect();
+            let chunk = StreamChunk { first_sequence, first_height, offsets };
+            first_sequence += positions.len() as u64;
+            batch.insert(Table::Streams, &StreamChunk::create_key(stream, first_sequence - 1), &chunk);
+        }
+    }
+
     /// Returns the number of positions below `height`.
     fn count_below(&self, height: u64) -> usize {
         self.positions.partition_point(|position| position.height < height)
@@ -148,18 +164,7 @@ impl History {
     pub fn add_rows(&self, heights: RangeInclusive<u64>, batch: &mut WriteBatch) {
         for (&stream, tail) in &self.streams {
             let indexes = tail.count_below(*heights.start())..tail.count_below(heights.end() + 1);
-            let mut first_sequence = tail.first_sequence + indexes.start as u64;
-            for positions in tail.positions[indexes].chunks(MAX_POSITIONS_PER_CHUNK) {
-                let first_height = positions[0].height;
-                let compute_offsets = |position: &RecordPosition| {
-                    let offset = u32::try_from(position.height - first_height);
-                    (offset.expect("a checkpoint spans fewer than 2^32 blocks"), position.index)
-                };
-                let offsets = positions.iter().map(compute_offsets).collect();
-                let chunk = StreamChunk { first_sequence, first_height, offsets };
-                first_sequence += positions.len() as u64;
-                batch.insert(Table::Streams, &StreamChunk::create_key(stream, first_sequence - 1), &chunk);
-            }
+            tail.add_rows(stream, indexes, batch);
         }
         for height in heights {
             let location = self.get_location(height).expect("a block is pruned only after its checkpoint");

@@ -30,7 +30,7 @@ const MAX_RECORDS_PER_RESULT: usize = 16_384;
 impl StoreReader {
     /// Answers `query` at the latest certified height. `None` means that there is nothing to return yet.
     ///
-    /// A query that exceeds a limit, or that needs blocks from before this store's snapshot, is `Unavailable`.
+    /// A query that exceeds a limit, or that needs blocks that are yet to be backfilled, is `Unavailable`.
     pub fn answer_query(&self, query: &Query) -> Result<Option<ReadResult>> {
         match query {
             Query::Records { cursors, .. } if cursors.len() > MAX_CURSORS_PER_READ => {

@@ -1,14 +1,14 @@
 //! The reading side of a store.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use vireo_crypto::PublicKey;
 use vireo_ledger::ClaimSummary;
-use vireo_protocol::{BondBalance, CertifiedBlock, CertifiedHeader, Nullifier, build_record_tree};
+use vireo_protocol::{BondBalance, CertifiedBlock, CertifiedHeader, Header, Nullifier, build_record_tree};
 use vireo_runtime::{LogPosition, LogReader};
 
 use crate::{
-    entry::Entry,
+    entry::{CompressedRecords, Entry},
     error::{Result, StoreError},
     history::{BLOCK_OVERHEAD_BYTES, Block},
     tables::Table,
@@ -22,11 +22,12 @@ use crate::{
 pub struct StoreReader {
     pub(crate) shared: Arc<SharedState>,
     log: LogReader,
+    backfill_log: LogReader,
 }
 
 impl StoreReader {
-    pub(crate) fn new(shared: Arc<SharedState>, log: LogReader) -> Self {
-        Self { shared, log }
+    pub(crate) fn new(shared: Arc<SharedState>, log: LogReader, backfill_log: LogReader) -> Self {
+        Self { shared, log, backfill_log }
     }
 
     /// Returns the latest synced certificate.
@@ -34,9 +35,23 @@ impl StoreReader {
         self.shared.history.read().certificate.clone()
     }
 
-    /// Returns the block at `height`, or `None` if it is not certified yet or precedes this store's snapshot.
+    /// Returns the block at `height`, or `None` if it is not certified yet or is yet to be backfilled.
     pub fn read_block(&self, height: u64) -> Result<Option<CertifiedBlock>> {
         Ok(self.load_block(height)?.map(|block| block.to_certified_block()))
+    }
+
+    /// Returns the header of [`Self::read_block`], without decoding the records.
+    pub fn read_header(&self, height: u64) -> Result<Option<Header>> {
+        if let Some(block) = self.shared.history.read().get_recent_block(height) {
+            return Ok(Some(block.certificate.header));
+        }
+        Ok(self.read_entries(height)?.map(|(certificate, _)| certificate.header))
+    }
+
+    /// Returns the lowest certified height that is yet to be backfilled, if there is one.
+    pub fn find_missing_height(&self) -> Option<u64> {
+        Some(self.shared.backfilled_height.load(Relaxed) + 1)
+            .filter(|&height| height <= self.shared.snapshot_height)
     }
 
     /// A hint: returns the open claim of the order `nullifier`.
@@ -56,37 +71,46 @@ impl StoreReader {
 
     /// Returns the block at `height` from memory, or else from the log, checked against its header.
     pub(crate) fn load_block(&self, height: u64) -> Result<Option<Arc<Block>>> {
-        let history = self.shared.history.read();
-        if let Some(block) = history.get_recent_block(height) {
+        if let Some(block) = self.shared.history.read().get_recent_block(height) {
             return Ok(Some(block));
         }
-        let location = history.get_location(height);
-        drop(history);
-        let location = match location {
+        let Some((certificate, records)) = self.read_entries(height)? else { return Ok(None) };
+        let byte_count = records.uncompressed_bytes as usize + BLOCK_OVERHEAD_BYTES;
+        let records = records.decompress()?;
+        let record_tree = build_record_tree(&records);
+        if certificate.header.record_root != record_tree.get_root() {
+            return Err(create_missing_error(height));
+        }
+        Ok(Some(Arc::new(Block { certificate: Arc::new(certificate), records, record_tree, byte_count })))
+    }
+
+    fn get_log(&self, height: u64) -> &LogReader {
+        if height <= self.shared.snapshot_height { &self.backfill_log } else { &self.log }
+    }
+
+    fn read_entries(&self, height: u64) -> Result<Option<(CertifiedHeader, CompressedRecords)>> {
+        let recent_location = self.shared.history.read().get_location(height);
+        let location = match recent_location {
             Some(location) => Some(location),
             None => self.shared.tables.get_row(Table::Blocks, &height.to_be_bytes())?,
         };
         let Some(location) = location else { return Ok(None) };
-        let create_error =
-            || StoreError::Corrupt(format!("the log does not hold the block at height {height}"));
-        let (Some(Entry::Block { header, records }), Some(Entry::Certificate { signatures, .. })) =
-            (self.read_entry(location.block)?, self.read_entry(location.certificate)?)
-        else {
-            return Err(create_error());
+        let read_entry = |position: LogPosition| {
+            self.get_log(height).read(position)?.map(|bytes| Entry::decode(&bytes)).transpose()
         };
-        let byte_count = records.uncompressed_bytes as usize + BLOCK_OVERHEAD_BYTES;
-        let records = records.decompress()?;
-        let record_tree = build_record_tree(&records);
-        if (header.height, header.record_root) != (height, record_tree.get_root()) {
-            return Err(create_error());
+        match (read_entry(location.block)?, read_entry(location.certificate)?) {
+            (Some(Entry::Block { header, records }), Some(Entry::Certificate { signatures, .. }))
+                if header.height == height =>
+            {
+                Ok(Some((CertifiedHeader { header, signatures }, records)))
+            }
+            _ => Err(create_missing_error(height)),
         }
-        let certificate = Arc::new(CertifiedHeader { header, signatures });
-        Ok(Some(Arc::new(Block { certificate, records, record_tree, byte_count })))
     }
+}
 
-    fn read_entry(&self, position: LogPosition) -> Result<Option<Entry>> {
-        self.log.read(position)?.map(|bytes| Entry::decode(&bytes)).transpose()
-    }
+fn create_missing_error(height: u64) -> StoreError {
+    StoreError::Corrupt(format!("the log does not hold the block at height {height}"))
 }
 
 impl Block {

@@ -1,6 +1,6 @@
 //! Copies the state at a checkpoint to a new store, which checks it against a certified header.
 //!
-//! A snapshot holds no records. The new store therefore serves the blocks and streams after it only.
+//! A snapshot holds no records. The new store serves the earlier ones once [`crate::Backfill`] has added them.
 
 use std::{
     fs::{self, File},
@@ -17,6 +17,7 @@ use vireo_runtime::Log;
 
 use crate::{
     Store, StoreReader,
+    backfill::BackfillProgress,
     checkpoint::{CheckpointSummary, SUMMARY_KEY},
     entry::{Entry, Format},
     error::{Result, StoreError, decode},
@@ -175,6 +176,8 @@ impl SnapshotImport {
 
         let Self { directory, certificate, tables, set_hash, tree, .. } = self;
         let mut batch = WriteBatch::default();
+        BackfillProgress { snapshot_height: certificate.header.height, indexed_height: 0 }
+            .add_row(&mut batch);
         CheckpointSummary { certificate, set_hash, replay_position: position, synced_position: position }
             .add_rows(format, &mut batch);
         for entry in tree.list_entries() {

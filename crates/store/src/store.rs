@@ -11,7 +11,7 @@ use vireo_protocol::{CertifiedBlock, CertifiedHeader, Genesis, Header, wire::enc
 use vireo_runtime::{Log, LogOptions, LogPosition, create_private_directory};
 
 use crate::{
-    StoreReader,
+    Backfill, StoreReader,
     checkpoint::LoadedCheckpoint,
     entry::{CompressedRecords, Entry, Format},
     error::{Result, StoreError},
@@ -43,6 +43,7 @@ impl Default for StoreOptions {
 pub struct Store {
     writer: Writer,
     log: Log,
+    backfill: Option<Backfill>,
     /// Declared last, so that it is released last.
     _directory_lock: File,
 }
@@ -93,8 +94,14 @@ impl Store {
             log.append(&encode(&Entry::Format(Format::new(&genesis))), 0)?;
             log.sync()?;
         }
-        let reader = StoreReader::new(writer.shared.clone(), log.get_reader());
-        Ok((Self { writer, log, _directory_lock: directory_lock }, reader))
+        let (backfill_log, backfill) = Backfill::open(directory, writer.shared.clone(), options)?;
+        let reader = StoreReader::new(writer.shared.clone(), log.get_reader(), backfill_log);
+        Ok((Self { writer, log, backfill, _directory_lock: directory_lock }, reader))
+    }
+
+    /// Returns the writer of the blocks before this store's snapshot, once, if the store lacks any of them.
+    pub fn take_backfill(&mut self) -> Option<Backfill> {
+        self.backfill.take()
     }
 
     /// Returns the header of the latest executed or applied block. It has height 0 in a new store.
@@ -165,7 +172,10 @@ impl Store {
     /// Writes `nullifiers` as a checkpoint would, without the blocks that consume them. `set_digest` omits them, so
     /// no other node accepts a snapshot of this store.
     #[cfg(feature = "testing")]
-    pub fn load_nullifiers(&mut self, nullifiers: impl Iterator<Item = vireo_protocol::Nullifier>) -> Result<()> {
+    pub fn load_nullifiers(
+        &mut self,
+        nullifiers: impl Iterator<Item = vireo_protocol::Nullifier>,
+    ) -> Result<()> {
         self.writer.finish_checkpoint()?;
         let mut batch = crate::tables::WriteBatch::default();
         nullifiers.for_each(|id| batch.set_by_id(crate::tables::Table::Nullifiers, &id, Some(&())));

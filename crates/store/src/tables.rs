@@ -14,6 +14,7 @@ use lsm_tree::{
         PartitioningPolicy, PinningPolicy,
     },
 };
+use parking_lot::Mutex;
 use vireo_protocol::{Nullifier, wire::encode};
 
 use crate::error::{Result, decode};
@@ -43,6 +44,8 @@ pub(crate) enum Table {
     Blocks = 5,
     /// Stream and big-endian end sequence to [`crate::history::StreamChunk`].
     Streams = 6,
+    /// The [`crate::backfill::BackfillProgress`].
+    Backfill = 7,
 }
 
 impl Table {
@@ -79,6 +82,8 @@ impl WriteBatch {
 pub(crate) struct Tables {
     tree: AnyTree,
     sequence_counter: SequenceNumberCounter,
+    /// Checkpoints and the backfill take turns.
+    write_lock: Arc<Mutex<()>>,
 }
 
 impl Tables {
@@ -97,7 +102,7 @@ impl Tables {
             .index_block_partitioning_policy(PartitioningPolicy::all(true))
             .open()?;
         sequence_counter.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        Ok(Self { tree, sequence_counter })
+        Ok(Self { tree, sequence_counter, write_lock: Arc::default() })
     }
 
     pub fn contains_id(&self, table: Table, id: &Nullifier) -> lsm_tree::Result<bool> {
@@ -125,6 +130,7 @@ impl Tables {
     /// Writes `batch` durably, then merges runs until every level is within its size.
     pub fn write_batch(&self, WriteBatch(mut rows): WriteBatch) -> Result<()> {
         rows.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        let _write_guard = self.write_lock.lock();
         let mut ingestion = self.tree.ingestion()?;
         for (key, value) in rows {
             match value {

@@ -1,6 +1,10 @@
 //! Moves each block from executed to certified to readable to checkpointed, both live and during replay.
 
-use std::{collections::VecDeque, sync::Arc, thread::JoinHandle};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::AtomicU64},
+    thread::JoinHandle,
+};
 
 use parking_lot::RwLock;
 use vireo_crypto::Signature;
@@ -28,6 +32,10 @@ pub(crate) struct SharedState {
     pub claims: OpenClaims,
     /// The header and the state tree of the latest executed block.
     pub executed: RwLock<(Header, StateTree)>,
+    /// The height at which the store began. The blocks up to it are in the backfill's log.
+    pub snapshot_height: u64,
+    /// The last of those blocks that readers see.
+    pub backfilled_height: AtomicU64,
 }
 
 /// A block in the log that readers do not see yet.
@@ -71,7 +79,7 @@ impl Writer {
         tables: Tables,
         loaded: LoadedCheckpoint,
     ) -> Self {
-        let LoadedCheckpoint { summary, state, claims } = loaded;
+        let LoadedCheckpoint { summary, state, claims, backfill } = loaded;
         let stored_tree = summary.as_ref().map(|_| state.tree.clone()).unwrap_or_default();
         let shared = Arc::new(SharedState {
             tables: tables.clone(),
@@ -80,6 +88,8 @@ impl Writer {
                 state.tree.clone(),
             )),
             claims: Arc::new(RwLock::new(claims)),
+            snapshot_height: backfill.snapshot_height,
+            backfilled_height: backfill.indexed_height.into(),
             executed: RwLock::new((state.header, state.tree.clone())),
         });
         Self {

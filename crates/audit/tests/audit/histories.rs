@@ -1,8 +1,8 @@
 //! Each doctored history is signed by a whole quorum, so only the audit's own checks can expose it.
 
 use vireo_audit::{
-    AuditError, AuditReport, HistoryBlock, HistoryError, HistoryReader, HistoryWriter, Violation,
-    audit_history,
+    ArchiveError, ArchiveReader, ArchiveWriter, AuditError, AuditReport, HistoryBlock, HistoryError,
+    HistoryReader, HistoryWriter, Violation, audit_history,
 };
 use vireo_crypto::Digest;
 use vireo_ledger::ValidationError;
@@ -226,4 +226,38 @@ fn refuse_every_damaged_or_truncated_file() {
     }
     let extended = [&bytes[..], &[0]].concat();
     assert!(matches!(history.audit_file(&extended), Err(AuditError::History(HistoryError::TrailingBytes))));
+}
+
+#[test]
+fn continue_an_archive_after_a_torn_write_and_refuse_a_block_that_does_not_extend_it() {
+    let (history, directory) = (History::with_trading_day(), tempfile::tempdir().unwrap());
+    let network_id = *history.chain.network.genesis.get_network_id();
+    let mut writer = ArchiveWriter::open(directory.path(), network_id).unwrap();
+    history.blocks[..2].iter().for_each(|block| writer.append_block(block).unwrap());
+    writer.sync().unwrap();
+    assert!(matches!(ArchiveWriter::open(directory.path(), network_id), Err(ArchiveError::File(_))));
+    drop(writer);
+    let path = directory.path().join("blocks/0000000000.segment");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).unwrap() - 5);
+    std::fs::write(path, bytes).unwrap();
+
+    let mut writer = ArchiveWriter::open(directory.path(), network_id).unwrap();
+    assert_eq!(writer.get_height(), 1);
+    assert!(matches!(
+        writer.append_block(&history.blocks[2]),
+        Err(ArchiveError::WrongParent { height: 3, .. })
+    ));
+    history.blocks[1..].iter().for_each(|block| writer.append_block(block).unwrap());
+    writer.sync().unwrap();
+
+    let (reader, mut blocks) = (ArchiveReader::open(directory.path(), network_id).unwrap(), Vec::new());
+    let collect_block = |block| {
+        blocks.push(block);
+        Ok::<_, ArchiveError>(())
+    };
+    reader.visit_blocks(reader.get_height(), collect_block).unwrap();
+    assert_eq!(blocks, history.blocks);
+    let other_network = ArchiveReader::open(directory.path(), vireo_protocol::NetworkId([1; 32]));
+    assert!(matches!(other_network, Err(ArchiveError::WrongNetwork { .. })));
 }

@@ -409,7 +409,7 @@ impl Output {
             let data_directory = directory.join(format!("nodes/settlement-{node_index}/data"));
             write_log(&data_directory.join("ledger/log"), entries.map(|entry| encode(&entry)));
         }
-        write_log(&directory.join("nodes/settlement-0/data/archive"), self.archive.iter().map(encode));
+        write_log(&directory.join("nodes/settlement-0/data/pending"), self.archive.iter().map(encode));
         directory
     }
 

@@ -2,21 +2,30 @@
 
 use std::{
     fs::File,
-    io::{BufReader, BufWriter, Write},
-    path::{self, PathBuf},
+    io::{self, BufReader, BufWriter, Read, Write},
+    path::{self, Path, PathBuf},
     process::ExitCode,
+    sync::Arc,
+    thread,
     time::Instant,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tempfile::NamedTempFile;
-use vireo_audit::{Archives, AuditReport, HistoryReader, HistoryWriter, ProofGaps, audit_history};
+use vireo_audit::{
+    ArchiveReader, AuditError, AuditReport, HistoryBlock, HistoryReader, HistoryWriter, ProofGaps,
+    audit_history,
+};
+use vireo_protocol::{Genesis, limits::SETTLEMENT_QUORUM};
 use vireo_reports::format_time;
-use vireo_runtime::{Role, raise_open_file_limit};
-use vireo_settlement::ARCHIVE_DIRECTORY;
+use vireo_runtime::raise_open_file_limit;
 
-use super::GenesisArgument;
+use super::{
+    GenesisArgument,
+    archive::{ArchiveArguments, StatusArguments, print_status, run_archiver},
+    source::HistorySource,
+};
 use crate::{
     connection::NetworkArguments,
     output::{InvalidArgument, OutputFormat, check_absent},
@@ -28,8 +37,12 @@ const BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum HistoryCommand {
-    /// Write every certified block, with the consensus blocks and submissions that the nodes' archives hold
+    /// Copy every certified block and its proofs to an archive, so that the nodes may delete those proofs
+    Archive(ArchiveArguments),
+    /// Write every certified block and its proofs to one file
     Export(ExportArguments),
+    /// Show up to which height each settlement node holds the receipts and its share of the proofs
+    Status(StatusArguments),
 }
 
 #[derive(clap::Args)]
@@ -40,9 +53,9 @@ pub struct ExportArguments {
     /// End at this ledger height [default: the latest]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     height: Option<u64>,
-    /// A settlement node's data/archive directory, or a copy. Repeat the option for each [default: those in --network]
-    #[arg(long = "archive", value_name = "DIR")]
-    archives: Vec<PathBuf>,
+    /// Take the heights that this archive holds from it, and only the later ones from the nodes
+    #[arg(long, value_name = "DIR")]
+    archive: Option<PathBuf>,
     #[command(flatten)]
     network: NetworkArguments,
     #[command(flatten)]
@@ -51,7 +64,8 @@ pub struct ExportArguments {
 
 #[derive(clap::Args)]
 pub struct AuditArguments {
-    /// A file from `vireo history export`
+    /// A file from `vireo history export`, or a directory from `vireo history archive`
+    #[arg(value_name = "HISTORY")]
     file: PathBuf,
     #[command(flatten)]
     genesis: GenesisArgument,
@@ -59,31 +73,32 @@ pub struct AuditArguments {
     format: OutputFormat,
 }
 
-fn list_ranges(gaps: &ProofGaps) -> Vec<[u64; 2]> {
+pub(super) fn list_ranges(gaps: &ProofGaps) -> Vec<[u64; 2]> {
     gaps.ranges.iter().map(|range| [*range.start(), *range.end()]).collect()
 }
 
-#[tokio::main]
-pub async fn run_command(HistoryCommand::Export(arguments): HistoryCommand) -> Result<()> {
-    let ExportArguments { output, height, mut archives, network, format } = arguments;
-    check_absent(&output)?;
+pub fn run_command(command: HistoryCommand) -> Result<()> {
     raise_open_file_limit()?;
+    match command {
+        HistoryCommand::Archive(arguments) => run_archiver(arguments),
+        HistoryCommand::Export(arguments) => export_history(arguments),
+        HistoryCommand::Status(arguments) => print_status(arguments),
+    }
+}
+
+fn export_history(
+    ExportArguments { output, height, archive, network, format }: ExportArguments,
+) -> Result<()> {
+    check_absent(&output)?;
     let network = network.load_network()?;
-    let (network_id, mut ledger) = (*network.genesis.get_network_id(), network.connect_to_ledger().await?);
-    let latest_height = ledger.read_latest_header().await?.height;
+    let (network_id, mut source) =
+        (*network.genesis.get_network_id(), HistorySource::connect(&network, None)?);
+    let archive = archive.map(|directory| ArchiveReader::open(&directory, network_id)).transpose()?;
+    let latest_height = source.read_latest_height()?;
     let last_height = height.unwrap_or(latest_height);
     if last_height > latest_height {
         let reason = format!("{last_height} is above the ledger's height, {latest_height}");
         return Err(InvalidArgument::new("--height", reason).into());
-    }
-    if archives.is_empty() {
-        let nodes = network.endpoints.nodes.iter().filter(|node| node.role == Role::Settlement);
-        archives
-            .extend(nodes.map(|node| network.layout.get_data_directory(&node.name).join(ARCHIVE_DIRECTORY)));
-    }
-    let (archives, errors) = Archives::scan_directories(&archives, &network_id);
-    for error in errors {
-        eprintln!("warning: an archive is unreadable in whole or in part: {:#}", anyhow::Error::from(error));
     }
 
     let describe_failure = || format!("cannot write {}", output.display());
@@ -93,17 +108,24 @@ pub async fn run_command(HistoryCommand::Export(arguments): HistoryCommand) -> R
     let mut buffer = BufWriter::with_capacity(BUFFER_BYTES, file.as_file_mut());
     let mut writer =
         HistoryWriter::new(&mut buffer, network_id, last_height).with_context(describe_failure)?;
-    let (mut written_height, mut gaps) = (0, ProofGaps::default());
-    while written_height < last_height {
-        let blocks = ledger.read_blocks(written_height + 1).await?;
-        for (block, height) in blocks.into_iter().zip(written_height + 1..=last_height) {
-            let block = archives.complete_block(block);
-            if !block.has_all_proofs() {
-                gaps.add_height(height);
-            }
-            writer.write_block(&block).with_context(describe_failure)?;
-            written_height = height;
+    let mut gaps = ProofGaps::default();
+    let mut write_block = |block: HistoryBlock| {
+        if !block.has_all_proofs() {
+            gaps.add_height(block.certified.certificate.header.height);
         }
+        writer.write_block(&block).with_context(describe_failure)
+    };
+    let archived_height = archive.as_ref().map_or(0, ArchiveReader::get_height).min(last_height);
+    if let Some(archive) = archive {
+        archive.visit_blocks(archived_height, &mut write_block)?;
+    }
+    for height in archived_height + 1..=last_height {
+        let (block, node_count) = (source.read_block(height)?, source.client.count_responsive_nodes());
+        ensure!(
+            block.has_all_proofs() || node_count >= SETTLEMENT_QUORUM,
+            "no node has supplied the proofs of height {height}, and only {node_count} answer"
+        );
+        write_block(block)?;
     }
     buffer.flush().and_then(|()| buffer.get_ref().sync_all()).with_context(describe_failure)?;
     drop(buffer);
@@ -111,7 +133,9 @@ pub async fn run_command(HistoryCommand::Export(arguments): HistoryCommand) -> R
 
     let proofs = match gaps.count_heights() {
         0 => "Every height has its proofs.".to_owned(),
-        count => format!("{count} heights LACK their proofs, which no archive holds: {gaps}"),
+        count => format!(
+            "{count} heights LACK their proofs, which no node that answers holds: {gaps}. If they are archived, pass --archive."
+        ),
     };
     format.print_result(
         &json!({ "height": last_height, "byte_count": byte_count, "heights_without_proofs": list_ranges(&gaps) }),
@@ -119,15 +143,36 @@ pub async fn run_command(HistoryCommand::Export(arguments): HistoryCommand) -> R
     )
 }
 
+fn audit_stream(genesis: &Arc<Genesis>, input: impl Read + Send) -> Result<AuditReport, AuditError> {
+    let input = BufReader::with_capacity(BUFFER_BYTES, input);
+    audit_history(genesis, HistoryReader::new(input, *genesis.get_network_id())?)
+}
+
+/// Audits the history file that the archive in `directory` would export, without writing that file.
+fn audit_archive(genesis: &Arc<Genesis>, directory: &Path) -> Result<AuditReport> {
+    raise_open_file_limit()?;
+    let network_id = *genesis.get_network_id();
+    let (archive, (input, output)) = (ArchiveReader::open(directory, network_id)?, io::pipe()?);
+    let export = thread::spawn(move || {
+        let mut writer = HistoryWriter::new(output, network_id, archive.get_height())?;
+        archive.visit_blocks(archive.get_height(), |block| anyhow::Ok(writer.write_block(&block)?))
+    });
+    match (audit_stream(genesis, input), export.join().expect("the export does not panic")) {
+        // A failed export truncates the stream, and a violation closes it.
+        (Err(AuditError::History(_)) | Ok(_), Err(error)) => Err(error),
+        (result, _) => Ok(result?),
+    }
+}
+
 pub fn run_audit(AuditArguments { file, genesis, format }: AuditArguments) -> Result<ExitCode> {
     let (genesis, started_at) = (genesis.load_genesis()?, Instant::now());
     let input = File::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    let audit = || {
-        let history =
-            HistoryReader::new(BufReader::with_capacity(BUFFER_BYTES, input), *genesis.get_network_id())?;
-        audit_history(&genesis, history)
+    let report = if file.is_dir() {
+        audit_archive(&genesis, &file)
+    } else {
+        audit_stream(&genesis, input).map_err(Into::into)
     };
-    let report = audit().with_context(|| format!("{} is NOT verified", file.display()))?;
+    let report = report.with_context(|| format!("{} is NOT verified", file.display()))?;
     let (seconds, header) = (started_at.elapsed().as_secs_f64(), &report.last_header);
     let is_complete = report.proof_gaps.ranges.is_empty();
     let json = json!({

@@ -1,8 +1,10 @@
 //! The commands that export evidence from a network, and those that verify it offline.
 
+mod archive;
 pub mod disclosure;
 pub mod history;
 pub mod receipt;
+mod source;
 
 use std::{path::PathBuf, sync::Arc};
 

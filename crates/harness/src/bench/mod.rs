@@ -172,6 +172,7 @@ impl BenchPlan {
             speed: 1.0,
             overload_policy,
             has_history: keeps_run_data,
+            discards_proofs: !keeps_run_data,
         };
         let plan = ReplayPlan::new(workload, profile, options)?;
         let report_replay_progress = |progress| report_progress(BenchProgress::Replaying(progress));

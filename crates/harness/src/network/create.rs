@@ -235,7 +235,11 @@ impl<'a> NetworkBuilder<'a> {
             .transpose()?;
         let get_shared_path = |file_name| Path::new("../..").join(file_name);
         let config = NodeConfig {
-            archive_byte_budget: None,
+            archiver_keys: Vec::new(),
+            discard_proofs_above_bytes: self
+                .spec
+                .discard_proofs_above_bytes
+                .filter(|_| role == Role::Settlement),
             start_from_snapshot: false,
             name: name.clone(),
             role,

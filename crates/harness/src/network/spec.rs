@@ -141,6 +141,8 @@ pub struct NetworkSpec {
     pub venue_bond_claims: Option<u64>,
     /// The dealers for which a quoter node answers. Only a sandbox has any.
     pub automatic_dealers: Vec<MemberId>,
+    /// The setting of that name for each settlement node.
+    pub discard_proofs_above_bytes: Option<u64>,
 }
 
 impl NetworkSpec {
@@ -169,6 +171,7 @@ impl NetworkSpec {
             quote_timeout_ms: scenario.quote_timeout_ms,
             venue_bond_claims: scenario.venue_bond_claims,
             automatic_dealers: Vec::new(),
+            discard_proofs_above_bytes: None,
         }
     }
 

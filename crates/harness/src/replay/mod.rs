@@ -87,6 +87,7 @@ impl ReplayPlan {
                 observer.report_progress(Progress::StartingNetwork);
                 let mut spec = NetworkSpec::from_workload(profile, &self.workload);
                 spec.parameters.proof_scheme = proof_scheme;
+                spec.discard_proofs_above_bytes = self.options.discards_proofs.then_some(0);
                 create_network(output_directory, &spec, executable).await?;
                 let (network, injector) =
                     Network::start_with(output_directory, executable, prepare_faults).await?;

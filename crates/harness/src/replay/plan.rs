@@ -26,6 +26,8 @@ pub struct ReplayOptions {
     pub overload_policy: OverloadPolicy,
     /// Whether to write `history.jsonl`.
     pub has_history: bool,
+    /// Whether the nodes of a new network delete each proof once its block is certified.
+    pub discards_proofs: bool,
 }
 
 /// What a client does with an order that its gateway refuses with a retry hint.

@@ -73,6 +73,7 @@ pub fn create_sandbox_spec(profile: Profile) -> NetworkSpec {
     let dealers = AUTOMATIC_DEALERS.iter().chain(&MANUAL_DEALERS).map(|id| (id, MemberRole::Dealer));
     let members = CLIENTS.iter().map(|id| (id, MemberRole::Client)).chain(dealers);
     NetworkSpec {
+        discard_proofs_above_bytes: None,
         profile,
         parameters: Parameters { challenge_window_ms: 5_000, ..Parameters::default() },
         members: members.map(|(id, role)| (parse_constant(id), role)).collect(),

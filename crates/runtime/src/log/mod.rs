@@ -55,6 +55,11 @@ pub struct LogPosition {
     pub offset: u32,
 }
 
+impl LogPosition {
+    /// Follows every entry.
+    pub const MAX: Self = Self { segment_index: u32::MAX, offset: u32::MAX };
+}
+
 pub struct LogEntry {
     pub position: LogPosition,
     pub retention_key: u64,
@@ -87,10 +92,22 @@ impl LogReader {
     pub fn scan_directory<E: From<LogError>>(
         &self,
         directory: &Path,
+        visit_entry: impl FnMut(LogEntry) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.scan_from(directory, None, visit_entry)
+    }
+
+    /// Like [`Self::scan_directory`], but skips the segments before that of `first_position`.
+    pub fn scan_from<E: From<LogError>>(
+        &self,
+        directory: &Path,
+        first_position: Option<LogPosition>,
         mut visit_entry: impl FnMut(LogEntry) -> Result<(), E>,
     ) -> Result<(), E> {
         let indexes = list_segment_indexes(directory).map_err(LogError::from_io(directory))?;
-        for &index in &indexes {
+        for &index in
+            indexes.iter().filter(|&&index| first_position.is_none_or(|first| first.segment_index <= index))
+        {
             let segment = Arc::new(Segment::open(&get_segment_path(directory, index), false)?);
             self.segments.write().insert(index, segment.clone());
             segment.scan_records(Some(&index) == indexes.last(), |offset, retention_key, bytes| {
@@ -282,6 +299,18 @@ impl Log {
         self.sealed_segments.insert(self.active.index, self.active.max_retention_key);
         self.active = create_active_segment(&self.directory, &self.reader, self.active.index + 1)?;
         Ok(())
+    }
+}
+
+/// Returns a position from which recovery of the log in `directory` reaches the last entry within two segments, or
+/// `None` if the log has no more than those.
+pub fn find_tail_position(directory: &Path) -> Result<Option<LogPosition>, LogError> {
+    match list_segment_indexes(directory).as_deref() {
+        Ok(&[_, .., segment_index, _]) => Ok(Some(LogPosition { segment_index, offset: 0 })),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            Err(LogError::from_io(directory)(error.kind().into()))
+        }
+        _ => Ok(None),
     }
 }
 

@@ -145,6 +145,11 @@ impl Segment {
         let was_tail_synced = std::iter::zip(offset.., tail.windows(RECORD_HEADER_BYTES))
             .filter_map(|(header_offset, bytes)| self.decode_header(header_offset, bytes))
             .any(|header| header.synced_length > offset);
+        // A writer in another process may have completed the record since this scan read it.
+        if was_tail_synced && is_last && self.read_record(&mut self.create_cursor(offset), offset)?.is_some()
+        {
+            return Ok(offset);
+        }
         if was_tail_synced || (!is_last && !tail.is_empty()) {
             return Err(LogError::Corrupt { path: self.path.clone(), offset }.into());
         }

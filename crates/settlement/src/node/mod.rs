@@ -31,7 +31,8 @@ use vireo_runtime::{Addresses, NodeConfig, WallClock, wait_for_termination};
 use vireo_store::{Store, StoreReader};
 use vireo_transport::{Endpoint, EndpointConfig};
 
-pub use self::submission_log::{ARCHIVE_DIRECTORY, Entry as SubmissionLogEntry};
+pub(crate) use self::submission_log::PendingProofs;
+pub use self::submission_log::{Entry as SubmissionLogEntry, PENDING_DIRECTORY};
 use self::{
     block_log::BlockLog,
     consensus::{Committee, ConsensusNetwork},
@@ -43,9 +44,11 @@ use self::{
     submission_log::SubmissionLog,
     vote_registry::VoteRegistry,
 };
-use crate::{NodeIndex, RecoveredState, Replica, ReplicaConfig, ReplicaRecovery};
+use crate::{
+    NodeIndex, RecoveredState, Replica, ReplicaConfig, ReplicaRecovery,
+    history::{HistoryContext, HistoryService, ProofStore, RetentionPolicy},
+};
 
-const DEFAULT_ARCHIVE_BYTE_BUDGET: u64 = 512 << 20;
 /// The parsed submissions and peer messages that may wait for the replica. Their senders then block.
 const NETWORK_INPUT_CAPACITY: usize = 256;
 const VOTE_REPORT_CAPACITY: usize = 64;
@@ -120,6 +123,7 @@ struct Node {
     store_reader: StoreReader,
     block_log: BlockLog,
     submission_log: SubmissionLog,
+    proofs: Arc<ProofStore>,
     vote_registry: VoteRegistry,
 }
 
@@ -142,7 +146,7 @@ impl Node {
         let recovered = RecoveredState {
             certified_header: store_reader.get_certificate().map(|certificate| certificate.header),
             uncertified_headers: store.list_uncertified_headers(),
-            blocks,
+            blocks: blocks.clone(),
         };
         let replica_config = ReplicaConfig {
             genesis: genesis.clone(),
@@ -152,11 +156,15 @@ impl Node {
             seed: Secret::generate(&mut rand::rng()),
         };
         let mut recovery = ReplicaRecovery::new(replica_config, recovered);
-        let archive_byte_budget = config.archive_byte_budget.unwrap_or(DEFAULT_ARCHIVE_BYTE_BUDGET);
-        let submission_log = SubmissionLog::open(directory, own_index, archive_byte_budget, |record| {
+        let mut submission_log = SubmissionLog::open(directory, *genesis.get_network_id(), |record| {
             recovery.restore_submission(record)
         })?;
+        let proofs = Arc::new(ProofStore::open(directory, RetentionPolicy::from_config(config))?);
+        let mut unreleased_blocks =
+            blocks.into_iter().filter(|block| block.height > proofs.get_released_height());
+        unreleased_blocks.try_for_each(|block| submission_log.add_block(block))?;
         Ok(Self {
+            proofs,
             vote_registry: VoteRegistry::new(committee.clone(), peer_votes)?,
             genesis,
             signing_key,
@@ -177,7 +185,7 @@ impl Node {
 
     /// Returns only on a failure.
     async fn run<'scope>(
-        self,
+        mut self,
         context: consensus::Context,
         scope: &'scope Scope<'scope, '_>,
         wall_clock: Arc<dyn WallClock>,
@@ -212,21 +220,39 @@ impl Node {
         let (vote_reports, vote_report_receiver) = mpsc::channel(VOTE_REPORT_CAPACITY);
         let threads = Threads { scope, events: events.clone() };
         let reads = ReadServices::start(&threads, &shared)?;
+        let history_context = HistoryContext::new(
+            shared.genesis.clone(),
+            shared.own_index,
+            shared.endpoint.clone(),
+            shared.store_reader.clone(),
+            self.submission_log.get_pending_proofs(),
+            self.proofs.clone(),
+        );
+        let history = HistoryService::start(&threads, history_context, self.store.take_backfill())?;
+        let get_prunable_heights = {
+            let shared = shared.clone();
+            move || (shared.get_certified_height(), self.proofs.get_released_height())
+        };
         let vote_registry = shared.vote_registry.clone();
         let driver = Driver {
             replica: self.replica,
             shared: shared.clone(),
             wall_clock,
             worker_thread_count: self.worker_thread_count,
-            store: threads.spawn_writer("store", store_writer::create_handler(self.store, reads.clone()))?,
+            store: threads.spawn_writer(
+                "store",
+                store_writer::create_handler(self.store, reads.clone(), history.clone()),
+            )?,
             block_log: threads.spawn_writer("block-log", self.block_log.create_handler(vote_registry))?,
-            submission_log: threads.spawn_writer("submission-log", self.submission_log.create_handler())?,
+            submission_log: threads
+                .spawn_writer("submission-log", self.submission_log.create_handler(get_prunable_heights))?,
         };
         let router = Router {
             shared: shared.clone(),
             known_keys,
             ingress: Ingress::start(&threads, shared.clone(), network_inputs.clone())?,
             reads,
+            history: history.clone(),
             snapshots: SnapshotServer::start(&threads, shared.clone())?,
             network_inputs,
             vote_reports,
@@ -235,6 +261,7 @@ impl Node {
         let run_consensus = async {
             startup::wait_for_permission(&shared, journal, vote_report_receiver).await;
             shared.voting.get_or_init(|| ());
+            history.notify_caught_up();
             network.run_engine(context, &self.committee, shared.vote_registry.clone(), events).await
         };
         tokio::select! {
@@ -261,13 +288,13 @@ fn list_known_keys(genesis: &Genesis, addresses: &Addresses) -> HashSet<PublicKe
 }
 
 /// Starts the threads of a node. Each ends when its channel closes, and an error in any of them stops the node.
-struct Threads<'scope, 'env> {
+pub(crate) struct Threads<'scope, 'env> {
     scope: &'scope Scope<'scope, 'env>,
     events: EventSender,
 }
 
 impl<'scope> Threads<'scope, '_> {
-    fn spawn(
+    pub fn spawn(
         &self,
         name: &'static str,
         run: impl FnOnce() -> anyhow::Result<()> + Send + 'scope,

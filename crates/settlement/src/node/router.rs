@@ -18,13 +18,14 @@ use super::{
     reads::{Read, ReadServices},
     snapshot_sync::SnapshotServer,
 };
-use crate::{Input, NodeIndex, PeerMessage, Source, VoteReport};
+use crate::{Input, NodeIndex, PeerMessage, Source, VoteReport, history::HistoryService};
 
 pub(super) struct Router {
     pub shared: Arc<Shared>,
     pub known_keys: HashSet<PublicKey>,
     pub ingress: Ingress,
     pub reads: ReadServices,
+    pub history: HistoryService,
     pub snapshots: SnapshotServer,
     pub network_inputs: mpsc::Sender<Input>,
     pub vote_reports: mpsc::Sender<(NodeIndex, Digest, VoteReport)>,
@@ -53,10 +54,13 @@ impl Router {
         match (envelope.channel, peer) {
             (Channel::Status, _) => {
                 envelope.decode::<StatusRequest>()?;
-                let status =
-                    Status { is_ready: shared.is_voting(), height: Some(shared.get_certified_height()) };
+                let status = Status {
+                    is_ready: shared.is_voting() && self.history.has_backfilled(),
+                    height: Some(shared.get_certified_height()),
+                };
                 shared.endpoint.send(Envelope::new(envelope.peer, &status));
             }
+            (Channel::History, _) => self.history.handle_message(envelope, peer)?,
             (Channel::LedgerRequest, _) => {
                 self.route_request(envelope.peer, peer.is_some(), envelope.decode()?)
             }

@@ -1,7 +1,6 @@
 //! Starts a new node from a peer's certified snapshot, and serves snapshots to such nodes.
 //!
-//! A snapshot holds the state but no earlier records, so a node uses one only if its operator asks for that. A node
-//! that has merely lost its disk applies every block instead, and then holds every receipt again.
+//! A snapshot holds the state but no earlier records. The node fetches those while it already votes.
 
 use std::{
     collections::HashMap,

@@ -4,14 +4,16 @@ use vireo_ledger::BlockInput;
 use vireo_store::Store;
 
 use super::reads::ReadServices;
-use crate::{Input, StoreCommand};
+use crate::{Input, StoreCommand, history::HistoryService};
 
 pub(super) fn create_handler(
     mut store: Store,
     reads: ReadServices,
+    history: HistoryService,
 ) -> impl FnMut(Vec<StoreCommand>) -> anyhow::Result<Option<Input>> {
     move |commands| {
         let (mut executed, mut certified) = (Vec::new(), Vec::new());
+        let previous_height = store.get_certified_height();
         for command in commands {
             match command {
                 StoreCommand::Execute { block_digest, wall_time_ms, submissions } => {
@@ -34,6 +36,7 @@ pub(super) fn create_handler(
         store.sync()?;
         if !certified.is_empty() {
             reads.notify_certified();
+            history.notify_certified(previous_height, store.get_certified_height());
         }
         Ok(Some(Input::StoreSynced { executed, certified }))
     }

@@ -1,225 +1,219 @@
-//! Writes each verified submission once, and deletes it when this node no longer needs it.
-//!
-//! A submission's digest selects the 6 nodes that archive it. Those nodes append it to `archive`, where it stays
-//! until the byte budget displaces it. The others append it to `pending`, where it stays until its block is
-//! certified. The archive also holds the finalized blocks, which tie its submissions to the certified headers.
+//! Writes each verified submission and each finalized block once, and keeps them until their pack is safe.
 
-use std::{collections::VecDeque, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    ops::RangeInclusive,
+    path::Path,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
 use vireo_crypto::Digest;
-use vireo_protocol::{
-    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
-    wire::encode,
-};
-use vireo_runtime::{Log, LogEntry, LogOptions, LogPosition};
+use vireo_protocol::{Header, NetworkId, wire::encode};
+use vireo_runtime::{Log, LogOptions, LogPosition, LogReader};
 
-use crate::{Block, Input, NodeIndex, SubmissionLogCommand, SubmissionRecord};
+use crate::{Block, BlockProofs, Input, SubmissionLogCommand, SubmissionRecord};
 
 /// Within a node's data directory.
-pub const ARCHIVE_DIRECTORY: &str = "archive";
-/// Enough copies to survive the loss of every faulty node.
-const ARCHIVE_COPY_COUNT: usize = SETTLEMENT_FAULT_BOUND + 1;
+pub const PENDING_DIRECTORY: &str = "pending";
 const SEGMENT_BYTES: u32 = if cfg!(test) { 4 << 10 } else { 16 << 20 };
 
-/// An entry of the `pending` or the `archive` log.
+/// An entry of the pending log.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Entry {
     Submission(SubmissionRecord),
     Block(Arc<Block>),
 }
 
-fn is_archived_by(digest: &Digest, node_index: NodeIndex) -> bool {
-    (usize::from(digest.0[0]) + node_index) % SETTLEMENT_NODE_COUNT < ARCHIVE_COPY_COUNT
-}
-
-struct SegmentUsage {
-    index: u32,
-    max_sequence: u64,
-    byte_count: u64,
-}
-
-/// The sizes of the archive's segments, oldest first.
 #[derive(Default)]
-struct ArchiveUsage {
-    segments: VecDeque<SegmentUsage>,
-    byte_count: u64,
+struct Index {
+    /// By height and digest. After a restart, some may never have been finalized.
+    blocks: BTreeMap<(u64, Digest), Arc<Block>>,
+    /// The sequence and the position of the latest copy of each submission.
+    submissions: HashMap<Digest, (u64, LogPosition)>,
 }
 
-impl ArchiveUsage {
-    fn add_entry(&mut self, position: LogPosition, sequence: u64, byte_count: usize) {
-        let byte_count = byte_count as u64;
-        self.byte_count += byte_count;
-        match self.segments.back_mut().filter(|segment| segment.index == position.segment_index) {
-            Some(segment) => {
-                segment.max_sequence = segment.max_sequence.max(sequence);
-                segment.byte_count += byte_count;
-            }
-            None => self.segments.push_back(SegmentUsage {
-                index: position.segment_index,
-                max_sequence: sequence,
-                byte_count,
-            }),
-        }
+/// Reads the pending log from any thread.
+pub(crate) struct PendingProofs {
+    index: RwLock<Index>,
+    log: LogReader,
+}
+
+impl PendingProofs {
+    pub fn has_any_block(&self, heights: RangeInclusive<u64>) -> bool {
+        let keys = (*heights.start(), Digest([0; 32]))..=(*heights.end(), Digest([u8::MAX; 32]));
+        self.index.read().blocks.range(keys).next().is_some()
     }
 
-    /// Releases the oldest full segments that exceed `byte_budget` and hold no sequence from `below_sequence` on.
-    /// Returns the retention key below which the log may be pruned.
-    fn release_segments(&mut self, byte_budget: u64, below_sequence: u64) -> u64 {
-        let mut below_retention_key = 0;
-        while self.byte_count > byte_budget
-            && self.segments.len() > 1
-            && let Some(oldest) = self.segments.pop_front_if(|segment| segment.max_sequence < below_sequence)
-        {
-            self.byte_count -= oldest.byte_count;
-            below_retention_key = below_retention_key.max(oldest.max_sequence + 1);
+    /// Returns the block that `header` names with its submissions, if the log has all of them.
+    pub fn read_proofs(&self, header: &Header) -> anyhow::Result<Option<BlockProofs>> {
+        let index = self.index.read();
+        let Some(block) = index.blocks.get(&(header.height, header.block_digest)).cloned() else {
+            return Ok(None);
+        };
+        let positions = block.submissions.iter().map(|digest| Some(index.submissions.get(digest)?.1));
+        let Some(positions) = positions.collect::<Option<Vec<_>>>() else { return Ok(None) };
+        drop(index);
+        let mut submissions = Vec::with_capacity(positions.len());
+        for position in positions {
+            match self.log.read(position)?.map(|bytes| borsh::from_slice(&bytes)).transpose()? {
+                Some(Entry::Submission(record)) => submissions.push(record.encoded),
+                Some(Entry::Block(_)) | None => return Ok(None),
+            }
         }
-        below_retention_key
+        Ok(Some(BlockProofs { block: Block::clone(&block), submissions }))
     }
 }
 
 pub(super) struct SubmissionLog {
-    own_index: NodeIndex,
-    pending: Log,
-    archive: Log,
-    archive_usage: ArchiveUsage,
-    archive_byte_budget: u64,
+    network_id: NetworkId,
+    log: Log,
+    pending: Arc<PendingProofs>,
     /// The highest sequence so far, which is the retention key of a block.
     max_sequence: u64,
+    /// Ascending pairs of a height, and the sequence below which no later height needs a submission.
+    prune_points: VecDeque<(u64, u64)>,
+    pruned_height: u64,
 }
 
 impl SubmissionLog {
-    /// Opens both logs under `data_directory`, and passes every submission in them to `restore_record`.
+    /// Opens the log under `data_directory`, and passes every submission in it to `restore_record`.
     pub fn open(
         data_directory: &Path,
-        own_index: NodeIndex,
-        archive_byte_budget: u64,
+        network_id: NetworkId,
         mut restore_record: impl FnMut(SubmissionRecord) -> anyhow::Result<()>,
     ) -> anyhow::Result<Self> {
-        let mut max_sequence = 0;
-        let mut restore_entry = |entry: LogEntry| match borsh::from_slice(&entry.bytes)? {
-            Entry::Submission(record) => {
-                max_sequence = record.sequence.max(max_sequence);
-                restore_record(record)
-            }
-            Entry::Block(_) => Ok(()),
-        };
+        let (mut max_sequence, mut index) = (0, Index::default());
         let options = LogOptions { segment_bytes: SEGMENT_BYTES, ..LogOptions::default() };
-        let pending = Log::open_with(data_directory.join("pending"), options, &mut restore_entry)?;
-        let mut archive_usage = ArchiveUsage::default();
-        let archive = Log::open_with(data_directory.join(ARCHIVE_DIRECTORY), options, |entry| {
-            archive_usage.add_entry(entry.position, entry.retention_key, entry.bytes.len());
-            restore_entry(entry)
+        let log = Log::open_with(data_directory.join(PENDING_DIRECTORY), options, |entry| {
+            match borsh::from_slice(&entry.bytes)? {
+                Entry::Submission(record) => {
+                    max_sequence = record.sequence.max(max_sequence);
+                    index.submissions.insert(record.digest, (record.sequence, entry.position));
+                    restore_record(record)?;
+                }
+                Entry::Block(block) => {
+                    _ = index.blocks.insert((block.height, block.compute_digest(&network_id)), block)
+                }
+            }
+            anyhow::Ok(())
         })?;
-        Ok(Self { own_index, pending, archive, archive_usage, archive_byte_budget, max_sequence })
+        let pending = Arc::new(PendingProofs { index: RwLock::new(index), log: log.get_reader() });
+        Ok(Self { network_id, log, pending, max_sequence, prune_points: VecDeque::new(), pruned_height: 0 })
     }
 
-    fn append_to_archive(&mut self, entry: &Entry, sequence: u64) -> anyhow::Result<()> {
-        let bytes = encode(entry);
-        let position = self.archive.append(&bytes, sequence)?;
-        self.archive_usage.add_entry(position, sequence, bytes.len());
+    pub fn get_pending_proofs(&self) -> Arc<PendingProofs> {
+        self.pending.clone()
+    }
+
+    /// Logs `block` without a sync. The block log has it until long after its pack is filed.
+    pub fn add_block(&mut self, block: Arc<Block>) -> anyhow::Result<()> {
+        let key = (block.height, block.compute_digest(&self.network_id));
+        if !block.submissions.is_empty()
+            && self.pending.index.write().blocks.insert(key, block.clone()).is_none()
+        {
+            self.log.append(&encode(&Entry::Block(block)), self.max_sequence)?;
+            self.log.flush()?;
+        }
         Ok(())
     }
 
+    /// `get_heights` returns the certified height, and the height up to which the packs are safe without this log.
     pub fn create_handler(
         mut self,
+        get_heights: impl Fn() -> (u64, u64),
     ) -> impl FnMut(Vec<SubmissionLogCommand>) -> anyhow::Result<Option<Input>> {
         move |commands| {
-            let mut digests = Vec::new();
+            let mut locations = Vec::new();
             for command in commands {
                 match command {
                     SubmissionLogCommand::Append(records) => {
-                        digests.extend(records.iter().map(|record| record.digest));
-                        records.into_iter().try_for_each(|record| self.append_record(record))?;
+                        for record in records {
+                            let (digest, sequence) = (record.digest, record.sequence);
+                            self.max_sequence = self.max_sequence.max(sequence);
+                            let position = self.log.append(&encode(&Entry::Submission(record)), sequence)?;
+                            locations.push((digest, (sequence, position)));
+                        }
                     }
-                    SubmissionLogCommand::ArchiveBlock(block) => {
-                        self.append_to_archive(&Entry::Block(block), self.max_sequence)?;
-                        self.archive.flush()?;
-                    }
+                    SubmissionLogCommand::ArchiveBlock(block) => self.add_block(block)?,
                     SubmissionLogCommand::Prune { below_sequence } => {
-                        self.pending.prune(below_sequence)?;
-                        self.archive.prune(
-                            self.archive_usage.release_segments(self.archive_byte_budget, below_sequence),
-                        )?;
+                        let (certified_height, released_height) = get_heights();
+                        self.prune_points.push_back((certified_height, below_sequence));
+                        self.prune_entries(released_height)?;
                     }
                 }
             }
-            if digests.iter().any(|digest| is_archived_by(digest, self.own_index)) {
-                self.archive.sync()?;
+            if locations.is_empty() {
+                return Ok(None);
             }
-            self.pending.sync()?;
-            Ok((!digests.is_empty()).then_some(Input::SubmissionsSynced(digests)))
+            self.log.sync()?;
+            let digests = locations.iter().map(|(digest, _)| *digest).collect();
+            self.pending.index.write().submissions.extend(locations);
+            Ok(Some(Input::SubmissionsSynced(digests)))
         }
     }
 
-    fn append_record(&mut self, record: SubmissionRecord) -> anyhow::Result<()> {
-        let (sequence, is_archived) = (record.sequence, is_archived_by(&record.digest, self.own_index));
-        self.max_sequence = self.max_sequence.max(sequence);
-        let entry = Entry::Submission(record);
-        if is_archived {
-            return self.append_to_archive(&entry, sequence);
+    fn prune_entries(&mut self, released_height: u64) -> anyhow::Result<()> {
+        if std::mem::replace(&mut self.pruned_height, released_height) == released_height {
+            return Ok(());
         }
-        self.pending.append(&encode(&entry), sequence)?;
-        Ok(())
+        let point_count = self.prune_points.partition_point(|&(height, _)| height <= released_height);
+        let below_sequence =
+            self.prune_points.drain(..point_count).next_back().map_or(0, |(_, sequence)| sequence);
+        let mut index = self.pending.index.write();
+        index.blocks = index.blocks.split_off(&(released_height + 1, Digest([0; 32])));
+        index.submissions.retain(|_, (sequence, _)| *sequence >= below_sequence);
+        drop(index);
+        Ok(self.log.prune(below_sequence)?)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use vireo_protocol::EncodedSubmission;
 
     use super::*;
     use crate::test_support::create_digest;
 
-    const RECORD_COUNT: u64 = 400;
-    const RECORD_BYTES: u64 = SEGMENT_BYTES as u64;
+    const NETWORK_ID: NetworkId = NetworkId([1; 32]);
 
-    /// Logs `RECORD_COUNT` submissions on node 0, prunes, and returns the sequences that a restart recovers.
-    fn list_recovered_sequences(archive_byte_budget: u64, below_sequence: u64) -> Vec<u64> {
-        let directory = tempfile::tempdir().unwrap();
-        let mut sequences = Vec::new();
-        let mut open_log = || {
-            SubmissionLog::open(directory.path(), 0, archive_byte_budget, |record| {
-                sequences.push(record.sequence);
-                Ok(())
-            })
-        };
-        let records = (0..RECORD_COUNT).map(|sequence| SubmissionRecord {
-            digest: create_digest(sequence),
-            sequence,
-            admission_height: 0,
-            deadline_ms: 0,
-            encoded: EncodedSubmission(vec![0; RECORD_BYTES as usize].into()),
-        });
-        let commands = vec![
-            SubmissionLogCommand::Append(records.collect()),
-            SubmissionLogCommand::Prune { below_sequence },
-        ];
-        open_log().unwrap().create_handler()(commands).unwrap();
-        open_log().unwrap();
-        sequences.sort_unstable();
-        sequences
+    /// Returns the block at `height`, which names one submission that fills a segment.
+    fn create_proofs(height: u64) -> (Header, BlockProofs) {
+        let encoded = EncodedSubmission(vec![height as u8; SEGMENT_BYTES as usize].into());
+        let submissions = vec![encoded.compute_digest()];
+        let block =
+            Block { view: height, parent: create_digest(height), height, wall_time_ms: 0, submissions };
+        let header = Header { height, block_digest: block.compute_digest(&NETWORK_ID), ..Header::default() };
+        (header, BlockProofs { block, submissions: vec![encoded] })
     }
 
     #[test]
-    fn assign_each_submission_to_six_archives() {
-        for digest in (0..64).map(create_digest) {
-            assert_eq!((0..SETTLEMENT_NODE_COUNT).filter(|&index| is_archived_by(&digest, index)).count(), 6);
+    fn keep_certified_submissions_until_their_pack_is_released() {
+        let (directory, heights) = (tempfile::tempdir().unwrap(), Cell::new((0, 0)));
+        let log = SubmissionLog::open(directory.path(), NETWORK_ID, |_| Ok(())).unwrap();
+        let mut handle_commands = log.create_handler(|| heights.get());
+        for height in 1..=40 {
+            let (_, BlockProofs { block, mut submissions }) = create_proofs(height);
+            let (digest, encoded) = (block.submissions[0], submissions.remove(0));
+            let record =
+                SubmissionRecord { digest, sequence: height, admission_height: 0, deadline_ms: 0, encoded };
+            heights.set((height, if height == 40 { 16 } else { 0 }));
+            let commands = vec![
+                SubmissionLogCommand::Append(vec![record]),
+                SubmissionLogCommand::ArchiveBlock(Arc::new(block)),
+                SubmissionLogCommand::Prune { below_sequence: height + 1 },
+            ];
+            handle_commands(commands).unwrap();
         }
-    }
+        drop(handle_commands);
 
-    #[test]
-    fn keep_uncertified_submissions_whatever_the_budget() {
-        assert_eq!(list_recovered_sequences(0, 100), (100..RECORD_COUNT).collect::<Vec<_>>());
-    }
-
-    #[test]
-    fn keep_the_newest_archived_submissions_within_the_budget() {
-        let is_archived = |sequence: &u64| is_archived_by(&create_digest(*sequence), 0);
-        let archived: Vec<u64> = (0..RECORD_COUNT).filter(is_archived).collect();
-        let (recovered_archived, recovered_pending): (Vec<u64>, Vec<u64>) =
-            list_recovered_sequences(21 * RECORD_BYTES, RECORD_COUNT).into_iter().partition(is_archived);
-        assert_eq!(recovered_archived, archived[archived.len() - 20..]);
-        assert_eq!(recovered_pending.len(), 1, "only the active segment remains");
+        let pending =
+            SubmissionLog::open(directory.path(), NETWORK_ID, |_| Ok(())).unwrap().get_pending_proofs();
+        for (header, proofs) in (1..=40).map(create_proofs) {
+            assert_eq!(pending.read_proofs(&header).unwrap(), (header.height > 16).then_some(proofs));
+        }
     }
 }

@@ -118,7 +118,7 @@ pub enum StoreCommand {
 pub enum SubmissionLogCommand {
     /// Answered by [`Input::SubmissionsSynced`].
     Append(Vec<SubmissionRecord>),
-    /// Keeps a finalized block with the archived submissions, which it puts in order.
+    /// Keeps a finalized block with its submissions, which it puts in order.
     ArchiveBlock(Arc<Block>),
     Prune {
         below_sequence: u64,

@@ -166,28 +166,47 @@ fn keep_wall_time_with_five_skewed_clocks() {
 }
 
 #[test]
-fn start_a_new_node_from_a_snapshot() {
+fn keep_receipts_and_proofs_while_every_node_restarts_from_a_snapshot() {
     let mut network = Network::start();
     network.submit_top_ups(10);
     let height = network.check_convergence().len() as u64;
-    let blocks = network.read_blocks(1, height);
-    network.stop_nodes(0..2);
-    network.write_checkpoints(1, &blocks);
-    network.start_nodes(1..2);
-    network.wait_until_ready(1..2);
-    network.submit_top_ups(10);
+    let blocks = network.read_blocks(15, height);
+    network.stop_nodes(15..16);
+    network.write_checkpoints(15, &blocks);
+    network.start_nodes(15..16);
+    network.wait_until_ready(15..16);
 
-    network.wipe_disk(0);
-    network.enable_snapshot_start(0);
-    network.start_nodes(0..1);
-    network.wait_until_ready(0..1);
-    let first_blocks = network.read(0, 0, 0, &Query::Blocks { first_height: 1 });
-    assert_eq!(first_blocks, ReadResult::Unavailable, "node 0 must have started from the snapshot");
+    for index in ALL_NODES {
+        network.submit_top_ups(2);
+        network.stop_nodes(index..index + 1);
+        network.wipe_disk(index);
+        network.enable_snapshot_start(index);
+        network.start_nodes(index..index + 1);
+        network.wait_until_ready(index..index + 1);
+        assert!(
+            network.has_file(index, "ledger/backfill"),
+            "node {index} must have started from the snapshot"
+        );
+    }
+    network.check_convergence();
+    network.wait_for_proof_copies();
+}
 
-    // Every quorum now includes the new node.
-    network.stop_nodes(11..16);
+#[test]
+fn file_six_copies_of_the_proofs_without_five_nodes_and_backfill_their_share() {
+    let mut network = Network::start();
+    network.stop_nodes(0..5);
     network.submit_top_ups(10);
-    network.retry_until(|network| network.read_balance(0).filter(|&balance| balance == 30));
+    network.check_convergence();
+    network.wait_for_proof_copies();
+
+    // The first pack belongs to nodes 0 to 5. It now survives only if the first five fetch it.
+    network.start_nodes(0..5);
+    network.wait_until_ready(0..5);
+    network.stop_nodes(5..11);
+    (5..11).for_each(|index| network.delete_proofs(index));
+    network.start_nodes(5..11);
+    network.wait_for_proof_copies();
 }
 
 #[test]

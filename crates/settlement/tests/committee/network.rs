@@ -23,7 +23,7 @@ use tokio::{
 use tracing_subscriber::EnvFilter;
 use vireo_protocol::{
     CertifiedBlock, EncodedSubmission, Genesis, Header, StateKey, StateValue,
-    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus},
     wire::{Envelope, Message},
 };
@@ -31,7 +31,7 @@ use vireo_runtime::{
     Addresses, NodeConfig, Status, StatusRequest, SystemClock, WallClock, raise_open_file_limit, write_json,
     write_key_file,
 };
-use vireo_settlement::run_settlement_node_until;
+use vireo_settlement::{PENDING_DIRECTORY, PROOFS_DIRECTORY, Pack, needs_proofs, run_settlement_node_until};
 use vireo_store::{Store, StoreOptions};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
@@ -198,6 +198,36 @@ impl Network {
         for block in blocks {
             store.apply_block(block).unwrap();
             store.sync().unwrap();
+        }
+    }
+
+    pub fn has_file(&self, index: usize, path: &str) -> bool {
+        self.nodes[index].config.data_directory.join(path).exists()
+    }
+
+    pub fn delete_proofs(&self, index: usize) {
+        for name in [PROOFS_DIRECTORY, PENDING_DIRECTORY] {
+            fs::remove_dir_all(self.nodes[index].config.data_directory.join(name)).unwrap();
+        }
+    }
+
+    /// Waits until the packs of 6 nodes hold the proofs of each height that node 15 has certified.
+    pub fn wait_for_proof_copies(&mut self) {
+        let height = self.get_height(15);
+        let mut blocks = self.read_blocks(15, height);
+        blocks.retain(|block| needs_proofs(&block.records));
+        assert!(!blocks.is_empty());
+        for header in blocks.iter().map(|block| block.certificate.header) {
+            self.retry_until(|network| {
+                let has_copy = |node: &&Node| {
+                    let proofs =
+                        Pack::read_height(&node.config.data_directory.join(PROOFS_DIRECTORY), header.height);
+                    proofs
+                        .unwrap()
+                        .is_some_and(|proofs| proofs.is_input_of(&header, network.genesis.get_network_id()))
+                };
+                (network.nodes.iter().filter(has_copy).count() > SETTLEMENT_FAULT_BOUND).then_some(())
+            });
         }
     }
 

@@ -76,6 +76,35 @@ fn continue_the_chain_from_a_snapshot() {
 }
 
 #[test]
+fn serve_every_receipt_after_an_interrupted_backfill() {
+    let (model, directory) = (Model::new(1, 100), tempdir().unwrap());
+    let (_, certificate, chunk) = export_snapshot(&model);
+    import_snapshot(&model, directory.path(), &certificate, chunk).unwrap();
+    let blocks: Vec<_> = model.blocks.iter().map(|(_, block)| block.clone()).collect();
+
+    let (mut store, reader) = model.open_store(&directory);
+    let mut backfill = store.take_backfill().unwrap();
+    assert!(matches!(backfill.add_blocks(&blocks[1..]), Err(StoreError::OutOfOrder { .. })));
+    backfill.add_blocks(&blocks[..20]).unwrap();
+    model.advance_store(&mut store, 70);
+    let missing_height = reader.find_missing_height().unwrap();
+    assert!((2..=21).contains(&missing_height));
+    drop((store, reader, backfill));
+
+    let (mut store, reader) = model.open_store(&directory);
+    let mut backfill = store.take_backfill().unwrap();
+    assert_eq!(backfill.get_next_height(), Some(missing_height));
+    backfill.add_blocks(&blocks[missing_height as usize - 1..]).unwrap();
+    model.advance_store(&mut store, 100);
+    model.check_complete_store(&reader);
+    drop((store, reader, backfill));
+
+    let (mut store, reader) = model.open_store(&directory);
+    assert!(store.take_backfill().is_none() && reader.find_missing_height().is_none());
+    model.check_complete_store(&reader);
+}
+
+#[test]
 fn refuse_an_altered_snapshot_and_then_accept_the_true_one() {
     let (model, directory) = (Model::new(1, 100), tempdir().unwrap());
     let (_, certificate, chunk) = export_snapshot(&model);

@@ -1,0 +1,254 @@
+//! Starts a node's history threads, and answers the queries of peers, archivers and auditors.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicU64, Ordering::Relaxed},
+    mpsc::{Receiver, SyncSender, sync_channel},
+};
+
+use vireo_crypto::PublicKey;
+use vireo_protocol::{
+    Genesis,
+    rpc::{Query, ReadResult},
+    wire::{DecodeError, Envelope},
+};
+use vireo_store::{Backfill, MAX_RESULT_BYTES, StoreReader};
+use vireo_transport::Endpoint;
+
+use super::{
+    BlockProofs, ClientStopped, HistoryClient, HistoryStatus, Pack, ProofStore,
+    backfill::run_backfill,
+    filing::run_filing,
+    message::{HistoryMessage, HistoryQuery, HistoryResult, MAX_HEIGHTS_PER_QUERY},
+    packs::HEIGHTS_PER_PACK,
+};
+use crate::{
+    NodeIndex,
+    node::{PendingProofs, Threads},
+};
+
+/// The capacity of each thread's queue. A message that does not fit is dropped, and its sender times out.
+const QUEUE_CAPACITY: usize = 256;
+/// A larger message that is not an answer from a peer is dropped before it is decoded.
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+
+/// What the history threads share.
+pub(crate) struct HistoryContext {
+    pub(super) genesis: Arc<Genesis>,
+    pub(super) own_index: NodeIndex,
+    pub(super) endpoint: Endpoint,
+    pub(super) store: StoreReader,
+    pub(super) pending: Arc<PendingProofs>,
+    pub(super) proofs: Arc<ProofStore>,
+    /// The number of packs that the backfill has dealt with, or zero while it fetches receipts.
+    examined_count: AtomicU64,
+    /// Set once the store has caught up after the node's start.
+    pub(super) caught_up: OnceLock<()>,
+    /// The number of packs that were released at that time.
+    pub(super) required_count: OnceLock<u64>,
+}
+
+impl HistoryContext {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        own_index: NodeIndex,
+        endpoint: Endpoint,
+        store: StoreReader,
+        pending: Arc<PendingProofs>,
+        proofs: Arc<ProofStore>,
+    ) -> Self {
+        Self {
+            genesis,
+            own_index,
+            endpoint,
+            store,
+            pending,
+            proofs,
+            examined_count: 0.into(),
+            caught_up: OnceLock::new(),
+            required_count: OnceLock::new(),
+        }
+    }
+
+    pub(super) fn get_certified_height(&self) -> u64 {
+        self.store.get_certificate().map_or(0, |certificate| certificate.header.height)
+    }
+
+    pub(super) fn set_examined_count(&self, count: u64) {
+        self.examined_count.store(count, Relaxed);
+    }
+
+    pub(super) fn list_peers(&self) -> impl Iterator<Item = PublicKey> {
+        let own_key = self.endpoint.get_public_key();
+        self.genesis.settlement_nodes.into_iter().filter(move |key| *key != own_key)
+    }
+
+    /// Returns the proofs of a certified `height` from the pending log or else from a pack. They are not verified.
+    pub(super) fn read_proofs(&self, height: u64) -> anyhow::Result<Option<BlockProofs>> {
+        if self.pending.has_any_block(height..=height)
+            && let Some(header) = self.store.read_header(height)?
+            && let Some(proofs) = self.pending.read_proofs(&header)?
+        {
+            return Ok(Some(proofs));
+        }
+        // Five other nodes hold the pack, so a damaged one is no reason to stop.
+        Ok(Pack::read_height(self.proofs.get_directory(), height).unwrap_or_else(|error| {
+            tracing::error!(height, "cannot read a pack: {:#}", anyhow::Error::from(error));
+            None
+        }))
+    }
+
+    fn get_status(&self, requester: &PublicKey) -> HistoryStatus {
+        let certified_height = self.get_certified_height();
+        HistoryStatus {
+            certified_height,
+            receipt_height: self.store.find_missing_height().map_or(certified_height, |height| height - 1),
+            proof_height: self.proofs.get_backfilled_count() * HEIGHTS_PER_PACK,
+            pruned_height: self.proofs.get_pruned_count() * HEIGHTS_PER_PACK,
+            is_archiver_known: self.proofs.is_archiver(requester),
+        }
+    }
+
+    fn answer_query(&self, requester: &PublicKey, query: HistoryQuery) -> anyhow::Result<HistoryResult> {
+        Ok(match query {
+            HistoryQuery::Status => HistoryResult::Status(self.get_status(requester)),
+            HistoryQuery::Blocks { first_height } => {
+                match self.store.answer_query(&Query::Blocks { first_height })? {
+                    Some(ReadResult::Blocks(blocks)) => HistoryResult::Blocks(blocks),
+                    _ => HistoryResult::Blocks(Vec::new()),
+                }
+            }
+            HistoryQuery::Proofs { heights } => {
+                let (mut results, mut byte_count) = (Vec::new(), 0);
+                for height in heights.into_iter().take(MAX_HEIGHTS_PER_QUERY) {
+                    let Some(proofs) = self.read_proofs(height)? else { break };
+                    byte_count += borsh::object_length(&proofs)?;
+                    if byte_count > MAX_RESULT_BYTES && !results.is_empty() {
+                        break;
+                    }
+                    results.push(proofs);
+                }
+                HistoryResult::Proofs(results)
+            }
+        })
+    }
+
+    fn send_result(&self, requester: PublicKey, request_id: u64, result: HistoryResult) {
+        self.endpoint.send(Envelope::new(requester, &HistoryMessage::Result { request_id, result }));
+    }
+
+    fn serve_requests(&self, requests: &Receiver<(PublicKey, HistoryMessage)>) -> anyhow::Result<()> {
+        for (sender, message) in requests {
+            match message {
+                HistoryMessage::Query { request_id, query } => {
+                    self.send_result(sender, request_id, self.answer_query(&sender, query)?);
+                }
+                HistoryMessage::Archived { network_id, height }
+                    if network_id == *self.genesis.get_network_id() =>
+                {
+                    self.proofs.acknowledge_height(&sender, height.min(self.get_certified_height()))?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The threads end once every clone is dropped.
+#[derive(Clone)]
+pub(crate) struct HistoryService {
+    context: Arc<HistoryContext>,
+    /// Of peers and archivers, which the requests of strangers must not delay.
+    known_requests: SyncSender<(PublicKey, HistoryMessage)>,
+    unknown_requests: SyncSender<(PublicKey, HistoryMessage)>,
+    filing: SyncSender<Option<(u64, NodeIndex)>>,
+    backfill: SyncSender<Option<Envelope>>,
+}
+
+impl HistoryService {
+    /// `receipts` is the part of the store that lacks the blocks before its snapshot, if there is one.
+    pub fn start(
+        threads: &Threads,
+        context: HistoryContext,
+        receipts: Option<Backfill>,
+    ) -> anyhow::Result<Self> {
+        let context = Arc::new(context);
+        let start_server = |name| {
+            let ((sender, requests), context) = (sync_channel(QUEUE_CAPACITY), context.clone());
+            threads.spawn(name, move || context.serve_requests(&requests)).map(|()| sender)
+        };
+        let ((filing, reports), (backfill, inbox)) =
+            (sync_channel(QUEUE_CAPACITY), sync_channel(QUEUE_CAPACITY));
+        threads.spawn("proof-filing", {
+            let (context, backfill) = (context.clone(), backfill.clone());
+            move || run_filing(&context, &reports, &backfill)
+        })?;
+        threads.spawn("backfill", {
+            let context = context.clone();
+            let client = HistoryClient::new(&context.genesis, context.endpoint.clone(), inbox);
+            move || match run_backfill(&context, client, receipts) {
+                Err(error) if error.is::<ClientStopped>() => Ok(()),
+                result => result,
+            }
+        })?;
+        Ok(Self {
+            known_requests: start_server("history-known")?,
+            unknown_requests: start_server("history-unknown")?,
+            context,
+            filing,
+            backfill,
+        })
+    }
+
+    /// Returns whether the node holds every receipt, and has asked its peers for all the proofs that it has missed.
+    pub fn has_backfilled(&self) -> bool {
+        let context = &self.context;
+        context.store.find_missing_height().is_none()
+            && context
+                .required_count
+                .get()
+                .is_some_and(|&count| context.examined_count.load(Relaxed) >= count)
+    }
+
+    pub fn notify_caught_up(&self) {
+        self.context.caught_up.get_or_init(|| ());
+        let _ = self.filing.try_send(None);
+    }
+
+    /// Wakes the filing thread if the certified height has passed the end of a pack since `previous_height`.
+    pub fn notify_certified(&self, previous_height: u64, height: u64) {
+        if previous_height / HEIGHTS_PER_PACK < height / HEIGHTS_PER_PACK {
+            // If the queue is full, that thread is awake.
+            let _ = self.filing.try_send(None);
+        }
+    }
+
+    /// `peer` is the index of the sender, if it is another settlement node.
+    pub fn handle_message(&self, envelope: &Envelope, peer: Option<NodeIndex>) -> Result<(), DecodeError> {
+        let sender = envelope.peer;
+        let message = (envelope.payload.len() <= MAX_REQUEST_BYTES).then(|| envelope.decode()).transpose()?;
+        match (message, peer) {
+            (None | Some(HistoryMessage::Result { .. }), Some(_)) => {
+                _ = self.backfill.try_send(Some(envelope.clone()))
+            }
+            (Some(HistoryMessage::PackFiled { index }), Some(peer)) => {
+                _ = self.filing.try_send(Some((index, peer)))
+            }
+            (Some(HistoryMessage::Query { request_id, query: HistoryQuery::Status }), _) => {
+                self.context.send_result(
+                    sender,
+                    request_id,
+                    HistoryResult::Status(self.context.get_status(&sender)),
+                );
+            }
+            (Some(message @ (HistoryMessage::Query { .. } | HistoryMessage::Archived { .. })), _) => {
+                let is_known = peer.is_some() || self.context.proofs.is_archiver(&sender);
+                let queue = if is_known { &self.known_requests } else { &self.unknown_requests };
+                let _ = queue.try_send((sender, message));
+            }
+            (_, None) => {}
+        }
+        Ok(())
+    }
+}
