@@ -98,6 +98,11 @@ impl LedgerReader {
         Ok(latest)
     }
 
+    /// Returns the genesis file with the changes that the reads so far have shown.
+    pub fn get_configuration(&self) -> &Arc<Genesis> {
+        self.client.get_configuration()
+    }
+
     /// Returns at least one block, from `first_height` on.
     pub async fn read_blocks(&mut self, first_height: u64) -> Result<Vec<CertifiedBlock>> {
         let select = |read| if let VerifiedRead::Blocks(blocks) = read { Some(blocks) } else { None };

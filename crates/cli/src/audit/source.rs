@@ -69,6 +69,7 @@ impl HistorySource {
         if self.blocks.front().is_none_or(|block| block.certificate.header.height != height) {
             self.proofs.clear();
             self.blocks = self.runtime.block_on(self.ledger.read_blocks(height))?.into();
+            self.client.set_configuration(self.ledger.get_configuration());
             self.latest_height = self.latest_height.max(height + self.blocks.len() as u64 - 1);
         }
         let is_needed = needs_proofs(&self.blocks[0].records);

@@ -54,6 +54,7 @@ pub struct HistoryClient {
 impl HistoryClient {
     /// `inbox` must deliver the messages that `endpoint` receives on the history channel.
     pub fn new(genesis: &Genesis, endpoint: Endpoint, inbox: Receiver<Option<Envelope>>) -> Self {
+        endpoint.add_changed_peers(genesis);
         Self {
             endpoint,
             inbox,
@@ -65,9 +66,11 @@ impl HistoryClient {
         }
     }
 
-    /// Follows the replacement of settlement nodes, whose addresses the endpoint must know.
-    pub fn set_nodes(&mut self, keys: &[PublicKey; SETTLEMENT_NODE_COUNT]) {
+    /// Follows the replacement of settlement nodes.
+    pub fn set_configuration(&mut self, configuration: &Genesis) {
+        let keys = &configuration.settlement_nodes;
         for (node, &key) in self.nodes.iter_mut().zip(keys).filter(|(node, key)| node.key != **key) {
+            self.endpoint.add_changed_peers(configuration);
             (*node, self.statuses_read_at) = (Node { key, status: None, failure_count: 0 }, None);
         }
     }
