@@ -5,10 +5,11 @@ use std::{collections::BTreeSet, process::Command};
 use serde_json::Value;
 
 /// Every other crate of the workspace, including any new one, counts as able to see plaintext.
-const CONFIDENTIAL_CRATES: [&str; 8] = [
+const CONFIDENTIAL_CRATES: &[&str] = &[
     "vireo-client",
     "vireo-crypto",
     "vireo-ledger",
+    "vireo-metrics",
     "vireo-protocol",
     "vireo-runtime",
     "vireo-settlement",

@@ -104,6 +104,10 @@ impl Coordinator {
         self.queue.push_back((now_ms, order_digest));
     }
 
+    pub fn get_queue_length(&self) -> usize {
+        self.queue.len()
+    }
+
     pub fn is_overloaded(&self, now_ms: u64) -> bool {
         let queued_ms = self.queue.front().map(|(closed_ms, _)| *closed_ms);
         let started_ms = self.list_pipelined_batches().map(|batch| batch.started_ms);
@@ -136,10 +140,6 @@ impl Coordinator {
 
     fn get_proposal_mut(&mut self, batch_id: u64) -> Option<&mut Proposal> {
         self.batches.get_mut(&batch_id)?.proposal.as_mut()
-    }
-
-    fn remove_proposal(&mut self, batch_id: u64) -> Option<Proposal> {
-        self.batches.remove(&batch_id)?.proposal
     }
 }
 
@@ -284,6 +284,7 @@ impl DecisionCore {
                     Part::Order => {
                         self.book.set_duty(&order_digest, Duty::Idle, None);
                         let refusal = OrderRefusal::Invalid { reason: error.to_string() };
+                        self.metrics.count_refusal(&refusal);
                         self.send_to_client(
                             &order_digest,
                             &ToMember::Refused { order_digest, refusal },
@@ -331,9 +332,12 @@ impl DecisionCore {
         certificate: DecisionCertificate,
         effects: &mut Effects,
     ) {
-        let Some(Proposal { auctions, signatures, .. }) = self.coordinator.remove_proposal(batch_id) else {
+        let Some(Batch { started_ms, proposal: Some(Proposal { auctions, signatures, .. }), .. }) =
+            self.coordinator.batches.remove(&batch_id)
+        else {
             return;
         };
+        self.metrics.record_batch(started_ms, now_ms, auctions.len());
         self.coordinator.peers.sort_by_key(|peer| !signatures.contains_key(peer));
         let order_digests: Vec<_> = auctions.iter().map(|verified| verified.order_digest).collect();
         order_digests.iter().for_each(|order_digest| self.book.set_duty(order_digest, Duty::Idle, None));

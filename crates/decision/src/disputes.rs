@@ -71,6 +71,14 @@ impl Disputes {
         }
     }
 
+    pub fn get_header(&self) -> Option<&vireo_protocol::Header> {
+        self.ledger.get_header()
+    }
+
+    pub fn get_defender(&self) -> &Defender {
+        &self.defender
+    }
+
     pub fn has_ledger_time(&self) -> bool {
         self.ledger.get_header().is_some()
     }

@@ -102,6 +102,7 @@ impl DecisionCore {
         if self.book.get_duty(&order_digest) == Duty::Idle
             && let Err(refusal) = self.check_admission(now_ms, &order, is_escalated)
         {
+            self.metrics.count_refusal(&refusal);
             return effects.outbox.send(gateway, &ToMember::Refused { order_digest, refusal });
         }
         self.track_order(now_ms, order_digest, order, age_ms);

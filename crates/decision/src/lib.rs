@@ -18,6 +18,7 @@ mod coordinator;
 mod disputes;
 mod intake;
 mod machine;
+mod metrics;
 mod node;
 mod notices;
 pub mod peer;

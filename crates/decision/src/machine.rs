@@ -19,6 +19,7 @@ use crate::{
     committee::{Committee, MemberIndex},
     coordinator::Coordinator,
     disputes::Disputes,
+    metrics::{self, Metrics},
     peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage},
     signer::Signer,
     store::Store,
@@ -44,6 +45,7 @@ pub struct DecisionCore {
     pub(crate) coordinator: Coordinator,
     pub(crate) signer: Signer,
     pub(crate) disputes: Disputes,
+    pub(crate) metrics: Metrics,
     /// No certified batch is sent again before this time.
     pub(crate) next_resend_ms: u64,
 }
@@ -65,6 +67,7 @@ impl DecisionCore {
             coordinator: Coordinator::new(&committee, &mut rng),
             signer: Signer::default(),
             disputes: Disputes::new(&committee, seed),
+            metrics: Metrics::new(),
             next_resend_ms: 0,
             committee,
             rng,
@@ -186,7 +189,10 @@ impl DecisionCore {
             match duty {
                 Duty::Collecting => self.close_auction(now_ms, order_digest),
                 Duty::Watching => inquiries.push(order_digest),
-                Duty::Inquiring => self.take_over(now_ms, order_digest),
+                Duty::Inquiring => {
+                    self.metrics.takeover_count += 1;
+                    self.take_over(now_ms, order_digest);
+                }
                 Duty::Idle | Duty::Proposing => {}
             }
         }
@@ -226,6 +232,14 @@ impl Core for DecisionCore {
             self.disputes.get_next_deadline_ms(),
         ];
         deadlines.into_iter().flatten().min()
+    }
+
+    fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
+        self.disputes.get_header()
+    }
+
+    fn report_metrics(&self, now_ms: u64, report: &mut vireo_metrics::Report) {
+        metrics::report_metrics(self, now_ms, report);
     }
 
     fn is_ready(&self) -> bool {

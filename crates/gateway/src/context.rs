@@ -82,6 +82,7 @@ pub(crate) struct Context {
     pub failures: FailureLog,
     pub log: LogWriter,
     pub events: EventBuffer,
+    pub metrics: crate::metrics::Metrics,
     pub responses: BTreeMap<PublicKey, GatewayResponse>,
 }
 
@@ -109,12 +110,16 @@ impl Context {
     }
 
     pub fn emit_event(&mut self, account: AccountIndex, kind: EventKind, receipt: Option<Arc<Receipt>>) {
+        self.metrics.count_event(&kind);
         if let Some(member) = self.accounts[account].member.clone() {
             self.events.push_event(self.now_ms, account, MemberEvent { member, kind, receipt });
         }
     }
 
     pub fn send_reply(&mut self, caller: Caller, result: Result<Reply, ApiError>) {
+        if let Err(error) = &result {
+            self.metrics.errors.increment(error.code);
+        }
         let response = self.responses.entry(caller.key).or_insert_with(|| GatewayResponse(Vec::new()));
         response.0.push((caller.call_id, result));
     }

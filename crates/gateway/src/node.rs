@@ -37,12 +37,15 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
     let run_services = async |endpoint: Endpoint| {
         let tls_files = config.tls_certificate_file.as_deref().zip(config.tls_key_file.as_deref());
         let (genesis, mut tasks) = (config.load_genesis()?, JoinSet::new());
+        let mut metrics_sources = Vec::new();
         for (protocol, address, key) in front_ends {
             let peer = endpoint.connect_local_peer(key).await;
             let _runtime_guard = runtime.enter();
+            let listener = Listener::bind(address, tls_files)?;
+            metrics_sources.push(listener.register_metrics(protocol.into()));
             tasks.spawn(serve_front_end(FrontEnd {
                 protocol,
-                listener: Listener::bind(address, tls_files)?,
+                listener,
                 client: GatewayClient::start_local(peer),
                 directory: directory.clone(),
                 genesis: genesis.clone(),

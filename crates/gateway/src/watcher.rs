@@ -129,6 +129,14 @@ fn submit_challenges(context: &mut Context, claims: Vec<Nullifier>) -> Digest {
 }
 
 impl Watcher {
+    pub fn report_metrics(&self, report: &mut vireo_metrics::Report) {
+        report.add_gauge(
+            "vireo_gateway_unchecked_claims",
+            "Claims not yet matched to a certified decision",
+            self.claims.len(),
+        );
+    }
+
     pub fn list_claims(&self) -> Vec<(Nullifier, Claim)> {
         self.claims.iter().map(|(nullifier, watched)| (*nullifier, watched.claim.clone())).collect()
     }

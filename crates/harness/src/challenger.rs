@@ -336,6 +336,10 @@ impl Core for ChallengerCore {
         tick_ms.into_iter().chain(self.ledger.get_next_deadline_ms()).min()
     }
 
+    fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
+        self.ledger.get_header()
+    }
+
     fn is_ready(&self) -> bool {
         self.ledger.get_header().is_some()
     }

@@ -365,6 +365,15 @@ impl Core for IssuerCore {
         self.ledger.get_next_deadline_ms()
     }
 
+    fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
+        self.ledger.get_header()
+    }
+
+    fn report_metrics(&self, _now_ms: u64, report: &mut vireo_metrics::Report) {
+        let count = self.pending_operations.len();
+        report.add_gauge("vireo_issuer_pending_operations", "Operations without a final receipt", count);
+    }
+
     fn is_ready(&self) -> bool {
         self.complete_height.is_some()
     }

@@ -93,7 +93,10 @@ impl Message for LedgerResponse {
 }
 
 /// One node's uncertified word on a submission. Only a receipt is final.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr, strum::VariantNames,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum SubmitStatus {
     /// The node has verified and synced the submission, or has already executed it.
     Stored,

@@ -11,6 +11,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_metrics::Report;
 use vireo_protocol::{
     Genesis,
     wire::{Channel, Envelope},
@@ -18,7 +19,8 @@ use vireo_protocol::{
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
 use crate::{
-    Core, Effects, Input, Log, NodeConfig, RecoveredEntries, Status, StatusRequest,
+    Core, Effects, Input, Log, MetricsSource, Monitor, NodeConfig, Probe, RecoveredEntries, Status,
+    StatusRequest,
     linger::Linger,
     log_thread::{CommandSender, start_log_thread},
     wait_for_termination,
@@ -72,6 +74,7 @@ pub fn run_node_with_services<C: Core + 'static>(
     };
     let genesis = config.load_genesis()?;
     let _data_lock = config.lock_data_directory()?;
+    let monitor = Monitor::start(config)?;
     let (log, entries) = Log::open(config.data_directory.join("log"))?;
     tracing::info!(name = config.name, address = %config.listen_address, entry_count = entries.len(), "starting");
     let seed = Secret::generate(&mut rand::rng());
@@ -89,6 +92,8 @@ pub fn run_node_with_services<C: Core + 'static>(
         let termination = wait_for_termination()?;
         let (endpoint, event_receiver) = Endpoint::start(endpoint_config).await?;
         endpoint.add_changed_peers(&genesis);
+        let monitored_endpoint = endpoint.clone();
+        let _source = MetricsSource::register(move |report| monitored_endpoint.report_metrics(report));
         let (completion_sender, completion_receiver) = mpsc::unbounded_channel();
         let workers = Workers::start(config.worker_thread_count, completion_sender.clone())?;
         let (log_sender, mut log_exit) = start_log_thread(log, completion_sender)?;
@@ -100,6 +105,7 @@ pub fn run_node_with_services<C: Core + 'static>(
             changes_file: config.get_changes_file(),
             event_receiver,
             completion_receiver,
+            probe_receiver: monitor.open_probes(),
             workers,
             log_sender,
             linger,
@@ -130,6 +136,7 @@ struct Driver<C: Core> {
     changes_file: std::path::PathBuf,
     event_receiver: mpsc::Receiver<TransportEvent>,
     completion_receiver: mpsc::UnboundedReceiver<C::Completion>,
+    probe_receiver: mpsc::Receiver<Probe>,
     workers: Workers<C::Completion>,
     log_sender: CommandSender<C::Completion>,
     linger: Arc<Mutex<Linger>>,
@@ -150,11 +157,18 @@ impl<C: Core> Driver<C> {
             }
             tokio::select! {
                 biased;
+                Some(probe) = self.probe_receiver.recv() => self.answer_probe(probe),
                 Some(completion) = self.completion_receiver.recv() => self.handle_burst(Input::Completed(completion)),
                 Some(event) = self.event_receiver.recv() => self.handle_burst(event.into()),
                 () = &mut timer => {}
             }
         }
+    }
+
+    fn answer_probe(&self, probe: Probe) {
+        let mut report = Report::default();
+        self.core.report_metrics(self.get_time_ms(Instant::now()), &mut report);
+        probe.send_answer(self.core.is_ready(), self.core.get_ledger_header(), report);
     }
 
     fn get_time_ms(&self, instant: Instant) -> u64 {
@@ -185,7 +199,8 @@ impl<C: Core> Driver<C> {
         match input {
             Input::Message(envelope) if envelope.channel == Channel::Status => {
                 if envelope.decode::<StatusRequest>().is_ok() {
-                    let status = Status { is_ready: self.core.is_ready(), height: None };
+                    let height = self.core.get_ledger_header().map(|header| header.height);
+                    let status = Status { is_ready: self.core.is_ready(), height };
                     self.endpoint.send(Envelope::new(envelope.peer, &status));
                 }
             }

@@ -5,11 +5,13 @@ mod clock;
 mod config;
 mod driver;
 mod files;
+mod http;
 mod linger;
 mod log;
 mod log_thread;
 mod logging;
 mod machine;
+mod monitor;
 mod process;
 pub mod simulation;
 mod status;
@@ -20,6 +22,7 @@ pub use clock::{SystemClock, WallClock};
 pub use config::{Addresses, NodeConfig, Role};
 pub use driver::{NodeContext, run_node, run_node_with_services};
 pub use files::*;
+pub use http::HttpServer;
 pub use log::{
     Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, MAX_ENTRY_BYTES, RecoveredEntries,
     find_tail_position,
@@ -27,6 +30,7 @@ pub use log::{
 pub use log_thread::{CommandSender, ExitReceiver, start_log_thread};
 pub use logging::{LogFormat, MAX_LOG_FILE_BYTES};
 pub use machine::*;
+pub use monitor::{MetricsSource, Monitor, Probe};
 pub use process::{initialize_node_process, raise_open_file_limit, wait_for_termination};
 pub use status::{Status, StatusRequest};
 pub use workers::Workers;

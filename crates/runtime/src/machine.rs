@@ -4,7 +4,11 @@
 //! from its log, and everything else arrives as an [`Input`].
 
 use vireo_crypto::PublicKey;
-use vireo_protocol::wire::{Envelope, Outbox};
+use vireo_metrics::Report;
+use vireo_protocol::{
+    Header,
+    wire::{Envelope, Outbox},
+};
 
 /// Every `now_ms` is on a monotonic clock that starts at zero when the process does.
 pub trait Core {
@@ -27,6 +31,14 @@ pub trait Core {
 
     /// Returns whether the core has caught up and serves requests.
     fn is_ready(&self) -> bool;
+
+    /// Returns the highest certified header that the core has verified.
+    fn get_ledger_header(&self) -> Option<&Header> {
+        None
+    }
+
+    /// Copies the core's counts for a scrape. It must not scan anything that grows with the load.
+    fn report_metrics(&self, _now_ms: u64, _report: &mut Report) {}
 }
 
 #[derive(Debug)]

@@ -14,7 +14,7 @@ impl Message for StatusRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     pub is_ready: bool,
-    /// The certified height of a settlement node.
+    /// The highest certified height that the node holds. Outside the settlement committee it trails by seconds.
     pub height: Option<u64>,
 }
 

@@ -6,7 +6,7 @@ use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use rustix::process::{getpriority_process, setpriority_process};
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::{Job, Priority};
+use crate::{Job, Priority, monitor::process::measure_job};
 
 /// How much nicer than its process a thread for normal jobs is, which gives it about a fifth of the weight.
 ///
@@ -56,8 +56,9 @@ impl<C: Send + 'static> Workers<C> {
             Priority::Normal => &self.normal_pool,
         };
         let completion_sender = self.completion_sender.clone();
+        let run = measure_job(job.priority, job.run);
         // The receiver is closed only during shutdown.
-        pool.spawn(move || drop(completion_sender.send((job.run)())));
+        pool.spawn(move || drop(completion_sender.send(run())));
     }
 }
 

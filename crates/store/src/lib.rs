@@ -17,6 +17,7 @@ mod checkpoint;
 mod entry;
 mod error;
 mod history;
+mod metrics;
 mod query;
 mod reader;
 mod snapshot;

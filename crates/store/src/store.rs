@@ -183,6 +183,7 @@ impl Store {
     }
 
     fn append_block(&mut self, executed: ExecutedBlock) -> Result<()> {
+        self.writer.shared.record_counts.lock().add_records(&executed.records);
         let (header, records) = (executed.header, CompressedRecords::compress(&executed.records));
         let record_bytes = records.uncompressed_bytes as usize;
         let position = self.log.append(&encode(&Entry::Block { header, records }), header.height)?;

@@ -30,6 +30,7 @@ pub(crate) struct SharedState {
     pub tables: Tables,
     pub history: RwLock<History>,
     pub claims: OpenClaims,
+    pub record_counts: parking_lot::Mutex<crate::metrics::RecordCounts>,
     /// The header and the state tree of the latest executed block.
     pub executed: RwLock<(Header, StateTree)>,
     /// The height at which the store began. The blocks up to it are in the backfill's log.
@@ -82,6 +83,7 @@ impl Writer {
         let LoadedCheckpoint { summary, state, claims, backfill } = loaded;
         let stored_tree = summary.as_ref().map(|_| state.tree.clone()).unwrap_or_default();
         let shared = Arc::new(SharedState {
+            record_counts: Default::default(),
             tables: tables.clone(),
             history: RwLock::new(History::new(
                 summary.map(|summary| summary.certificate),

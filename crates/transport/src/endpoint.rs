@@ -1,5 +1,7 @@
 //! The public handle, and the table of peers that its tasks share.
 
+mod metrics;
+
 use std::{
     collections::{HashMap, HashSet},
     io,

@@ -6,7 +6,10 @@
 use std::{
     collections::VecDeque,
     future::poll_fn,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     task::{Poll, Waker},
     time::Duration,
 };
@@ -58,6 +61,9 @@ pub(crate) struct Registration {
     pub(crate) has_replaced: bool,
 }
 
+/// Counts for all endpoints of the process.
+pub(crate) static DROPPED_MESSAGE_COUNT: AtomicU64 = AtomicU64::new(0);
+
 #[derive(Default)]
 struct PeerState {
     queue: VecDeque<(Instant, Frame)>,
@@ -78,6 +84,7 @@ impl PeerState {
     fn drop_expired_frames(&mut self, now: Instant, max_age: Duration) {
         while self.queue.front().is_some_and(|(queued_at, _)| now - *queued_at > max_age) {
             self.pop_frame();
+            DROPPED_MESSAGE_COUNT.fetch_add(1, Ordering::Relaxed);
         }
     }
 
@@ -120,6 +127,7 @@ impl Peer {
         state.drop_expired_frames(now, self.max_queue_age);
         if state.queued_bytes >= self.quota.max_outbound_bytes {
             tracing::debug!(peer = %self.key, state.queued_bytes, "outbound queue is full, dropping a message");
+            DROPPED_MESSAGE_COUNT.fetch_add(1, Ordering::Relaxed);
             return false;
         }
         state.queued_bytes += get_charged_bytes(frame.payload.len());
@@ -189,6 +197,10 @@ impl Peer {
 
     pub(crate) fn close_connections(&self) {
         self.state.lock().connections.clear();
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.state.lock().queued_bytes
     }
 
     pub(crate) fn is_connected(&self) -> bool {

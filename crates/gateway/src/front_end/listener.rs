@@ -52,6 +52,15 @@ impl Listener {
         })
     }
 
+    /// Exports the number of open connections under the label `protocol`, for as long as the result lives.
+    pub(crate) fn register_metrics(&self, protocol: &'static str) -> vireo_runtime::MetricsSource {
+        let permits = self.permits.clone();
+        vireo_runtime::MetricsSource::register(move |report| {
+            let count = [(protocol, MAX_CONNECTIONS - permits.available_permits())];
+            report.add_gauges("vireo_gateway_connections", "Open connections of members", "protocol", count);
+        })
+    }
+
     pub fn get_address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }

@@ -16,7 +16,8 @@ use vireo_protocol::Genesis;
 
 use crate::api::GatewayClient;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Protocol {
     Rest,
     Fix,

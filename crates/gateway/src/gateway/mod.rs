@@ -58,6 +58,7 @@ impl GatewayCore {
             failures: Default::default(),
             log: Default::default(),
             events: EventBuffer::new(rng.random()),
+            metrics: Default::default(),
             responses: BTreeMap::new(),
             genesis: node.genesis,
             market,
@@ -252,6 +253,16 @@ impl Core for GatewayCore {
             self.watcher.get_next_deadline_ms(),
         ];
         deadlines_ms.into_iter().flatten().min()
+    }
+
+    fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
+        self.context.ledger.get_header()
+    }
+
+    fn report_metrics(&self, _now_ms: u64, report: &mut vireo_metrics::Report) {
+        self.context.metrics.report_metrics(report);
+        self.orders.report_metrics(report);
+        self.watcher.report_metrics(report);
     }
 
     fn is_ready(&self) -> bool {

@@ -101,6 +101,15 @@ fn compute_nullifier(context: &Context, account: AccountIndex, order_id: &str) -
 }
 
 impl Orders {
+    pub fn report_metrics(&self, report: &mut vireo_metrics::Report) {
+        report.add_gauge(
+            "vireo_gateway_open_orders",
+            "Orders with neither a trade nor a final failure",
+            self.orders.len(),
+        );
+        report.add_gauge("vireo_gateway_attempts", "Open orders that are at a venue", self.attempts.len());
+    }
+
     pub fn list_stored_orders(&self) -> Vec<&StoredOrder> {
         self.orders.values().map(|order| &order.stored).collect()
     }
@@ -275,6 +284,7 @@ impl Orders {
             // A match notice can be later than the trade, or lost. The auction ended by the quote timeout.
             let closed_ms = attempt.sent_ms + context.market.quote_timeout_ms;
             let matched_ms = attempt.matched.map_or(closed_ms, |(matched_ms, _)| matched_ms.min(closed_ms));
+            context.metrics.record_trade(attempt.sent_ms, matched_ms.min(context.now_ms), context.now_ms);
             let (ledger_latency_ms, open_latency_ms) =
                 (context.now_ms.saturating_sub(matched_ms), context.venues.open_latency.get_mean_ms());
             self.admission.record_trade(

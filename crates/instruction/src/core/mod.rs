@@ -1,6 +1,7 @@
 //! The state machine of an instruction node, which connects its components.
 
 mod ledger;
+mod metrics;
 mod peers;
 mod proving;
 
@@ -73,6 +74,7 @@ pub struct InstructionCore {
     /// The source batches of each instruction submission that the client is delivering.
     deliveries: BTreeMap<Digest, Vec<BatchId>>,
     defender: Defender,
+    metrics: metrics::Metrics,
     next_deadline_ms: Option<u64>,
     /// The end of the delay that follows a stall.
     resume_ms: Option<u64>,
@@ -116,6 +118,7 @@ impl InstructionCore {
             coordinator: Coordinator::new(key_share.clone(), venue.instruction_nodes, seed),
             submitter: Submitter::new(genesis.clone(), seed),
             deliveries: BTreeMap::new(),
+            metrics: Default::default(),
             next_deadline_ms: None,
             resume_ms: None,
             genesis,
@@ -187,6 +190,7 @@ impl InstructionCore {
 
     fn handle_backlog_events(&mut self, now_ms: u64) {
         for event in self.backlog.take_events() {
+            self.metrics.record_event(now_ms, &event);
             match event {
                 BacklogEvent::Opened { id, root } => {
                     self.schedule.open_batch(self.get_time(now_ms), id, Rotation::from_digest(&root));
@@ -266,6 +270,14 @@ impl Core for InstructionCore {
 
     fn get_next_deadline_ms(&self) -> Option<u64> {
         self.next_deadline_ms
+    }
+
+    fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
+        self.client.get_header()
+    }
+
+    fn report_metrics(&self, _now_ms: u64, report: &mut vireo_metrics::Report) {
+        metrics::report_metrics(self, report);
     }
 
     fn is_ready(&self) -> bool {

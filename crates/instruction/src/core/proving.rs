@@ -64,6 +64,7 @@ impl InstructionCore {
             // The owner is not at fault for leaving out what is invalid or expired.
             if self.backlog.prepare_batch(now_ms, ledger_time_ms, id).is_some() {
                 self.backlog.clear_drafts(id);
+                self.metrics.turn_timeout_count += 1;
                 self.schedule.time_out_turn(self.get_time(now_ms), id);
             }
         }

@@ -16,6 +16,7 @@
 
 mod clock;
 mod job;
+mod metrics;
 #[cfg(test)]
 mod tests;
 mod witnesses;

@@ -5,7 +5,8 @@ use vireo_protocol::{Submission, limits::MAX_SUBMISSION_BYTES};
 const MIB: usize = 1 << 20;
 
 /// The order of the variants is the order of verification, and of execution within a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Lane {
     Evidence,
     Challenges,

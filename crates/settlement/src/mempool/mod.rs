@@ -8,6 +8,7 @@
 
 mod fetcher;
 mod lane;
+mod metrics;
 mod queue;
 mod roster;
 #[cfg(test)]
@@ -155,6 +156,7 @@ pub(crate) struct Mempool {
     roster: Roster,
     fetcher: Fetcher,
     replies: Vec<(PublicKey, Digest, SubmitStatus)>,
+    reply_counts: vireo_metrics::Counts,
 }
 
 impl Mempool {
@@ -172,6 +174,7 @@ impl Mempool {
             roster: Roster::new(own_index),
             fetcher: Fetcher::new(own_index),
             replies: Vec::new(),
+            reply_counts: vireo_metrics::Counts::new(<SubmitStatus as strum::VariantNames>::VARIANTS),
         }
     }
 
@@ -493,6 +496,7 @@ impl Mempool {
     }
 
     pub fn take_replies(&mut self) -> Vec<(PublicKey, Digest, SubmitStatus)> {
+        self.replies.iter().for_each(|(_, _, status)| self.reply_counts.increment(status));
         std::mem::take(&mut self.replies)
     }
 

@@ -11,9 +11,9 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use vireo_crypto::Digest;
-use vireo_runtime::{Job, WallClock, Workers};
+use vireo_runtime::{Job, Probe, WallClock, Workers};
 
-use super::{Shared, consensus::BlockDigest};
+use super::{Shared, consensus::BlockDigest, metrics::NodeMetrics};
 use crate::{BlockLogCommand, Command, Effects, Input, Now, Replica, StoreCommand, SubmissionLogCommand};
 
 /// The most network inputs between two calls of [`Replica::advance`].
@@ -61,12 +61,14 @@ impl Driver {
         mut self,
         mut events: mpsc::UnboundedReceiver<Event>,
         mut network_inputs: mpsc::Receiver<Input>,
+        mut probes: mpsc::Receiver<Probe>,
     ) -> anyhow::Result<()> {
         let started_at = Instant::now();
         let (completion_sender, mut completions) = mpsc::unbounded_channel();
         let workers = Workers::start(self.worker_thread_count, completion_sender)?;
         let mut pending_request = None;
         let mut burst = Vec::new();
+        let mut metrics = NodeMetrics::new(self.shared.clone());
         loop {
             let now = Now {
                 monotonic_ms: started_at.elapsed().as_millis() as u64,
@@ -82,6 +84,7 @@ impl Driver {
                     }
                     Event::Failed(error) => return Err(error),
                 };
+                metrics.record_input(now, &input);
                 self.replica.handle_input(now, input, &mut effects);
             }
             self.replica.advance(now, &mut effects);
@@ -92,6 +95,7 @@ impl Driver {
                 event = events.recv() => burst.push(event.ok_or_else(|| anyhow!("the event channel closed"))?),
                 Some(input) = network_inputs.recv() => burst.push(Event::Input(input)),
                 Some(input) = completions.recv() => burst.push(Event::Input(input)),
+                Some(probe) = probes.recv() => metrics.answer_probe(probe, now.monotonic_ms, &self.shared, &self.replica),
                 () = sleep_until(deadline) => {}
             }
             let queued_inputs =

@@ -46,6 +46,7 @@ pub(super) struct Ingress {
 }
 
 fn send_status(shared: &Shared, source: Source, encoded: &EncodedSubmission, status: SubmitStatus) {
+    shared.ingress_refusals.count_status(&status);
     if let Some(client) = source.get_waiter() {
         shared.endpoint.send(Envelope::new(
             client,

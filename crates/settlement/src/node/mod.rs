@@ -7,6 +7,7 @@ mod block_log;
 mod consensus;
 mod driver;
 mod ingress;
+mod metrics;
 mod reads;
 mod router;
 mod snapshot_sync;
@@ -27,7 +28,7 @@ use commonware_runtime::{Runner as _, Supervisor as _, tokio::Runner};
 use tokio::sync::mpsc;
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::Genesis;
-use vireo_runtime::{Addresses, NodeConfig, WallClock, wait_for_termination};
+use vireo_runtime::{Addresses, Monitor, NodeConfig, WallClock, wait_for_termination};
 use vireo_store::{Store, StoreReader};
 use vireo_transport::{Endpoint, EndpointConfig};
 
@@ -69,13 +70,15 @@ pub fn run_settlement_node_until(
     shutdown: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let _directory_lock = config.lock_data_directory()?;
+    let monitor = Monitor::start(config)?;
     let node = Node::open(config)?;
     let runner = Runner::new(consensus::create_runtime_config(&config.data_directory.join("consensus")));
     thread::scope(|scope| {
+        let monitor = &monitor;
         runner.start(|context| async move {
             tokio::select! {
                 result = shutdown => result,
-                result = node.run(context, scope, wall_clock) => result,
+                result = node.run(context, scope, wall_clock, monitor) => result,
             }
         })
     })
@@ -92,6 +95,7 @@ struct Shared {
     serving: OnceLock<()>,
     /// Set once Simplex runs.
     voting: OnceLock<()>,
+    ingress_refusals: metrics::IngressRefusals,
 }
 
 impl Shared {
@@ -189,6 +193,7 @@ impl Node {
         context: consensus::Context,
         scope: &'scope Scope<'scope, '_>,
         wall_clock: Arc<dyn WallClock>,
+        monitor: &Monitor,
     ) -> anyhow::Result<()> {
         let journal = startup::read_journal(&context, &self.committee, &self.vote_registry).await?;
         let network = ConsensusNetwork::start(
@@ -213,6 +218,7 @@ impl Node {
             vote_registry: self.vote_registry,
             serving: OnceLock::new(),
             voting: OnceLock::new(),
+            ingress_refusals: Default::default(),
         });
 
         let (events, event_receiver) = mpsc::unbounded_channel();
@@ -265,7 +271,7 @@ impl Node {
             network.run_engine(context, &self.committee, shared.vote_registry.clone(), events).await
         };
         tokio::select! {
-            result = driver.run(event_receiver, network_input_receiver) => result,
+            result = driver.run(event_receiver, network_input_receiver, monitor.open_probes()) => result,
             result = run_consensus => result,
             result = router_task => result.context("the router failed")?,
         }

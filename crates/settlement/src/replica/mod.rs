@@ -143,6 +143,10 @@ impl Replica {
         deadlines.into_iter().flatten().fold(self.retransmit_at_ms, u64::min)
     }
 
+    pub fn report_metrics(&self, report: &mut vireo_metrics::Report) {
+        self.mempool.report_metrics(report);
+    }
+
     fn apply_chain_changes(&mut self, now_ms: u64, effects: &mut Effects) {
         let changes = self.chain.take_changes();
         for (digest, block) in changes.added {

@@ -1,0 +1,69 @@
+//! The metrics of a decision node.
+
+use vireo_market::messages::OrderRefusal;
+use vireo_metrics::{Counts, Histogram, Report};
+
+use crate::DecisionCore;
+
+pub(crate) struct Metrics {
+    pub takeover_count: u64,
+    certified_count: u64,
+    certification_latency: Histogram,
+    refusals: Counts,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        Self {
+            takeover_count: 0,
+            certified_count: 0,
+            certification_latency: Histogram::new(),
+            refusals: Counts::new(&["busy", "invalid"]),
+        }
+    }
+
+    pub fn count_refusal(&mut self, refusal: &OrderRefusal) {
+        self.refusals.increment(if matches!(refusal, OrderRefusal::Busy { .. }) {
+            "busy"
+        } else {
+            "invalid"
+        });
+    }
+
+    pub fn record_batch(&mut self, started_ms: u64, certified_ms: u64, auction_count: usize) {
+        self.certification_latency.record_interval(started_ms, certified_ms);
+        self.certified_count += auction_count as u64;
+    }
+}
+
+pub(crate) fn report_metrics(core: &DecisionCore, now_ms: u64, report: &mut Report) {
+    let DecisionCore { metrics, coordinator, .. } = core;
+    report.add_gauge("vireo_decision_auctions", "Auctions in memory", core.get_auction_count());
+    report.add_gauge(
+        "vireo_decision_queued_auctions",
+        "Closed auctions that wait for a batch",
+        coordinator.get_queue_length(),
+    );
+    report.add_gauge(
+        "vireo_decision_overloaded",
+        "1 while the backlog makes the node refuse orders",
+        coordinator.is_overloaded(now_ms),
+    );
+    report.add_counter(
+        "vireo_decision_certified_auctions",
+        "Auctions that were certified under this coordinator",
+        metrics.certified_count,
+    );
+    report.add_counter(
+        "vireo_decision_takeovers",
+        "Auctions whose coordinator was silent",
+        metrics.takeover_count,
+    );
+    report.add_counters("vireo_decision_refusals", "Refused orders", "reason", metrics.refusals.iter());
+    report.add_histogram(
+        "vireo_decision_certification_seconds",
+        "The time from the start of a batch to its five signatures",
+        &metrics.certification_latency,
+    );
+    core.disputes.get_defender().report_metrics(report);
+}
