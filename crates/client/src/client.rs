@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
-    Configuration, EncodedSubmission, Genesis, Header, Receipt, StateKey,
+    Configuration, EncodedSubmission, Genesis, Header, Receipt, StateKey, Stream,
     rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
     wire::{Envelope, Outbox},
 };
@@ -112,6 +112,12 @@ impl LedgerClient {
     pub fn subscribe(&mut self, cursor: Cursor) {
         self.subscription.add_cursor(cursor);
         self.add_task(0, Purpose::Poll, None);
+    }
+
+    /// Follows [`Stream::Changes`], so that a change arrives with its block rather than with the next audit.
+    pub fn subscribe_to_changes(&mut self) {
+        let sequence = self.get_configuration().get_change_count().into();
+        self.subscribe(Cursor { stream: Stream::Changes, sequence });
     }
 
     /// Sends `submission` to every node until a [`LedgerUpdate::Submission`] reports the returned digest.

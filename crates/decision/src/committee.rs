@@ -6,7 +6,7 @@ use rand::CryptoRng;
 use vireo_crypto::{Digest, PublicKey, Signature, SignatureBatch, SigningKey};
 use vireo_market::{Market, Order, check_order, messages::get_coordinator_index};
 use vireo_protocol::{
-    DecisionCertificate, Genesis, Venue, VenueId,
+    DecisionCertificate, Genesis, Revision, Venue, VenueCommittee, VenueId,
     limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
 };
 
@@ -18,7 +18,7 @@ pub(crate) const HONEST_WITNESS_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_Q
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StartError {
-    #[error("key {0} is not a decision node in the genesis file")]
+    #[error("key {0} has never been a decision node")]
     NotAMember(PublicKey),
     #[error("log entry {entry_index} is malformed or has an unsupported version")]
     InvalidLogEntry { entry_index: usize },
@@ -50,6 +50,7 @@ pub(crate) struct Committee {
     pub market: Arc<Market>,
     pub venue: VenueId,
     pub own_index: MemberIndex,
+    pub own_key: PublicKey,
     signing_key: SigningKey,
 }
 
@@ -60,10 +61,25 @@ impl Committee {
         signing_key: SigningKey,
     ) -> Result<Self, StartError> {
         let own_key = signing_key.get_public_key();
-        let (venue, own_index) = (genesis.venues.iter().zip(0..))
-            .find_map(|(nodes, venue)| Some((venue, find_member(nodes, &own_key)?)))
-            .ok_or(StartError::NotAMember(own_key))?;
-        Ok(Self { genesis, market, venue, own_index, signing_key })
+        let seat = genesis.find_seat(&own_key).filter(|seat| seat.committee == VenueCommittee::Decision);
+        let seat = seat.ok_or(StartError::NotAMember(own_key))?;
+        Ok(Self {
+            genesis,
+            market,
+            venue: seat.venue,
+            own_index: seat.index as MemberIndex,
+            own_key,
+            signing_key,
+        })
+    }
+
+    /// Returns `false` once another node has replaced this one, which then only defends its claims.
+    pub fn has_seat(&self) -> bool {
+        self.get_key(self.own_index) == self.own_key
+    }
+
+    pub fn get_revision(&self) -> Revision {
+        self.genesis.get_revisions(self.venue).decision
     }
 
     pub fn get_venue(&self) -> &Venue {
@@ -116,7 +132,7 @@ impl Committee {
     pub fn create_certificate(&self, root: Digest, signatures: &Signatures) -> Option<DecisionCertificate> {
         (signatures.len() >= DECISION_QUORUM).then(|| DecisionCertificate {
             venue: self.venue,
-            revision: self.genesis.get_revisions(self.venue).decision,
+            revision: self.get_revision(),
             root,
             signatures: signatures.clone().into_iter().take(DECISION_QUORUM).collect(),
         })
@@ -130,7 +146,7 @@ impl Committee {
     }
 
     fn compute_signing_digest(&self, root: &Digest) -> Digest {
-        let revision = self.genesis.get_revisions(self.venue).decision;
+        let revision = self.get_revision();
         DecisionCertificate::compute_signing_digest(self.genesis.get_network_id(), self.venue, revision, root)
     }
 }

@@ -193,6 +193,19 @@ impl DecisionCore {
         }
     }
 
+    /// Proposes again every batch that lacks its certificate, and discards the signatures so far.
+    pub(crate) fn restart_proposals(&mut self, now_ms: u64, effects: &mut Effects) {
+        let proposed = self.coordinator.batches.extract_if(.., |_, batch| batch.proposal.is_some());
+        for (_, Batch { is_contested, proposal, .. }) in proposed.collect::<Vec<_>>() {
+            let entries = (proposal.iter().flat_map(|proposal| &proposal.auctions))
+                .filter_map(|verified| self.book.get(&verified.order_digest))
+                .filter(|tracked| tracked.get_duty() == Duty::Proposing)
+                .map(|tracked| tracked.entry.clone())
+                .collect();
+            self.start_batch(now_ms, entries, is_contested, effects);
+        }
+    }
+
     /// Takes as many auctions from the queue as one batch can hold.
     fn dequeue_entries(&mut self) -> Vec<BatchEntry> {
         let (mut entries, mut byte_count, mut value_count) = (Vec::<BatchEntry>::new(), 0, 0);

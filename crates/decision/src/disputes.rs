@@ -57,7 +57,7 @@ pub(crate) struct Disputes {
 
 impl Disputes {
     pub fn new(committee: &Committee, seed: &Secret) -> Self {
-        let (genesis, own_key) = (&committee.genesis, committee.get_key(committee.own_index));
+        let (genesis, own_key) = (&committee.genesis, committee.own_key);
         Self {
             ledger: LedgerClient::new(genesis.clone(), seed, ClientOptions::for_venue()),
             defender: Defender::new(genesis.clone(), committee.venue, &own_key, seed)
@@ -179,6 +179,7 @@ impl DecisionCore {
         let sequence = self.disputes.logged_sequence;
         self.disputes.next_sequence = sequence;
         self.disputes.ledger.subscribe(Cursor { stream: Stream::Disputes(self.committee.venue), sequence });
+        self.disputes.ledger.subscribe_to_changes();
         Ok(())
     }
 
@@ -244,9 +245,11 @@ impl DecisionCore {
             Some(certificate) => {
                 PeerMessage::Certificate { certificate: certificate.clone(), order_digests: Vec::new() }
             }
-            None if batch.sync_waiters.is_none() => {
-                PeerMessage::RootSignature { root, signature: self.committee.sign_root(&root) }
-            }
+            None if batch.sync_waiters.is_none() => PeerMessage::RootSignature {
+                root,
+                revision: self.committee.get_revision(),
+                signature: self.committee.sign_root(&root),
+            },
             None => return,
         };
         effects.outbox.send(self.committee.get_key(sender), &reply);
@@ -302,6 +305,11 @@ impl DecisionCore {
     fn apply_ledger_updates(&mut self, now_ms: u64, updates: Vec<LedgerUpdate>, effects: &mut Effects) {
         for update in updates {
             match update {
+                LedgerUpdate::Configuration(configuration) => {
+                    self.disputes.defender.set_configuration(configuration.clone());
+                    self.set_configuration(now_ms, configuration, effects);
+                }
+                LedgerUpdate::Receipt { stream: Stream::Changes, .. } => {}
                 LedgerUpdate::Receipt { sequence, receipt, .. } => {
                     self.disputes.next_sequence = sequence + 1;
                     self.disputes.defender.handle_receipt(now_ms, &receipt);
@@ -312,10 +320,9 @@ impl DecisionCore {
                     self.disputes.defender.prune_witnesses(header.ledger_time_ms);
                     self.disputes.prune_log(header.ledger_time_ms, response_window_ms, effects);
                 }
-                LedgerUpdate::Configuration(_)
-                | LedgerUpdate::Submission { .. }
-                | LedgerUpdate::Read { .. } => {}
+                LedgerUpdate::Submission { .. } | LedgerUpdate::Read { .. } => {}
             }
         }
+        self.check_catch_up();
     }
 }

@@ -13,6 +13,7 @@
 
 mod batch;
 mod book;
+mod changes;
 mod committee;
 mod coordinator;
 mod disputes;

@@ -48,6 +48,8 @@ pub struct DecisionCore {
     pub(crate) metrics: Metrics,
     /// No certified batch is sent again before this time.
     pub(crate) next_resend_ms: u64,
+    /// Whether, since its start, the member has read the ledger and held every market update on it.
+    pub(crate) has_caught_up: bool,
 }
 
 impl DecisionCore {
@@ -69,16 +71,12 @@ impl DecisionCore {
             disputes: Disputes::new(&committee, seed),
             metrics: Metrics::new(),
             next_resend_ms: 0,
+            has_caught_up: false,
             committee,
             rng,
         };
         core.recover_log(entries)?;
         Ok(core)
-    }
-
-    /// Continues under `market`, which is a later state of the current one.
-    pub fn set_market(&mut self, market: Arc<Market>) {
-        Arc::make_mut(&mut self.committee).market = market;
     }
 
     /// Returns the number of auctions in memory.
@@ -145,10 +143,14 @@ impl DecisionCore {
             return;
         }
         match message {
+            _ if !self.committee.has_seat() && !matches!(message, PeerMessage::Certificate { .. }) => {}
+            // One of the two members has yet to read a change. The request is repeated until both have.
+            PeerMessage::Endorsement { revision, .. } | PeerMessage::RootSignature { revision, .. }
+                if revision != self.committee.get_revision() => {}
             PeerMessage::Proposal { batch_id, auctions, cash } => {
                 self.handle_proposal(now_ms, (sender, batch_id), auctions, cash, byte_count, effects);
             }
-            PeerMessage::Endorsement { batch_id, signature } => {
+            PeerMessage::Endorsement { batch_id, signature, .. } => {
                 self.handle_endorsement(now_ms, sender, batch_id, signature, effects);
             }
             PeerMessage::Refusal { batch_id, objections } => {
@@ -163,7 +165,7 @@ impl DecisionCore {
                 order_digests.iter().for_each(|order_digest| self.postpone_takeover(order_digest));
             }
             PeerMessage::FetchCertificate { root } => self.handle_certificate_fetch(sender, root, effects),
-            PeerMessage::RootSignature { root, signature } => {
+            PeerMessage::RootSignature { root, signature, .. } => {
                 self.handle_root_signature(now_ms, sender, root, signature, effects);
             }
         }
@@ -243,6 +245,6 @@ impl Core for DecisionCore {
     }
 
     fn is_ready(&self) -> bool {
-        self.disputes.has_ledger_time()
+        self.has_caught_up
     }
 }

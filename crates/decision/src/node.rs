@@ -2,18 +2,35 @@
 
 use std::sync::Arc;
 
-use anyhow::Context;
-use vireo_market::Market;
-use vireo_runtime::{NodeConfig, read_json, run_node};
+use vireo_follower::{Joining, MarketFollower, UpdatesFile};
+use vireo_protocol::Genesis;
+use vireo_runtime::{NodeConfig, NodeContext, run_node};
 
 use crate::DecisionCore;
 
 /// Runs the decision node that `config` describes until the process is told to stop.
 pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
-    let market_file = config.market_file.as_ref().context("role decision requires market_file")?;
-    let market: Arc<Market> = Arc::new(read_json(market_file)?);
+    let (store, market) = UpdatesFile::open(config)?;
+    let market = Arc::new(market);
     let gateways: Vec<_> = market.members.iter().map(|member| member.gateway).collect();
-    run_node(config, gateways, |context| {
-        Ok(DecisionCore::new(context.genesis, market, context.signing_key, &context.seed, context.entries)?)
+    run_node(config, gateways, |NodeContext { genesis, signing_key, seed, entries, .. }| {
+        let own_key = signing_key.get_public_key();
+        let joining_seed = seed.clone();
+        let create_core = move |genesis: &Arc<Genesis>, entries: Vec<Vec<u8>>| {
+            let core =
+                DecisionCore::new(genesis.clone(), market.clone(), signing_key.clone(), &seed, entries)?;
+            anyhow::Ok(MarketFollower::new(core, market.clone(), store.clone(), own_key, &seed))
+        };
+        if genesis.find_seat(&own_key).is_some() {
+            return Ok(Joining::from_core(create_core(&genesis, entries.collect())?));
+        }
+        tracing::info!(key = %own_key, "waiting for a change that gives this key a seat");
+        let entries: Vec<_> = entries.collect();
+        Ok(Joining::new(genesis, &joining_seed, move |genesis| {
+            genesis.find_seat(&own_key)?;
+            create_core(genesis, entries.clone())
+                .inspect_err(|error| tracing::error!("cannot start: {error}"))
+                .ok()
+        }))
     })
 }

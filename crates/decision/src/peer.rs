@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Digest, Signature};
 use vireo_market::{Auction, Response};
 use vireo_protocol::{
-    DecisionCertificate,
+    DecisionCertificate, Revision,
     wire::{Channel, Message},
 };
 
@@ -34,7 +34,7 @@ pub enum PeerMessage {
     /// them, which a member does only if they are wrong.
     Proposal { batch_id: u64, auctions: Vec<Arc<Auction>>, cash: Vec<Commitment> },
     /// The signature over the root that the sender has derived from a proposal and synced.
-    Endorsement { batch_id: u64, signature: Signature },
+    Endorsement { batch_id: u64, revision: Revision, signature: Signature },
     /// Objections by order digest. The sender would sign the rest of the proposal.
     Refusal { batch_id: u64, objections: Vec<(Digest, Objection)> },
     /// `order_digests` are the orders that the batch concludes. Only its signers can check them.
@@ -46,7 +46,7 @@ pub enum PeerMessage {
     /// Asks for the certificate of a root that the sender has signed.
     FetchCertificate { root: Digest },
     /// Answers [`Self::FetchCertificate`] from a signer that lacks the certificate too.
-    RootSignature { root: Digest, signature: Signature },
+    RootSignature { root: Digest, revision: Revision, signature: Signature },
 }
 
 impl Message for PeerMessage {

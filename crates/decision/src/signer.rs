@@ -92,7 +92,7 @@ impl DecisionCore {
     ) {
         let byte_count = byte_count.max(MIN_REVIEW_BYTES);
         let total_byte_count = &mut self.signer.review_byte_counts[usize::from(coordinator)];
-        if !self.disputes.has_ledger_time()
+        if !self.has_caught_up
             || !self.store.has_capacity(coordinator)
             || *total_byte_count + byte_count > MAX_REVIEW_BYTES
             || self.signer.reviews.contains_key(&(coordinator, batch_id))
@@ -284,9 +284,9 @@ impl DecisionCore {
         if coordinator == self.committee.own_index {
             self.handle_endorsement(now_ms, coordinator, batch_id, signature, effects);
         } else {
-            effects
-                .outbox
-                .send(self.committee.get_key(coordinator), &PeerMessage::Endorsement { batch_id, signature });
+            let message =
+                PeerMessage::Endorsement { batch_id, revision: self.committee.get_revision(), signature };
+            effects.outbox.send(self.committee.get_key(coordinator), &message);
         }
     }
 }

@@ -178,6 +178,11 @@ impl Store {
         Some(batch)
     }
 
+    /// Forgets the signatures from which certificates were being assembled.
+    pub fn clear_signatures(&mut self) {
+        self.batches.values_mut().for_each(|batch| batch.signatures.clear());
+    }
+
     pub fn remove_old_auctions(&mut self, now_ms: u64) {
         while let Some(&(expiry_ms, root, byte_count)) = self.resendable.front()
             && (expiry_ms <= now_ms || self.resendable_byte_count > MAX_RESENDABLE_BYTES)

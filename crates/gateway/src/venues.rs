@@ -73,7 +73,9 @@ struct VenueHealth {
 pub(crate) struct Venues {
     nodes: HashMap<PublicKey, DecisionNode>,
     venues: Vec<VenueHealth>,
-    /// Where the round robin continues.
+    /// Never empty.
+    active_venues: Vec<VenueId>,
+    /// Where in `active_venues` the round robin continues.
     next_index: usize,
     /// From an order to its coordinator's `Opened`.
     pub open_latency: MeanLatency,
@@ -83,20 +85,38 @@ pub(crate) struct Venues {
 
 impl Venues {
     pub fn new(genesis: &Genesis, first_index: usize) -> Self {
-        let nodes = (genesis.venues.iter().zip(0..)).flat_map(|(committee, venue)| {
-            committee
-                .decision_nodes
-                .into_iter()
-                .enumerate()
-                .map(move |(index, key)| (key, DecisionNode { venue, index }))
-        });
-        Self {
-            nodes: nodes.collect(),
-            venues: vec![VenueHealth::default(); genesis.venues.len()],
-            next_index: first_index % genesis.venues.len(),
+        let mut venues = Self {
+            nodes: HashMap::new(),
+            venues: Vec::new(),
+            active_venues: Vec::new(),
+            next_index: first_index,
             open_latency: MeanLatency::default(),
             match_latency: MeanLatency::default(),
+        };
+        venues.set_configuration(genesis, None);
+        venues
+    }
+
+    /// A venue or a node that has only just got its seat, at `start_ms`, is avoided while it catches up.
+    ///
+    /// The nodes of a retired venue stay known, since they hold the decisions behind its pending claims.
+    pub fn set_configuration(&mut self, genesis: &Genesis, start_ms: Option<u64>) {
+        let previous_nodes = std::mem::take(&mut self.nodes);
+        let previous_count = self.venues.len();
+        self.venues.resize(genesis.venues.len(), VenueHealth::default());
+        for ((committee, venue), state) in genesis.venues.iter().zip(0..).zip(&mut self.venues) {
+            for (index, key) in committee.decision_nodes.into_iter().enumerate() {
+                self.nodes.insert(key, DecisionNode { venue, index });
+                if let Some(start_ms) = start_ms.filter(|_| !previous_nodes.contains_key(&key)) {
+                    let is_new_venue = usize::from(venue) >= previous_count;
+                    let health = if is_new_venue { &mut state.health } else { &mut state.members[index] };
+                    health.record_success();
+                    health.record_failure(start_ms);
+                }
+            }
         }
+        self.active_venues =
+            (0..genesis.venues.len() as VenueId).filter(|venue| genesis.is_venue_active(*venue)).collect();
     }
 
     pub fn find_node(&self, key: &PublicKey) -> Option<DecisionNode> {
@@ -107,27 +127,31 @@ impl Venues {
     ///
     /// Venues take turns. A suspected or busy one is chosen only if there is no other.
     pub fn select_coordinators(&mut self, now_ms: u64, count: usize) -> Vec<DecisionNode> {
-        let venue_count = self.venues.len();
+        let venue_count = self.active_venues.len();
         let mut coordinators: Vec<DecisionNode> = Vec::new();
         while coordinators.len() < count.min(venue_count) {
             let mut candidates = (0..venue_count)
                 .map(|offset| (self.next_index + offset) % venue_count)
-                .filter(|index| coordinators.iter().all(|node| usize::from(node.venue) != *index));
+                .filter(|index| coordinators.iter().all(|node| node.venue != self.active_venues[*index]));
             let first_index = candidates.clone().next().expect("fewer venues are chosen than exist");
             let is_available = |index: &usize| {
-                let venue = &mut self.venues[*index];
+                let venue = &mut self.venues[usize::from(self.active_venues[*index])];
                 now_ms >= venue.busy_until_ms && venue.health.admit_order(now_ms)
             };
             let index = candidates.find(is_available).unwrap_or(first_index);
             self.next_index = (index + 1) % venue_count;
-            coordinators.push(self.select_member(now_ms, index as VenueId));
+            coordinators.push(self.select_member(now_ms, self.active_venues[index]));
         }
         coordinators
     }
 
     /// Returns the earliest time at which some venue is not busy.
     pub fn get_idle_time_ms(&self) -> u64 {
-        self.venues.iter().map(|venue| venue.busy_until_ms).min().unwrap_or(0)
+        self.active_venues
+            .iter()
+            .map(|venue| self.venues[usize::from(*venue)].busy_until_ms)
+            .min()
+            .unwrap_or(0)
     }
 
     pub fn record_busy(&mut self, venue: VenueId, until_ms: u64) {

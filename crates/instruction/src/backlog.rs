@@ -8,7 +8,7 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_market::messages::CertifiedBatch;
-use vireo_protocol::{Genesis, InstructionSummary, VenueId};
+use vireo_protocol::{Genesis, InstructionSummary, Revision, VenueId};
 use vireo_prover::DefenceBatch;
 
 use crate::{VerifiedBatch, capacity::ClaimLoad, verification::get_expiry_ms};
@@ -95,6 +95,10 @@ impl Backlog {
         }
     }
 
+    pub fn set_configuration(&mut self, genesis: Arc<Genesis>) {
+        self.genesis = genesis;
+    }
+
     pub fn take_events(&mut self) -> Vec<BacklogEvent> {
         std::mem::take(&mut self.events)
     }
@@ -148,8 +152,12 @@ impl Backlog {
         id: BatchId,
     ) -> Option<(&VerifiedBatch, &mut [Leaf])> {
         self.verify_batch(id);
-        let trades = self.entries.get(&id)?.verified.as_ref()?.get_trades();
-        let expired = (0..trades.len()).filter(|&index| get_expiry_ms(&trades[index]) <= ledger_time_ms);
+        let entry = self.entries.get(&id)?;
+        let trades = entry.verified.as_ref()?.get_trades();
+        // One certificate under expired keys would make the ledger ignore a whole merged batch.
+        let key_expiry_ms = self.genesis.find_expiry_ms(&entry.batch.certificate.get_key_set());
+        let expired = (0..trades.len())
+            .filter(|&index| get_expiry_ms(&trades[index]).min(key_expiry_ms) <= ledger_time_ms);
         for index in expired.collect::<Vec<_>>() {
             self.finish_leaf(now_ms, id, index);
         }
@@ -170,10 +178,13 @@ impl Backlog {
 
     /// Returns whether a verified batch backs `summary`. For a claim, this member then holds a witness that fits
     /// its weight, so that at least one correct member can defend whatever the quorum signs.
-    pub fn verify_summary(&mut self, summary: &InstructionSummary) -> bool {
+    ///
+    /// The ledger checks only that `min_revision` of the decision committee is valid, so no older one counts.
+    pub fn verify_summary(&mut self, summary: &InstructionSummary, min_revision: Revision) -> bool {
         let leaves: Vec<_> = self.list_leaves(summary.trade_digest).collect();
         leaves.into_iter().any(|(id, index)| {
             self.verify_batch(id)
+                && self.entries[&id].batch.certificate.revision >= min_revision
                 && summary.claim_weight.is_none_or(|weight| {
                     let batch = &self.entries[&id].batch;
                     batch.auctions[index].order.get_authorization().is_claim_allowed

@@ -1,6 +1,9 @@
 //! One member's share of a quorum's FROST key, and its file.
 
-use std::path::Path;
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use frost_ed25519::{
     Identifier,
@@ -53,6 +56,25 @@ impl KeyShare {
             return Ok(share);
         };
         Err(FileError::Invalid { path: path.to_owned(), reason })
+    }
+
+    /// Returns where the share of key generation `label` goes, beside `key_share_file`.
+    pub fn get_renewal_path(key_share_file: &Path, label: u64) -> PathBuf {
+        key_share_file.with_added_extension(label.to_string())
+    }
+
+    /// Returns the share in `key_share_file` if that exists, and those at each [`Self::get_renewal_path`].
+    pub fn load_all(key_share_file: &Path) -> Result<Vec<Self>, FileError> {
+        let directory = key_share_file.parent().unwrap_or(Path::new("."));
+        let paths = fs::read_dir(directory)
+            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>())
+            .map_err(|source| FileError::Io { path: directory.to_owned(), source })?;
+        let is_share = |path: &&PathBuf| {
+            let label = path.extension().and_then(|extension| extension.to_str()?.parse().ok());
+            *path == key_share_file
+                || label.is_some_and(|label| **path == Self::get_renewal_path(key_share_file, label))
+        };
+        paths.iter().filter(is_share).map(|path| Self::load(path)).collect()
     }
 
     /// Writes a file of mode 0600.

@@ -6,12 +6,16 @@ const HEARTBEAT_INTERVAL_MS: u64 = 100;
 const SILENCE_TIMEOUT_MS: u64 = 350;
 /// How long heartbeats outlast the work, for the sake of members that read the ledger later than this one.
 const LINGER_MS: u64 = 1_500;
+/// How long after a change a coordinator may still send its batches to the replaced member.
+const JOINING_MS: u64 = 1_000;
 
 pub struct Liveness {
     member_index: usize,
     /// When each member's silence began: at its last heartbeat, or when this member began to expect one.
     silent_since_ms: [u64; VENUE_COMMITTEE_SIZE],
     is_absent: [bool; VENUE_COMMITTEE_SIZE],
+    /// No heartbeat ends a member's absence before this time.
+    joining_until_ms: [u64; VENUE_COMMITTEE_SIZE],
     has_work: bool,
     next_heartbeat_ms: u64,
     active_until_ms: u64,
@@ -23,6 +27,7 @@ impl Liveness {
             member_index,
             silent_since_ms: Default::default(),
             is_absent: Default::default(),
+            joining_until_ms: Default::default(),
             has_work: false,
             next_heartbeat_ms: 0,
             active_until_ms: 0,
@@ -35,7 +40,13 @@ impl Liveness {
     }
 
     pub fn record_heartbeat(&mut self, now_ms: u64, peer_index: usize) {
-        (self.silent_since_ms[peer_index], self.is_absent[peer_index]) = (now_ms, false);
+        self.silent_since_ms[peer_index] = now_ms;
+        self.is_absent[peer_index] = now_ms < self.joining_until_ms[peer_index];
+    }
+
+    /// A successor lacks the batches that went to its predecessor, so it gets no turn at them.
+    pub fn record_replacement(&mut self, now_ms: u64, peer_index: usize) {
+        (self.joining_until_ms[peer_index], self.is_absent[peer_index]) = (now_ms + JOINING_MS, true);
     }
 
     pub fn record_disconnect(&mut self, peer_index: usize) {

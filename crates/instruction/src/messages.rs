@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Digest;
 use vireo_protocol::{
-    InstructionSummary,
+    InstructionSummary, VenueRevisions,
     wire::{Channel, Message},
 };
 
@@ -11,9 +11,10 @@ use crate::signing::{NonceCommitment, SignatureShare};
 
 /// Announces a batch that the sender is proving, and asks the members in `signers` for their shares.
 ///
-/// The batch digest is computed from `summaries`, so a recipient needs no trust to match it with the ledger's.
+/// The batch digest is computed from `revisions` and `summaries`, so a recipient needs no trust to match it with the ledger's.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
+    pub revisions: VenueRevisions,
     pub summaries: Vec<InstructionSummary>,
     /// Three member indexes with their commitments, or none if the sender cannot start an attempt yet.
     pub signers: Vec<(u8, NonceCommitment)>,

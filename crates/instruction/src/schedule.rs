@@ -136,8 +136,8 @@ impl Schedule {
         }
     }
 
-    /// Gives the owner a new turn, in which to send throttled claims as proven.
-    pub fn record_throttling(&mut self, time: Time, id: BatchId) {
+    /// Gives the owner a new turn, in which to send throttled claims as proven, or to sign with a new key.
+    pub fn renew_turn(&mut self, time: Time, id: BatchId) {
         self.restart_turn(time, id, false, true);
     }
 

@@ -170,6 +170,13 @@ impl Submitter {
         self.assemblies.remove(batch_digest);
     }
 
+    /// Forgets every batch that lacks its signature, and returns their sources.
+    pub fn cancel_unsigned_batches(&mut self) -> Vec<BatchId> {
+        (self.assemblies.extract_if(.., |_, assembly| assembly.signature.is_none()))
+            .flat_map(|(_, assembly)| assembly.sources)
+            .collect()
+    }
+
     pub fn advance(&mut self, now_ms: u64) -> Vec<Step> {
         let mut steps = Vec::new();
         self.assemblies.retain(|&batch_digest, assembly| {

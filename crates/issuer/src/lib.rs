@@ -10,13 +10,16 @@ use std::sync::Arc;
 use anyhow::Context;
 pub use client::{IssuerClient, IssuerClientError};
 pub use node::IssuerCore;
-use vireo_runtime::{NodeConfig, read_json, run_node};
+use vireo_follower::{MarketFollower, UpdatesFile};
+use vireo_runtime::{NodeConfig, NodeContext, run_node};
 
 pub fn run_issuer_node(config: &NodeConfig) -> anyhow::Result<()> {
-    let market =
-        Arc::new(read_json(config.market_file.as_ref().context("role issuer requires market_file")?)?);
+    let (store, market) = UpdatesFile::open(config)?;
+    let market = Arc::new(market);
     let operator = config.operator_key.context("role issuer requires operator_key")?;
     run_node(config, [operator], |context| {
-        IssuerCore::new(&context.secret, context.genesis, market, operator, &context.seed, context.entries)
+        let NodeContext { secret, signing_key, genesis, seed, entries, .. } = context;
+        let core = IssuerCore::new(&secret, genesis, market.clone(), operator, &seed, entries)?;
+        Ok(MarketFollower::new(core, market, store, signing_key.get_public_key(), &seed))
     })
 }

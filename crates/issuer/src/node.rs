@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_crypto::{Digest, PublicKey, Secret};
+use vireo_follower::MarketCore;
 use vireo_market::{Asset, Market, MemberId};
 use vireo_protocol::{
     AssetId, BondChange, BondOperation, EncodedSubmission, Event, Genesis, Nullifier, PaymentAuthorization,
@@ -64,6 +65,8 @@ pub struct IssuerCore {
     attempt_expiries_ms: BTreeMap<Nullifier, u64>,
     /// The height up to which the book is complete.
     complete_height: Option<u64>,
+    /// The receipts that wait for the market, which names their assets.
+    held_updates: Vec<LedgerUpdate>,
 }
 
 impl IssuerCore {
@@ -78,6 +81,7 @@ impl IssuerCore {
         let keys = Arc::new(AccountKeys::from_seed(secret));
         let mut ledger = LedgerClient::new(genesis.clone(), seed, ClientOptions::for_gateway());
         ledger.subscribe(Cursor { stream: Stream::Account(keys.get_account()), sequence: 0 });
+        ledger.subscribe_to_changes();
         let mut core = Self {
             keys,
             genesis,
@@ -90,6 +94,7 @@ impl IssuerCore {
             queue: Vec::new(),
             attempt_expiries_ms: BTreeMap::new(),
             complete_height: None,
+            held_updates: Vec::new(),
         };
         for entry in entries {
             let LogEntry::IssuanceV1 { operation_tag, issuance } =
@@ -310,8 +315,26 @@ impl IssuerCore {
         }
     }
 
+    /// After a start, the ledger may hold withdrawals of assets that only a missing market update lists.
+    fn is_waiting_for_market(&self) -> bool {
+        self.complete_height.is_none() && self.market.is_behind(self.ledger.get_configuration())
+    }
+
+    /// Nothing more is read meanwhile, which bounds `held_updates`.
+    fn is_holding_receipts(&self) -> bool {
+        self.is_waiting_for_market()
+            && self
+                .held_updates
+                .iter()
+                .any(|update| matches!(update, LedgerUpdate::Receipt { .. } | LedgerUpdate::Complete(_)))
+    }
+
     fn handle_updates(&mut self, updates: Vec<LedgerUpdate>, outbox: &mut Outbox) {
-        for update in updates {
+        self.held_updates.extend(updates);
+        if self.is_waiting_for_market() {
+            return;
+        }
+        for update in std::mem::take(&mut self.held_updates) {
             match update {
                 LedgerUpdate::Receipt { receipt, .. } => {
                     self.handle_event(receipt.get_event(), receipt.get_header().height, outbox)
@@ -328,6 +351,16 @@ impl IssuerCore {
                 | LedgerUpdate::Read { .. } => {}
             }
         }
+    }
+}
+
+impl MarketCore for IssuerCore {
+    fn get_configuration(&self) -> &Arc<Genesis> {
+        self.ledger.get_configuration()
+    }
+
+    fn set_market(&mut self, _now_ms: u64, market: Arc<Market>, _effects: &mut Effects<Completion>) {
+        self.market = market;
     }
 }
 
@@ -351,6 +384,9 @@ impl Core for IssuerCore {
     }
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
+        if self.is_holding_receipts() {
+            return;
+        }
         let updates = self.ledger.advance(now_ms, &mut effects.outbox);
         self.handle_updates(updates, &mut effects.outbox);
         while self.is_ready()
@@ -362,7 +398,7 @@ impl Core for IssuerCore {
     }
 
     fn get_next_deadline_ms(&self) -> Option<u64> {
-        self.ledger.get_next_deadline_ms()
+        self.ledger.get_next_deadline_ms().filter(|_| !self.is_holding_receipts())
     }
 
     fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, hash, impl_redacted_debug};
+use vireo_protocol::{ChangeAction, Configuration};
 
 use crate::{Asset, Date, Instrument, Market, MarketError, MarketSpec, Member, MemberId};
 
@@ -15,8 +16,8 @@ pub const MAX_UPDATE_BYTES: usize = 512 << 10;
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum MarketChange {
     AdmitMember(Member),
-    /// Tells the venues where a gateway that their address files lack listens, as `host:port`.
-    SetGatewayAddress {
+    /// Tells the venues where a gateway that they have no address of listens, as `host:port`.
+    AddGatewayAddress {
         gateway: PublicKey,
         address: String,
     },
@@ -113,7 +114,7 @@ impl MarketSpec {
                 }
                 self.members.push(member.clone());
             }
-            MarketChange::SetGatewayAddress { gateway, address } => {
+            MarketChange::AddGatewayAddress { gateway, address } => {
                 if self.members.iter().all(|member| member.gateway != *gateway) {
                     return Err(UpdateError::UnknownGateway(*gateway));
                 }
@@ -157,7 +158,20 @@ fn has_asset(instrument: &Instrument, asset: &Asset) -> bool {
     instrument.get_traded_asset() == *asset || instrument.get_cash_asset() == *asset
 }
 
+/// Returns the digest and the ledger time of each market update that `configuration` commits to, in order.
+pub fn list_market_commitments(configuration: &Configuration) -> impl Iterator<Item = (Digest, u64)> {
+    configuration.list_changes().iter().filter_map(|certified| match certified.get_change().action {
+        ChangeAction::ChangeMarket { digest } => Some((digest, certified.get_header().ledger_time_ms)),
+        _ => None,
+    })
+}
+
 impl Market {
+    /// Returns whether `configuration` commits to an update that this market lacks.
+    pub fn is_behind(&self, configuration: &Configuration) -> bool {
+        list_market_commitments(configuration).count() > self.history.updates.len()
+    }
+
     /// Returns the number of updates that this market has applied.
     pub fn get_sequence(&self) -> u64 {
         self.history.updates.len() as u64

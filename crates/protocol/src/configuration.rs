@@ -58,6 +58,14 @@ impl CertifiedChange {
     }
 }
 
+/// A node's position in a venue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat {
+    pub venue: VenueId,
+    pub committee: VenueCommittee,
+    pub index: usize,
+}
+
 /// Dereferences to the *current* keys. Earlier ones remain available by epoch and by revision.
 ///
 /// A network has one sequence of changes, so any two configurations of it agree as far as both reach. The
@@ -134,6 +142,39 @@ impl Configuration {
             decision: find_revision(VenueCommittee::Decision),
             instruction: find_revision(VenueCommittee::Instruction),
         }
+    }
+
+    /// Returns the seat that `node_key` holds or has held. No key ever has two.
+    pub fn find_seat(&self, node_key: &PublicKey) -> Option<Seat> {
+        self.key_sets.iter().find_map(|(&KeySet { venue, committee, .. }, keys)| {
+            let nodes = match committee {
+                VenueCommittee::Decision => &keys.decision_nodes,
+                VenueCommittee::Instruction => &keys.instruction_nodes,
+            };
+            Some(Seat { venue, committee, index: nodes.iter().position(|key| key == node_key)? })
+        })
+    }
+
+    /// Returns the ledger time from which `key_set` is invalid, or `u64::MAX` if no change has superseded it.
+    pub fn find_expiry_ms(&self, key_set: &KeySet) -> u64 {
+        let find_expiry_ms = |certified: &CertifiedChange| {
+            let (venue, overlap_ms) = match (&certified.get_change().action, key_set.committee) {
+                (&ChangeAction::RetireVenue { venue, overlap_ms }, _)
+                | (&ChangeAction::ReplaceDecisionNode { venue, overlap_ms, .. }, VenueCommittee::Decision)
+                | (
+                    &ChangeAction::ReplaceInstructionNode { venue, overlap_ms, .. },
+                    VenueCommittee::Instruction,
+                ) => (venue, overlap_ms),
+                _ => return None,
+            };
+            (venue == key_set.venue).then(|| certified.get_header().ledger_time_ms.saturating_add(overlap_ms))
+        };
+        self.changes
+            .iter()
+            .skip(key_set.revision as usize)
+            .filter_map(find_expiry_ms)
+            .min()
+            .unwrap_or(u64::MAX)
     }
 
     pub fn is_venue_active(&self, venue: VenueId) -> bool {

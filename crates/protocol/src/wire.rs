@@ -32,6 +32,7 @@ pub enum Channel {
     ChallengerResponse = 15,
     CertificateRequest = 16,
     History = 24,
+    Market = 25,
 }
 
 /// A type that travels on exactly one channel.
@@ -86,6 +87,8 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 #[derive(Debug, Default)]
 pub struct Outbox {
     pub envelopes: Vec<Envelope>,
+    /// The `host:port` of each further peer to trust and dial.
+    pub peer_addresses: Vec<(PublicKey, String)>,
     /// A configuration that the core has newly learned. Its addresses must reach the transport before `envelopes`.
     pub configuration: Option<Arc<Configuration>>,
 }

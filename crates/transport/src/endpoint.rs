@@ -122,6 +122,7 @@ impl Endpoint {
         if let Some(configuration) = outbox.configuration.take() {
             self.add_changed_peers(&configuration);
         }
+        outbox.peer_addresses.drain(..).for_each(|(key, address)| self.add_peer(key, &address));
         outbox.envelopes.drain(..).for_each(|envelope| self.send(envelope));
     }
 

@@ -200,11 +200,11 @@ fn certify_despite_false_objections_and_invalid_signatures() {
     let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
     let liar_keys = [get_member_key(1), get_member_key(2)];
     fixture.set_tamper(move |sender, envelope| {
-        if let Ok(PeerMessage::Endorsement { batch_id, mut signature }) = envelope.decode() {
+        if let Ok(PeerMessage::Endorsement { batch_id, revision, mut signature }) = envelope.decode() {
             signature.0[0] ^= 1;
             let lies = [
                 PeerMessage::Refusal { batch_id, objections: vec![(order_digest, Objection::Decided)] },
-                PeerMessage::Endorsement { batch_id, signature },
+                PeerMessage::Endorsement { batch_id, revision, signature },
             ];
             if let Some(index) = liar_keys.iter().position(|key| key == sender) {
                 *envelope = Envelope::new(envelope.peer, &lies[index]);

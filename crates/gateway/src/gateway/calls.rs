@@ -58,7 +58,7 @@ impl GatewayCore {
     }
 
     fn execute_call(&mut self, caller: Caller, call: Call) -> CallResult {
-        let Self { context, orders, dealers, payments, watcher, reads } = self;
+        let Self { context, orders, dealers, payments, watcher, reads, .. } = self;
         let account = authorize_call(&context.accounts, &caller.key, &call)?;
         match call {
             // The controls do not depend on the ledger, so they also work while it is unreachable.

@@ -16,6 +16,7 @@ use crate::{
 
 impl GatewayCore {
     pub(super) fn handle_ledger_updates(&mut self, updates: Vec<LedgerUpdate>) {
+        let updates = self.release_updates(updates);
         let accounts = &self.context.accounts;
         let find_account = |stream: &Stream| match stream {
             Stream::Account(key) => accounts.find_account(key),

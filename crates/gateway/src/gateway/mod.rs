@@ -7,7 +7,7 @@ mod ledger_updates;
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
-use vireo_client::{ClientOptions, LedgerClient};
+use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_market::{Market, messages::ToMember};
 use vireo_protocol::{
     Stream,
@@ -39,6 +39,8 @@ pub struct GatewayCore {
     payments: Payments,
     watcher: Watcher,
     reads: Reads,
+    /// See [`Self::release_updates`].
+    held_updates: Vec<LedgerUpdate>,
 }
 
 impl GatewayCore {
@@ -70,8 +72,9 @@ impl GatewayCore {
             let stream = Stream::Account(account.keys.get_account());
             context.ledger.subscribe(Cursor { stream, sequence: account.get_wallet().get_event_count() });
         }
+        context.ledger.subscribe_to_changes();
         let (dealers, payments, reads) = Default::default();
-        Ok(Self { context, orders, dealers, payments, watcher, reads })
+        Ok(Self { context, orders, dealers, payments, watcher, reads, held_updates: Vec::new() })
     }
 
     /// Replaces the default bound on the finished orders and payments whose outcomes a repeated id returns.
@@ -204,8 +207,10 @@ impl GatewayCore {
     }
 
     fn advance_components(&mut self) {
-        let updates = self.context.ledger.advance(self.context.now_ms, &mut self.context.effects.outbox);
-        self.handle_ledger_updates(updates);
+        if !self.is_holding_receipts() {
+            let updates = self.context.ledger.advance(self.context.now_ms, &mut self.context.effects.outbox);
+            self.handle_ledger_updates(updates);
+        }
         self.dealers.verify_requests(&mut self.context);
         self.orders.advance(&mut self.context);
         self.serve_allocations();
@@ -245,7 +250,7 @@ impl Core for GatewayCore {
     fn get_next_deadline_ms(&self) -> Option<u64> {
         let context = &self.context;
         let deadlines_ms = [
-            context.ledger.get_next_deadline_ms(),
+            context.ledger.get_next_deadline_ms().filter(|_| !self.is_holding_receipts()),
             context.accounts.get_next_deadline_ms(),
             context.events.get_next_deadline_ms(),
             self.orders.get_next_deadline_ms(context.now_ms),

@@ -7,18 +7,22 @@ use std::{
 
 use vireo_crypto::{Digest, MerkleTree, PublicKey};
 use vireo_decision::DecisionCore;
+use vireo_follower::{Joining, MarketFollower, MarketStore};
 use vireo_gateway::{GatewayCore, api::*};
 use vireo_issuer::IssuerCore;
-use vireo_market::{Auction, Instrument, MemberId, messages::CertifiedBatch};
+use vireo_market::{Auction, Instrument, Market, MemberId, messages::CertifiedBatch};
 use vireo_protocol::{
-    Decision, Event, Mode, Parameters, ProvedDecision, Side, Submission, VenueId, rpc::SubmitStatus,
-    wire::Envelope,
+    Decision, Event, Genesis, Mode, Parameters, ProvedDecision, Side, Submission, VenueId,
+    rpc::SubmitStatus,
+    wire::{Channel, Envelope},
 };
 use vireo_prover::{BatchDraft, CertifiedDecision, InstructionDraft, derive_trade, testing::*};
 use vireo_runtime::simulation::{NodeHandle, Simulation};
 use vireo_testkit::MemoryCommittee;
 
 pub const CLIENT: &str = "client-0";
+/// In the members file of the gateway of [`CLIENT`], and not in the market.
+pub const NEW_CLIENT: &str = "client-new";
 pub const DEALERS: [&str; 2] = ["dealer-0", "dealer-1"];
 pub const CHALLENGE_WINDOW_MS: u64 = 4_000;
 /// One million units of a currency, or of a bond's face, in minor units.
@@ -32,11 +36,44 @@ pub fn parse_member(name: &str) -> MemberId {
 }
 
 pub fn get_gateway(member: &str) -> PublicKey {
-    derive_test_key(&format!("gateway-{member}"))
+    derive_test_key(&format!("gateway-{}", if member == NEW_CLIENT { CLIENT } else { member }))
 }
 
 pub fn get_decision_node(venue: VenueId, index: usize) -> PublicKey {
     derive_test_key(&format!("decision-{venue}-{index}"))
+}
+
+/// Saves nothing, so a restarted node must fetch every market update again.
+struct NoStore;
+
+impl MarketStore for NoStore {
+    fn save_market(&mut self, _market: &Market) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+/// Adds the node with the test key `name`, which waits for its seat if it has none.
+pub fn add_decision_node(simulation: &mut Simulation, network: &TestNetwork, name: &str) {
+    let (genesis, market) = (network.genesis.clone(), network.market.clone());
+    let (key, signing_key) = (derive_test_key(name), derive_test_keys(name).signing_key);
+    simulation.add_node(key, move |startup| {
+        let (market, signing_key, seed) = (market.clone(), signing_key.clone(), startup.seed.clone());
+        let entries: Vec<_> = startup.entries.collect();
+        let create_core = move |genesis: &Arc<Genesis>| {
+            let core = DecisionCore::new(
+                genesis.clone(),
+                market.clone(),
+                signing_key.clone(),
+                &seed,
+                entries.clone(),
+            );
+            Some(MarketFollower::new(core.ok()?, market.clone(), NoStore, key, &seed))
+        };
+        match create_core(&genesis) {
+            Some(core) => Joining::from_core(core),
+            None => Joining::new(genesis.clone(), &startup.seed, create_core),
+        }
+    });
 }
 
 struct PendingCall {
@@ -47,7 +84,7 @@ struct PendingCall {
 
 pub struct Fixture {
     pub simulation: Simulation,
-    pub client_gateway: NodeHandle<GatewayCore>,
+    pub client_gateway: NodeHandle<MarketFollower<GatewayCore>>,
     pub committee: MemoryCommittee,
     pub network: TestNetwork,
     /// The price that each dealer quotes for every line. A dealer without one does not answer.
@@ -58,7 +95,7 @@ pub struct Fixture {
     /// Whether the stand-in for the instruction quorums submits what the decision committees certify.
     pub is_instructing: bool,
     api_key: PublicKey,
-    instruction_nodes: Vec<PublicKey>,
+    pub instruction_nodes: Vec<PublicKey>,
     calls: BTreeMap<u64, PendingCall>,
     replies: BTreeMap<u64, Result<Reply, ApiError>>,
     next_call_id: u64,
@@ -82,38 +119,41 @@ impl Fixture {
         for name in
             (0..VENUE_COUNT).flat_map(|venue| (0..7).map(move |index| format!("decision-{venue}-{index}")))
         {
-            let (genesis, market, key) =
-                (network.genesis.clone(), network.market.clone(), derive_test_keys(&name).signing_key);
-            simulation.add_node(key.get_public_key(), move |startup| {
-                DecisionCore::new(
-                    genesis.clone(),
-                    market.clone(),
-                    key.clone(),
-                    &startup.seed,
-                    startup.entries,
-                )
-                .unwrap()
-            });
+            add_decision_node(&mut simulation, &network, &name);
         }
         let (genesis, market) = (network.genesis.clone(), network.market.clone());
         simulation.add_node(derive_test_key("issuer"), move |startup| {
             let secret = derive_test_secret("issuer");
-            IssuerCore::new(&secret, genesis.clone(), market.clone(), api_key, &startup.seed, startup.entries)
-                .unwrap()
+            let core = IssuerCore::new(
+                &secret,
+                genesis.clone(),
+                market.clone(),
+                api_key,
+                &startup.seed,
+                startup.entries,
+            );
+            MarketFollower::new(
+                core.unwrap(),
+                market.clone(),
+                NoStore,
+                derive_test_key("issuer"),
+                &startup.seed,
+            )
         });
         let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(|member| {
             let (genesis, market) = (network.genesis.clone(), network.market.clone());
             simulation.add_node(get_gateway(member), move |startup| {
-                let hosted = HostedMember {
-                    token_hashes: Vec::new(),
-                    may_challenge: false,
-                    id: parse_member(member),
-                    seed: derive_test_secret(member),
-                    api_keys: vec![api_key],
-                };
+                let host =
+                    |name| HostedMember::new(parse_member(name), derive_test_secret(name), vec![api_key]);
+                let names = [member].into_iter().chain((member == CLIENT).then_some(NEW_CLIENT));
+                let (file, seed) =
+                    (MembersFile::new(names.map(host).collect(), vec![api_key]), startup.seed.clone());
                 let node =
                     startup.into_context(derive_test_secret(&format!("gateway-{member}")), genesis.clone());
-                GatewayCore::new(node, market.clone(), MembersFile::new(vec![hosted], vec![api_key])).unwrap()
+                let core = GatewayCore::new(node, market.clone(), file.clone()).unwrap();
+                MarketFollower::new(core, market.clone(), NoStore, get_gateway(member), &seed).with_observer(
+                    move |core, now_ms, market| core.add_members(now_ms, market, file.clone()).unwrap(),
+                )
             })
         });
         let mut fixture = Self {
@@ -311,13 +351,16 @@ impl Fixture {
             self.simulation.send_message(self.api_key, Envelope::new(get_gateway(pending.member), &request));
         }
         self.simulation.run_for(STEP_MS);
+        self.network.genesis = self.committee.get_configuration();
         for envelope in self.simulation.take_messages(self.api_key) {
             let GatewayResponse(replies) = envelope.decode().unwrap();
             replies.into_iter().for_each(|(call_id, reply)| self.handle_reply(call_id, reply));
         }
         for node in self.instruction_nodes.clone() {
             for envelope in self.simulation.take_messages(node) {
-                self.handle_batch(envelope.decode().unwrap());
+                if envelope.channel == Channel::ToInstruction {
+                    self.handle_batch(envelope.decode().unwrap());
+                }
             }
         }
     }

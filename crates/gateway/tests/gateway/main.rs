@@ -1,5 +1,6 @@
 //! Gateways in the simulator, with production decision nodes, the production issuer and a real ledger.
 
+mod changes;
 mod client;
 mod controls;
 mod faults;

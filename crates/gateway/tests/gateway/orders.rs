@@ -67,7 +67,9 @@ fn return_original_status_for_duplicate_and_refuse_conflict_at_every_stage() {
 #[test]
 fn trade_once_if_a_duplicate_is_older_than_the_index_of_finished_orders() {
     let mut fixture = Fixture::new_funded(2);
-    fixture.simulation.call_core(fixture.client_gateway, |core, _, _| core.set_max_finished_count(1));
+    fixture
+        .simulation
+        .call_core(fixture.client_gateway, |core, _, _| core.get_core_mut().set_max_finished_count(1));
     let orders = ["old", "new"].map(|order_id| create_order(order_id, MILLION, Mode::Proven));
     for order in &orders {
         fixture.submit_order(order).unwrap();

@@ -27,15 +27,25 @@ impl InstructionCore {
             }
         }
         let updates = self.client.advance(now_ms, outbox);
-        self.handle_ledger_updates(now_ms, updates);
+        self.handle_ledger_updates(now_ms, updates, outbox);
     }
 
-    pub(super) fn handle_ledger_updates(&mut self, now_ms: u64, updates: Vec<LedgerUpdate>) {
+    pub(super) fn handle_ledger_updates(
+        &mut self,
+        now_ms: u64,
+        updates: Vec<LedgerUpdate>,
+        outbox: &mut Outbox,
+    ) {
         for update in updates {
             match update {
+                LedgerUpdate::Configuration(configuration) => {
+                    self.set_configuration(now_ms, configuration, outbox)
+                }
                 LedgerUpdate::Receipt { receipt, .. } => self.handle_receipt(now_ms, &receipt),
-                LedgerUpdate::Configuration(_) => {}
-                LedgerUpdate::Complete(header) => self.defender.prune_witnesses(header.ledger_time_ms),
+                LedgerUpdate::Complete(header) => {
+                    self.defender.prune_witnesses(header.ledger_time_ms);
+                    self.load_key_share(now_ms);
+                }
                 LedgerUpdate::Submission { digest, outcome } => {
                     let sources = self.deliveries.remove(&digest).unwrap_or_default();
                     if outcome != SubmissionOutcome::Stored {
@@ -58,7 +68,7 @@ impl InstructionCore {
             let refusal = refusals.next_if(|(refused_index, _)| *refused_index == index);
             if refusal.is_some_and(|(_, refusal)| refusal.is_claim_throttled()) {
                 for id in self.backlog.throttle_trade(summary.trade_digest) {
-                    self.schedule.record_throttling(self.get_time(now_ms), id);
+                    self.schedule.renew_turn(self.get_time(now_ms), id);
                 }
             } else {
                 self.backlog.finish_trade(now_ms, summary.trade_digest);
@@ -87,6 +97,7 @@ impl InstructionCore {
             for (stream, sequence) in self.list_streams().into_iter().zip(counts) {
                 self.client.subscribe(Cursor { stream, sequence });
             }
+            self.client.subscribe_to_changes();
             self.liveness.activate(now_ms);
         }
     }

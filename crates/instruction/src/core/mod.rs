@@ -1,5 +1,6 @@
 //! The state machine of an instruction node, which connects its components.
 
+mod changes;
 mod ledger;
 mod metrics;
 mod peers;
@@ -12,15 +13,16 @@ use std::{
 
 use vireo_client::{ClientOptions, LedgerClient};
 use vireo_crypto::{Digest, PublicKey, Secret};
-use vireo_market::messages::{CertificateRequest, ToVenue};
+use vireo_market::messages::{CertificateRequest, CertifiedBatch, ToVenue};
 use vireo_protocol::{
-    Genesis, Venue, VenueId,
+    Genesis, Seat, Venue, VenueCommittee, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
     wire::{Channel, Envelope},
 };
 use vireo_prover::{DefenceResult, Defender, Rotation};
 use vireo_runtime::{Core, Effects, Input, Priority};
 
+use self::changes::KeyShareSource;
 use crate::{
     KeyShare,
     backlog::{Backlog, BacklogEvent, BatchId},
@@ -39,7 +41,7 @@ const STALL_MS: u64 = 400;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MembershipError {
-    #[error("key {0} is not an instruction node in the genesis file")]
+    #[error("key {0} has never been an instruction node")]
     UnknownNode(PublicKey),
     #[error("the key share is not that of member {member_index} of the instruction_key of venue {venue}")]
     WrongKeyShare { venue: VenueId, member_index: usize },
@@ -56,7 +58,14 @@ pub struct InstructionCore {
     venue_id: VenueId,
     venue: Venue,
     member_index: usize,
+    node_key: PublicKey,
+    /// It is of an earlier group key while [`Self::is_signer`] is false.
     key_share: Arc<KeyShare>,
+    /// That of `key_share`.
+    group_key: PublicKey,
+    key_share_source: Option<KeyShareSource>,
+    /// The batches whose certificates name a revision that this member has yet to read, with sender and size.
+    early_batches: VecDeque<(PublicKey, CertifiedBatch, usize)>,
     client: LedgerClient,
     is_subscribed: bool,
     /// When to read the venue's state, or `None` while a read is outstanding.
@@ -88,17 +97,11 @@ impl InstructionCore {
         key_share: KeyShare,
         seed: &Secret,
     ) -> Result<Self, MembershipError> {
-        let find_member = |(venue_id, venue): (VenueId, &Venue)| {
-            let member_index = venue.instruction_nodes.iter().position(|key| *key == node_key)?;
-            Some((
-                venue_id,
-                venue.clone(),
-                member_index,
-                Defender::new(genesis.clone(), venue_id, &node_key, seed)?,
-            ))
-        };
-        let (venue_id, venue, member_index, defender) =
-            (0..).zip(&genesis.venues).find_map(find_member).ok_or(MembershipError::UnknownNode(node_key))?;
+        let seat = genesis.find_seat(&node_key).filter(|seat| seat.committee == VenueCommittee::Instruction);
+        let Seat { venue: venue_id, index: member_index, .. } =
+            seat.ok_or(MembershipError::UnknownNode(node_key))?;
+        let venue = genesis.venues[usize::from(venue_id)].clone();
+        let defender = Defender::new(genesis.clone(), venue_id, &node_key, seed).expect("the key has a seat");
         if (key_share.get_group_key(), key_share.get_member_index()) != (venue.instruction_key, member_index)
         {
             return Err(MembershipError::WrongKeyShare { venue: venue_id, member_index });
@@ -119,13 +122,17 @@ impl InstructionCore {
             submitter: Submitter::new(genesis.clone(), seed),
             deliveries: BTreeMap::new(),
             metrics: Default::default(),
+            group_key: venue.instruction_key,
             next_deadline_ms: None,
             resume_ms: None,
             genesis,
             venue_id,
             venue,
             member_index,
+            node_key,
             key_share,
+            key_share_source: None,
+            early_batches: VecDeque::new(),
             defender,
         })
     }
@@ -160,15 +167,14 @@ impl InstructionCore {
         match envelope.channel {
             Channel::LedgerResponse => {
                 let updates = self.client.handle_message(now_ms, envelope);
-                self.handle_ledger_updates(now_ms, updates);
+                self.handle_ledger_updates(now_ms, updates, &mut effects.outbox);
             }
-            Channel::ToInstruction
-                if peer_index.is_some() || self.venue.decision_nodes.contains(&envelope.peer) =>
-            {
-                let Ok(batch) = envelope.decode() else { return };
-                self.backlog.insert_batch(now_ms, envelope.peer, batch, envelope.payload.len());
-                self.handle_backlog_events(now_ms);
-                self.retry_parked_proposals(now_ms, &mut effects.outbox);
+            Channel::ToInstruction => {
+                if let Some(batch) = self.admit_batch(envelope) {
+                    self.backlog.insert_batch(now_ms, envelope.peer, batch, envelope.payload.len());
+                    self.handle_backlog_events(now_ms);
+                    self.retry_parked_proposals(now_ms, &mut effects.outbox);
+                }
             }
             Channel::CertificateRequest if self.venue.decision_nodes.contains(&envelope.peer) => {
                 if let Ok(CertificateRequest { root }) = envelope.decode()
@@ -224,7 +230,10 @@ impl Core for InstructionCore {
             Input::Connected(peer) if self.find_peer(&peer).is_some() => self.liveness.activate(now_ms),
             Input::Connected(_) => {}
             Input::Disconnected(peer) => match self.find_peer(&peer) {
-                Some(peer_index) => self.liveness.record_disconnect(peer_index),
+                Some(peer_index) => {
+                    self.liveness.record_disconnect(peer_index);
+                    self.coordinator.clear_commitments(peer_index);
+                }
                 None => self.client.handle_disconnect(now_ms, &peer),
             },
             Input::Completed(Completion::Proof(result)) => {
@@ -246,8 +255,8 @@ impl Core for InstructionCore {
         self.backlog.remove_closed_batches(now_ms);
         self.handle_backlog_events(now_ms);
         let mut deadlines = Vec::new();
-        // A member that cannot follow the ledger sends no heartbeat, so the others skip its turns.
-        if self.is_subscribed {
+        // A member that cannot follow the ledger or sign sends no heartbeat, so the others skip its turns.
+        if self.is_subscribed && self.is_signer() {
             self.advance_liveness(now_ms, &mut effects.outbox);
             deadlines.push(self.liveness.get_next_deadline_ms());
         }
@@ -255,9 +264,11 @@ impl Core for InstructionCore {
             for job in self.defender.advance(now_ms) {
                 effects.spawn_job(Priority::Urgent, move || Completion::Evidence(job.run()));
             }
+            deadlines.push(self.defender.get_next_deadline_ms());
+        }
+        if self.is_subscribed && self.resume_ms.is_none() && self.is_signer() {
             self.advance_proving(now_ms, effects);
             deadlines.extend([
-                self.defender.get_next_deadline_ms(),
                 self.schedule.get_next_deadline_ms(),
                 self.submitter.get_next_deadline_ms(),
                 self.coordinator.get_next_deadline_ms(),
@@ -281,6 +292,6 @@ impl Core for InstructionCore {
     }
 
     fn is_ready(&self) -> bool {
-        self.is_subscribed
+        self.is_subscribed && (self.is_signer() || !self.has_seat())
     }
 }

@@ -2,7 +2,7 @@
 
 use vireo_crypto::Digest;
 use vireo_protocol::{
-    InstructionSummary, compute_batch_digest,
+    InstructionSummary, VenueRevisions, compute_batch_digest,
     limits::{INSTRUCTION_THRESHOLD, MAX_INSTRUCTIONS_PER_BATCH, VENUE_COMMITTEE_SIZE},
     wire::Outbox,
 };
@@ -43,7 +43,7 @@ impl InstructionCore {
         match message {
             PeerMessage::Heartbeat { missing_commitment_count } => {
                 self.liveness.record_heartbeat(now_ms, peer_index);
-                let count = missing_commitment_count.into();
+                let count = if self.is_signer() { missing_commitment_count.into() } else { 0 };
                 let commitments =
                     self.nonce_pool.create_commitments(now_ms, &self.key_share, peer_index, count);
                 if !commitments.is_empty() {
@@ -62,7 +62,9 @@ impl InstructionCore {
                 {
                     return;
                 }
-                if let Some(batch_digest) = self.register_proposal(now_ms, peer_index, &proposal.summaries) {
+                if let Some(batch_digest) =
+                    self.register_proposal(now_ms, peer_index, proposal.revisions, &proposal.summaries)
+                {
                     self.answer_proposal(now_ms, peer_index, batch_digest, proposal, outbox);
                 }
             }
@@ -89,9 +91,9 @@ impl InstructionCore {
         &mut self,
         now_ms: u64,
         proposer: usize,
+        revisions: VenueRevisions,
         summaries: &[InstructionSummary],
     ) -> Option<Digest> {
-        let revisions = self.genesis.get_revisions(self.venue_id);
         let batch_digest =
             compute_batch_digest(self.genesis.get_network_id(), self.venue_id, revisions, summaries);
         let Some(execution) = self.proposals.add_proposal(proposer, batch_digest, summaries) else {
@@ -117,7 +119,7 @@ impl InstructionCore {
         proposal: Proposal,
         outbox: &mut Outbox,
     ) {
-        let Proposal { summaries, signers } = &proposal;
+        let Proposal { revisions, summaries, signers } = &proposal;
         if self.backlog.has_trades(summaries) {
             self.extend_turns(now_ms, peer_index, summaries);
             let Some(&(_, commitment)) =
@@ -125,7 +127,11 @@ impl InstructionCore {
             else {
                 return;
             };
-            if summaries.iter().all(|summary| self.backlog.verify_summary(summary)) {
+            let is_current = revisions.instruction == self.genesis.get_revisions(self.venue_id).instruction;
+            if is_current
+                && self.is_signer()
+                && summaries.iter().all(|summary| self.backlog.verify_summary(summary, revisions.decision))
+            {
                 let share = self.nonce_pool.sign(&self.key_share, peer_index, &batch_digest, signers);
                 let message = PeerMessage::Share { batch_digest, commitment, share };
                 return outbox.send(self.venue.instruction_nodes[peer_index], &message);

@@ -94,12 +94,14 @@ impl InstructionCore {
         }
         let draft = BatchDraft::new(&self.genesis, self.venue_id, selection.drafts);
         let summaries: Vec<_> = draft.instructions.iter().map(Instruction::compute_summary).collect();
-        let Some(batch_digest) = self.register_proposal(now_ms, self.member_index, &summaries) else {
+        let Some(batch_digest) =
+            self.register_proposal(now_ms, self.member_index, draft.revisions, &summaries)
+        else {
             return;
         };
         tracing::debug!(%batch_digest, instruction_count = summaries.len(), source_count = selection.sources.len(), "proposing");
         self.extend_turns(now_ms, self.member_index, &summaries);
-        self.coordinator.open_session(batch_digest, summaries);
+        self.coordinator.open_session(batch_digest, draft.revisions, summaries);
         let prove = self.submitter.start_batch(now_ms, batch_digest, draft, selection.sources);
         effects.spawn_job(Priority::Normal, move || Completion::Proof(prove()));
     }

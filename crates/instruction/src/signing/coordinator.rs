@@ -10,7 +10,7 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey, Secret, Signature};
 use vireo_protocol::{
-    InstructionSummary,
+    InstructionSummary, VenueRevisions,
     limits::{INSTRUCTION_THRESHOLD, VENUE_COMMITTEE_SIZE},
     wire::Outbox,
 };
@@ -49,6 +49,7 @@ struct Attempt {
 }
 
 struct Session {
+    revisions: VenueRevisions,
     summaries: Vec<InstructionSummary>,
     attempts: Vec<Attempt>,
     /// The peers that have answered, and so have already verified the batch.
@@ -78,6 +79,18 @@ impl Coordinator {
         }
     }
 
+    /// Signs with another key from now on, and closes every session. A nonce depends on no key, so the commitments
+    /// of the members that stay remain usable.
+    pub fn set_quorum(&mut self, key_share: Arc<KeyShare>, members: [PublicKey; VENUE_COMMITTEE_SIZE]) {
+        for ((peer, previous_key), key) in self.peers.iter_mut().zip(self.members).zip(members) {
+            if key != previous_key {
+                *peer = Peer::default();
+            }
+        }
+        (self.key_share, self.members) = (key_share, members);
+        self.sessions.clear();
+    }
+
     pub fn set_absent_members(&mut self, is_absent: [bool; VENUE_COMMITTEE_SIZE]) {
         self.peers.iter_mut().zip(is_absent).for_each(|(peer, is_absent)| peer.is_absent = is_absent);
     }
@@ -95,9 +108,20 @@ impl Coordinator {
         pool.drain(..pool.len().saturating_sub(COMMITMENTS_PER_PEER));
     }
 
+    /// A peer that has restarted has lost its nonces, and an attempt with one of them would only cost time.
+    pub fn clear_commitments(&mut self, peer_index: usize) {
+        self.peers[peer_index].commitments.clear();
+    }
+
     /// Starts signing. The next [`Self::advance`] announces the batch to every peer.
-    pub fn open_session(&mut self, batch_digest: Digest, summaries: Vec<InstructionSummary>) {
+    pub fn open_session(
+        &mut self,
+        batch_digest: Digest,
+        revisions: VenueRevisions,
+        summaries: Vec<InstructionSummary>,
+    ) {
         let session = Session {
+            revisions,
             summaries,
             attempts: Vec::new(),
             has_answered: Default::default(),
@@ -163,7 +187,11 @@ impl Coordinator {
                 .collect();
             outbox.broadcast(
                 recipients,
-                &PeerMessage::Proposal(Proposal { summaries: session.summaries.clone(), signers }),
+                &PeerMessage::Proposal(Proposal {
+                    revisions: session.revisions,
+                    summaries: session.summaries.clone(),
+                    signers,
+                }),
             );
             session.next_attempt_ms = now_ms + MIN_ATTEMPT_INTERVAL_MS + session.summaries.len() as u64;
             self.sessions.insert(batch_digest, session);

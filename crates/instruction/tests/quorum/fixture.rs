@@ -1,9 +1,13 @@
 //! Seven instruction nodes and an in-memory settlement committee, in the simulator.
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use vireo_crypto::{Digest, PublicKey};
-use vireo_instruction::{InstructionCore, messages::PeerMessage, simulate_key_generation};
+use vireo_instruction::{InstructionCore, KeyShare, messages::PeerMessage, simulate_key_generation};
 use vireo_market::{Auction, messages::CertifiedBatch};
 use vireo_protocol::{
     ChallengeBatch, Event, Nullifier, Parameters, Signed, Submission,
@@ -36,6 +40,8 @@ pub struct Quorum {
     pub committee: MemoryCommittee,
     pub members: Vec<NodeHandle<InstructionCore>>,
     pub traffic: Rc<RefCell<Traffic>>,
+    /// Each member's share of the next group key, by node key.
+    pub renewed_shares: Rc<RefCell<BTreeMap<PublicKey, KeyShare>>>,
     order_count: usize,
 }
 
@@ -56,15 +62,26 @@ impl Quorum {
             let committee = committee.clone();
             simulation.add_node(key, move |_| committee.create_node());
         }
-        let add_member = |(key, key_share): (PublicKey, vireo_instruction::KeyShare)| {
-            let genesis = network.genesis.clone();
+        let renewed_shares = Rc::<RefCell<BTreeMap<_, _>>>::default();
+        let add_member = |(key, key_share): (PublicKey, KeyShare)| {
+            let (genesis, renewed_shares) = (network.genesis.clone(), renewed_shares.clone());
             simulation.add_node(key, move |startup| {
-                InstructionCore::new(genesis.clone(), key, key_share.clone(), &startup.seed).unwrap()
+                let renewed_shares = renewed_shares.clone();
+                InstructionCore::new(genesis.clone(), key, key_share.clone(), &startup.seed)
+                    .unwrap()
+                    .with_key_share_source(move |_| renewed_shares.borrow().get(&key).cloned())
             })
         };
         let members = keys.into_iter().zip(key_shares).map(add_member).collect();
-        let mut quorum =
-            Self { simulation, network, committee, members, traffic: Rc::default(), order_count: 0 };
+        let mut quorum = Self {
+            simulation,
+            network,
+            committee,
+            members,
+            renewed_shares,
+            traffic: Rc::default(),
+            order_count: 0,
+        };
         quorum.set_filter(|_, _| true);
         quorum.simulation.run_for(500);
         assert!(quorum.members.iter().all(|member| quorum.simulation.get_core(*member).is_ready()));

@@ -114,7 +114,8 @@ fn request_share(quorum: &mut Quorum, summary: InstructionSummary) -> bool {
     let signers: Vec<_> = [0, 5, 6].into_iter().zip(captured.take()).collect();
     assert_eq!(signers.len(), 3);
     let share_count = quorum.traffic.borrow().share_count;
-    let proposal = PeerMessage::Proposal(Proposal { summaries: vec![summary], signers });
+    let proposal =
+        PeerMessage::Proposal(Proposal { revisions: Default::default(), summaries: vec![summary], signers });
     quorum.simulation.send_message(requester, Envelope::new(signer, &proposal));
     quorum.simulation.run_for(10);
     quorum.traffic.borrow().share_count > share_count

@@ -28,7 +28,7 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
-    DecisionCertificate, EncodedSubmission, Event, Genesis, Nullifier, Receipt, VenueId,
+    DecisionCertificate, EncodedSubmission, Event, Genesis, Nullifier, Receipt, VenueCommittee, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
 };
 
@@ -122,15 +122,13 @@ pub struct Defender {
 }
 
 impl Defender {
-    /// Returns `None` unless `node_key` is a decision or instruction node of `venue`. `seed` must be fresh.
+    /// Returns `None` unless `node_key` is or was a decision or instruction node of `venue`. `seed` must be fresh.
     pub fn new(genesis: Arc<Genesis>, venue: VenueId, node_key: &PublicKey, seed: &Secret) -> Option<Self> {
-        let committees = genesis.get_venue(venue)?;
-        let mut nodes = committees.instruction_nodes.iter().chain(&committees.decision_nodes);
-        let node_index = nodes.position(|key| key == node_key)?;
+        let seat = genesis.find_seat(node_key).filter(|seat| seat.venue == venue)?;
         Some(Self {
             venue,
-            member_index: node_index % VENUE_COMMITTEE_SIZE,
-            is_decision_node: node_index >= VENUE_COMMITTEE_SIZE,
+            member_index: seat.index,
+            is_decision_node: seat.committee == VenueCommittee::Decision,
             is_absent: Default::default(),
             seed: seed.derive_secret("vireo/defender", &()),
             turn_ms: (genesis.parameters.response_window_ms / 20).clamp(1, MAX_TURN_MS),
@@ -149,6 +147,11 @@ impl Defender {
             started_job_count: 0,
             genesis,
         })
+    }
+
+    /// Takes a later configuration, whose decision committees may have certified a batch.
+    pub fn set_configuration(&mut self, genesis: Arc<Genesis>) {
+        self.genesis = genesis;
     }
 
     pub fn get_witness_count(&self) -> usize {

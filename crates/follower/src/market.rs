@@ -1,0 +1,218 @@
+//! Obtains the plaintext of each market update that the ledger commits to, and passes the result to a core.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use rand::{SeedableRng, rngs::ChaCha12Rng, seq::IteratorRandom};
+use vireo_crypto::{PublicKey, Secret};
+use vireo_market::{CommittedUpdate, Market, MarketUpdate, list_market_commitments};
+use vireo_metrics::Report;
+use vireo_protocol::{
+    Configuration, Header,
+    wire::{Channel, Envelope, Outbox},
+};
+use vireo_runtime::{Core, Effects, Input};
+
+use crate::{MarketMessage, MarketStore};
+
+/// The operator who submits an update also sends it to every node, so a first fetch would usually be too early.
+const FIRST_FETCH_DELAY_MS: u64 = 50;
+const MAX_FETCH_INTERVAL_MS: u64 = 1_000;
+/// The number of decision nodes that each round asks.
+const FETCH_PEER_COUNT: usize = 3;
+/// A warning follows each time that this many rounds have failed.
+const FETCHES_PER_WARNING: u64 = 30;
+
+/// A core that works under a market, and follows the ledger's configuration.
+pub trait MarketCore: Core {
+    fn get_configuration(&self) -> &Arc<Configuration>;
+
+    /// Continues under `market`, which is a later state of the current one.
+    fn set_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<Self::Completion>);
+}
+
+fn list_decision_nodes(configuration: &Configuration) -> impl Iterator<Item = PublicKey> {
+    let venues = (0..).zip(&configuration.venues).filter(|(id, _)| configuration.is_venue_active(*id));
+    venues.flat_map(|(_, venue)| venue.decision_nodes)
+}
+
+/// Returns the nodes that may see the market: gateways, issuers, and the decision nodes of active venues.
+pub fn list_market_holders(configuration: &Configuration, market: &Market) -> BTreeSet<PublicKey> {
+    let gateways = market.members.iter().map(|member| member.gateway);
+    let holders =
+        gateways.chain(configuration.issuers.iter().copied()).chain(list_decision_nodes(configuration));
+    // A member's descriptor names its gateway, and the operators could overlook that this is a settlement node.
+    holders.filter(|key| !configuration.settlement_nodes.contains(key)).collect()
+}
+
+type Observer<C> = Box<dyn FnMut(&mut C, u64, &Arc<Market>)>;
+
+/// Runs `core`, and adds to its inputs the market updates, each verified and saved first.
+pub struct MarketFollower<C> {
+    core: C,
+    market: Arc<Market>,
+    store: Box<dyn MarketStore>,
+    observer: Option<Observer<C>>,
+    own_key: PublicKey,
+    rng: ChaCha12Rng,
+    /// The change count of the configuration that was last compared with the market.
+    change_count: Option<u32>,
+    /// `None` while the market lacks no update.
+    next_fetch_ms: Option<u64>,
+    fetch_count: u64,
+}
+
+impl<C: MarketCore> MarketFollower<C> {
+    /// `market` must be the one under which `core` works.
+    pub fn new(
+        core: C,
+        market: Arc<Market>,
+        store: impl MarketStore + 'static,
+        own_key: PublicKey,
+        seed: &Secret,
+    ) -> Self {
+        Self {
+            core,
+            market,
+            store: Box::new(store),
+            observer: None,
+            own_key,
+            rng: ChaCha12Rng::from_seed(*seed.derive_secret("vireo/market-follower", &()).expose_bytes()),
+            change_count: None,
+            next_fetch_ms: None,
+            fetch_count: 0,
+        }
+    }
+
+    /// Calls `observer` with the core, the time and each new market, before the core gets that market.
+    pub fn with_observer(self, observer: impl FnMut(&mut C, u64, &Arc<Market>) + 'static) -> Self {
+        Self { observer: Some(Box::new(observer)), ..self }
+    }
+
+    pub fn get_core_mut(&mut self) -> &mut C {
+        &mut self.core
+    }
+
+    fn is_holder(&self, key: &PublicKey) -> bool {
+        list_market_holders(self.core.get_configuration(), &self.market).contains(key)
+    }
+
+    fn handle_message(&mut self, now_ms: u64, envelope: &Envelope, effects: &mut Effects<C::Completion>) {
+        match envelope.decode() {
+            Ok(MarketMessage::Fetch { first_index })
+                if first_index < self.market.get_sequence() && self.is_holder(&envelope.peer) =>
+            {
+                effects.outbox.send(envelope.peer, &MarketMessage::from_market(&self.market, first_index));
+            }
+            Ok(MarketMessage::Updates { first_index, updates }) => {
+                self.apply_updates(now_ms, first_index, updates, effects);
+                effects
+                    .outbox
+                    .send(envelope.peer, &MarketMessage::Stored { sequence: self.market.get_sequence() });
+            }
+            _ => {}
+        }
+    }
+
+    /// Applies those of `updates` that continue the market, up to the first that the ledger does not commit to.
+    fn apply_updates(
+        &mut self,
+        now_ms: u64,
+        first_index: u64,
+        updates: Vec<MarketUpdate>,
+        effects: &mut Effects<C::Completion>,
+    ) {
+        let sequence = self.market.get_sequence();
+        let Some(known_count) = sequence.checked_sub(first_index) else { return };
+        let commitments = list_market_commitments(self.core.get_configuration()).skip(sequence as usize);
+        let verified_updates = (updates.into_iter().skip(known_count as usize).zip(commitments))
+            .take_while(|(update, (digest, _))| update.compute_digest() == *digest)
+            .map(|(update, (_, ledger_time_ms))| CommittedUpdate { ledger_time_ms, update });
+        let market =
+            verified_updates.fold(self.market.clone(), |market, next| Arc::new(market.apply_update(&next)));
+        if market.get_sequence() == sequence {
+            return;
+        }
+        if let Err(error) = self.store.save_market(&market) {
+            return tracing::error!("cannot save a market update: {error:#}");
+        }
+        tracing::info!(sequence = market.get_sequence(), "applied a market update");
+        (self.market, self.change_count) = (market.clone(), None);
+        if let Some(observer) = &mut self.observer {
+            observer(&mut self.core, now_ms, &market);
+        }
+        self.core.set_market(now_ms, market, effects);
+    }
+
+    /// Starts or stops fetching after the configuration or the market has changed.
+    fn compare_with_ledger(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        let configuration = self.core.get_configuration();
+        let change_count = Some(configuration.get_change_count());
+        if std::mem::replace(&mut self.change_count, change_count) == change_count {
+            return;
+        }
+        outbox.peer_addresses.extend(self.market.history.gateway_addresses.clone());
+        // A decision node that has lost its seat would get no answer.
+        let has_lost_seat =
+            configuration.find_seat(&self.own_key).is_some() && !self.is_holder(&self.own_key);
+        let is_fetching = self.market.is_behind(configuration) && !has_lost_seat;
+        (self.next_fetch_ms, self.fetch_count) = (is_fetching.then_some(now_ms + FIRST_FETCH_DELAY_MS), 0);
+    }
+
+    fn fetch_updates(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        let first_index = self.market.get_sequence();
+        let peers = list_decision_nodes(self.core.get_configuration()).filter(|key| *key != self.own_key);
+        outbox
+            .broadcast(peers.sample(&mut self.rng, FETCH_PEER_COUNT), &MarketMessage::Fetch { first_index });
+        self.fetch_count += 1;
+        self.next_fetch_ms =
+            Some(now_ms + MAX_FETCH_INTERVAL_MS.min(self.fetch_count * FIRST_FETCH_DELAY_MS));
+        if self.fetch_count.is_multiple_of(FETCHES_PER_WARNING) {
+            tracing::warn!(
+                sequence = first_index + 1,
+                "no decision node supplies a market update; an operator must run `vireo market submit` again"
+            );
+        }
+    }
+}
+
+impl<C: MarketCore> Core for MarketFollower<C> {
+    type Completion = C::Completion;
+
+    fn handle_input(
+        &mut self,
+        now_ms: u64,
+        input: Input<C::Completion>,
+        effects: &mut Effects<C::Completion>,
+    ) {
+        match input {
+            Input::Message(envelope) if envelope.channel == Channel::Market => {
+                self.handle_message(now_ms, &envelope, effects);
+            }
+            input => self.core.handle_input(now_ms, input, effects),
+        }
+    }
+
+    fn advance(&mut self, now_ms: u64, effects: &mut Effects<C::Completion>) {
+        self.core.advance(now_ms, effects);
+        self.compare_with_ledger(now_ms, &mut effects.outbox);
+        if self.next_fetch_ms.is_some_and(|fetch_ms| fetch_ms <= now_ms) {
+            self.fetch_updates(now_ms, &mut effects.outbox);
+        }
+    }
+
+    fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.core.get_next_deadline_ms().into_iter().chain(self.next_fetch_ms).min()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.core.is_ready()
+    }
+
+    fn get_ledger_header(&self) -> Option<&Header> {
+        self.core.get_ledger_header()
+    }
+
+    fn report_metrics(&self, now_ms: u64, report: &mut Report) {
+        self.core.report_metrics(now_ms, report);
+    }
+}

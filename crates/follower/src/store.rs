@@ -1,0 +1,71 @@
+//! The file that holds the market updates which a node or a directory has applied.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use vireo_market::{CommittedUpdate, Market};
+use vireo_runtime::{NodeConfig, read_json, read_secret_json, write_secret_json};
+
+const UPDATES_FILE: &str = "market-updates.json";
+const UPDATES_VERSION: u32 = 1;
+
+pub trait MarketStore {
+    /// Returns once a restart would recover `market`.
+    fn save_market(&mut self, market: &Market) -> anyhow::Result<()>;
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Content {
+    version: u32,
+    updates: Vec<CommittedUpdate>,
+}
+
+/// The updates since the start of the network. A market file itself is never written again.
+#[derive(Clone)]
+pub struct UpdatesFile(PathBuf);
+
+impl UpdatesFile {
+    pub fn in_directory(directory: &Path) -> Self {
+        Self(directory.join(UPDATES_FILE))
+    }
+
+    /// Returns the file in the node's data directory, with the market that the node had when it stopped.
+    pub fn open(config: &NodeConfig) -> anyhow::Result<(Self, Market)> {
+        let market_file = config
+            .market_file
+            .as_ref()
+            .with_context(|| format!("role {} requires market_file", config.role))?;
+        let file = Self::in_directory(&config.data_directory);
+        let market = file.update_market(read_json(market_file)?)?;
+        Ok((file, market))
+    }
+
+    /// Applies the updates that `market` lacks. An absent file holds none.
+    pub fn update_market(&self, market: Market) -> anyhow::Result<Market> {
+        if !self.0.exists() {
+            return Ok(market);
+        }
+        let (Content { version, updates }, path) = (read_secret_json(&self.0)?, self.0.display());
+        ensure!(version == UPDATES_VERSION, "{path} has version {version}, expected {UPDATES_VERSION}");
+        ensure!(
+            updates.iter().zip(&market.history.updates).all(|(saved, applied)| saved == applied),
+            "{path} holds the updates of another market"
+        );
+        let later_updates = updates.iter().skip(market.history.updates.len());
+        Ok(later_updates.fold(market, |market, update| market.apply_update(update)))
+    }
+}
+
+impl MarketStore for UpdatesFile {
+    fn save_market(&mut self, market: &Market) -> anyhow::Result<()> {
+        let content = Content { version: UPDATES_VERSION, updates: market.history.updates.clone() };
+        Ok(write_secret_json(&self.0, &content)?)
+    }
+}
+
+/// Reads a market file, and applies the [`UpdatesFile`] beside it.
+pub fn read_market(market_file: &Path) -> anyhow::Result<Market> {
+    UpdatesFile(market_file.with_file_name(UPDATES_FILE)).update_market(read_json(market_file)?)
+}

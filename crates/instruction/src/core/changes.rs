@@ -1,0 +1,117 @@
+//! Follows the changes of the venue's two committees.
+//!
+//! The members generate a new group key before a change names it. Each switches to its new share when it reads
+//! that change, and a batch that the previous key has signed still executes during the change's overlap. A member
+//! that has lost its seat, or lacks the share, signs nothing and keeps defending the claims that it knows.
+
+use std::sync::Arc;
+
+use vireo_crypto::PublicKey;
+use vireo_market::messages::CertifiedBatch;
+use vireo_protocol::{
+    Configuration, VenueCommittee,
+    wire::{Envelope, Outbox},
+};
+
+use super::InstructionCore;
+use crate::{KeyShare, proposals::push_bounded};
+
+/// A member reads a change within moments of the decision committee, which certifies ten batches a second.
+const MAX_EARLY_BATCHES: usize = 8;
+const MAX_EARLY_BATCH_BYTES: usize = 4 << 20;
+
+pub(super) type KeyShareSource = Box<dyn FnMut(&PublicKey) -> Option<KeyShare>>;
+
+impl InstructionCore {
+    /// `find_key_share` returns this member's share of a group key that a change has named.
+    pub fn with_key_share_source(
+        self,
+        find_key_share: impl FnMut(&PublicKey) -> Option<KeyShare> + 'static,
+    ) -> Self {
+        Self { key_share_source: Some(Box::new(find_key_share)), ..self }
+    }
+
+    pub(super) fn has_seat(&self) -> bool {
+        self.venue.instruction_nodes[self.member_index] == self.node_key
+    }
+
+    /// Returns whether this member has its seat, and a share of the current group key.
+    pub(super) fn is_signer(&self) -> bool {
+        self.has_seat() && self.group_key == self.venue.instruction_key
+    }
+
+    pub(super) fn set_configuration(
+        &mut self,
+        now_ms: u64,
+        configuration: Arc<Configuration>,
+        outbox: &mut Outbox,
+    ) {
+        let previous_revision = self.genesis.get_revisions(self.venue_id).instruction;
+        let previous_nodes = self.venue.instruction_nodes;
+        self.venue = configuration.venues[usize::from(self.venue_id)].clone();
+        self.backlog.set_configuration(configuration.clone());
+        self.defender.set_configuration(configuration.clone());
+        self.genesis = configuration;
+        let revision = self.genesis.get_revisions(self.venue_id).instruction;
+        if revision != previous_revision {
+            tracing::info!(revision, has_seat = self.has_seat(), "the instruction quorum has changed");
+            for id in self.submitter.cancel_unsigned_batches() {
+                self.backlog.clear_drafts(id);
+                self.schedule.renew_turn(self.get_time(now_ms), id);
+            }
+            for (index, previous_key) in previous_nodes.into_iter().enumerate() {
+                if index != self.member_index && previous_key != self.venue.instruction_nodes[index] {
+                    self.liveness.record_replacement(now_ms, index);
+                }
+            }
+            self.coordinator.set_quorum(self.key_share.clone(), self.venue.instruction_nodes);
+            self.load_key_share(now_ms);
+        }
+        for (sender, batch, byte_count) in std::mem::take(&mut self.early_batches) {
+            self.backlog.insert_batch(now_ms, sender, batch, byte_count);
+        }
+        self.handle_backlog_events(now_ms);
+        self.retry_parked_proposals(now_ms, outbox);
+    }
+
+    /// Switches to the share of the current group key, unless this member has it or has no use for it.
+    pub(super) fn load_key_share(&mut self, now_ms: u64) {
+        if self.is_signer() || !self.has_seat() {
+            return;
+        }
+        let group_key = self.venue.instruction_key;
+        let key_share =
+            (self.key_share_source.as_mut().and_then(|find_key_share| find_key_share(&group_key))).filter(
+                |share| (share.get_group_key(), share.get_member_index()) == (group_key, self.member_index),
+            );
+        let Some(key_share) = key_share else {
+            return tracing::error!(%group_key, "this member has no share of the venue's group key");
+        };
+        (self.key_share, self.group_key) = (Arc::new(key_share), group_key);
+        self.coordinator.set_quorum(self.key_share.clone(), self.venue.instruction_nodes);
+        self.liveness.activate(now_ms);
+    }
+
+    /// Returns the batch in `envelope` if its sender may send one, and this member can verify it now.
+    pub(super) fn admit_batch(&mut self, envelope: &Envelope) -> Option<CertifiedBatch> {
+        let (sender, byte_count) = (envelope.peer, envelope.payload.len());
+        if self.find_peer(&sender).is_none() && !self.venue.decision_nodes.contains(&sender) {
+            // A replaced coordinator delivers its last batches while its committee's keys are valid.
+            self.genesis.find_seat(&sender).filter(|seat| seat.committee == VenueCommittee::Decision)?;
+            let batch: CertifiedBatch = envelope.decode().ok()?;
+            let key_set = batch.certificate.get_key_set();
+            let is_valid = key_set.venue == self.venue_id
+                && self.genesis.get_key_set(&key_set)?.decision_nodes.contains(&sender)
+                && self.get_certified_time_ms() < self.genesis.find_expiry_ms(&key_set);
+            return is_valid.then_some(batch);
+        }
+        let batch: CertifiedBatch = envelope.decode().ok()?;
+        if batch.certificate.revision <= self.genesis.get_change_count() {
+            return Some(batch);
+        }
+        if byte_count <= MAX_EARLY_BATCH_BYTES {
+            push_bounded(&mut self.early_batches, (sender, batch, byte_count), MAX_EARLY_BATCHES);
+        }
+        None
+    }
+}
