@@ -29,8 +29,8 @@ pub struct BenchArguments {
     /// Receives report.html and bench.json. The nodes' data is written here too, and deleted after each run
     #[arg(long, value_name = "OUTPUT_DIR")]
     output: PathBuf,
-    /// The size of the network
-    #[arg(long, default_value_t)]
+    /// The size of the network: small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS
+    #[arg(long, default_value_t, value_parser = Profile::parse_argument)]
     profile: Profile,
     /// The range proofs of the network
     #[arg(long, value_name = "SCHEME", default_value_t)]

@@ -3,6 +3,7 @@
 mod api_bench;
 mod audit;
 mod bench;
+mod ceremony;
 mod check;
 mod connection;
 mod demo;
@@ -44,7 +45,7 @@ struct Arguments {
 enum Command {
     /// Start a network, and show six trades beside what a settlement node stored of them
     Demo,
-    /// Start, inspect or stop a network on this machine
+    /// Create a test network, or start, inspect or stop the nodes of a directory
     #[command(subcommand)]
     Network(network::NetworkCommand),
     /// Drive a network from a workload directory, and write what the clients observed
@@ -82,14 +83,13 @@ enum Command {
     History(audit::history::HistoryCommand),
     /// Re-verify an archived or exported history offline. The exit status is 1 if a check fails, and 3 if proofs are missing
     Audit(audit::history::AuditArguments),
+    /// Take one firm's steps in the creation of a network
+    Ceremony(ceremony::CeremonyArguments),
     /// Run one node until SIGTERM
     Node(node::NodeArguments),
     /// Run one node with injected faults until SIGTERM
     #[command(hide = true)]
     FaultyNode(node::FaultyNodeArguments),
-    /// Take part in an instruction quorum's key generation, and print the group key
-    #[command(hide = true)]
-    GenerateKeyShare(node::KeyGenerationArguments),
 }
 
 fn main() -> ExitCode {
@@ -112,11 +112,9 @@ fn main() -> ExitCode {
         Command::Receipt(command) => audit::receipt::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::History(command) => audit::history::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Audit(arguments) => audit::history::run_audit(arguments),
+        Command::Ceremony(arguments) => ceremony::run_command(arguments).map(|()| ExitCode::SUCCESS),
         Command::Node(arguments) => node::run_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::FaultyNode(arguments) => node::run_faulty_node(&arguments).map(|()| ExitCode::SUCCESS),
-        Command::GenerateKeyShare(arguments) => {
-            node::generate_key_share(&arguments).map(|()| ExitCode::SUCCESS)
-        }
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

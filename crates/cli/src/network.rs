@@ -1,4 +1,4 @@
-//! `vireo network`: a network that keeps running on this machine between commands.
+//! `vireo network`: test networks, and a directory's nodes, which keep running between commands.
 
 use std::{
     io::{self, Write},
@@ -9,19 +9,22 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use vireo_harness::{
-    network::{Layout, Network, NetworkSpec, Profile, create_network},
+    network::{Layout, Network, NetworkSpec, Placement, Profile, create_distributed_network, create_network},
     sandbox::{create_first_order_command, create_sandbox_spec, fund_sandbox, is_sandbox},
 };
+use vireo_protocol::Parameters;
 use vireo_runtime::{lock_directory, wait_for_termination};
 use vireo_workload::{GeneratorOptions, Workload, generate_workload};
 
 #[derive(clap::Subcommand)]
 pub enum NetworkCommand {
-    /// Create a network or resume the stored one, and return once every node is ready
+    /// Create a test network for several machines, with one directory to copy to each
+    Create(CreateArguments),
+    /// Start the directory's nodes, after creating a test network if it has none, and return once they are ready
     Up(UpArguments),
     /// Show each node's state. The exit status is 0 only if every node is ready
     Status(DirectoryArgument),
-    /// Stop every node, and keep the network's data
+    /// Stop the directory's nodes, and keep the network's data
     Down(DirectoryArgument),
 }
 
@@ -36,8 +39,8 @@ pub struct DirectoryArgument {
 pub struct UpArguments {
     #[command(flatten)]
     location: DirectoryArgument,
-    /// The size of a new network [default: small]
-    #[arg(long)]
+    /// The size of a new network: small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS [default: small]
+    #[arg(long, value_parser = Profile::parse_argument)]
     profile: Option<Profile>,
     /// Take members, instruments and settings from this workload [default: a small synthetic market]
     #[arg(long, value_name = "DIR")]
@@ -47,9 +50,28 @@ pub struct UpArguments {
     sandbox: bool,
 }
 
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    #[command(flatten)]
+    location: DirectoryArgument,
+    /// The TOML file that places the nodes on machines
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// The size of the network: small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS
+    #[arg(long, default_value_t, value_parser = Profile::parse_argument)]
+    profile: Profile,
+    /// Take members, instruments and settings from this workload
+    #[arg(long, value_name = "DIR")]
+    workload: PathBuf,
+    /// The genesis parameter that caps the evidence weight of all undefended claims
+    #[arg(long, value_name = "WEIGHT", default_value_t = Parameters::default().max_evidence_weight)]
+    max_evidence_weight: u64,
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_command(command: NetworkCommand) -> Result<ExitCode> {
     match command {
+        NetworkCommand::Create(arguments) => create_for_hosts(&arguments).await?,
         NetworkCommand::Up(arguments) => tokio::select! {
             biased;
             () = wait_for_termination()? => bail!("interrupted, and stopped the processes started so far"),
@@ -59,6 +81,21 @@ pub async fn run_command(command: NetworkCommand) -> Result<ExitCode> {
         NetworkCommand::Down(location) => stop_network(&location.directory)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+async fn create_for_hosts(arguments: &CreateArguments) -> Result<()> {
+    let directory = &arguments.location.directory;
+    let mut spec = NetworkSpec::from_workload(arguments.profile, &Workload::load(&arguments.workload)?);
+    spec.parameters.max_evidence_weight = arguments.max_evidence_weight;
+    let placement = Placement::load(&arguments.hosts, &spec)?;
+    create_distributed_network(directory, &spec, &placement, &std::env::current_exe()?).await?;
+    println!(
+        "Created the {} network for {} hosts. Copy each directory in {} to its host, and run `vireo network up` on it",
+        spec.profile,
+        placement.count_hosts(),
+        directory.join(Placement::HOSTS_DIRECTORY).display()
+    );
+    Ok(())
 }
 
 async fn start_network(arguments: &UpArguments) -> Result<()> {
@@ -85,7 +122,7 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
         "{} the {} network: {} processes ready in {:.1} s\nEndpoints: {}",
         if is_stored { "Resumed" } else { "Created" },
         endpoints.profile,
-        endpoints.nodes.len(),
+        endpoints.nodes.iter().filter(|node| !network.is_remote(&node.name)).count(),
         started_at.elapsed().as_secs_f64(),
         network.get_layout().get_endpoints_file().display(),
     );
@@ -139,10 +176,10 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
     print_row(["NODE", "STATE", "PID", "ADDRESS", "HEIGHT", "CPU_S", "PEAK_MIB"])?;
     for ((node, status), usage) in nodes.iter().zip(&statuses).zip(network.measure_usage()) {
         let state = match (usage.process_id, status) {
-            (None, _) => "stopped",
-            (Some(_), None) => "unresponsive",
-            (Some(_), Some(status)) if status.is_ready => "ready",
-            (Some(_), Some(_)) => "catching-up",
+            (None, _) if !network.is_remote(&node.name) => "stopped",
+            (_, None) => "unresponsive",
+            (_, Some(status)) if status.is_ready => "ready",
+            (_, Some(_)) => "catching-up",
         };
         let [process_id, height, cpu, memory] = [
             usage.process_id.map(|id| id.to_string()),

@@ -1,15 +1,11 @@
 //! The subcommands that run as one node.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result};
-use vireo_crypto::{PublicKey, SigningKey};
+use anyhow::Result;
 use vireo_gateway::front_end::{FrontEnd, Protocol};
 use vireo_harness::{faults::NodeFaults, network::exit_with_parent};
-use vireo_instruction::{KeyGenerationConfig, run_key_generation};
 use vireo_runtime::{NodeConfig, Role, SystemClock, WallClock, initialize_node_process};
-
-const KEY_GENERATION_TIMEOUT: Duration = Duration::from_secs(100);
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -30,17 +26,8 @@ pub struct FaultyNodeArguments {
     faults: PathBuf,
 }
 
-#[derive(clap::Args)]
-pub struct KeyGenerationArguments {
-    #[command(flatten)]
-    node: NodeArguments,
-    /// The node keys of the quorum, in genesis order
-    #[arg(long, value_delimiter = ',', required = true)]
-    participants: Vec<PublicKey>,
-}
-
 impl NodeArguments {
-    fn initialize_process(&self) -> Result<NodeConfig> {
+    pub fn initialize_process(&self) -> Result<NodeConfig> {
         self.parent_id.map_or(Ok(()), exit_with_parent)?;
         let config = NodeConfig::load(&self.config)?;
         initialize_node_process(&config)?;
@@ -49,7 +36,9 @@ impl NodeArguments {
 }
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
-    run_role(&arguments.initialize_process()?, Arc::new(SystemClock))
+    let config = arguments.initialize_process()?;
+    config.check_files(&arguments.config)?;
+    run_role(&config, Arc::new(SystemClock))
 }
 
 pub fn run_faulty_node(arguments: &FaultyNodeArguments) -> Result<()> {
@@ -73,23 +62,4 @@ async fn serve_front_end(front_end: FrontEnd) -> Result<()> {
         Protocol::Fix => vireo_fix::serve(front_end).await,
         Protocol::Rest => vireo_rest::serve(front_end).await,
     }
-}
-
-#[tokio::main(flavor = "current_thread")]
-pub async fn generate_key_share(arguments: &KeyGenerationArguments) -> Result<()> {
-    let config = arguments.node.initialize_process()?;
-    let participants = arguments.participants.as_slice();
-    let group_key = run_key_generation(KeyGenerationConfig {
-        signing_key: SigningKey::from_secret(&config.load_secret()?),
-        listen_address: config.listen_address,
-        members: participants
-            .try_into()
-            .with_context(|| format!("expected 7 participants, got {}", participants.len()))?,
-        addresses: config.load_addresses()?.rpc,
-        key_share_file: config.key_share_file.context("the configuration has no key_share_file")?,
-        timeout: KEY_GENERATION_TIMEOUT,
-    })
-    .await?;
-    println!("{group_key}");
-    Ok(())
 }

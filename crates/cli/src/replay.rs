@@ -26,8 +26,8 @@ pub struct ReplayArguments {
     /// Receives trades.csv, balances.csv, summary.json, history.jsonl and the nodes' data
     #[arg(long, value_name = "OUTPUT_DIR")]
     output: PathBuf,
-    /// The size of the network to start
-    #[arg(long, default_value_t)]
+    /// The size of the network to start: small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS
+    #[arg(long, default_value_t, value_parser = Profile::parse_argument)]
     profile: Profile,
     /// The range proofs of the network to start
     #[arg(long, value_name = "SCHEME", default_value_t)]

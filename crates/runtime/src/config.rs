@@ -2,11 +2,15 @@
 
 use std::{
     fmt,
+    fs::File,
     net::SocketAddr,
+    num::NonZero,
     path::{Path, PathBuf},
     sync::Arc,
+    thread::available_parallelism,
 };
 
+use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{PublicKey, Secret};
 use vireo_protocol::Genesis;
@@ -19,7 +23,9 @@ use crate::files::{
 
 const MAX_WORKER_THREADS: usize = 1024;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Settlement,
@@ -101,6 +107,37 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    /// Returns a configuration with empty paths, no optional key, and a worker thread for each core.
+    pub fn new(name: String, role: Role, listen_address: SocketAddr) -> Self {
+        Self {
+            name,
+            role,
+            key_file: PathBuf::new(),
+            data_directory: PathBuf::new(),
+            genesis_file: PathBuf::new(),
+            addresses_file: PathBuf::new(),
+            listen_address,
+            worker_thread_count: available_parallelism().map_or(1, NonZero::get).min(MAX_WORKER_THREADS),
+            consensus_listen_address: None,
+            archiver_keys: Vec::new(),
+            discard_proofs_above_bytes: None,
+            start_from_snapshot: false,
+            market_file: None,
+            key_share_file: None,
+            members_file: None,
+            rest_listen_address: None,
+            fix_listen_address: None,
+            tls_certificate_file: None,
+            tls_key_file: None,
+            operator_key: None,
+            auction_byte_budget: None,
+            metrics_listen_address: None,
+            console_listen_address: None,
+            log_format: None,
+            log_file: None,
+        }
+    }
+
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
         let mut config: Self = read_toml(path)?;
@@ -125,7 +162,30 @@ impl NodeConfig {
         Ok(config)
     }
 
-    fn check_fields(&self) -> Result<(), String> {
+    /// Checks that each input file can be read. An error names the key, and `config_path` as the invalid file.
+    pub fn check_files(&self, config_path: &Path) -> Result<(), FileError> {
+        let create_error = |key: &str, cause: anyhow::Error| FileError::Invalid {
+            path: config_path.to_owned(),
+            reason: format!("{key}: {cause:#}"),
+        };
+        self.load_secret().map_err(|error| create_error("key_file", error.into()))?;
+        self.load_genesis().map_err(|error| create_error("genesis_file", error.into()))?;
+        self.load_addresses().map_err(|error| create_error("addresses_file", error.into()))?;
+        for (key, path) in [
+            ("market_file", &self.market_file),
+            ("key_share_file", &self.key_share_file),
+            ("members_file", &self.members_file),
+            ("tls_certificate_file", &self.tls_certificate_file),
+            ("tls_key_file", &self.tls_key_file),
+        ] {
+            let Some(path) = path else { continue };
+            File::open(path).map_err(|error| create_error(key, FileError::from_io(path)(error).into()))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the reason, with the key's name, if a value is out of range or does not fit the role.
+    pub fn check_fields(&self) -> Result<(), String> {
         let Self { role, worker_thread_count, .. } = *self;
         if !(1..=MAX_WORKER_THREADS).contains(&worker_thread_count) {
             return Err(format!(
@@ -135,13 +195,18 @@ impl NodeConfig {
         if role == Role::Settlement && self.market_file.is_some() {
             return Err("role settlement must not have a market_file".into());
         }
+        if matches!(role, Role::Decision | Role::Gateway | Role::Issuer) && self.market_file.is_none() {
+            return Err(format!("role {role} requires market_file"));
+        }
         for (required_by, field, is_present) in [
-            (Role::Settlement, "consensus_listen_address", self.consensus_listen_address.is_some()),
-            (Role::Instruction, "key_share_file", self.key_share_file.is_some()),
-            (Role::Gateway, "members_file", self.members_file.is_some()),
+            (&[Role::Settlement][..], "consensus_listen_address", self.consensus_listen_address.is_some()),
+            (&[Role::Instruction], "key_share_file", self.key_share_file.is_some()),
+            (&[Role::Gateway], "members_file", self.members_file.is_some()),
+            (&[Role::Issuer, Role::Challenger], "operator_key", self.operator_key.is_some()),
         ] {
-            if role == required_by && !is_present {
-                return Err(format!("role {role} requires {field}"));
+            if is_present != required_by.contains(&role) {
+                let rule = if is_present { "must not have" } else { "requires" };
+                return Err(format!("role {role} {rule} {field}"));
             }
         }
         self.check_front_ends()

@@ -29,7 +29,7 @@ pub enum FileError {
 }
 
 impl FileError {
-    fn from_io(path: &Path) -> impl Fn(io::Error) -> Self {
+    pub fn from_io(path: &Path) -> impl Fn(io::Error) -> Self {
         move |source| Self::Io { path: path.to_owned(), source }
     }
 
@@ -76,7 +76,12 @@ pub fn write_secret_json<T: Serialize>(path: impl AsRef<Path>, value: &T) -> Res
 }
 
 pub fn write_toml<T: Serialize>(path: impl AsRef<Path>, value: &T) -> Result<(), FileError> {
-    write_text(path.as_ref(), toml::to_string(value), PUBLIC_FILE_MODE)
+    write_text(path.as_ref(), toml::to_string_pretty(value), PUBLIC_FILE_MODE)
+}
+
+/// Writes a file of mode 0600.
+pub fn write_secret_toml<T: Serialize>(path: impl AsRef<Path>, value: &T) -> Result<(), FileError> {
+    write_text(path.as_ref(), toml::to_string_pretty(value), SECRET_FILE_MODE)
 }
 
 /// Writes `content` as it is, in a file of mode 0600.

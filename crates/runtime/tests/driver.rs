@@ -27,7 +27,7 @@ use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 const CONFIG: &str = r#"
 name = "store"
-role = "issuer"
+role = "quoter"
 key_file = "node.key"
 data_directory = "data"
 genesis_file = "genesis.json"
@@ -168,8 +168,9 @@ fn refuse_a_configuration_that_contradicts_its_role() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("config.toml");
     for (content, expected) in [
-        (CONFIG.replace("issuer", "settlement") + "market_file = 'm'", "must not have a market_file"),
-        (CONFIG.replace("issuer", "gateway"), "role gateway requires members_file"),
+        (CONFIG.replace("quoter", "settlement") + "market_file = 'm'", "must not have a market_file"),
+        (CONFIG.replace("quoter", "gateway"), "role gateway requires market_file"),
+        (CONFIG.to_owned() + "members_file = 'm'", "role quoter must not have members_file"),
         (CONFIG.replace("= 2", "= 0"), "worker_thread_count must be from 1 to 1024, got 0"),
         (CONFIG.to_owned() + "port = 1", "unknown field `port`"),
     ] {

@@ -18,5 +18,6 @@ mod writer;
 pub use error::InputError;
 pub use generator::{GeneratorError, GeneratorOptions, generate_workload};
 pub use model::{Holding, Member, Order, OrderLine, Quote, Workload};
+pub use reference_files::load_instruments;
 pub use scenario::{ChallengeFlood, ChallengeTiming, Committee, FalseClaims, Fault, FaultAction, Scenario};
 pub use writer::WriteError;

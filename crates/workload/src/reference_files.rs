@@ -83,13 +83,7 @@ impl ReferenceData {
             members.push(Member { id: row.parse_value(MEMBER_ID)?, role: row.parse_keyword(ROLE)? });
             Ok(())
         })?;
-        let (mut instruments, mut instrument_ids) =
-            (Vec::new(), IdIndex::new(INSTRUMENTS_FILE, MAX_INSTRUMENTS));
-        Table::open(&directory.join(INSTRUMENTS_FILE), &INSTRUMENT_COLUMNS)?.visit_rows(|row| {
-            instrument_ids.define_id(row, INSTRUMENT_ID)?;
-            instruments.push(parse_instrument(row)?);
-            Ok(())
-        })?;
+        let (instruments, instrument_ids) = read_instruments(&directory.join(INSTRUMENTS_FILE))?;
         Ok(Self { members, instruments, member_ids, instrument_ids })
     }
 
@@ -167,6 +161,21 @@ impl ReferenceData {
             }
         }
     }
+}
+
+/// Reads a file in the format of a workload's `instruments.csv`.
+pub fn load_instruments(path: &Path) -> Result<Vec<Instrument>, InputError> {
+    read_instruments(path).map(|(instruments, _)| instruments)
+}
+
+fn read_instruments(path: &Path) -> Result<(Vec<Instrument>, IdIndex), InputError> {
+    let (mut instruments, mut instrument_ids) = (Vec::new(), IdIndex::new(INSTRUMENTS_FILE, MAX_INSTRUMENTS));
+    Table::open(path, &INSTRUMENT_COLUMNS)?.visit_rows(|row| {
+        instrument_ids.define_id(row, INSTRUMENT_ID)?;
+        instruments.push(parse_instrument(row)?);
+        Ok(())
+    })?;
+    Ok((instruments, instrument_ids))
 }
 
 fn parse_instrument(row: &Row<'_>) -> Result<Instrument, InputError> {

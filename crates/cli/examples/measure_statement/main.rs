@@ -92,7 +92,7 @@ async fn start_nodes(reader: &StoreReader) -> Result<Vec<NodeEndpoint>> {
             address,
             operator_key_file: None,
             committee: Role::Settlement,
-            metrics_url: String::new(),
+            metrics_url: None,
         });
         let reader = reader.clone();
         std::thread::spawn(move || {
@@ -124,7 +124,8 @@ fn write_network_files(directory: &Path, network: &TestNetwork, nodes: Vec<NodeE
         nodes,
         members,
         gateways,
-        console_url: String::new(),
+        has_movable_ports: false,
+        console_url: None,
     };
     write_json(layout.get_endpoints_file(), &endpoints)?;
     write_json(layout.get_genesis_file(), &*network.genesis)?;

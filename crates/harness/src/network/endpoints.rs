@@ -1,13 +1,17 @@
 //! `endpoints.json`: how a client reaches a network.
 
-use std::path::{Path, PathBuf};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use vireo_ceremony::{NodeDescriptor, Roster};
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_gateway::api::Token;
 use vireo_market::{MemberId, MemberRole};
-use vireo_runtime::{Role, read_json, read_key_file};
+use vireo_runtime::{NodeConfig, Role, read_json, read_key_file, write_secret_json};
 use vireo_transport::AddressBook;
 
 use super::{Layout, Profile};
@@ -20,12 +24,15 @@ pub const ENDPOINTS_VERSION: u32 = 1;
 pub struct Endpoints {
     pub version: u32,
     pub profile: Profile,
-    /// The name of the node that issues every asset and every bond.
+    /// Whether every node runs from this directory, on loopback ports that the launcher replaces if they are taken.
+    pub has_movable_ports: bool,
+    /// The issuer that the commands of `vireo issuer` address: this directory's own, or else the bond issuer.
     pub issuer: String,
-    pub console_url: String,
+    /// `None` unless a node of this directory serves the console.
+    pub console_url: Option<String>,
     pub nodes: Vec<NodeEndpoint>,
     pub members: Vec<MemberEndpoint>,
-    /// In the order of `members`.
+    /// In the order of `members`. Only a test network lists them, since a firm's tokens are not stored.
     pub gateways: Vec<GatewayEndpoint>,
 }
 
@@ -51,7 +58,9 @@ pub struct NodeEndpoint {
     pub key: PublicKey,
     /// `host:port`.
     pub address: String,
-    pub metrics_url: String,
+    /// `None` for a node of another firm.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_url: Option<String>,
     /// The key that commands an issuer, a challenger or a gateway. A gateway's also acts for all of its members.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operator_key_file: Option<PathBuf>,
@@ -76,7 +85,77 @@ impl NodeEndpoint {
     }
 }
 
+/// Returns the URL of `listener`, which belongs to the node at `node_address`.
+fn format_url(node_address: &str, listener: SocketAddr, path: &str) -> String {
+    match node_address.rsplit_once(':') {
+        Some((host, _)) if listener.ip().is_unspecified() => {
+            format!("http://{host}:{}{path}", listener.port())
+        }
+        _ => format!("http://{listener}{path}"),
+    }
+}
+
 impl Endpoints {
+    /// Lists every node of `roster`, and the members and command keys that the directory of `layout` holds.
+    pub(super) fn describe_directory(layout: &Layout, roster: &Roster) -> Result<Self> {
+        let to_relative_path =
+            |path: PathBuf| path.strip_prefix(layout.get_directory()).unwrap_or(&path).to_owned();
+        let (mut nodes, mut console_url) = (Vec::new(), None);
+        for NodeDescriptor { name, role, key, address, .. } in roster.nodes.iter().cloned() {
+            let config = layout
+                .has_node(&name)
+                .then(|| NodeConfig::load(layout.get_config_file(&name)))
+                .transpose()?;
+            let (metrics_address, console_address) = config.map_or((None, None), |config| {
+                (config.metrics_listen_address, config.console_listen_address)
+            });
+            console_url = console_url.or(console_address.map(|listener| format_url(&address, listener, "/")));
+            let command_key_file = Some(layout.get_command_key_file(&name)).filter(|path| path.exists());
+            nodes.push(NodeEndpoint {
+                name,
+                role,
+                committee: role,
+                metrics_url: metrics_address.map(|listener| format_url(&address, listener, "/metrics")),
+                key,
+                address,
+                operator_key_file: command_key_file.map(to_relative_path),
+            });
+        }
+        let mut members = Vec::new();
+        for gateway in roster.plan.gateways.iter().filter(|gateway| layout.has_node(gateway)) {
+            members.extend(roster.list_members(gateway)?.into_iter().map(|member| MemberEndpoint {
+                api_key_file: to_relative_path(layout.get_api_key_file(&member.address.account)),
+                id: member.id,
+                role: member.role,
+                gateway: gateway.clone(),
+            }));
+        }
+        let issuer = roster.plan.issuers.iter().find(|issuer| layout.has_node(issuer));
+        Ok(Self {
+            version: ENDPOINTS_VERSION,
+            profile: Profile::from_plan(&roster.plan),
+            has_movable_ports: false,
+            issuer: issuer.unwrap_or(&roster.plan.bond_issuer).clone(),
+            console_url,
+            nodes,
+            members,
+            gateways: Vec::new(),
+        })
+    }
+
+    /// Writes the endpoints of a firm's directory. Those of a test network hold its tokens, and are kept.
+    pub fn update_directory(layout: &Layout, roster: &Roster) -> Result<()> {
+        let directory = layout.get_directory();
+        if Layout::has_network(directory) && !Self::load(directory)?.gateways.is_empty() {
+            return Ok(());
+        }
+        Self::describe_directory(layout, roster)?.write(layout)
+    }
+
+    pub(super) fn write(&self, layout: &Layout) -> Result<()> {
+        Ok(write_secret_json(layout.get_endpoints_file(), self)?)
+    }
+
     /// Reads the endpoints of the network in `directory`, and makes their paths absolute.
     pub fn load(directory: &Path) -> Result<Self> {
         ensure!(Layout::has_network(directory), "{} holds no network", directory.display());

@@ -18,7 +18,6 @@ use vireo_runtime::{Addresses, Role, Status, lock_directory, raise_open_file_lim
 use super::{
     Endpoints, Layout, NetworkSpec, NodeEndpoint,
     create::remove_incomplete_marker,
-    layout::{ADDRESSES_FILE, GENESIS_FILE, MARKET_FILE},
     ports::PortBlock,
     probe::StatusProbe,
     process::{FAULTY_NODE_SUBCOMMAND, NODE_SUBCOMMAND, Process, create_command, create_exit_error},
@@ -94,7 +93,7 @@ pub struct Network {
 }
 
 impl Network {
-    /// Starts every node of the network in `directory` that is not running, and waits until all are ready.
+    /// Starts every node whose files are in `directory` and that is not running, and waits until all are ready.
     /// The started processes die with the returned value, and with this process.
     pub async fn start(directory: &Path, executable: &Path) -> Result<Self> {
         Ok(Self::start_with(directory, executable, |_| Ok(())).await?.0)
@@ -146,7 +145,9 @@ impl Network {
         let _lock = lock_directory(directory)?;
         let mut network = Self { executable: executable.to_owned(), is_owner, ..Self::attach(directory)? };
         remove_incomplete_marker(&network.layout)?;
-        if network.nodes.iter().all(|node| node.lock().process.is_none()) {
+        if network.endpoints.has_movable_ports
+            && network.nodes.iter().all(|node| node.lock().process.is_none())
+        {
             network.ports = Some(PortBlock::reserve_for_network(&network.layout)?);
             network.endpoints = Endpoints::load(directory)?;
         }
@@ -155,6 +156,7 @@ impl Network {
             let mut state = state.lock();
             match state.get_running_process() {
                 Some(process) => process.send_signal(Signal::CONT)?,
+                None if network.is_remote(&node.name) => {}
                 None => state.process = Some(network.spawn_node(&node.name)?),
             }
         }
@@ -162,10 +164,15 @@ impl Network {
         Ok((network, prepared))
     }
 
+    /// Returns whether node `name` runs from another directory, so that only its answers show its state.
+    pub fn is_remote(&self, name: &str) -> bool {
+        !self.endpoints.has_movable_ports && !self.layout.has_node(name)
+    }
+
     fn spawn_node(&self, name: &str) -> Result<Process> {
         let faults_file = self.faults_files.get(name);
         let subcommand = if faults_file.is_some() { FAULTY_NODE_SUBCOMMAND } else { NODE_SUBCOMMAND };
-        let mut command = create_command(&self.executable, subcommand, &self.layout, name, self.is_owner)?;
+        let mut command = create_command(&self.executable, &[subcommand], &self.layout, name, self.is_owner)?;
         if let Some(path) = faults_file {
             command.arg("--faults").arg(path);
         }
@@ -187,15 +194,15 @@ impl Network {
     }
 
     pub fn load_genesis(&self) -> Result<Arc<Genesis>> {
-        Ok(vireo_runtime::read_configuration(self.layout.resolve_path(GENESIS_FILE))?)
+        Ok(vireo_runtime::read_configuration(self.layout.get_genesis_file())?)
     }
 
     pub fn load_addresses(&self) -> Result<Addresses> {
-        Ok(read_json(self.layout.resolve_path(ADDRESSES_FILE))?)
+        Ok(read_json(self.layout.get_addresses_file())?)
     }
 
     pub fn load_market(&self) -> Result<Arc<Market>> {
-        Ok(Arc::new(read_json(self.layout.resolve_path(MARKET_FILE))?))
+        Ok(Arc::new(read_json(self.layout.get_market_file())?))
     }
 
     /// Fails if this network lacks a member, an instrument or a currency of `spec`, or has other settings.
@@ -235,7 +242,10 @@ impl Network {
     pub async fn request_statuses(&self) -> Result<Vec<Option<Status>>> {
         let mut probe = StatusProbe::start(self.endpoints.create_address_book()).await?;
         let running_keys: Vec<_> = std::iter::zip(&self.endpoints.nodes, &self.nodes)
-            .filter_map(|(node, state)| state.lock().get_running_process().map(|_| node.key))
+            .filter(|(node, state)| {
+                state.lock().get_running_process().is_some() || self.is_remote(&node.name)
+            })
+            .map(|(node, _)| node.key)
             .collect();
         probe.request_statuses(&running_keys, STATUS_TIMEOUT, |_| true).await;
         Ok(self.endpoints.nodes.iter().map(|node| probe.get_status(&node.key)).collect())

@@ -7,34 +7,48 @@
 use std::{
     fs, io,
     net::{Ipv4Addr, SocketAddr, TcpListener},
+    ops::Deref,
     os::fd::OwnedFd,
     process::Stdio,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
+use vireo_ceremony::NodeAddresses;
 use vireo_gateway::api::Token;
 use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
 use vireo_runtime::{
     Addresses, NodeConfig, Role, read_json, read_toml, write_json, write_secret_json, write_toml,
 };
 
-use super::{Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint, layout::ADDRESSES_FILE};
+use super::{Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NetworkSpec, NodeEndpoint, NodeId};
 
 const MAX_NODE_COUNT: usize = 255;
 const MAX_GATEWAY_COUNT: usize = 64;
-const FRONT_END_OFFSET: usize = 1 + SETTLEMENT_NODE_COUNT + MAX_NODE_COUNT;
-const CONSOLE_OFFSET: usize = FRONT_END_OFFSET + 2 * MAX_GATEWAY_COUNT;
-/// The reservation, the consensus ports, one port for each node, two more for each gateway, the console, and then
-/// each node's metrics.
-const BLOCK_PORT_COUNT: u16 = (CONSOLE_OFFSET + 1 + MAX_NODE_COUNT) as u16;
+const BLOCK_PORT_COUNT: u16 = PortRange::for_block(0).count_ports() as u16;
 const FIRST_PORT: u16 = 16 * BLOCK_PORT_COUNT;
 const EPHEMERAL_RANGE_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
-pub(super) struct PortBlock {
+/// Assigns each node its ports, by its index in the profile.
+#[derive(Clone, Copy)]
+pub(super) struct PortRange {
     first_port: u16,
+    max_node_count: usize,
+    max_gateway_count: usize,
+}
+
+pub(super) struct PortBlock {
+    range: PortRange,
     reservation: TcpListener,
+}
+
+impl Deref for PortBlock {
+    type Target = PortRange;
+
+    fn deref(&self) -> &PortRange {
+        &self.range
+    }
 }
 
 impl PortBlock {
@@ -75,17 +89,16 @@ impl PortBlock {
             };
             if config == stored_config { Ok(()) } else { write_toml(&path, &config) }
         })?;
-        let (path, addresses) =
-            (layout.resolve_path(ADDRESSES_FILE), block.create_addresses(&endpoints.nodes));
+        let (path, addresses) = (layout.get_addresses_file(), block.create_addresses(&endpoints.nodes));
         if read_json::<Addresses>(&path)? != addresses {
             write_json(&path, &addresses)?;
         }
         if endpoints.create_address_book() != addresses.rpc {
             for (index, node) in endpoints.nodes.iter_mut().enumerate() {
                 node.address = addresses.rpc[&node.key].clone();
-                node.metrics_url = block.get_metrics_url(index);
+                node.metrics_url = Some(block.get_metrics_url(index));
             }
-            endpoints.console_url = block.get_console_url();
+            endpoints.console_url = Some(block.get_console_url());
             let tokens = endpoints.gateways.iter().map(|gateway| gateway.token.clone());
             endpoints.gateways = block.list_gateways(&endpoints.nodes, &endpoints.members, tokens)?;
             write_secret_json(layout.get_endpoints_file(), &endpoints)?;
@@ -97,12 +110,79 @@ impl PortBlock {
         let bind_port = |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, first_port.saturating_add(offset)));
         let reservation = bind_port(0)?;
         (1..BLOCK_PORT_COUNT).try_for_each(|offset| bind_port(offset).map(drop))?;
-        Ok(Self { first_port, reservation })
+        Ok(Self { range: PortRange::for_block(first_port), reservation })
     }
 
     /// Returns a standard input that keeps the block reserved.
     pub(super) fn share_reservation(&self) -> io::Result<Stdio> {
         Ok(OwnedFd::from(self.reservation.try_clone()?).into())
+    }
+}
+
+impl PortRange {
+    const fn for_block(first_port: u16) -> Self {
+        Self { first_port, max_node_count: MAX_NODE_COUNT, max_gateway_count: MAX_GATEWAY_COUNT }
+    }
+
+    /// Returns a range that nothing reserves, for `node_count` nodes of any role.
+    pub(super) fn new(first_port: u16, node_count: usize) -> Result<Self> {
+        let range = Self { first_port, max_node_count: node_count, max_gateway_count: node_count };
+        let max_first_port = usize::from(u16::MAX) - range.count_ports();
+        ensure!(
+            usize::from(first_port) <= max_first_port,
+            "first_port must be at most {max_first_port}, got {first_port}"
+        );
+        Ok(range)
+    }
+
+    /// Fails if the nodes of `spec` do not fit in a block.
+    pub(super) fn check_capacity(spec: &NetworkSpec) -> Result<()> {
+        let nodes = spec.list_nodes();
+        let gateway_count = nodes.iter().filter(|id| id.get_role() == Role::Gateway).count();
+        ensure!(
+            nodes.len() <= MAX_NODE_COUNT && gateway_count <= MAX_GATEWAY_COUNT,
+            "one machine runs at most {MAX_NODE_COUNT} nodes with {MAX_GATEWAY_COUNT} gateways, got {} with {gateway_count}",
+            nodes.len()
+        );
+        Ok(())
+    }
+
+    /// The reservation, the consensus ports and one port for each node come first.
+    const fn get_front_end_offset(&self) -> usize {
+        1 + SETTLEMENT_NODE_COUNT + self.max_node_count
+    }
+
+    /// Two ports for each gateway precede the console's, and one for each node's metrics follows it.
+    const fn get_console_offset(&self) -> usize {
+        self.get_front_end_offset() + 2 * self.max_gateway_count
+    }
+
+    const fn count_ports(&self) -> usize {
+        self.get_console_offset() + 1 + self.max_node_count
+    }
+
+    pub(super) fn get_node_addresses(&self, node_index: usize, role: Role) -> NodeAddresses {
+        NodeAddresses {
+            address: self.get_rpc_address(node_index).to_string(),
+            consensus_address: self
+                .get_consensus_address(node_index, role)
+                .map(|address| address.to_string()),
+        }
+    }
+
+    /// Sets the addresses that no descriptor holds. REST and FIX have no TLS here, so they stay on loopback.
+    pub(super) fn set_service_addresses(&self, node_index: usize, config: &mut NodeConfig) {
+        let interface = config.listen_address.ip();
+        let move_to_interface = |address: SocketAddr| SocketAddr::new(interface, address.port());
+        config.metrics_listen_address = Some(move_to_interface(self.get_metrics_address(node_index)));
+        // No trade depends on a challenger, and it sees only public data.
+        if config.name == NodeId::Challenger(0).to_string() {
+            config.console_listen_address = Some(move_to_interface(self.get_console_address()));
+        }
+        if config.role == Role::Gateway {
+            config.rest_listen_address = Some(self.get_rest_address(node_index));
+            config.fix_listen_address = Some(self.get_fix_address(node_index));
+        }
     }
 
     pub(super) fn get_rpc_address(&self, node_index: usize) -> SocketAddr {
@@ -114,17 +194,19 @@ impl PortBlock {
         (role == Role::Settlement).then(|| self.get_address(1 + node_index))
     }
 
-    /// The gateways are consecutive in every profile, so their indexes differ modulo [`MAX_GATEWAY_COUNT`].
+    /// The gateways are consecutive in every profile, so their indexes differ modulo `max_gateway_count`.
     pub(super) fn get_rest_address(&self, node_index: usize) -> SocketAddr {
-        self.get_address(FRONT_END_OFFSET + node_index % MAX_GATEWAY_COUNT)
+        self.get_address(self.get_front_end_offset() + node_index % self.max_gateway_count)
     }
 
     pub(super) fn get_fix_address(&self, node_index: usize) -> SocketAddr {
-        self.get_address(FRONT_END_OFFSET + MAX_GATEWAY_COUNT + node_index % MAX_GATEWAY_COUNT)
+        self.get_address(
+            self.get_front_end_offset() + self.max_gateway_count + node_index % self.max_gateway_count,
+        )
     }
 
     pub(super) fn get_metrics_address(&self, node_index: usize) -> SocketAddr {
-        self.get_address(CONSOLE_OFFSET + 1 + node_index)
+        self.get_address(self.get_console_offset() + 1 + node_index)
     }
 
     pub(super) fn get_metrics_url(&self, node_index: usize) -> String {
@@ -132,7 +214,7 @@ impl PortBlock {
     }
 
     pub(super) fn get_console_address(&self) -> SocketAddr {
-        self.get_address(CONSOLE_OFFSET)
+        self.get_address(self.get_console_offset())
     }
 
     pub(super) fn get_console_url(&self) -> String {

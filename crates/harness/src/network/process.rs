@@ -48,7 +48,7 @@ pub fn exit_with_parent(parent_id: i32) -> Result<()> {
 /// With `is_owned`, the process dies with this one.
 pub(super) fn create_command(
     executable: &Path,
-    subcommand: &str,
+    subcommand: &[&str],
     layout: &Layout,
     name: &str,
     is_owned: bool,
@@ -57,7 +57,7 @@ pub(super) fn create_command(
     let log_file = File::options().create(true).append(true).mode(0o600).open(&log_path);
     let log_file = log_file.with_context(|| format!("cannot open {}", log_path.display()))?;
     let mut command = Command::new(executable);
-    command.arg(subcommand).arg("--config").arg(layout.get_config_file(name));
+    command.args(subcommand).arg("--config").arg(layout.get_config_file(name));
     if is_owned {
         command.arg("--parent-id").arg(std::process::id().to_string());
     }
@@ -175,12 +175,6 @@ impl Process {
     /// Returns the wait status of an exited process that has not been reaped.
     pub(super) fn read_exit_status(&self) -> Option<ExitStatus> {
         self.proc_entry.stat().ok()?.exit_code.map(ExitStatus::from_raw)
-    }
-
-    /// Reads everything that the process writes to its piped standard output.
-    pub(super) fn read_output(&mut self) -> Result<String> {
-        let output = self.child.as_mut().and_then(|child| child.stdout.take());
-        Ok(io::read_to_string(output.context("standard output is not piped")?)?)
     }
 
     pub(super) fn read_cpu_time(&self) -> Option<Duration> {

@@ -1,9 +1,10 @@
 //! What a network consists of.
 
-use std::{fmt, num::NonZero, thread::available_parallelism};
+use std::{fmt, num::NonZero, str::FromStr, thread::available_parallelism};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use vireo_ceremony::{PLAN_VERSION, Plan, VenuePlan};
 use vireo_market::{Asset, Currency, Date, Instrument, Market, MemberId, MemberRole};
 use vireo_protocol::{
     Genesis, Parameters,
@@ -17,43 +18,156 @@ const PEAK_CLAIMS_PER_SECOND: u64 = 5_000;
 /// A gateway's or challenger's bond pays for an hour of failed challenges at the peak rate.
 const OPENING_CHALLENGE_COUNT: u64 = PEAK_CLAIMS_PER_SECOND * 3_600;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
+const OPERATOR_COUNT: usize = 5;
+const OPERATOR_THRESHOLD: u8 = 3;
+/// Key generation takes one port of a block for each instruction node.
+const MAX_CUSTOM_VENUES: usize = 36;
+const MAX_CUSTOM_GATEWAYS: usize = 64;
+
+/// The size of a network. Its text is `small`, `full`, or three counts such as `6x40x16`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub enum Profile {
-    /// 49 processes: 2 venues, 2 dealer gateways and 1 client gateway
+    /// 49 processes: 2 venues, 2 dealer gateways and 1 client gateway.
     #[default]
     Small,
-    /// 243 processes: 12 venues, 40 dealer gateways and 16 client gateways
+    /// 243 processes: 12 venues, 40 dealer gateways and 16 client gateways.
     Full,
+    Custom {
+        venue_count: usize,
+        dealer_gateway_count: usize,
+        client_gateway_count: usize,
+    },
 }
 
 impl fmt::Display for Profile {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&format!("{self:?}").to_lowercase())
+        match self {
+            Self::Small => formatter.pad("small"),
+            Self::Full => formatter.pad("full"),
+            Self::Custom { venue_count, dealer_gateway_count, client_gateway_count } => {
+                formatter.pad(&format!("{venue_count}x{dealer_gateway_count}x{client_gateway_count}"))
+            }
+        }
+    }
+}
+
+impl FromStr for Profile {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let counts: Result<Vec<usize>, _> = text.split('x').map(str::parse).collect();
+        match (text, counts.as_deref()) {
+            ("small", _) => Ok(Self::Small),
+            ("full", _) => Ok(Self::Full),
+            (_, Ok(&[venue_count, dealer_gateway_count, client_gateway_count])) => {
+                Ok(Self::Custom { venue_count, dealer_gateway_count, client_gateway_count })
+            }
+            _ => {
+                Err("expected small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS such as 6x40x16".into())
+            }
+        }
+    }
+}
+
+impl TryFrom<String> for Profile {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Profile> for String {
+    fn from(profile: Profile) -> Self {
+        profile.to_string()
     }
 }
 
 impl Profile {
+    /// A plan does not say which gateways host dealers, so all count as clients' gateways.
+    pub(super) fn from_plan(plan: &Plan) -> Self {
+        let (venue_count, client_gateway_count) = (plan.venues.len(), plan.gateways.len());
+        Self::Custom { venue_count, dealer_gateway_count: 0, client_gateway_count }
+    }
+
+    /// Fails unless a launcher can create a network of this size.
+    pub fn check_counts(self) -> Result<()> {
+        for (field, actual, max) in [
+            ("venues", self.get_venue_count(), MAX_CUSTOM_VENUES),
+            ("dealer gateways", self.get_gateway_count(MemberRole::Dealer), MAX_CUSTOM_GATEWAYS),
+            ("client gateways", self.get_gateway_count(MemberRole::Client), MAX_CUSTOM_GATEWAYS),
+        ] {
+            ensure!((1..=max).contains(&actual), "a profile must have from 1 to {max} {field}, got {actual}");
+        }
+        Ok(())
+    }
+
+    /// Parses the size of a new network.
+    pub fn parse_argument(text: &str) -> Result<Self, String> {
+        let profile: Self = text.parse()?;
+        profile.check_counts().map(|()| profile).map_err(|error| error.to_string())
+    }
+
     pub fn get_venue_count(self) -> usize {
         match self {
             Self::Small => 2,
             Self::Full => 12,
+            Self::Custom { venue_count, .. } => venue_count,
         }
     }
 
     pub fn get_gateway_count(self, role: MemberRole) -> usize {
-        match (self, role) {
-            (Self::Small, MemberRole::Dealer) => 2,
-            (Self::Small, MemberRole::Client) => 1,
-            (Self::Full, MemberRole::Dealer) => 40,
-            (Self::Full, MemberRole::Client) => 16,
-        }
+        let (dealer_count, client_count) = match self {
+            Self::Small => (2, 1),
+            Self::Full => (40, 16),
+            Self::Custom { dealer_gateway_count, client_gateway_count, .. } => {
+                (dealer_gateway_count, client_gateway_count)
+            }
+        };
+        if role == MemberRole::Dealer { dealer_count } else { client_count }
     }
 
     pub fn get_challenger_count(self) -> usize {
         match self {
-            Self::Small => 1,
+            Self::Small | Self::Custom { .. } => 1,
             Self::Full => 2,
+        }
+    }
+
+    /// Returns a plan in which one venue's bond can carry the peak rate alone, with every claim challenged and
+    /// defended at the last moment.
+    pub fn create_plan(self, parameters: Parameters) -> Plan {
+        let Parameters { challenge_window_ms, response_window_ms, claim_bond, challenge_bond, .. } =
+            parameters;
+        let max_pending_seconds = challenge_window_ms.saturating_add(response_window_ms).div_ceil(1000) + 1;
+        let nodes = self.list_nodes();
+        let list_names = |is_listed: &dyn Fn(NodeId) -> bool| -> Vec<_> {
+            nodes.iter().filter(|&&id| is_listed(id)).map(NodeId::to_string).collect()
+        };
+        let create_venue = |index| VenuePlan {
+            decision_nodes: list_names(&|id| matches!(id, NodeId::Decision(venue, _) if venue == index)),
+            instruction_nodes: list_names(
+                &|id| matches!(id, NodeId::Instruction(venue, _) if venue == index),
+            ),
+            bond_account: format!("venue-{index}-bond"),
+            opening_bond: max_pending_seconds
+                .saturating_mul(PEAK_CLAIMS_PER_SECOND)
+                .saturating_mul(claim_bond),
+        };
+        Plan {
+            version: PLAN_VERSION,
+            operators: (0..OPERATOR_COUNT).map(|index| format!("operator-{index}")).collect(),
+            operator_threshold: OPERATOR_THRESHOLD,
+            settlement_nodes: list_names(&|id| id.get_role() == Role::Settlement),
+            gateways: list_names(&|id| id.get_role() == Role::Gateway),
+            issuers: vec![NodeId::Issuer.to_string()],
+            bond_issuer: NodeId::Issuer.to_string(),
+            challengers: list_names(&|id| id.get_role() == Role::Challenger),
+            challenger_opening_bond: challenge_bond.saturating_mul(OPENING_CHALLENGE_COUNT),
+            other_nodes: Vec::new(),
+            venues: (0..self.get_venue_count()).map(create_venue).collect(),
+            parameters,
         }
     }
 
@@ -113,6 +227,12 @@ impl NodeId {
         }
     }
 
+    /// Returns the index of an instruction node among those of all venues.
+    pub(super) fn get_instruction_index(self) -> Option<usize> {
+        let Self::Instruction(venue, index) = self else { return None };
+        Some(venue * VENUE_COMMITTEE_SIZE + index)
+    }
+
     /// Returns the node's share of this machine's cores. Provers get more, as only a few are busy at a time.
     pub(super) fn get_worker_thread_count(self) -> usize {
         let core_count = available_parallelism().map_or(1, NonZero::get);
@@ -136,8 +256,7 @@ pub struct NetworkSpec {
     pub currencies: Vec<Currency>,
     pub settlement_date: Date,
     pub quote_timeout_ms: u64,
-    /// The number of claims that each venue's bond covers. By default one venue can carry the peak rate alone,
-    /// with every claim challenged and defended at the last moment.
+    /// The number of claims that each venue's bond covers. The default is that of [`Profile::create_plan`].
     pub venue_bond_claims: Option<u64>,
     /// The dealers for which a quoter node answers. Only a sandbox has any.
     pub automatic_dealers: Vec<MemberId>,
@@ -212,15 +331,15 @@ impl NetworkSpec {
         Ok(())
     }
 
-    pub(super) fn compute_venue_bond(&self) -> u64 {
-        let Parameters { challenge_window_ms, response_window_ms, claim_bond, .. } = self.parameters;
-        let max_pending_seconds = challenge_window_ms.saturating_add(response_window_ms).div_ceil(1000) + 1;
-        let default_claim_count = max_pending_seconds.saturating_mul(PEAK_CLAIMS_PER_SECOND);
-        self.venue_bond_claims.unwrap_or(default_claim_count).saturating_mul(claim_bond)
-    }
-
-    pub(super) fn compute_challenger_bond(&self) -> u64 {
-        self.parameters.challenge_bond.saturating_mul(OPENING_CHALLENGE_COUNT)
+    pub(super) fn create_plan(&self) -> Plan {
+        let mut plan = self.profile.create_plan(self.parameters.clone());
+        let other_nodes = self.list_nodes().split_off(self.profile.list_nodes().len());
+        plan.other_nodes = other_nodes.iter().map(NodeId::to_string).collect();
+        if let Some(claim_count) = self.venue_bond_claims {
+            let opening_bond = claim_count.saturating_mul(self.parameters.claim_bond);
+            plan.venues.iter_mut().for_each(|venue| venue.opening_bond = opening_bond);
+        }
+        plan
     }
 }
 
@@ -231,6 +350,8 @@ mod tests {
     #[test]
     fn list_the_nodes_of_each_profile() {
         assert_eq!(Profile::Small.list_nodes().len(), 49);
+        assert_eq!(Profile::parse_argument("3x2x1").unwrap().list_nodes().len(), 63);
+        assert!(Profile::parse_argument("0x2x1").unwrap_err().ends_with("venues, got 0"));
         let names: Vec<_> = Profile::Full.list_nodes().iter().map(NodeId::to_string).collect();
         assert_eq!(names.len(), 243);
         for name in ["settlement-15", "decision-11-6", "instruction-0-2", "gateway-dealer-39", "issuer-0"] {

@@ -169,6 +169,8 @@ impl ConsensusNetwork {
             MAILBOX_CAPACITY,
         );
         let config = lookup::Config {
+            // The key authenticates a peer. Behind a NAT its source address is not the one that others dial.
+            bypass_ip_check: true,
             handshake_timeout: SOCKET_TIMEOUT,
             dial_timeout: SOCKET_TIMEOUT,
             dial_frequency: DIAL_INTERVAL,

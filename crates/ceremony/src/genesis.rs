@@ -1,0 +1,176 @@
+//! Builds the genesis and address files. They depend only on the plan and the content of the descriptors.
+
+use std::collections::HashMap;
+
+use rayon::prelude::*;
+use vireo_crypto::PublicKey;
+use vireo_protocol::{
+    GENESIS_VERSION, Genesis, GenesisSpec, OpeningBond, Operators, Venue, limits::VENUE_COMMITTEE_SIZE,
+};
+use vireo_runtime::{Addresses, Role, read_json, write_json};
+
+use crate::{
+    GroupKeyAttestation, KeyDescriptor, KeyPurpose, Layout, NodeDescriptor, Plan, VenuePlan,
+    descriptor::check_name,
+    error::{CeremonyError, Result},
+    read_descriptor,
+};
+
+/// A plan, and the verified descriptor of each name in it.
+pub struct Roster {
+    pub(crate) layout: Layout,
+    pub plan: Plan,
+    /// Settlement nodes, then each venue's nodes, gateways, issuers, challengers and other nodes.
+    pub nodes: Vec<NodeDescriptor>,
+    keys: HashMap<String, PublicKey>,
+}
+
+impl Roster {
+    pub fn load(layout: &Layout) -> Result<Self> {
+        let plan = Plan::load(&layout.get_plan_file())?;
+        let seats: Vec<_> = plan.list_nodes().collect();
+        // Collected first, so that the error is that of the first seat on every machine.
+        let nodes: Vec<_> = seats.par_iter().map(|&(name, role)| read_node(layout, name, role)).collect();
+        let nodes: Vec<_> = nodes.into_iter().collect::<Result<_>>()?;
+        let other_keys = plan.list_keys().map(|(name, purpose)| Ok((name, read_key(layout, name, purpose)?)));
+        let (mut names_by_key, mut names_by_address) = (HashMap::new(), HashMap::new());
+        let create_error =
+            |name: &str, reason| CeremonyError::from_content(&layout.get_descriptor_file(name), reason);
+        for entry in
+            nodes.iter().map(|node| Ok::<_, CeremonyError>((node.name.as_str(), node.key))).chain(other_keys)
+        {
+            let (name, key) = entry?;
+            if let Some(other) = names_by_key.insert(key, name) {
+                return Err(create_error(name, format!("key {key} is also the key of {other}")));
+            }
+        }
+        for NodeDescriptor { name, address, consensus_address, .. } in &nodes {
+            for address in [address].into_iter().chain(consensus_address) {
+                if let Some(other) = names_by_address.insert(address, name) {
+                    return Err(create_error(name, format!("{address} is also an address of {other}")));
+                }
+            }
+        }
+        let keys = names_by_key.into_iter().map(|(key, name)| (name.to_owned(), key)).collect();
+        Ok(Self { layout: layout.clone(), plan, nodes, keys })
+    }
+
+    /// `name` must be in the plan.
+    pub(crate) fn get_key(&self, name: &str) -> PublicKey {
+        self.keys[name]
+    }
+
+    pub fn build_genesis(&self) -> Result<Genesis> {
+        let plan = &self.plan;
+        let list_keys = |names: &[String]| names.iter().map(|name| self.get_key(name)).collect::<Vec<_>>();
+        let venue_bonds = plan.venues.iter().map(|venue| (&venue.bond_account, venue.opening_bond));
+        let challenger_bonds =
+            plan.gateways.iter().chain(&plan.challengers).map(|name| (name, plan.challenger_opening_bond));
+        let venues: Vec<_> =
+            plan.venues.par_iter().map(|venue| assemble_venue(&self.layout, venue)).collect();
+        let spec = GenesisSpec {
+            version: GENESIS_VERSION,
+            parameters: plan.parameters.clone(),
+            operators: Operators { keys: list_keys(&plan.operators), threshold: plan.operator_threshold },
+            settlement_nodes: std::array::from_fn(|index| self.get_key(&plan.settlement_nodes[index])),
+            venues: venues.into_iter().collect::<Result<_>>()?,
+            issuers: list_keys(&plan.issuers),
+            bond_issuer: self.get_key(&plan.bond_issuer),
+            opening_bonds: (venue_bonds.chain(challenger_bonds))
+                .map(|(name, amount)| OpeningBond { account: self.get_key(name), amount })
+                .collect(),
+        };
+        Genesis::try_from(spec)
+            .map_err(|error| CeremonyError::from_content(&self.layout.get_plan_file(), error))
+    }
+
+    pub fn build_addresses(&self) -> Addresses {
+        let mut addresses = Addresses::default();
+        for node in &self.nodes {
+            addresses.rpc.insert(node.key, node.address.clone());
+            addresses.consensus.extend(node.consensus_address.clone().map(|address| (node.key, address)));
+        }
+        addresses
+    }
+
+    /// Writes the genesis and address files. It refuses to replace the genesis file of another network.
+    pub fn write_genesis(&self) -> Result<Genesis> {
+        let (genesis, path) = (self.build_genesis()?, self.layout.get_genesis_file());
+        if path.exists() {
+            let stored_id = *read_json::<Genesis>(&path)?.get_network_id();
+            let built_id = *genesis.get_network_id();
+            if stored_id != built_id {
+                let reason = format!(
+                    "its network id is {stored_id}, but the plan and the descriptors give {built_id}; remove it \
+                     only if no node has run on it"
+                );
+                return Err(CeremonyError::from_content(&path, reason));
+            }
+        }
+        write_json(self.layout.get_addresses_file(), &self.build_addresses())?;
+        write_json(path, &genesis)?;
+        Ok(genesis)
+    }
+}
+
+fn read_node(layout: &Layout, name: &str, expected_role: Option<Role>) -> Result<NodeDescriptor> {
+    check_name(name).map_err(|reason| CeremonyError::from_option("node", reason))?;
+    let path = layout.get_descriptor_file(name);
+    let node: NodeDescriptor = read_descriptor(&path)?;
+    let (actual, expected) = ((node.name.as_str(), node.role), (name, expected_role.unwrap_or(node.role)));
+    if actual != expected {
+        let reason =
+            format!("it describes {} node {}, expected {} node {name}", actual.1, actual.0, expected.1);
+        return Err(CeremonyError::from_content(&path, reason));
+    }
+    Ok(node)
+}
+
+fn read_key(layout: &Layout, expected_name: &str, expected_purpose: KeyPurpose) -> Result<PublicKey> {
+    check_name(expected_name).map_err(|reason| CeremonyError::from_option("key", reason))?;
+    let path = layout.get_descriptor_file(expected_name);
+    let KeyDescriptor { name, purpose, key } = read_descriptor(&path)?;
+    if (name.as_str(), purpose) != (expected_name, expected_purpose) {
+        let reason =
+            format!("it describes {purpose} key {name}, expected {expected_purpose} key {expected_name}");
+        return Err(CeremonyError::from_content(&path, reason));
+    }
+    Ok(key)
+}
+
+/// Builds a venue from the descriptors of its 14 nodes and of its bond account, and from seven equal attestations.
+pub fn assemble_venue(layout: &Layout, plan: &VenuePlan) -> Result<Venue> {
+    let read_committee = |names: &[String], role| -> Result<[PublicKey; VENUE_COMMITTEE_SIZE]> {
+        let keys = names.iter().map(|name| Ok(read_node(layout, name, Some(role))?.key));
+        keys.collect::<Result<Vec<_>>>()?.try_into().map_err(|_| {
+            let reason = format!("expected {VENUE_COMMITTEE_SIZE} {role} nodes, got {}", names.len());
+            CeremonyError::from_option("venue", reason)
+        })
+    };
+    let instruction_nodes = read_committee(&plan.instruction_nodes, Role::Instruction)?;
+    let mut agreed_key = None;
+    for (name, expected_node_key) in std::iter::zip(&plan.instruction_nodes, instruction_nodes) {
+        let path = layout.get_attestation_file(name);
+        let GroupKeyAttestation { node_key, quorum, group_key } = read_descriptor(&path)?;
+        let expected_group_key = *agreed_key.get_or_insert(group_key);
+        let reason = if node_key != expected_node_key {
+            format!("node_key is {node_key}, but the key of {name} is {expected_node_key}")
+        } else if quorum != instruction_nodes {
+            format!("quorum is not the keys of {}, in this order", plan.instruction_nodes.join(", "))
+        } else if group_key != expected_group_key {
+            format!(
+                "group_key is {group_key}, but {} attests {expected_group_key}",
+                plan.instruction_nodes[0]
+            )
+        } else {
+            continue;
+        };
+        return Err(CeremonyError::from_content(&path, reason));
+    }
+    Ok(Venue {
+        decision_nodes: read_committee(&plan.decision_nodes, Role::Decision)?,
+        instruction_nodes,
+        instruction_key: agreed_key.expect("a quorum has members"),
+        bond_account: read_key(layout, &plan.bond_account, KeyPurpose::Bond)?,
+    })
+}

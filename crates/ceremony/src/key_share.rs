@@ -1,0 +1,47 @@
+//! One instruction member's part in its quorum's key generation.
+
+use std::time::Duration;
+
+use vireo_crypto::SigningKey;
+use vireo_instruction::{KeyGenerationConfig, run_key_generation};
+use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
+use vireo_runtime::{NodeConfig, Role};
+
+use crate::{
+    GroupKeyAttestation, NodeDescriptor, Signed,
+    error::{CeremonyError, Result},
+};
+
+/// Generates a key share with the other members of `quorum`, which is in the plan's order, and writes it to the
+/// node's `key_share_file`. Returns this member's attestation of the group key.
+pub async fn generate_key_share(
+    config: &NodeConfig,
+    quorum: &[NodeDescriptor; VENUE_COMMITTEE_SIZE],
+    timeout: Duration,
+) -> Result<Signed<GroupKeyAttestation>> {
+    let key_share_file = config.key_share_file.clone().ok_or_else(|| {
+        CeremonyError::from_option("node", format!("{} has no key_share_file", config.name))
+    })?;
+    for (index, NodeDescriptor { name, role, key, .. }) in quorum.iter().enumerate() {
+        if *role != Role::Instruction {
+            return Err(CeremonyError::from_option("quorum", format!("{name} has role {role}")));
+        }
+        if quorum[..index].iter().any(|earlier| earlier.key == *key) {
+            return Err(CeremonyError::from_option("quorum", format!("the key of {name} occurs twice")));
+        }
+    }
+    let signing_key = SigningKey::from_secret(&config.load_secret()?);
+    let members = quorum.each_ref().map(|member| member.key);
+    let group_key = run_key_generation(KeyGenerationConfig {
+        signing_key: signing_key.clone(),
+        listen_address: config.listen_address,
+        members,
+        addresses: quorum.iter().map(|member| (member.key, member.address.clone())).collect(),
+        key_share_file,
+        timeout,
+    })
+    .await?;
+    let attestation =
+        GroupKeyAttestation { node_key: signing_key.get_public_key(), quorum: members, group_key };
+    Ok(Signed::new(attestation, &signing_key))
+}

@@ -1,0 +1,145 @@
+//! The paths inside a network's directory.
+//!
+//! A firm's directory and that of a whole test network differ only in whose `keys` and `nodes` they hold:
+//!
+//! ```text
+//! plan.toml, descriptors/          public input of genesis.json and addresses.json
+//! market.toml, members/            input of market.json, withheld from settlement nodes
+//! endpoints.json                   how the commands of `vireo` reach the network
+//! keys/                            operator, bond account and API keys
+//! nodes/<name>/                    config.toml, node.key, data/, and members.json or key_share.json
+//! ```
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use vireo_crypto::PublicKey;
+use vireo_runtime::{FileError, create_private_directory};
+
+#[derive(Clone, Debug)]
+pub struct Layout {
+    directory: PathBuf,
+}
+
+impl Layout {
+    pub const PLAN_FILE: &str = "plan.toml";
+    pub const MARKET_PLAN_FILE: &str = "market.toml";
+    pub const GENESIS_FILE: &str = "genesis.json";
+    pub const MARKET_FILE: &str = "market.json";
+    pub const ADDRESSES_FILE: &str = "addresses.json";
+    /// Written last, so its presence means that the network is complete.
+    pub const ENDPOINTS_FILE: &str = "endpoints.json";
+    pub const DESCRIPTORS_DIRECTORY: &str = "descriptors";
+    pub const MEMBERS_DIRECTORY: &str = "members";
+    pub const KEYS_DIRECTORY: &str = "keys";
+    pub const NODES_DIRECTORY: &str = "nodes";
+    pub const DATA_DIRECTORY: &str = "data";
+    pub const LOG_FILE: &str = "node.log";
+
+    /// Resolves the existing `directory` to its canonical path, by which its processes are recognized.
+    pub fn new(directory: &Path) -> Result<Self, FileError> {
+        Ok(Self { directory: fs::canonicalize(directory).map_err(FileError::from_io(directory))? })
+    }
+
+    /// Like [`Layout::new`], but creates `directory` and its subdirectories where they are absent.
+    pub fn create(directory: &Path) -> Result<Self, FileError> {
+        for name in [
+            Self::DESCRIPTORS_DIRECTORY,
+            Self::MEMBERS_DIRECTORY,
+            Self::KEYS_DIRECTORY,
+            Self::NODES_DIRECTORY,
+        ] {
+            let path = directory.join(name);
+            create_private_directory(&path).map_err(FileError::from_io(&path))?;
+        }
+        Self::new(directory)
+    }
+
+    /// Returns whether `directory` holds a completely created network.
+    pub fn has_network(directory: &Path) -> bool {
+        directory.join(Self::ENDPOINTS_FILE).exists()
+    }
+
+    /// Returns whether this directory holds the files of node `name`, as opposed to only its descriptor.
+    pub fn has_node(&self, name: &str) -> bool {
+        self.get_config_file(name).exists()
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn get_plan_file(&self) -> PathBuf {
+        self.resolve_path(Self::PLAN_FILE)
+    }
+
+    pub fn get_market_plan_file(&self) -> PathBuf {
+        self.resolve_path(Self::MARKET_PLAN_FILE)
+    }
+
+    pub fn get_endpoints_file(&self) -> PathBuf {
+        self.resolve_path(Self::ENDPOINTS_FILE)
+    }
+
+    pub fn get_genesis_file(&self) -> PathBuf {
+        self.resolve_path(Self::GENESIS_FILE)
+    }
+
+    pub fn get_addresses_file(&self) -> PathBuf {
+        self.resolve_path(Self::ADDRESSES_FILE)
+    }
+
+    pub fn get_market_file(&self) -> PathBuf {
+        self.resolve_path(Self::MARKET_FILE)
+    }
+
+    /// `name` is that of a node or a key.
+    pub fn get_descriptor_file(&self, name: &str) -> PathBuf {
+        self.resolve_path(Self::DESCRIPTORS_DIRECTORY).join(format!("{name}.json"))
+    }
+
+    pub fn get_attestation_file(&self, name: &str) -> PathBuf {
+        self.resolve_path(Self::DESCRIPTORS_DIRECTORY).join(format!("{name}.group-key.json"))
+    }
+
+    /// Returns the file with the descriptors of the members that `gateway` hosts.
+    pub fn get_member_descriptors_file(&self, gateway: &str) -> PathBuf {
+        self.resolve_path(Self::MEMBERS_DIRECTORY).join(format!("{gateway}.json"))
+    }
+
+    pub fn get_key_file(&self, name: &str) -> PathBuf {
+        self.resolve_path(Self::KEYS_DIRECTORY).join(format!("{name}.key"))
+    }
+
+    /// Returns the file of the key that commands the issuer, challenger or gateway `name`.
+    pub fn get_command_key_file(&self, name: &str) -> PathBuf {
+        self.get_key_file(&format!("{name}-operator"))
+    }
+
+    /// A member's id is arbitrary text, so its key file is named by its account.
+    pub fn get_api_key_file(&self, account: &PublicKey) -> PathBuf {
+        self.get_key_file(&format!("member-{account:.24}"))
+    }
+
+    pub fn get_node_directory(&self, name: &str) -> PathBuf {
+        self.resolve_path(Self::NODES_DIRECTORY).join(name)
+    }
+
+    pub fn get_data_directory(&self, name: &str) -> PathBuf {
+        self.get_node_directory(name).join(Self::DATA_DIRECTORY)
+    }
+
+    pub fn get_config_file(&self, name: &str) -> PathBuf {
+        self.get_node_directory(name).join("config.toml")
+    }
+
+    pub fn get_log_file(&self, name: &str) -> PathBuf {
+        self.get_node_directory(name).join(Self::LOG_FILE)
+    }
+
+    pub fn resolve_path(&self, relative_path: impl AsRef<Path>) -> PathBuf {
+        self.directory.join(relative_path)
+    }
+}

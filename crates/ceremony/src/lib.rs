@@ -1,0 +1,33 @@
+//! The steps by which independent firms create a network without sharing a secret.
+//!
+//! 1. The firms agree on a [`Plan`], which names the holder of each seat and no key.
+//! 2. Each creates its own nodes, keys and members, and publishes a signed [`Descriptor`] of each.
+//! 3. Each instruction quorum generates its key over the network, and every member attests the result.
+//! 4. Each firm builds the genesis, address and market files from the descriptors, and compares their digests.
+//!
+//! A signature proves possession of a key, and not who holds it. The comparison supplies that: a firm builds from
+//! its own copy of its own descriptors, so equal digests show that every seat has the key of the firm that the plan
+//! names.
+
+mod descriptor;
+mod error;
+mod genesis;
+mod key_share;
+mod layout;
+mod market;
+mod members;
+mod node;
+mod plan;
+
+pub use descriptor::{
+    DESCRIPTOR_VERSION, Descriptor, GroupKeyAttestation, KeyDescriptor, KeyPurpose, MemberDescriptor,
+    NodeDescriptor, Signed, read_descriptor, read_member_descriptors,
+};
+pub use error::CeremonyError;
+pub use genesis::{Roster, assemble_venue};
+pub use key_share::generate_key_share;
+pub use layout::Layout;
+pub use market::{MARKET_PLAN_VERSION, MarketPlan, compute_file_digest};
+pub use members::{AddedMember, NewMember, add_members};
+pub use node::{NodeAddresses, NodeOptions, create_key, create_node, move_node};
+pub use plan::{PLAN_VERSION, Plan, VenuePlan};

@@ -1,0 +1,174 @@
+//! Creates a firm's own nodes and keys, and their descriptors.
+
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::Path,
+};
+
+use vireo_crypto::{Secret, SigningKey};
+use vireo_gateway::api::MembersFile;
+use vireo_prover::AccountKeys;
+use vireo_runtime::{
+    FileError, NodeConfig, Role, lock_directory, read_toml, write_json, write_key_file, write_secret_json,
+    write_toml,
+};
+
+use crate::{
+    Descriptor, KeyDescriptor, KeyPurpose, Layout, MemberDescriptor, NodeDescriptor, Signed,
+    descriptor::{check_name, split_address},
+    error::{CeremonyError, Result},
+};
+
+const KEY_FILE: &str = "node.key";
+const MEMBERS_FILE: &str = "members.json";
+const KEY_SHARE_FILE: &str = "key_share.json";
+
+/// Where other nodes reach a node. It listens on the same ports: on all interfaces, unless the host is loopback.
+#[derive(Clone, Debug)]
+pub struct NodeAddresses {
+    pub address: String,
+    /// For a settlement node.
+    pub consensus_address: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub name: String,
+    pub role: Role,
+    pub addresses: NodeAddresses,
+}
+
+pub(crate) fn generate_secret() -> Secret {
+    Secret::generate(&mut rand::rng())
+}
+
+fn check_absent(path: &Path) -> Result<()> {
+    path.symlink_metadata().map_or(Ok(()), |_| Err(CeremonyError::FileExists(path.to_owned())))
+}
+
+/// Generates a key in `path`, which must not exist.
+pub(crate) fn create_key_file(path: &Path) -> Result<SigningKey> {
+    check_absent(path)?;
+    let secret = generate_secret();
+    write_key_file(path, &secret)?;
+    Ok(SigningKey::from_secret(&secret))
+}
+
+/// Writes `keys/<name>.key` and its descriptor.
+pub fn create_key(layout: &Layout, name: &str, purpose: KeyPurpose) -> Result<KeyDescriptor> {
+    check_name(name).map_err(|reason| CeremonyError::from_option("key", reason))?;
+    let path = layout.get_descriptor_file(name);
+    check_absent(&path)?;
+    let signing_key = create_key_file(&layout.get_key_file(name))?;
+    let descriptor = KeyDescriptor { name: name.to_owned(), purpose, key: signing_key.get_public_key() };
+    write_json(path, &Signed::new(descriptor.clone(), &signing_key))?;
+    Ok(descriptor)
+}
+
+/// Writes a node's key, configuration and descriptor. `adjust_config` may change the defaults of its role.
+pub fn create_node(
+    layout: &Layout,
+    options: &NodeOptions,
+    adjust_config: impl FnOnce(&mut NodeConfig),
+) -> Result<NodeDescriptor> {
+    let NodeOptions { ref name, role, ref addresses } = *options;
+    let secret = generate_secret();
+    let descriptor = describe_node(name, role, addresses, &secret)?;
+    let (listen_address, consensus_listen_address) = derive_listen_addresses(addresses)?;
+    let command_secret =
+        matches!(role, Role::Gateway | Role::Issuer | Role::Challenger).then(generate_secret);
+    let command_key = command_secret.as_ref().map(|secret| SigningKey::from_secret(secret).get_public_key());
+    let get_shared_path = |file_name| Path::new("../..").join(file_name);
+    let mut config = NodeConfig {
+        key_file: KEY_FILE.into(),
+        data_directory: Layout::DATA_DIRECTORY.into(),
+        genesis_file: get_shared_path(Layout::GENESIS_FILE),
+        addresses_file: get_shared_path(Layout::ADDRESSES_FILE),
+        consensus_listen_address,
+        market_file: (!matches!(role, Role::Settlement | Role::Instruction))
+            .then(|| get_shared_path(Layout::MARKET_FILE)),
+        key_share_file: (role == Role::Instruction).then(|| KEY_SHARE_FILE.into()),
+        members_file: (role == Role::Gateway).then(|| MEMBERS_FILE.into()),
+        operator_key: command_key.filter(|_| role != Role::Gateway),
+        ..NodeConfig::new(name.clone(), role, listen_address)
+    };
+    adjust_config(&mut config);
+    config.check_fields().map_err(|reason| CeremonyError::from_option("node", reason))?;
+
+    let directory = layout.get_node_directory(name);
+    let _lock = lock_directory(&directory)?;
+    check_absent(&directory.join(KEY_FILE))?;
+    check_absent(&layout.get_descriptor_file(name))?;
+    if let Some(command_secret) = &command_secret {
+        check_absent(&layout.get_command_key_file(name))?;
+        write_key_file(layout.get_command_key_file(name), command_secret)?;
+    }
+    if role == Role::Gateway {
+        let members_file = MembersFile::new(Vec::new(), command_key.into_iter().collect());
+        write_secret_json(directory.join(MEMBERS_FILE), &members_file)?;
+        write_secret_json(layout.get_member_descriptors_file(name), &Vec::<Signed<MemberDescriptor>>::new())?;
+    }
+    write_key_file(directory.join(KEY_FILE), &secret)?;
+    write_toml(layout.get_config_file(name), &config)?;
+    publish_node(layout, descriptor, &secret)
+}
+
+/// Gives node `name` other addresses, and signs a new descriptor. Its key, and so the network id, stay the same.
+pub fn move_node(
+    layout: &Layout,
+    name: &str,
+    addresses: &NodeAddresses,
+    adjust_config: impl FnOnce(&mut NodeConfig),
+) -> Result<NodeDescriptor> {
+    check_name(name).map_err(|reason| CeremonyError::from_option("node", reason))?;
+    let path = layout.get_config_file(name);
+    let secret = NodeConfig::load(&path)?.load_secret()?;
+    let mut config: NodeConfig = read_toml(&path)?;
+    let descriptor = describe_node(name, config.role, addresses, &secret)?;
+    (config.listen_address, config.consensus_listen_address) = derive_listen_addresses(addresses)?;
+    adjust_config(&mut config);
+    config.check_fields().map_err(|reason| FileError::Invalid { path: path.clone(), reason })?;
+    write_toml(&path, &config)?;
+    publish_node(layout, descriptor, &secret)
+}
+
+fn describe_node(
+    name: &str,
+    role: Role,
+    addresses: &NodeAddresses,
+    secret: &Secret,
+) -> Result<NodeDescriptor> {
+    let descriptor = NodeDescriptor {
+        name: name.to_owned(),
+        role,
+        key: SigningKey::from_secret(secret).get_public_key(),
+        address: addresses.address.clone(),
+        consensus_address: addresses.consensus_address.clone(),
+        encryption_key: (role == Role::Issuer).then(|| AccountKeys::from_seed(secret).address.encryption_key),
+    };
+    descriptor.check_fields().map_err(|reason| CeremonyError::from_option("node", reason))?;
+    Ok(descriptor)
+}
+
+fn publish_node(layout: &Layout, descriptor: NodeDescriptor, secret: &Secret) -> Result<NodeDescriptor> {
+    let signed = Signed::new(descriptor.clone(), &SigningKey::from_secret(secret));
+    write_json(layout.get_descriptor_file(&descriptor.name), &signed)?;
+    Ok(descriptor)
+}
+
+fn derive_listen_addresses(addresses: &NodeAddresses) -> Result<(SocketAddr, Option<SocketAddr>)> {
+    let derive_address = |address: &String| {
+        let (_, port) =
+            split_address("address", address).map_err(|reason| CeremonyError::from_option("node", reason))?;
+        let interface: IpAddr = match address.parse::<SocketAddr>() {
+            Ok(address) if address.ip().is_loopback() => address.ip(),
+            Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(SocketAddr::V4(_)) | Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        Ok::<_, CeremonyError>(SocketAddr::new(interface, port))
+    };
+    Ok((
+        derive_address(&addresses.address)?,
+        addresses.consensus_address.as_ref().map(derive_address).transpose()?,
+    ))
+}

@@ -1,0 +1,110 @@
+//! `plan.toml`: who holds each seat, and the network's parameters. It is agreed before any key exists.
+
+use std::{collections::HashSet, path::Path};
+
+use serde::{Deserialize, Serialize};
+use vireo_protocol::{
+    Parameters,
+    limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
+};
+use vireo_runtime::{Role, read_toml};
+
+use crate::{
+    KeyPurpose,
+    descriptor::check_name,
+    error::{CeremonyError, Result},
+};
+
+pub const PLAN_VERSION: u32 = 1;
+
+/// Each string is the name of a descriptor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    pub version: u32,
+    pub operators: Vec<String>,
+    /// How many of `operators` sign a change of the running network.
+    pub operator_threshold: u8,
+    pub settlement_nodes: Vec<String>,
+    pub gateways: Vec<String>,
+    pub issuers: Vec<String>,
+    /// One of `issuers`.
+    pub bond_issuer: String,
+    pub challengers: Vec<String>,
+    /// The opening balance of the bond account of each gateway and challenger.
+    pub challenger_opening_bond: u64,
+    /// Nodes of any role that get an entry in the address file, and nothing else.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_nodes: Vec<String>,
+    pub parameters: Parameters,
+    pub venues: Vec<VenuePlan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VenuePlan {
+    pub decision_nodes: Vec<String>,
+    pub instruction_nodes: Vec<String>,
+    pub bond_account: String,
+    pub opening_bond: u64,
+}
+
+impl Plan {
+    pub fn load(path: &Path) -> Result<Self> {
+        let plan: Self = read_toml(path)?;
+        plan.check_fields().map_err(|reason| CeremonyError::from_content(path, reason))?;
+        Ok(plan)
+    }
+
+    fn check_fields(&self) -> Result<(), String> {
+        if self.version != PLAN_VERSION {
+            return Err(format!("version {} is not supported, expected {PLAN_VERSION}", self.version));
+        }
+        let check_count = |field: &str, names: &[String], expected: usize| match names.len() {
+            actual if actual == expected => Ok(()),
+            actual => Err(format!("{field} must have {expected} names, got {actual}")),
+        };
+        check_count("settlement_nodes", &self.settlement_nodes, SETTLEMENT_NODE_COUNT)?;
+        for (index, venue) in self.venues.iter().enumerate() {
+            for (field, names) in
+                [("decision_nodes", &venue.decision_nodes), ("instruction_nodes", &venue.instruction_nodes)]
+            {
+                check_count(&format!("venues[{index}].{field}"), names, VENUE_COMMITTEE_SIZE)?;
+            }
+        }
+        let mut seen_names = HashSet::new();
+        for name in self.list_nodes().map(|(name, _)| name).chain(self.list_keys().map(|(name, _)| name)) {
+            check_name(name)?;
+            if !seen_names.insert(name) {
+                return Err(format!("name {name} occurs twice"));
+            }
+        }
+        if !self.issuers.contains(&self.bond_issuer) {
+            return Err(format!("bond_issuer {:?} is not one of issuers", self.bond_issuer));
+        }
+        Ok(())
+    }
+
+    /// Returns each node's name, and the role that its seat requires.
+    pub(crate) fn list_nodes(&self) -> impl Iterator<Item = (&str, Option<Role>)> {
+        let venue_seats = self.venues.iter().flat_map(|venue| {
+            [
+                (&venue.decision_nodes, Some(Role::Decision)),
+                (&venue.instruction_nodes, Some(Role::Instruction)),
+            ]
+        });
+        let other_seats = [
+            (&self.gateways, Some(Role::Gateway)),
+            (&self.issuers, Some(Role::Issuer)),
+            (&self.challengers, Some(Role::Challenger)),
+            (&self.other_nodes, None),
+        ];
+        let seats = [(&self.settlement_nodes, Some(Role::Settlement))].into_iter().chain(venue_seats);
+        seats.chain(other_seats).flat_map(|(names, role)| names.iter().map(move |name| (name.as_str(), role)))
+    }
+
+    pub fn list_keys(&self) -> impl Iterator<Item = (&str, KeyPurpose)> {
+        let operators = self.operators.iter().map(|name| (name.as_str(), KeyPurpose::Operator));
+        operators.chain(self.venues.iter().map(|venue| (venue.bond_account.as_str(), KeyPurpose::Bond)))
+    }
+}

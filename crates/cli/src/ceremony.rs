@@ -1,0 +1,196 @@
+//! `vireo ceremony`: one firm's steps in the creation of a network.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde::{Deserialize, de::DeserializeOwned, de::value::StrDeserializer};
+use vireo_ceremony::{
+    KeyPurpose, Layout, MarketPlan, NewMember, NodeAddresses, NodeDescriptor, NodeOptions, Roster,
+    add_members, compute_file_digest, create_key, create_node, generate_key_share, move_node,
+    read_descriptor,
+};
+use vireo_harness::network::{Endpoints, Profile};
+use vireo_market::{Currency, Date, MemberId, MemberRole};
+use vireo_protocol::{Parameters, limits::VENUE_COMMITTEE_SIZE};
+use vireo_runtime::{NodeConfig, Role, write_json, write_toml};
+
+use crate::{
+    node::NodeArguments,
+    output::{InvalidArgument, print_text},
+};
+
+#[derive(clap::Args)]
+pub struct CeremonyArguments {
+    /// The firm's directory
+    #[arg(long, value_name = "DIR", env = "VIREO_NETWORK", default_value = ".", global = true)]
+    directory: PathBuf,
+    #[command(subcommand)]
+    command: CeremonyCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum CeremonyCommand {
+    /// Write a plan.toml and a market.toml, for the firms to edit and agree on
+    CreatePlan {
+        /// The numbers of venues and gateways: small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS
+        #[arg(long, default_value_t, value_parser = Profile::parse_argument)]
+        profile: Profile,
+        /// The first business date
+        #[arg(long, value_name = "DATE")]
+        settlement_date: Date,
+        /// The longest duration of an auction
+        #[arg(long, default_value_t = 1_000)]
+        quote_timeout_ms: u64,
+        /// The currencies that members may hold besides those of the instruments
+        #[arg(long, value_delimiter = ',')]
+        currencies: Vec<Currency>,
+    },
+    /// Generate a node's key, and write its configuration and its descriptor
+    CreateNode {
+        #[command(flatten)]
+        node: NamedAddresses,
+        #[arg(long, value_parser = parse_keyword::<Role>(&["settlement", "decision", "instruction", "gateway", "issuer", "challenger"]))]
+        role: Role,
+    },
+    /// Give a node other addresses, and sign a new descriptor
+    MoveNode(NamedAddresses),
+    /// Generate an operator's key or that of a venue's bond account, and write its descriptor
+    CreateKey {
+        #[arg(long)]
+        name: String,
+        #[arg(long, value_parser = parse_keyword::<KeyPurpose>(&["operator", "bond"]))]
+        purpose: KeyPurpose,
+    },
+    /// Generate a member's seed and credentials on a gateway of this firm, and print its token
+    AddMember {
+        /// The name of the gateway
+        #[arg(long, value_name = "NAME")]
+        gateway: String,
+        #[arg(long)]
+        id: MemberId,
+        #[arg(long, value_parser = parse_keyword::<MemberRole>(&["client", "dealer"]))]
+        role: MemberRole,
+        /// Let the member's token challenge claims, which risks the gateway's bond
+        #[arg(long)]
+        may_challenge: bool,
+    },
+    /// Generate an instruction node's key share with the rest of its quorum, and attest the group key
+    GenerateKeyShare {
+        #[command(flatten)]
+        node: NodeArguments,
+        /// The names of the quorum's seven nodes, in the plan's order
+        #[arg(long, value_name = "NAMES", value_delimiter = ',', required = true)]
+        quorum: Vec<String>,
+        /// Fail if the other members have not finished after this long
+        #[arg(long, value_name = "SECONDS", default_value_t = 3_600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+        timeout: u64,
+    },
+    /// Build genesis.json and addresses.json from the plan and the descriptors, and print what to compare
+    BuildGenesis,
+    /// Build market.json from market.toml, the members' descriptors and the instruments, and print its digest
+    BuildMarket {
+        /// In the format of a workload's instruments.csv
+        #[arg(long, value_name = "FILE")]
+        instruments: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct NamedAddresses {
+    /// The node's name in the plan
+    #[arg(long)]
+    name: String,
+    /// Where other nodes reach it
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// For a settlement node: where the other settlement nodes reach it for consensus
+    #[arg(long, value_name = "HOST:PORT")]
+    consensus_address: Option<String>,
+}
+
+impl NamedAddresses {
+    fn into_parts(self) -> (String, NodeAddresses) {
+        (self.name, NodeAddresses { address: self.address, consensus_address: self.consensus_address })
+    }
+}
+
+/// Accepts one of `keywords`, which are spelled as in the files.
+fn parse_keyword<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+    keywords: &'static [&'static str],
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(keywords)
+        .try_map(|text| Deserialize::deserialize(StrDeserializer::<serde::de::value::Error>::new(&text)))
+}
+
+pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) -> Result<()> {
+    let layout = Layout::create(&directory)?;
+    let describe_publication = |name: &str| format!("Publish {}", layout.get_descriptor_file(name).display());
+    let text = match command {
+        CeremonyCommand::CreatePlan { profile, settlement_date, quote_timeout_ms, currencies } => {
+            let (path, market_path) = (layout.get_plan_file(), layout.get_market_plan_file());
+            ensure!(!path.exists(), "{} already exists", path.display());
+            MarketPlan::generate(settlement_date, quote_timeout_ms, currencies).write(&market_path)?;
+            write_toml(&path, &profile.create_plan(Parameters::default()))?;
+            format!("Publish {}\nWithhold {} from settlement firms", path.display(), market_path.display())
+        }
+        CeremonyCommand::CreateNode { node, role } => {
+            let (name, addresses) = node.into_parts();
+            let node = create_node(&layout, &NodeOptions { name, role, addresses }, |_| {})?;
+            format!("Key: {}\n{}", node.key, describe_publication(&node.name))
+        }
+        CeremonyCommand::MoveNode(node) => {
+            let (name, addresses) = node.into_parts();
+            describe_publication(&move_node(&layout, &name, &addresses, |_| {})?.name)
+        }
+        CeremonyCommand::CreateKey { name, purpose } => {
+            format!("Key: {}\n{}", create_key(&layout, &name, purpose)?.key, describe_publication(&name))
+        }
+        CeremonyCommand::AddMember { gateway, id, role, may_challenge } => {
+            let member = NewMember { id, role, may_challenge, api_keys: Vec::new() };
+            let member = add_members(&layout, &gateway, &[member])?.remove(0);
+            format!(
+                "Account: {}\nToken (not stored): {}\nSend {} to the firms that hold the market file",
+                member.descriptor.address.account,
+                member.token.expose_text(),
+                layout.get_member_descriptors_file(&gateway).display()
+            )
+        }
+        CeremonyCommand::GenerateKeyShare { node, quorum, timeout } => {
+            run_key_generation(&layout, &node.initialize_process()?, &quorum, Duration::from_secs(timeout))?
+        }
+        CeremonyCommand::BuildGenesis => {
+            let roster = Roster::load(&layout)?;
+            let network_id = *roster.write_genesis()?.get_network_id();
+            Endpoints::update_directory(&layout, &roster)?;
+            let addresses_digest = compute_file_digest(&layout.get_addresses_file())?;
+            format!("Network id: {network_id}\nAddresses digest: {addresses_digest}")
+        }
+        CeremonyCommand::BuildMarket { instruments } => {
+            let roster = Roster::load(&layout)?;
+            roster.write_market(vireo_workload::load_instruments(&instruments)?)?;
+            Endpoints::update_directory(&layout, &roster)?;
+            format!("Market digest: {}", compute_file_digest(&layout.get_market_file())?)
+        }
+    };
+    print_text(&text)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn run_key_generation(
+    layout: &Layout,
+    config: &NodeConfig,
+    names: &[String],
+    timeout: Duration,
+) -> Result<String> {
+    let descriptors = names.iter().map(|name| read_descriptor(&layout.get_descriptor_file(name)));
+    let quorum = descriptors.collect::<Result<Vec<NodeDescriptor>, _>>()?.try_into().map_err(|_| {
+        InvalidArgument::new(
+            "--quorum",
+            format!("expected {VENUE_COMMITTEE_SIZE} names, got {}", names.len()),
+        )
+    })?;
+    let path = layout.get_attestation_file(&config.name);
+    write_json(&path, &generate_key_share(config, &quorum, timeout).await?)?;
+    Ok(format!("Publish {}", path.display()))
+}
