@@ -9,7 +9,7 @@ use vireo_gateway::{
     api::{ApiError, Call, EventCursor, EventPoll, Reply},
     front_end::{Credentials, Directory},
 };
-use vireo_market::{Market, MemberId, MemberRole};
+use vireo_market::{Market, MemberId};
 use vireo_protocol::{CertifiedHeader, NetworkId};
 
 use crate::{
@@ -76,11 +76,6 @@ pub struct Acceptor {
     events: EventReader,
 }
 
-fn list_dealers(market: &Market) -> Vec<MemberId> {
-    let dealers = market.members.iter().filter(|member| member.role == MemberRole::Dealer);
-    dealers.map(|dealer| dealer.id.clone()).collect()
-}
-
 impl Acceptor {
     /// Recovers the sessions in `entries`, the content of the acceptor's log.
     pub fn new(config: AcceptorConfig, entries: &[Vec<u8>]) -> anyhow::Result<Self> {
@@ -105,7 +100,6 @@ impl Acceptor {
             time: Time::default(),
             network_id,
             instruments: Instruments::new(&market),
-            dealers: list_dealers(&market),
             market,
             log,
             calls: BTreeMap::new(),
@@ -142,7 +136,7 @@ impl Acceptor {
                 self.members.len() - 1
             });
         }
-        (self.context.instruments, self.context.dealers) = (Instruments::new(&market), list_dealers(&market));
+        self.context.instruments = Instruments::new(&market);
         (self.context.market, self.credentials) = (market, credentials);
     }
 

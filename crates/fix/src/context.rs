@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::Digest;
 use vireo_gateway::api::Call;
-use vireo_market::{Market, MemberId};
+use vireo_market::Market;
 use vireo_protocol::{NetworkId, Nullifier};
 use vireo_runtime::LogCommand;
 
@@ -52,8 +52,6 @@ pub(crate) struct Context {
     pub network_id: NetworkId,
     pub market: Arc<Market>,
     pub instruments: Instruments,
-    /// Every listed dealer.
-    pub dealers: Vec<MemberId>,
     pub log: LogWriter,
     /// The unanswered calls, each with the index of its member.
     pub calls: BTreeMap<u64, (usize, Purpose)>,

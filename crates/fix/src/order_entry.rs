@@ -1,7 +1,7 @@
 //! Decodes NewOrderSingle and NewOrderMultileg. A field that the order would not honour is refused.
 
 use vireo_gateway::api::{NewOrder, NewOrderLine};
-use vireo_market::{Instrument, MemberId};
+use vireo_market::{Date, Instrument, MemberId};
 use vireo_protocol::{Mode, Side};
 
 use crate::{
@@ -64,20 +64,17 @@ fn check_value(message: &Message, tag: u32, values: &[&str]) -> Result<(), Order
     }
 }
 
-pub(crate) fn decode_order(
-    context: &Context,
-    client: &MemberId,
-    message: &Message,
-) -> Result<NewOrder, OrderError> {
+pub(crate) fn decode_order(context: &Context, message: &Message) -> Result<NewOrder, OrderError> {
     let order_id = message.get_identifier(tag::CL_ORD_ID)?.to_owned();
     check_value(message, tag::ORD_TYPE, &["1", "2"])?;
     // Day, immediate or cancel, and fill or kill all hold for one auction of the whole quantity.
     check_value(message, tag::TIME_IN_FORCE, &["0", "3", "4"])?;
-    check_value(message, tag::SETTL_DATE, &[&format_date(context.market.settlement_date).to_string()])?;
+    let mut settlement_date = None;
+    decode_date(context, message, tag::SETTL_DATE, &mut settlement_date)?;
     check_value(message, tag::SETTLEMENT_MODE, &["O", "P"])?;
     let has_limit = message.get_text(tag::ORD_TYPE)? == "2";
     let lines = if message.get_type() == Some(MessageType::NewOrderMultileg) {
-        decode_legs(context, message)?
+        decode_legs(context, message, &mut settlement_date)?
     } else {
         let (instrument, line) = decode_line(context, message, &SINGLE_LINE_TAGS)?;
         check_value(message, tag::CURRENCY, &[get_dealt_currency(instrument)])?;
@@ -89,32 +86,42 @@ pub(crate) fn decode_order(
             "OrdType (40) must be 2 for an order with a limit price, and 1 for one without",
         ));
     }
-    // Every date in the message is the market's, as checked above.
-    let has_date = message.find_text(tag::SETTL_DATE)?.is_some() || has_leg_date(message)?;
     Ok(NewOrder {
         order_id,
         reference: message.find_text(tag::TEXT)?.unwrap_or_default().to_owned(),
         lines,
-        dealers: decode_dealers(context, client, message)?,
+        dealers: decode_dealers(message)?,
         mode: if message.find_text(tag::SETTLEMENT_MODE)? == Some("P") {
             Mode::Proven
         } else {
             Mode::Optimistic
         },
         path_count: 1,
-        settlement_date: has_date.then_some(context.market.settlement_date),
+        settlement_date,
     })
 }
 
-fn has_leg_date(message: &Message) -> Result<bool, OrderError> {
-    if message.get_type() != Some(MessageType::NewOrderMultileg) {
-        return Ok(false);
-    }
-    let legs = message.list_entries(tag::NO_LEGS, tag::LEG_SYMBOL)?;
-    Ok(legs.iter().any(|leg| matches!(leg.find_text(tag::LEG_SETTL_DATE), Ok(Some(_)))))
+/// Sets `date` to the value of `tag`, if the message has one. Every date of an order must be the same.
+///
+/// An earlier business date passes, so that the gateway recognizes a repeated order. It refuses a new one.
+fn decode_date(
+    context: &Context,
+    message: &Message,
+    tag: u32,
+    date: &mut Option<Date>,
+) -> Result<(), OrderError> {
+    let Some(text) = message.find_text(tag)? else { return Ok(()) };
+    let mut earlier_dates = context.market.history.rolls.iter().map(|roll| roll.previous_date);
+    let earlier_date = earlier_dates.rfind(|earlier| format_date(*earlier).to_string() == text);
+    let expected = *date.get_or_insert(earlier_date.unwrap_or(context.market.settlement_date));
+    check_value(message, tag, &[&format_date(expected).to_string()])
 }
 
-fn decode_legs(context: &Context, message: &Message) -> Result<Vec<NewOrderLine>, OrderError> {
+fn decode_legs(
+    context: &Context,
+    message: &Message,
+    settlement_date: &mut Option<Date>,
+) -> Result<Vec<NewOrderLine>, OrderError> {
     check_value(message, tag::PRICE, &[])?;
     check_value(message, tag::ORDER_QTY, &["1"])?;
     check_value(message, tag::SIDE, &["B", "1"])?;
@@ -125,7 +132,7 @@ fn decode_legs(context: &Context, message: &Message) -> Result<Vec<NewOrderLine>
     let decode_leg = |leg| {
         let (instrument, line) = decode_line(context, leg, &LEG_LINE_TAGS)?;
         check_value(leg, tag::LEG_CURRENCY, &[get_dealt_currency(instrument)])?;
-        check_value(leg, tag::LEG_SETTL_DATE, &[&format_date(context.market.settlement_date).to_string()])?;
+        decode_date(context, leg, tag::LEG_SETTL_DATE, settlement_date)?;
         Ok(line)
     };
     legs.iter().map(decode_leg).collect()
@@ -158,11 +165,7 @@ fn decode_line<'a>(
 }
 
 /// An order that names no dealer goes to all of them.
-fn decode_dealers(
-    context: &Context,
-    client: &MemberId,
-    message: &Message,
-) -> Result<Vec<MemberId>, OrderError> {
+fn decode_dealers(message: &Message) -> Result<Vec<MemberId>, OrderError> {
     let mut dealers = Vec::new();
     for party in message.list_entries(tag::NO_PARTY_IDS, tag::PARTY_ID)? {
         if DEALER_ROLES.contains(&party.get_number(tag::PARTY_ROLE)?) {
@@ -171,9 +174,6 @@ fn decode_dealers(
                 dealer.map_err(|error| OrderError::Refused(OrderRejectReason::Other, error.to_string()))?,
             );
         }
-    }
-    if dealers.is_empty() {
-        dealers.extend(context.dealers.iter().filter(|dealer| *dealer != client).cloned());
     }
     Ok(dealers)
 }

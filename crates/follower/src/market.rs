@@ -213,6 +213,12 @@ impl<C: MarketCore> Core for MarketFollower<C> {
     }
 
     fn report_metrics(&self, now_ms: u64, report: &mut Report) {
+        let commitment_count = list_market_commitments(self.core.get_configuration()).count();
+        report.add_gauge(
+            "vireo_market_missing_updates",
+            "Market updates that the ledger commits to and this node lacks",
+            commitment_count.saturating_sub(self.market.history.updates.len()),
+        );
         self.core.report_metrics(now_ms, report);
     }
 }

@@ -101,6 +101,7 @@ pub struct Market {
     spec: MarketSpec,
     member_indexes_by_id: HashMap<MemberId, usize>,
     member_indexes_by_account: HashMap<PublicKey, usize>,
+    dealer_indexes: Vec<usize>,
     /// The index, traded asset and cash asset of each instrument.
     listings: HashMap<InstrumentId, (usize, AssetId, AssetId)>,
     instrument_indexes_by_assets: HashMap<(AssetId, AssetId), usize>,
@@ -144,6 +145,9 @@ impl TryFrom<MarketSpec> for Market {
         }
         Ok(Self {
             assets: asset_ids.iter().map(|(asset, asset_id)| (*asset_id, asset.clone())).collect(),
+            dealer_indexes: (0..spec.members.len())
+                .filter(|&index| spec.members[index].role == MemberRole::Dealer)
+                .collect(),
             spec,
             member_indexes_by_id,
             member_indexes_by_account,
@@ -192,6 +196,10 @@ impl Market {
 
     pub fn get_member_by_account(&self, account: &PublicKey) -> Option<&Member> {
         self.member_indexes_by_account.get(account).map(|&index| &self.members[index])
+    }
+
+    pub fn list_dealers(&self) -> impl Iterator<Item = &Member> {
+        self.dealer_indexes.iter().map(|&index| &self.members[index])
     }
 
     pub fn get_instrument(&self, id: &InstrumentId) -> Option<&Instrument> {

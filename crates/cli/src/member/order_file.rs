@@ -181,7 +181,7 @@ mod tests {
                 vec![(500_000, None), (250_050, Some(1_082_500_000_000))]
             ]
         );
-        assert_eq!([orders[0].dealers.len(), orders[1].dealers.len()], [2, 4]);
+        assert_eq!([orders[0].dealers.len(), orders[1].dealers.len()], [2, 0]);
 
         let export = "\u{feff}Orders for Friday\r\n\r\nOrder ID;Line;Instrument ID;Side;Quantity;Limit Price;Dealers;Mode\r\n\
                       A1;;us91282clf67;BUY;1.000.000,00;99-16+;Dealer-1, DEALER-0;\r\n;;;;;;;\r\n\

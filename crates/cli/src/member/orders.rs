@@ -343,7 +343,10 @@ fn create_order_table<'a>(orders: &'a [NewOrder], market: &'a Market) -> Table<'
                 instrument.format_quantity(line.quantity),
                 line.limit_price.map(|price| instrument.format_price(price)).unwrap_or_default(),
                 order.mode.get_keyword().to_owned(),
-                order.dealers.iter().map(MemberId::as_str).collect::<Vec<_>>().join(", "),
+                match &order.dealers[..] {
+                    [] => "all".to_owned(),
+                    dealers => dealers.iter().map(MemberId::as_str).collect::<Vec<_>>().join(", "),
+                },
             ]
         })
     });

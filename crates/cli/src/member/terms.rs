@@ -47,27 +47,19 @@ pub fn find_member<'a>(market: &'a Market, text: &str) -> Result<&'a Member, Str
     member.ok_or_else(|| format!("{text:?} is not a member of this network"))
 }
 
-/// Returns the dealers of `names` in order of id, or every dealer other than `client` if there is no name.
+/// Returns the dealers of `names` in order of id. With none, the gateway asks every other dealer.
 pub fn select_dealers(market: &Market, client: &MemberId, names: &[&str]) -> Result<Vec<MemberId>, String> {
     let is_other_dealer = |member: &Member| member.role == MemberRole::Dealer && member.id != *client;
     let find_dealer = |name: &&str| match find_member(market, name)? {
         member if is_other_dealer(member) => Ok(member.id.clone()),
         _ => Err(format!("{name:?} is not a dealer, or is the order's own client")),
     };
-    let mut dealers: Vec<_> = match names {
-        [] => market
-            .members
-            .iter()
-            .filter(|member| is_other_dealer(member))
-            .map(|member| member.id.clone())
-            .collect(),
-        _ => names.iter().map(find_dealer).collect::<Result<_, _>>()?,
-    };
+    let mut dealers: Vec<_> = names.iter().map(find_dealer).collect::<Result<_, _>>()?;
     dealers.sort_unstable();
     dealers.dedup();
     match dealers.len() {
-        1..=MAX_QUOTES_PER_ORDER => Ok(dealers),
-        count => Err(format!("an order must name 1 to {MAX_QUOTES_PER_ORDER} dealers, got {count}")),
+        0..=MAX_QUOTES_PER_ORDER => Ok(dealers),
+        count => Err(format!("an order must name at most {MAX_QUOTES_PER_ORDER} dealers, got {count}")),
     }
 }
 

@@ -120,7 +120,7 @@ impl Member {
         let order_id = message.get_identifier(tag::CL_ORD_ID)?;
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let original = self.orders.open.get(&nullifier).map(|open| &open.stored.value);
-        let (reason, text) = match (decode_order(context, &self.identity.member, message), original) {
+        let (reason, text) = match (decode_order(context, message), original) {
             (Err(OrderError::Field(error)), _) => return Err(error),
             (Err(OrderError::Refused(reason, text)), None) => (reason, text),
             (Ok(order), Some(original)) if original.order == order => {

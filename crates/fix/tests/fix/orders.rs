@@ -41,7 +41,7 @@ fn fill_and_confirm_each_leg_of_a_proven_package() {
     let mut client = fixture.start_session(CLIENT);
     fixture.send_message(&mut client, "35=AB|11=P1|54=B|55=[N/A]|555=2|600=[N/A]|602=US91282CLF67|624=1|687=100|600=EUR/USD|624=2|687=50|566=1.1|40=2|20001=P");
     fixture.expect_messages(&client, &["35=8|150=0|442=3|54=B|151=1"]);
-    assert_eq!(fixture.gateway.orders.values().next().unwrap().0.dealers.len(), 4);
+    assert_eq!(fixture.gateway.orders.values().next().unwrap().0.dealers, []);
     fixture.gateway.start_trade("P1", "1.25");
     let fx_terms = "55=EUR/USD|167=FOR|54=2|15=EUR|119=62.50|120=USD|159=";
     let reports = fixture.expect_messages(

@@ -39,6 +39,7 @@ pub struct NewOrder {
     /// Free text that the dealers see, of at most [`vireo_market::MAX_REFERENCE_BYTES`].
     pub reference: String,
     pub lines: Vec<NewOrderLine>,
+    /// Empty for every other dealer at the time of each attempt. A suspended dealer is not asked.
     pub dealers: Vec<MemberId>,
     pub mode: Mode,
     /// 1, or 2 to send each attempt to two venues at once.

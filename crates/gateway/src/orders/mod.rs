@@ -200,7 +200,7 @@ impl Orders {
             attempt: stored.attempt_count,
             reference: order.reference.clone(),
             lines: order.lines.iter().map(create_line).collect(),
-            dealers: history.list_dealers(&context.market, order),
+            dealers: history.list_dealers(&context.market, stored),
             venues: coordinators.iter().map(|node| node.venue).collect(),
             is_claim_allowed: order.mode == Mode::Optimistic,
             expiry_ms,

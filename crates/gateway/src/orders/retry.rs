@@ -4,10 +4,11 @@ use vireo_crypto::PublicKey;
 use vireo_market::{Market, Unmatched};
 use vireo_protocol::{AssetId, Nullifier, Refusal, TradeReference};
 
-use super::{Orders, Phase, attempt::AttemptOutcome};
+use super::{Orders, Phase, attempt::AttemptOutcome, terms::list_open_dealers};
 use crate::{
-    api::{Failure, NewOrder, OrderState},
+    api::{Failure, OrderState},
     context::Context,
+    storage::StoredOrder,
 };
 
 /// A dealer is left out after the ledger has refused this many of its winning quotes. A correct dealer's quote is
@@ -36,9 +37,8 @@ pub(super) struct RetryHistory {
 
 impl RetryHistory {
     /// Returns the accounts of the dealers that the next attempt asks.
-    pub fn list_dealers(&self, market: &Market, order: &NewOrder) -> Vec<PublicKey> {
-        let dealers = order.dealers.iter().filter_map(|id| market.get_member(id));
-        let accounts = dealers.filter(|dealer| !dealer.is_suspended).map(|dealer| dealer.address.account);
+    pub fn list_dealers(&self, market: &Market, stored: &StoredOrder) -> Vec<PublicKey> {
+        let accounts = list_open_dealers(market, &stored.client, &stored.order);
         let count_refusals =
             |account: &PublicKey| self.refused_dealers.iter().filter(|other| *other == account).count();
         accounts.filter(|account| count_refusals(account) < MAX_DEALER_REFUSALS).collect()
@@ -67,7 +67,7 @@ impl Orders {
         if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
             order.history.refused_dealers.push(trade.dealer);
         }
-        if order.history.list_dealers(&context.market, &order.stored.order).is_empty() {
+        if order.history.list_dealers(&context.market, &order.stored).is_empty() {
             self.fail_order(context, nullifier, Failure::NoTrade);
         } else {
             self.schedule_retry(context, nullifier, 0);

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use vireo_crypto::PublicKey;
 use vireo_market::{
     InstrumentId, InstrumentKind, MAX_AMOUNT, MAX_REFERENCE_BYTES, Market, MemberId, MemberRole, PRICE_SCALE,
     compute_principal,
@@ -24,17 +25,29 @@ const DEFAULT_BOND_PRICE: u64 = PRICE_SCALE / 100 * 105;
 /// The same for a currency pair: two minor units for one, which covers the major pairs.
 const DEFAULT_FX_PRICE: u64 = 2 * PRICE_SCALE;
 
+/// Returns the accounts of the dealers that `order` of `client` names and that are not suspended.
+pub(super) fn list_open_dealers(
+    market: &Market,
+    client: &PublicKey,
+    order: &NewOrder,
+) -> impl Iterator<Item = PublicKey> {
+    let named_dealers = order.dealers.iter().filter_map(|id| market.get_member(id));
+    let dealers =
+        named_dealers.chain(order.dealers.is_empty().then(|| market.list_dealers()).into_iter().flatten());
+    dealers
+        .filter(|dealer| !dealer.is_suspended)
+        .map(|dealer| dealer.address.account)
+        .filter(move |account| account != client)
+}
+
 pub(super) fn validate_order(
     market: &Market,
     client: Option<&MemberId>,
     order: &NewOrder,
 ) -> Result<(), ApiError> {
     check_id("order_id", &order.order_id)?;
-    match client.and_then(|id| market.get_member(id)) {
-        Some(member) if !member.is_suspended => {}
-        Some(_) => return Err(ApiError::new(ErrorCode::Refused, "the member is suspended")),
-        None => return Err(ApiError::new(ErrorCode::Refused, "the member is not admitted")),
-    }
+    let client = (client.and_then(|id| market.get_member(id)).filter(|member| !member.is_suspended))
+        .ok_or_else(|| ApiError::new(ErrorCode::Refused, "the member is suspended"))?;
     if let Some(date) = order.settlement_date.filter(|date| *date != market.settlement_date) {
         let expected = market.settlement_date;
         return Err(create_argument_error(format!("settlement_date is {date}, expected {expected}")));
@@ -42,13 +55,13 @@ pub(super) fn validate_order(
     for (field, count, min, max) in [
         ("reference bytes", order.reference.len(), 0, MAX_REFERENCE_BYTES),
         ("lines", order.lines.len(), 1, MAX_LINES_PER_ORDER),
-        ("dealers", order.dealers.len(), 1, MAX_QUOTES_PER_ORDER),
+        ("dealers", order.dealers.len(), 0, MAX_QUOTES_PER_ORDER),
         ("paths", order.path_count.into(), 1, MAX_VENUES_PER_ORDER),
     ] {
         check_count(field, count, min, max).map_err(create_argument_error)?;
     }
     for dealer in &order.dealers {
-        if Some(dealer) == client
+        if *dealer == client.id
             || market.get_member(dealer).is_none_or(|member| member.role != MemberRole::Dealer)
         {
             return Err(create_argument_error(format!(
@@ -56,8 +69,9 @@ pub(super) fn validate_order(
             )));
         }
     }
-    if order.dealers.iter().filter_map(|id| market.get_member(id)).all(|dealer| dealer.is_suspended) {
-        return Err(ApiError::new(ErrorCode::Refused, "every one of dealers is suspended"));
+    match list_open_dealers(market, &client.address.account, order).count() {
+        0 => return Err(ApiError::new(ErrorCode::Refused, "every dealer of the order is suspended")),
+        count => check_count("dealers", count, 1, MAX_QUOTES_PER_ORDER).map_err(create_argument_error)?,
     }
     for (line, line_number) in order.lines.iter().zip(1..) {
         validate_line(market, line)

@@ -209,6 +209,18 @@ fn settle_the_claim_of_a_suspended_client_and_refuse_its_orders_until_it_is_rein
 }
 
 #[test]
+fn recognize_a_repeated_order_to_all_dealers_after_the_dealers_have_changed() {
+    let mut fixture = Fixture::new_funded(7);
+    change_market(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
+    let order = NewOrder { dealers: Vec::new(), ..create_order("a", MILLION, Mode::Proven) };
+    let trade = settle_order(&mut fixture, &order, DEALERS[0]);
+
+    change_market(&mut fixture, MarketChange::ReinstateMember(parse_member(DEALERS[1])));
+    assert_eq!(fixture.submit_order(&order).unwrap().status.state, OrderState::Traded(trade));
+    settle_order(&mut fixture, &NewOrder { order_id: "b".to_owned(), ..order }, DEALERS[1]);
+}
+
+#[test]
 fn enforce_a_suspension_at_the_venue_if_the_gateways_ignore_it() {
     let mut fixture = Fixture::new_funded(4);
     withhold_updates(&mut fixture, [CLIENT, DEALERS[1]].map(get_gateway).into());

@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vireo_gateway::api::{self, Failure, OrderState, TradeStage};
-use vireo_market::{InstrumentId, Market, MemberId, MemberRole};
+use vireo_market::{InstrumentId, Market, MemberId};
 use vireo_protocol::Nullifier;
 
 use super::{Block, Price, Receipt, find_instrument, mirror_enum, parse_price};
-use crate::error::{Error, Result};
+use crate::error::{Error, ErrorCode, Result};
 
 mirror_enum!(
     /// Always the client's side, also in what a dealer receives.
@@ -73,17 +73,19 @@ impl NewOrderLine {
 }
 
 impl NewOrder {
-    pub fn parse(self, market: &Market, client: &MemberId) -> Result<api::NewOrder> {
-        let list_all_dealers = || {
-            let members = market.members.iter().filter(|member| member.role == MemberRole::Dealer);
-            members.map(|member| &member.id).filter(|id| *id != client).cloned().collect()
-        };
+    pub fn parse(self, market: &Market) -> Result<api::NewOrder> {
+        if self.dealers.as_ref().is_some_and(Vec::is_empty) {
+            return Err(Error::new(
+                ErrorCode::InvalidArgument,
+                "dealers must not be empty; omit it to ask every dealer",
+            ));
+        }
         let lines = self.lines.into_iter().enumerate().map(|(index, line)| line.parse(market, index));
         Ok(api::NewOrder {
             order_id: self.order_id,
             reference: self.reference.unwrap_or_default(),
             lines: lines.collect::<Result<_>>()?,
-            dealers: self.dealers.unwrap_or_else(list_all_dealers),
+            dealers: self.dealers.unwrap_or_default(),
             mode: self.mode.unwrap_or(Mode::Optimistic).into(),
             path_count: self.path_count.unwrap_or(1),
             settlement_date: None,
