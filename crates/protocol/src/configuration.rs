@@ -186,6 +186,11 @@ impl Configuration {
         self.parameters.max_evidence_weight / (self.venues.len() - self.retired_venues.len()) as u64
     }
 
+    /// Returns whether `key` is, or ever was, that of a settlement node or of a venue's node.
+    pub fn is_node_key(&self, key: &PublicKey) -> bool {
+        self.node_keys.contains(key)
+    }
+
     /// Returns the addresses that the changes have carried.
     pub fn list_addresses(&self) -> impl Iterator<Item = &NodeAddress> {
         self.changes.iter().flat_map(|change| &change.get_change().addresses)

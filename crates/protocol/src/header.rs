@@ -34,6 +34,11 @@ pub struct Header {
 }
 
 impl Header {
+    /// Returns the epoch of the next block.
+    pub fn get_next_epoch(&self) -> u32 {
+        self.epoch.saturating_add(self.is_last_of_epoch.into())
+    }
+
     /// Returns the digest that settlement nodes sign.
     pub fn compute_digest(&self, network_id: &NetworkId) -> Digest {
         hash("vireo/header", &(network_id, self))

@@ -1,7 +1,7 @@
 //! The cheap checks that precede verification: size, encoding, shape, and hints from the ledger's state.
 
 use vireo_crypto::PublicKey;
-use vireo_ledger::{ClaimStatus, ClaimSummary, check_shape};
+use vireo_ledger::{ClaimStatus, ClaimSummary, ValidationError, check_shape};
 use vireo_protocol::{
     BondBalance, EncodedSubmission, Genesis, Nullifier, Submission, limits::MAX_SUBMISSION_BYTES,
     rpc::SubmitStatus,
@@ -18,19 +18,26 @@ pub trait LedgerHints {
     fn get_bond(&self, account: &PublicKey) -> BondBalance;
 }
 
-/// Decodes `encoded` and ranks it, or returns why it is invalid whatever the ledger's state.
+/// Decodes `encoded` and ranks it, or returns the answer if this node cannot verify it: it is malformed, or it
+/// relies on a change that `genesis` lacks.
 pub fn parse_submission(
     genesis: &Genesis,
     hints: &impl LedgerHints,
     encoded: &EncodedSubmission,
-) -> Result<Candidate, String> {
+) -> Result<Candidate, SubmitStatus> {
+    let reject = |reason| SubmitStatus::Invalid { reason };
     let byte_count = encoded.0.len();
     if byte_count > MAX_SUBMISSION_BYTES {
-        return Err(format!("the submission has {byte_count} bytes, the limit is {MAX_SUBMISSION_BYTES}"));
+        return Err(reject(format!(
+            "the submission has {byte_count} bytes, the limit is {MAX_SUBMISSION_BYTES}"
+        )));
     }
     let submission =
-        encoded.decode().map_err(|_| format!("{byte_count} bytes do not encode a submission"))?;
-    check_shape(genesis, &submission).map_err(|error| error.to_string())?;
+        encoded.decode().map_err(|_| reject(format!("{byte_count} bytes do not encode a submission")))?;
+    check_shape(genesis, &submission).map_err(|error| match error {
+        ValidationError::UnknownChange { .. } => BUSY,
+        _ => reject(error.to_string()),
+    })?;
     let deadline_ms =
         check_expiry(&submission, hints.get_ledger_time_ms()).and_then(|()| match &submission {
             Submission::Evidence(batch) => find_earliest_deadline(
@@ -43,6 +50,9 @@ pub fn parse_submission(
                 let has_bond =
                     hints.get_bond(&batch.body.challenger).available >= genesis.parameters.challenge_bond;
                 if has_bond { Ok(deadline_ms) } else { Err(BUSY) }
+            }
+            Submission::Change(signed) if signed.change.number <= genesis.get_change_count() => {
+                Err(reject(format!("the ledger already has a change with number {}", signed.change.number)))
             }
             _ => Ok(u64::MAX),
         });

@@ -52,9 +52,9 @@ impl Certifier {
         self.tallies = self.tallies.split_off(&(height + 1));
     }
 
-    /// Signs `header`, which the store has synced, unless it already has a certificate.
+    /// Signs `header`, which the store has synced, unless it has a certificate or belongs to another epoch.
     pub fn sign_header(&mut self, header: Header) -> Option<(u64, Signature)> {
-        if header.height <= self.certified_height {
+        if header.height <= self.certified_height || header.epoch != self.genesis.get_current_epoch().number {
             return None;
         }
         let digest = header.compute_digest(self.genesis.get_network_id());

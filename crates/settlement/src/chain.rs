@@ -9,15 +9,38 @@ use std::{
 };
 
 use vireo_crypto::Digest;
-use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
+use vireo_protocol::{Configuration, limits::SETTLEMENT_NODE_COUNT};
 
-use crate::{Block, node_set::NodeIndex};
+use crate::{Block, compute_genesis_digest, node_set::NodeIndex};
 
 /// The number of blocks kept below the certified height, to serve peers and to recognize repeated submissions.
 pub(crate) const RETAINED_BLOCK_COUNT: u64 = 512;
 /// How far consensus may run ahead of this node's certified height before the node stops voting for blocks.
 pub(crate) const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
 const MAX_BUFFERED_PROPOSALS_PER_PEER: usize = 4;
+
+/// The block on which an epoch builds. The chain need not hold it.
+#[derive(Clone, Copy)]
+pub(crate) struct ChainBase {
+    pub digest: Digest,
+    height: u64,
+    wall_time_ms: u64,
+}
+
+impl ChainBase {
+    pub fn from_configuration(configuration: &Configuration) -> Self {
+        match configuration.get_current_epoch().base {
+            Some(header) => {
+                Self { digest: header.block_digest, height: header.height, wall_time_ms: header.wall_time_ms }
+            }
+            None => Self {
+                digest: compute_genesis_digest(configuration.get_network_id()),
+                height: 0,
+                wall_time_ms: 0,
+            },
+        }
+    }
+}
 
 pub(crate) struct KnownBlock {
     pub block: Arc<Block>,
@@ -44,7 +67,7 @@ pub(crate) struct ChainChanges {
 }
 
 pub(crate) struct Chain {
-    genesis_digest: Digest,
+    base: ChainBase,
     certified_height: u64,
     blocks: HashMap<Digest, KnownBlock>,
     digests_by_height: BTreeSet<(u64, Digest)>,
@@ -63,12 +86,12 @@ pub(crate) struct Chain {
 impl Chain {
     /// Creates a chain from the blocks of the log, none of which is finalized yet.
     pub fn new(
-        genesis_digest: Digest,
+        base: ChainBase,
         certified_height: u64,
         logged_blocks: impl IntoIterator<Item = (Digest, Arc<Block>)>,
     ) -> Self {
         let mut chain = Self {
-            genesis_digest,
+            base,
             certified_height,
             blocks: HashMap::new(),
             digests_by_height: BTreeSet::new(),
@@ -161,7 +184,7 @@ impl Chain {
     pub fn resolve_ancestry(&mut self, now_ms: u64, parent: Digest) -> Option<Ancestry> {
         let mut submissions = HashSet::new();
         let mut digest = parent;
-        while digest != self.genesis_digest {
+        while digest != self.base.digest {
             let block = self.find_block(&digest)?;
             self.add_block(now_ms, digest, block.clone());
             if block.height <= self.certified_height
@@ -174,8 +197,8 @@ impl Chain {
         }
         let known = self.blocks.get(&parent);
         Some(Ancestry {
-            parent_height: known.map_or(0, |known| known.block.height),
-            parent_wall_time_ms: known.map_or(0, |known| known.block.wall_time_ms),
+            parent_height: known.map_or(self.base.height, |known| known.block.height),
+            parent_wall_time_ms: known.map_or(self.base.wall_time_ms, |known| known.block.wall_time_ms),
             parent_added_at_ms: known.map_or(0, |known| known.added_at_ms),
             submissions,
         })
@@ -264,8 +287,8 @@ mod tests {
 
     #[test]
     fn finalize_ancestors_as_missing_blocks_arrive() {
-        let (genesis_digest, blocks) = create_blocks(4);
-        let mut chain = Chain::new(genesis_digest, 0, [blocks[0].clone()]);
+        let (base, blocks) = create_blocks(4);
+        let mut chain = Chain::new(base, 0, [blocks[0].clone()]);
         chain.receive_block(0, blocks[2].0, blocks[2].1.clone(), Some(7));
         chain.finalize_view(0, 4, blocks[3].0);
         assert_eq!(chain.list_missing().collect::<Vec<_>>(), [blocks[3].0]);
@@ -284,8 +307,8 @@ mod tests {
 
     #[test]
     fn keep_unnamed_blocks_out_of_the_chain() {
-        let (genesis_digest, blocks) = create_blocks(MAX_BUFFERED_PROPOSALS_PER_PEER as u64 + 1);
-        let mut chain = Chain::new(genesis_digest, 0, []);
+        let (base, blocks) = create_blocks(MAX_BUFFERED_PROPOSALS_PER_PEER as u64 + 1);
+        let mut chain = Chain::new(base, 0, []);
         for (digest, block) in &blocks {
             chain.receive_block(0, *digest, block.clone(), Some(3));
         }
@@ -296,8 +319,8 @@ mod tests {
 
     #[test]
     fn list_submissions_of_unfinalized_ancestors_only() {
-        let (genesis_digest, blocks) = create_blocks(3);
-        let mut chain = Chain::new(genesis_digest, 0, blocks.clone());
+        let (base, blocks) = create_blocks(3);
+        let mut chain = Chain::new(base, 0, blocks.clone());
         chain.finalize_view(0, 1, blocks[0].0);
         let ancestry = chain.resolve_ancestry(0, blocks[2].0).unwrap();
         assert_eq!(ancestry.parent_height, 3);
@@ -306,8 +329,8 @@ mod tests {
 
     #[test]
     fn prune_blocks_below_the_retention_window() {
-        let (genesis_digest, blocks) = create_blocks(RETAINED_BLOCK_COUNT + 2);
-        let mut chain = Chain::new(genesis_digest, 0, blocks.clone());
+        let (base, blocks) = create_blocks(RETAINED_BLOCK_COUNT + 2);
+        let mut chain = Chain::new(base, 0, blocks.clone());
         let (tip_digest, tip) = blocks.last().unwrap();
         chain.finalize_view(0, tip.view, *tip_digest);
         let pruned = chain.set_certified_height(tip.height);

@@ -20,8 +20,9 @@ pub enum PeerMessage {
     Replica(ReplicaMessage),
     /// Answers [`ReplicaMessage::GetSubmissions`], one submission a message.
     Submission(EncodedSubmission),
-    /// Sent at start-up. `nonce` is fresh for each start.
+    /// Sent at start-up. `nonce` is fresh for each start. Only a node in the same `epoch` answers.
     GetVoteReport {
+        epoch: u32,
         nonce: Digest,
     },
     VoteReport {

@@ -2,7 +2,7 @@
 
 use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
 
-/// An index into the genesis file's `settlement_nodes`.
+/// An index into an epoch's `settlement_nodes`. A replacement takes the index of its predecessor.
 pub type NodeIndex = usize;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use vireo_ledger::ClaimSummary;
 use vireo_protocol::{BondBalance, Nullifier};
 
 pub use self::fixtures::*;
-use crate::{Block, Candidate, LedgerHints, compute_genesis_digest, parse_submission};
+use crate::{Block, Candidate, LedgerHints, chain::ChainBase, parse_submission};
 
 pub fn create_rng() -> ChaCha12Rng {
     ChaCha12Rng::seed_from_u64(0)
@@ -21,11 +21,11 @@ pub fn create_digest(index: u64) -> Digest {
     hash("test/digest", &index)
 }
 
-/// Returns the genesis digest and a chain of blocks, each of which names `create_digest(height)`.
-pub fn create_blocks(block_count: u64) -> (Digest, Vec<(Digest, Arc<Block>)>) {
+/// Returns the base of epoch 0 and a chain of blocks, each of which names `create_digest(height)`.
+pub fn create_blocks(block_count: u64) -> (ChainBase, Vec<(Digest, Arc<Block>)>) {
     let network_id = *create_genesis().get_network_id();
-    let genesis_digest = compute_genesis_digest(&network_id);
-    let blocks = (1..=block_count).scan(genesis_digest, |parent, height| {
+    let base = ChainBase::from_configuration(&create_genesis());
+    let blocks = (1..=block_count).scan(base.digest, |parent, height| {
         let block = Block {
             view: height,
             parent: *parent,
@@ -36,7 +36,7 @@ pub fn create_blocks(block_count: u64) -> (Digest, Vec<(Digest, Arc<Block>)>) {
         *parent = block.compute_digest(&network_id);
         Some((*parent, Arc::new(block)))
     });
-    (genesis_digest, blocks.collect())
+    (base, blocks.collect())
 }
 
 pub fn create_candidate(index: u64) -> Candidate {
@@ -63,4 +63,10 @@ impl LedgerHints for TestHints {
     fn get_bond(&self, _: &PublicKey) -> BondBalance {
         BondBalance { available: self.available_bond, locked: 0 }
     }
+}
+
+/// Returns the first change, which replaces node 15.
+pub fn create_replacement() -> Candidate {
+    let encoded = sign_replacement(&create_genesis(), 15, 16, ["host:1", "host:2"].map(String::from));
+    parse_submission(&create_genesis(), &TestHints::default(), &encoded).unwrap()
 }

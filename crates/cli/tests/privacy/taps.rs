@@ -65,7 +65,13 @@ impl Taps {
         }
         let taps = Arc::new(Self {
             keys,
-            consensus_namespace: [b"vireo/simplex/", &genesis.get_network_id().0[..], b"_STREAM"].concat(),
+            consensus_namespace: [
+                b"vireo/simplex/",
+                &genesis.get_network_id().0[..],
+                &0u32.to_le_bytes(),
+                b"_STREAM",
+            ]
+            .concat(),
             node_addresses: OnceLock::new(),
             tap_addresses: Mutex::default(),
             captures: Mutex::default(),

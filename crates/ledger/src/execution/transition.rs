@@ -38,7 +38,7 @@ impl<'a, S: Storage> Transition<'a, S> {
         let step_ms = (wall_time_ms - previous.wall_time_ms).min(ledger.genesis.parameters.max_time_step_ms);
         let header = Header {
             height: previous.height + 1,
-            epoch: previous.epoch + u32::from(previous.is_last_of_epoch),
+            epoch: previous.get_next_epoch(),
             change_count: previous.change_count,
             parent: ledger.compute_parent_digest(),
             block_digest,

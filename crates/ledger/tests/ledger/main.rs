@@ -2,6 +2,7 @@
 
 mod bonds;
 mod chain;
+mod changes;
 mod claims;
 mod encodings;
 mod forgery;

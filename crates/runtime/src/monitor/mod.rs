@@ -6,11 +6,7 @@
 pub(crate) mod process;
 mod sources;
 
-use std::{
-    path::PathBuf,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use axum::{
@@ -106,14 +102,14 @@ impl<T: Clone> Cache<T> {
 
 struct Shared {
     data_directory: PathBuf,
-    probe_sender: OnceLock<mpsc::Sender<Probe>>,
+    probe_sender: parking_lot::Mutex<Option<mpsc::Sender<Probe>>>,
     answer: Cache<(Health, Report)>,
     text: Cache<String>,
 }
 
 impl Shared {
     async fn probe_node(&self) -> (Health, Report) {
-        let Some(probe_sender) = self.probe_sender.get() else {
+        let Some(probe_sender) = self.probe_sender.lock().clone() else {
             return (Health::Starting, Report::default());
         };
         let send_probe = async {
@@ -149,7 +145,7 @@ impl Monitor {
     pub fn start(config: &NodeConfig) -> anyhow::Result<Self> {
         let shared = Arc::new(Shared {
             data_directory: config.data_directory.clone(),
-            probe_sender: OnceLock::new(),
+            probe_sender: Default::default(),
             answer: Cache(Mutex::default()),
             text: Cache(Mutex::default()),
         });
@@ -164,10 +160,10 @@ impl Monitor {
         Ok(Self { _server: server.context("cannot serve metrics_listen_address")?, shared })
     }
 
-    /// Returns the probes that the event loop must answer from now on. Only the first call's receiver gets any.
+    /// Returns the probes that the event loop must answer from now on. Only the latest call's receiver gets any.
     pub fn open_probes(&self) -> mpsc::Receiver<Probe> {
         let (sender, receiver) = mpsc::channel(1);
-        self.shared.probe_sender.get_or_init(|| sender);
+        *self.shared.probe_sender.lock() = Some(sender);
         receiver
     }
 }

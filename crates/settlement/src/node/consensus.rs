@@ -41,7 +41,7 @@ use super::{
     driver::{Event, EventSender, Responder},
     vote_registry::VoteRegistry,
 };
-use crate::{IDLE_BLOCK_INTERVAL_MS, Input, NodeIndex, compute_genesis_digest};
+use crate::{IDLE_BLOCK_INTERVAL_MS, Input, NodeIndex, chain::ChainBase};
 
 pub(super) type Context = commonware_runtime::tokio::Context;
 pub(super) type Scheme = simplex::scheme::ed25519::Scheme;
@@ -95,16 +95,20 @@ pub(super) fn create_page_cache() -> CacheRef {
 /// The 16 settlement nodes in Simplex's types, with this node's signing key.
 pub(super) struct Committee {
     namespace: Vec<u8>,
-    genesis_digest: Digest,
+    pub epoch: Epoch,
+    /// The block from which the epoch starts.
+    base_digest: Digest,
     private_key: ed25519::PrivateKey,
-    /// In genesis order. Simplex numbers its participants in key order.
+    /// By node index. Simplex numbers its participants in key order.
     members: Vec<(PublicKey, ed25519::PublicKey)>,
     pub scheme: Scheme,
 }
 
 impl Committee {
     pub fn new(genesis: &Genesis, signing_key: &SigningKey) -> anyhow::Result<Self> {
-        let namespace = [b"vireo/simplex/", &genesis.get_network_id().0[..]].concat();
+        let epoch_number = genesis.get_current_epoch().number;
+        let namespace =
+            [b"vireo/simplex/", &genesis.get_network_id().0[..], &epoch_number.to_le_bytes()].concat();
         let private_key = ed25519::PrivateKey::decode(signing_key.expose_seed().to_vec())?;
         let convert_key = |key: &PublicKey| {
             let converted = ed25519::PublicKey::decode(key.0.to_vec());
@@ -116,25 +120,42 @@ impl Committee {
         let members = genesis.settlement_nodes.iter().map(convert_key).collect::<anyhow::Result<Vec<_>>>()?;
         let participants = Set::from_iter_dedup(members.iter().map(|(_, key)| key.clone()));
         let scheme = Scheme::signer(&namespace, participants, private_key.clone())
-            .context("the node's key is not among the genesis file's settlement_nodes")?;
-        let genesis_digest = compute_genesis_digest(genesis.get_network_id());
-        Ok(Self { namespace, genesis_digest, private_key, members, scheme })
+            .context("the node's key is not among the settlement nodes")?;
+        let (epoch, base_digest) =
+            (Epoch::new(epoch_number.into()), ChainBase::from_configuration(genesis).digest);
+        Ok(Self { namespace, epoch, base_digest, private_key, members, scheme })
     }
 
     pub fn find_index(&self, key: &ed25519::PublicKey) -> Option<NodeIndex> {
         self.members.iter().position(|(_, member)| member == key)
     }
 
-    fn resolve_addresses(&self, addresses: &AddressBook) -> anyhow::Result<Map<ed25519::PublicKey, Address>> {
-        let resolve_member = |(key, member): &(PublicKey, ed25519::PublicKey)| {
-            let address = addresses
-                .get(key)
-                .with_context(|| format!("settlement node {key} has no consensus address"))?;
-            let socket_address = (address.to_socket_addrs().ok().and_then(|mut resolved| resolved.next()))
-                .with_context(|| format!("cannot resolve consensus address {address}"))?;
-            anyhow::Ok((member.clone(), Address::from(socket_address)))
+    /// `addresses` overrides those in the changes of `genesis`. Only a bad local address is an error, since a bad one
+    /// in a change would stop every node.
+    fn resolve_addresses(
+        &self,
+        addresses: &AddressBook,
+        genesis: &Genesis,
+    ) -> anyhow::Result<Map<ed25519::PublicKey, Address>> {
+        let resolve_address = |address: &String| {
+            (address.to_socket_addrs().ok().and_then(|mut resolved| resolved.next()).map(Address::from))
+                .with_context(|| format!("cannot resolve consensus address {address}"))
         };
-        Ok(Map::from_iter_dedup(self.members.iter().map(resolve_member).collect::<anyhow::Result<Vec<_>>>()?))
+        let mut resolved = Vec::new();
+        for (key, member) in &self.members {
+            let announced = genesis.list_addresses().find(|node| node.key == *key);
+            match (addresses.get(key), announced.and_then(|node| node.consensus_address.as_ref())) {
+                (Some(address), _) => resolved.push((member.clone(), resolve_address(address)?)),
+                (None, Some(address)) => match resolve_address(address) {
+                    Ok(address) => resolved.push((member.clone(), address)),
+                    Err(error) => {
+                        tracing::error!(%key, "{error}; this node will not reach that peer until it restarts")
+                    }
+                },
+                (None, None) => bail!("settlement node {key} has no consensus address"),
+            }
+        }
+        Ok(Map::from_iter_dedup(resolved))
     }
 }
 
@@ -153,6 +174,7 @@ impl ConsensusNetwork {
         committee: &Committee,
         listen_address: SocketAddr,
         addresses: &AddressBook,
+        genesis: &Genesis,
     ) -> anyhow::Result<Self> {
         let handshake = Sake {
             signer: committee.private_key.clone(),
@@ -183,7 +205,7 @@ impl ConsensusNetwork {
             ..defaults
         };
         let (mut network, mut oracle) = lookup::Network::new(context, config);
-        oracle.track(0, committee.resolve_addresses(addresses)?);
+        oracle.track(0, committee.resolve_addresses(addresses, genesis)?);
         let channels =
             [0, 1, 2].map(|channel| network.register(channel, Quota::per_second(MESSAGES_PER_SECOND)));
         Ok(Self { task: network.start(), oracle, channels })
@@ -197,7 +219,7 @@ impl ConsensusNetwork {
         vote_registry: VoteRegistry,
         events: EventSender,
     ) -> anyhow::Result<()> {
-        let genesis_floor = Floor::Genesis(committee.genesis_digest.0.into());
+        let genesis_floor = Floor::Genesis(committee.base_digest.0.into());
         let floor = vote_registry.get_highest_finalization().map_or(genesis_floor, Floor::Finalized);
         let application = Application { committee: committee.clone(), vote_registry, events };
         let config = simplex::Config {
@@ -211,7 +233,7 @@ impl ConsensusNetwork {
             strategy: Sequential,
             partition: JOURNAL_PARTITION.into(),
             mailbox_size: MAILBOX_CAPACITY,
-            epoch: Epoch::zero(),
+            epoch: committee.epoch,
             floor,
             replay_buffer: JOURNAL_BUFFER_BYTES,
             write_buffer: JOURNAL_BUFFER_BYTES,

@@ -85,6 +85,12 @@ impl Driver {
                     Event::Failed(error) => return Err(error),
                 };
                 metrics.record_input(now, &input);
+                if let Input::StoreSynced { certified, .. } = &input
+                    && let Some(header) = certified.last()
+                    && header.change_count > self.shared.latest.get_configuration().get_change_count()
+                {
+                    self.shared.latest.certified.notify_one();
+                }
                 self.replica.handle_input(now, input, &mut effects);
             }
             self.replica.advance(now, &mut effects);
@@ -123,7 +129,7 @@ impl Driver {
                     }
                 }
                 Command::Run(job) => {
-                    let (genesis, priority) = (self.shared.genesis.clone(), job.get_priority());
+                    let (genesis, priority) = (self.shared.latest.get_configuration(), job.get_priority());
                     let run = Box::new(move || job.run(&genesis, &mut rand::rng()));
                     workers.submit_job(Job { priority, run });
                 }

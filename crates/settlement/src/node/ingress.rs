@@ -66,13 +66,12 @@ impl Ingress {
             let (shared, inputs) = (shared.clone(), inputs.clone());
             threads.spawn(name, move || {
                 for (source, encoded, _permit) in receiver {
-                    match parse_submission(&shared.genesis, &shared.store_reader, &encoded) {
+                    match parse_submission(&shared.latest.get_configuration(), &shared.store_reader, &encoded)
+                    {
                         Ok(candidate) => {
                             inputs.blocking_send(Input::Submission { source, candidate }).unwrap_or_default()
                         }
-                        Err(reason) => {
-                            send_status(&shared, source, &encoded, SubmitStatus::Invalid { reason })
-                        }
+                        Err(status) => send_status(&shared, source, &encoded, status),
                     }
                 }
                 Ok(())

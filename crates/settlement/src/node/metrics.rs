@@ -45,7 +45,7 @@ impl NodeMetrics {
     pub fn new(shared: Arc<Shared>) -> Self {
         let report_shared = move |report: &mut Report| {
             shared.endpoint.report_metrics(report);
-            shared.store_reader.report_metrics(&shared.genesis, report);
+            shared.store_reader.report_metrics(&shared.latest.get_configuration(), report);
             let IngressRefusals { busy_count, invalid_count } = &shared.ingress_refusals;
             report.add_counters(
                 "vireo_ingress_refusals",

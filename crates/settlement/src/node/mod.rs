@@ -4,8 +4,10 @@
 //! logs, the parsing of submissions, and the reads of clients and of lagging peers.
 
 mod block_log;
+mod changes;
 mod consensus;
 mod driver;
+mod epochs;
 mod ingress;
 mod metrics;
 mod reads;
@@ -19,29 +21,32 @@ mod vote_registry;
 use std::{
     collections::HashSet,
     net::SocketAddr,
+    path::PathBuf,
     sync::{Arc, OnceLock, mpsc as std_mpsc},
     thread::{self, Scope},
 };
 
 use anyhow::Context as _;
-use commonware_runtime::{Runner as _, Supervisor as _, tokio::Runner};
+use commonware_runtime::Supervisor as _;
 use tokio::sync::mpsc;
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::Genesis;
-use vireo_runtime::{Addresses, Monitor, NodeConfig, WallClock, wait_for_termination};
+use vireo_runtime::{Addresses, Monitor, NodeConfig, WallClock};
 use vireo_store::{Store, StoreReader};
 use vireo_transport::{Endpoint, EndpointConfig};
 
+pub use self::epochs::{run_settlement_node, run_settlement_node_until};
 pub(crate) use self::submission_log::PendingProofs;
 pub use self::submission_log::{Entry as SubmissionLogEntry, PENDING_DIRECTORY};
 use self::{
     block_log::BlockLog,
+    changes::LatestConfiguration,
     consensus::{Committee, ConsensusNetwork},
     driver::{Driver, Event, EventSender},
     ingress::Ingress,
     reads::ReadServices,
     router::Router,
-    snapshot_sync::{SnapshotServer, import_snapshot},
+    snapshot_sync::SnapshotServer,
     submission_log::SubmissionLog,
     vote_registry::VoteRegistry,
 };
@@ -53,40 +58,14 @@ use crate::{
 /// The parsed submissions and peer messages that may wait for the replica. Their senders then block.
 const NETWORK_INPUT_CAPACITY: usize = 256;
 const VOTE_REPORT_CAPACITY: usize = 64;
-
-/// Runs a settlement node until SIGTERM or SIGINT. `wall_clock` stamps and checks blocks.
-pub fn run_settlement_node(config: &NodeConfig, wall_clock: Arc<dyn WallClock>) -> anyhow::Result<()> {
-    run_settlement_node_until(config, wall_clock, async {
-        wait_for_termination()?.await;
-        Ok(())
-    })
-}
-
-/// Runs a settlement node on the calling thread, which must be outside any async runtime, until `shutdown`
-/// completes. Every thread, socket and file of the node is released on return.
-pub fn run_settlement_node_until(
-    config: &NodeConfig,
-    wall_clock: Arc<dyn WallClock>,
-    shutdown: impl Future<Output = anyhow::Result<()>>,
-) -> anyhow::Result<()> {
-    let _directory_lock = config.lock_data_directory()?;
-    let monitor = Monitor::start(config)?;
-    let node = Node::open(config)?;
-    let runner = Runner::new(consensus::create_runtime_config(&config.data_directory.join("consensus")));
-    thread::scope(|scope| {
-        let monitor = &monitor;
-        runner.start(|context| async move {
-            tokio::select! {
-                result = shutdown => result,
-                result = node.run(context, scope, wall_clock, monitor) => result,
-            }
-        })
-    })
-}
+const CHANGE_RESPONSE_CAPACITY: usize = 16;
+const LEDGER_DIRECTORY: &str = "ledger";
 
 /// What the tasks and threads of a running node share.
 struct Shared {
+    /// The configuration with which the node started this epoch.
     genesis: Arc<Genesis>,
+    latest: LatestConfiguration,
     own_index: NodeIndex,
     endpoint: Endpoint,
     store_reader: StoreReader,
@@ -119,6 +98,7 @@ struct Node {
     own_index: NodeIndex,
     committee: Arc<Committee>,
     addresses: Addresses,
+    changes_file: PathBuf,
     listen_address: SocketAddr,
     consensus_listen_address: SocketAddr,
     worker_thread_count: usize,
@@ -132,20 +112,16 @@ struct Node {
 }
 
 impl Node {
-    fn open(config: &NodeConfig) -> anyhow::Result<Self> {
-        let genesis = config.load_genesis()?;
-        let signing_key = SigningKey::from_secret(&config.load_secret()?);
+    fn open(config: &NodeConfig, genesis: Arc<Genesis>, signing_key: SigningKey) -> anyhow::Result<Self> {
         let own_key = signing_key.get_public_key();
         let own_index = (genesis.settlement_nodes.iter().position(|key| *key == own_key))
-            .with_context(|| format!("key {own_key} is not among the genesis file's settlement_nodes"))?;
+            .with_context(|| format!("key {own_key} is not among the settlement nodes"))?;
         let committee = Arc::new(Committee::new(&genesis, &signing_key)?);
 
         let directory = &config.data_directory;
-        let (ledger_directory, addresses) = (directory.join("ledger"), config.load_addresses()?);
-        if config.start_from_snapshot && !Store::exists(&ledger_directory) {
-            import_snapshot(&ledger_directory, &genesis, &signing_key, addresses.rpc.clone())?;
-        }
-        let (store, store_reader) = Store::open(ledger_directory, genesis.clone())?;
+        let (ledger_directory, addresses) = (directory.join(LEDGER_DIRECTORY), config.load_addresses()?);
+        let (mut store, store_reader) = Store::open(ledger_directory, genesis.clone())?;
+        changes::certify_epoch_end(&mut store, &genesis)?;
         let (block_log, blocks, peer_votes) = BlockLog::open(&directory.join("blocks"))?;
         let recovered = RecoveredState {
             certified_header: store_reader.get_certificate().map(|certificate| certificate.header),
@@ -175,6 +151,7 @@ impl Node {
             own_index,
             committee,
             addresses,
+            changes_file: config.get_changes_file(),
             listen_address: config.listen_address,
             consensus_listen_address: (config.consensus_listen_address)
                 .context("role settlement requires consensus_listen_address")?,
@@ -187,20 +164,23 @@ impl Node {
         })
     }
 
-    /// Returns only on a failure.
+    /// Runs until the epoch ends, and returns whether the node was serving. `was_serving` is that result for the
+    /// previous epoch.
     async fn run<'scope>(
         mut self,
         context: consensus::Context,
         scope: &'scope Scope<'scope, '_>,
         wall_clock: Arc<dyn WallClock>,
         monitor: &Monitor,
-    ) -> anyhow::Result<()> {
+        was_serving: bool,
+    ) -> anyhow::Result<bool> {
         let journal = startup::read_journal(&context, &self.committee, &self.vote_registry).await?;
         let network = ConsensusNetwork::start(
             context.child("network"),
             &self.committee,
             self.consensus_listen_address,
             &self.addresses.consensus,
+            &self.genesis,
         )?;
         let known_keys = list_known_keys(&self.genesis, &self.addresses);
         let (endpoint, transport_events) = Endpoint::start(EndpointConfig {
@@ -210,7 +190,9 @@ impl Node {
             ..EndpointConfig::new(self.signing_key)
         })
         .await?;
+        endpoint.add_changed_peers(&self.genesis);
         let shared = Arc::new(Shared {
+            latest: LatestConfiguration::new(self.genesis.clone()),
             genesis: self.genesis,
             own_index: self.own_index,
             endpoint,
@@ -220,7 +202,13 @@ impl Node {
             voting: OnceLock::new(),
             ingress_refusals: Default::default(),
         });
+        if was_serving
+            && shared.get_certified_height() >= shared.genesis.get_current_epoch().get_base_height()
+        {
+            shared.serving.get_or_init(|| ());
+        }
 
+        let (change_responses, change_response_receiver) = mpsc::channel(CHANGE_RESPONSE_CAPACITY);
         let (events, event_receiver) = mpsc::unbounded_channel();
         let (network_inputs, network_input_receiver) = mpsc::channel(NETWORK_INPUT_CAPACITY);
         let (vote_reports, vote_report_receiver) = mpsc::channel(VOTE_REPORT_CAPACITY);
@@ -262,6 +250,7 @@ impl Node {
             snapshots: SnapshotServer::start(&threads, shared.clone())?,
             network_inputs,
             vote_reports,
+            change_responses,
         };
         let router_task = tokio::spawn(router.run(transport_events));
         let run_consensus = async {
@@ -274,23 +263,16 @@ impl Node {
             result = driver.run(event_receiver, network_input_receiver, monitor.open_probes()) => result,
             result = run_consensus => result,
             result = router_task => result.context("the router failed")?,
-        }
+            result = changes::follow_changes(&shared, self.changes_file, change_response_receiver) => result,
+        }?;
+        Ok(shared.is_serving())
     }
 }
 
 /// Returns the keys that get the large quotas: those of the genesis file and of the address book.
 fn list_known_keys(genesis: &Genesis, addresses: &Addresses) -> HashSet<PublicKey> {
-    let venue_nodes =
-        genesis.venues.iter().flat_map(|venue| venue.decision_nodes.iter().chain(&venue.instruction_nodes));
     let agents = genesis.issuers.iter().chain([&genesis.bond_issuer]);
-    genesis
-        .settlement_nodes
-        .iter()
-        .chain(venue_nodes)
-        .chain(agents)
-        .chain(addresses.rpc.keys())
-        .copied()
-        .collect()
+    genesis.list_node_keys().chain(agents).chain(addresses.rpc.keys()).copied().collect()
 }
 
 /// Starts the threads of a node. Each ends when its channel closes, and an error in any of them stops the node.

@@ -6,6 +6,7 @@ use anyhow::bail;
 use tokio::sync::mpsc;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{
+    Receipt,
     rpc::{LedgerRequest, LedgerResponse, ReadResult},
     wire::{Channel, DecodeError, Envelope},
 };
@@ -14,6 +15,7 @@ use vireo_transport::TransportEvent;
 
 use super::{
     Shared,
+    changes::request_changes,
     ingress::Ingress,
     reads::{Read, ReadServices},
     snapshot_sync::SnapshotServer,
@@ -29,6 +31,7 @@ pub(super) struct Router {
     pub snapshots: SnapshotServer,
     pub network_inputs: mpsc::Sender<Input>,
     pub vote_reports: mpsc::Sender<(NodeIndex, Digest, VoteReport)>,
+    pub change_responses: mpsc::Sender<Vec<Arc<Receipt>>>,
 }
 
 impl Router {
@@ -64,18 +67,28 @@ impl Router {
             (Channel::LedgerRequest, _) => {
                 self.route_request(envelope.peer, peer.is_some(), envelope.decode()?)
             }
-            (Channel::LedgerResponse, Some(peer)) => {
-                if let LedgerResponse::Read { request_id, result } = envelope.decode()? {
+            (Channel::LedgerResponse, Some(peer)) => match envelope.decode()? {
+                LedgerResponse::Read { request_id, result } => {
                     let blocks = if let ReadResult::Blocks(blocks) = result { blocks } else { Vec::new() };
                     return Ok(Some(Input::CatchUpResponse { peer, request_id, blocks }));
                 }
-            }
+                // A dropped response is requested again.
+                LedgerResponse::Changes { receipts, .. } if !receipts.is_empty() => {
+                    drop(self.change_responses.try_send(receipts));
+                }
+                LedgerResponse::Changes { .. } | LedgerResponse::Submitted { .. } => {}
+            },
             (Channel::SettlementPeer, Some(peer)) => match envelope.decode()? {
                 PeerMessage::Replica(message) => return Ok(Some(Input::Message { peer, message })),
                 PeerMessage::Submission(encoded) => self.ingress.submit(Source::Peer(envelope.peer), encoded),
                 PeerMessage::GetSnapshotPart { index } => self.snapshots.submit(envelope.peer, index),
                 PeerMessage::SnapshotPart { .. } => {}
-                PeerMessage::GetVoteReport { nonce } => {
+                PeerMessage::GetVoteReport { epoch, .. }
+                    if epoch != shared.genesis.get_current_epoch().number =>
+                {
+                    request_changes(&shared.endpoint, &shared.latest.get_configuration(), envelope.peer);
+                }
+                PeerMessage::GetVoteReport { nonce, .. } => {
                     let report = shared.vote_registry.create_report(
                         peer,
                         shared.is_voting(),
@@ -96,7 +109,8 @@ impl Router {
     }
 
     fn route_request(&self, sender: PublicKey, is_committee_member: bool, request: LedgerRequest) {
-        let is_known = self.known_keys.contains(&sender);
+        let is_known =
+            self.known_keys.contains(&sender) || self.shared.latest.get_configuration().is_node_key(&sender);
         match request {
             LedgerRequest::Submit(encoded) => {
                 self.ingress.submit(
@@ -105,7 +119,8 @@ impl Router {
                 );
             }
             LedgerRequest::GetChanges { change_count } => {
-                let response = LedgerResponse::from_changes(&self.shared.genesis, change_count);
+                let response =
+                    LedgerResponse::from_changes(&self.shared.latest.get_configuration(), change_count);
                 self.shared.endpoint.send(Envelope::new(sender, &response));
             }
             LedgerRequest::Read(request) => {

@@ -133,6 +133,7 @@ pub(super) async fn import_snapshot(
 ) -> anyhow::Result<()> {
     let config = EndpointConfig { addresses, ..EndpointConfig::new(signing_key.clone()) };
     let (endpoint, events) = Endpoint::start(config).await?;
+    endpoint.add_changed_peers(genesis);
     let mut download = Download { endpoint, events };
     let mut peers = genesis.settlement_nodes;
     peers.shuffle(&mut rand::rng());

@@ -80,6 +80,7 @@ pub(super) async fn wait_for_permission(
     journal: JournalSummary,
     mut reports: mpsc::Receiver<(NodeIndex, Digest, VoteReport)>,
 ) {
+    let epoch = shared.genesis.get_current_epoch();
     let nonce = Digest(rand::random());
     let started_at = Instant::now();
     let get_now_ms = || started_at.elapsed().as_millis() as u64;
@@ -91,7 +92,7 @@ pub(super) async fn wait_for_permission(
             _ = request_timer.tick() => {
                 for peer in NodeSet::from_peers_of(shared.own_index).iter_after(shared.own_index) {
                     let key = shared.genesis.settlement_nodes[peer];
-                    shared.endpoint.send(Envelope::new(key, &PeerMessage::GetVoteReport { nonce }));
+                    shared.endpoint.send(Envelope::new(key, &PeerMessage::GetVoteReport { epoch: epoch.number, nonce }));
                 }
             }
             Some((peer, report_nonce, report)) = reports.recv() => {
@@ -105,6 +106,9 @@ pub(super) async fn wait_for_permission(
             }
         }
         let certified_height = shared.get_certified_height();
+        if certified_height < epoch.get_base_height() {
+            continue;
+        }
         let permission = hold_back.get_permission(get_now_ms(), certified_height);
         if permission != Permission::None {
             shared.serving.get_or_init(|| tracing::info!(certified_height, "caught up; serving clients"));

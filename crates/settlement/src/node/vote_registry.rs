@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use commonware_codec::{Decode as _, DecodeExt as _, Encode as _};
-use commonware_consensus::{Epochable as _, Viewable, simplex::types::Attributable as _, types::Epoch};
+use commonware_consensus::{Epochable as _, Viewable, simplex::types::Attributable as _};
 use commonware_cryptography::certificate::{Scheme as _, Verifier as _};
 use commonware_parallel::Sequential;
 use commonware_utils::ordered::Quorum as _;
@@ -17,7 +17,7 @@ use crate::{
     hold_back::{VerifiedReport, VoteKind},
 };
 
-/// Each node's latest vote in Simplex's encoding, in genesis order.
+/// Each node's latest vote in Simplex's encoding, by node index.
 pub(super) type EncodedVotes = [Option<Vec<u8>>; SETTLEMENT_NODE_COUNT];
 
 pub(super) fn identify_vote(vote: &Vote) -> (u64, VoteKind) {
@@ -58,7 +58,11 @@ impl VoteRegistry {
         Ok(registry)
     }
 
+    /// Returns `None` for a vote of another epoch, which the block log holds after a handover.
     fn find_signer(&self, vote: &Vote) -> Option<NodeIndex> {
+        if vote.epoch() != self.committee.epoch {
+            return None;
+        }
         let participant = match vote {
             Vote::Notarize(vote) => vote.signer(),
             Vote::Nullify(vote) => vote.signer(),
@@ -131,7 +135,7 @@ impl VoteRegistry {
             (_, state) => state.certificate.as_ref().map(Viewable::view),
         };
         if Some(certificate.view()) > known_view
-            && certificate.epoch() == Epoch::zero()
+            && certificate.epoch() == self.committee.epoch
             && certificate.verify(&mut rand::rng(), scheme, &Sequential)
         {
             self.add_certificate(certificate);
@@ -152,7 +156,7 @@ impl VoteRegistry {
 mod tests {
     use commonware_consensus::{
         simplex::types::{Nullification, Nullify},
-        types::{Round, View},
+        types::{Epoch, Round, View},
     };
     use commonware_utils::iter::NonEmpty;
 

@@ -3,6 +3,7 @@
 //! Each block passes through a pipeline whose stages overlap: consensus finalizes it, the store executes and syncs
 //! it, the nodes exchange signatures of its header, and the store syncs the certificate and then serves it.
 
+mod barrier;
 mod claim_windows;
 mod duty;
 mod io;
@@ -21,6 +22,7 @@ use vireo_protocol::{
 };
 
 use self::{
+    barrier::Barrier,
     claim_windows::ClaimWindows,
     duty::{Duty, Step},
 };
@@ -52,6 +54,7 @@ pub struct Replica {
     certified_height: u64,
     /// The last height that the store has been told to execute or apply.
     scheduled_height: u64,
+    barrier: Barrier,
     /// The last heights of the two latest catch-up responses. The next request waits until the older is synced.
     catch_up_heights: [u64; 2],
     block_request_at_ms: Option<u64>,
@@ -161,6 +164,7 @@ impl Replica {
     fn schedule_execution(&mut self, effects: &mut Effects) {
         while let Some((block_digest, block)) = self.chain.get_finalized_block(self.scheduled_height + 1)
             && let Some(submissions) = self.mempool.list_verified(&block.submissions)
+            && self.barrier.admit_block(block.height, &submissions, self.certified_height)
         {
             self.scheduled_height = block.height;
             let command =
@@ -174,6 +178,7 @@ impl Replica {
         let now_ms = now.monotonic_ms;
         let Some(last_header) = headers.last() else { return };
         self.certified_height = last_header.height;
+        self.barrier.observe_header(last_header);
         tracing::debug!(
             height = last_header.height,
             ledger_time_ms = last_header.ledger_time_ms,
@@ -223,6 +228,7 @@ impl Replica {
                 continue;
             }
             self.certifier.skip_to(height);
+            self.barrier.observe_header(&block.certificate.header);
             self.scheduled_height = self.scheduled_height.max(height);
             effects.commands.push(Command::Store(StoreCommand::Apply(block)));
         }

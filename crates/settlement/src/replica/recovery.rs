@@ -8,16 +8,19 @@ use vireo_crypto::{Digest, Secret, SigningKey};
 use vireo_ledger::derive_submission;
 use vireo_protocol::{Genesis, Header};
 
-use super::Replica;
+use super::{Barrier, Replica};
 use crate::{
-    Block, Lane, NodeIndex, SubmissionRecord, catch_up::CatchUp, certification::Certifier, chain::Chain,
-    compute_genesis_digest, mempool::Mempool,
+    Block, Lane, NodeIndex, SubmissionRecord,
+    catch_up::CatchUp,
+    certification::Certifier,
+    chain::{Chain, ChainBase},
+    mempool::Mempool,
 };
 
 pub struct ReplicaConfig {
     pub genesis: Arc<Genesis>,
     pub signing_key: SigningKey,
-    /// The index of `signing_key` in the genesis file.
+    /// The index of `signing_key` in the current epoch of `genesis`, which is the only epoch that the replica runs.
     pub own_index: NodeIndex,
     /// The number of verification rounds that may run at once, besides one round of disputes.
     pub worker_count: usize,
@@ -47,12 +50,14 @@ impl ReplicaRecovery {
         let network_id = genesis.get_network_id();
         let certified_height = recovered.certified_header.map_or(0, |header| header.height);
         let blocks = recovered.blocks.iter().map(|block| (block.compute_digest(network_id), block.clone()));
-        let mut chain = Chain::new(compute_genesis_digest(network_id), certified_height, blocks);
+        let mut chain = Chain::new(ChainBase::from_configuration(&genesis), certified_height, blocks);
         let mut certifier = Certifier::new(genesis.clone(), signing_key, own_index, certified_height);
         let mut scheduled_height = 0;
+        let mut barrier = Barrier::new(genesis.get_current_epoch());
         for header in recovered.certified_header.iter().chain(&recovered.uncertified_headers) {
             chain.finalize_height(0, header.height, header.block_digest);
             certifier.sign_header(*header);
+            barrier.observe_header(header);
             scheduled_height = header.height;
         }
         let mut mempool = Mempool::new(own_index, worker_count, certified_height);
@@ -78,6 +83,7 @@ impl ReplicaRecovery {
             claim_windows: Default::default(),
             certified_height,
             scheduled_height,
+            barrier,
             catch_up_heights: [0; 2],
             block_request_at_ms: None,
             last_block_source: own_index,

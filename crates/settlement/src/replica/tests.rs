@@ -343,3 +343,48 @@ fn apply_only_the_valid_consecutive_prefix_of_a_catch_up_response() {
         assert_eq!(heights.collect::<Vec<_>>(), [1, 2]);
     }
 }
+
+#[test]
+fn execute_the_last_block_of_an_epoch_after_its_parent_is_certified_and_nothing_after_it() {
+    for is_last_of_epoch in [true, false] {
+        let (mut fixture, replacement) = (Fixture::new(), create_replacement());
+        let first = create_first_block(Vec::new());
+        let second = create_child(&first, vec![replacement.digest]);
+        let third = create_child(&second, Vec::new());
+        fixture.submit(replacement);
+        fixture.sync_submissions();
+        for block in [&first, &second, &third] {
+            fixture.receive_message(LEADER, ReplicaMessage::Proposal(Arc::new(block.clone())));
+        }
+        fixture.handle_inputs([Input::Finalized { view: 3, digest: compute_digest(&third) }]);
+        assert_eq!(fixture.store_commands.len(), 1);
+
+        let mut certify_block = |block: &Block, is_last_of_epoch| {
+            let block_digest = compute_digest(block);
+            let header = Header { height: block.height, block_digest, is_last_of_epoch, ..Header::default() };
+            fixture.handle_inputs([Input::StoreSynced { executed: Vec::new(), certified: vec![header] }]);
+            fixture.store_commands.len()
+        };
+        assert_eq!(certify_block(&first, false), 2);
+        assert_eq!(certify_block(&second, is_last_of_epoch), if is_last_of_epoch { 2 } else { 3 });
+    }
+}
+
+#[test]
+fn execute_nothing_after_recovering_the_last_block_of_an_epoch() {
+    let first = create_first_block(Vec::new());
+    let second = create_child(&first, Vec::new());
+    let header = Header {
+        height: 1,
+        block_digest: compute_digest(&first),
+        is_last_of_epoch: true,
+        ..Header::default()
+    };
+    let mut fixture = Fixture::from_recovery(create_recovery(RecoveredState {
+        certified_header: None,
+        uncertified_headers: vec![header],
+        blocks: [&first, &second].map(|block| Arc::new(block.clone())).to_vec(),
+    }));
+    fixture.handle_inputs([Input::Finalized { view: 2, digest: compute_digest(&second) }]);
+    assert!(fixture.store_commands.is_empty());
+}

@@ -4,8 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use vireo_crypto::{Secret, SigningKey, hash};
 use vireo_protocol::{
-    BondChange, BondOperation, EncodedSubmission, GENESIS_VERSION, Genesis, GenesisSpec, Operators,
-    Parameters, Signed, Submission, Venue,
+    BondChange, BondOperation, ChangeAction, EncodedSubmission, GENESIS_VERSION, Genesis, GenesisSpec,
+    NodeAddress, Operators, Parameters, Signed, SignedChange, Submission, Venue,
 };
 
 pub const EXPIRY_MS: u64 = 3_600_000;
@@ -63,4 +63,19 @@ pub fn sign_top_up(operation_index: u64, signer_index: usize) -> EncodedSubmissi
 /// Returns a valid top-up of 1 unit.
 pub fn create_top_up(operation_index: u64) -> EncodedSubmission {
     sign_top_up(operation_index, BOND_ISSUER_INDEX)
+}
+
+/// Returns the next change of `configuration`, which gives `index` to the key with `key_index`.
+pub fn sign_replacement(
+    configuration: &Genesis,
+    index: usize,
+    key_index: usize,
+    [address, consensus_address]: [String; 2],
+) -> EncodedSubmission {
+    let key = create_node_key(key_index).get_public_key();
+    let action = ChangeAction::ReplaceSettlementNode { index: index as u8, key };
+    let addresses = vec![NodeAddress { key, address, consensus_address: Some(consensus_address) }];
+    let mut signed = SignedChange::new(configuration.create_change(action, addresses).unwrap());
+    signed.add_signature(&create_node_key(OPERATOR_INDEX));
+    EncodedSubmission::new(&Submission::Change(Box::new(signed)))
 }

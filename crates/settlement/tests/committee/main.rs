@@ -1,5 +1,6 @@
 //! The 16-node committee over real sockets and disks, with stops, wipes, rollbacks and skewed clocks.
 
+mod epochs;
 mod fixtures;
 mod network;
 

@@ -21,6 +21,7 @@ use tokio::{
     sync::{mpsc, oneshot},
 };
 use tracing_subscriber::EnvFilter;
+use vireo_crypto::PublicKey;
 use vireo_protocol::{
     CertifiedBlock, EncodedSubmission, Genesis, Header, StateKey, StateValue,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
@@ -35,9 +36,13 @@ use vireo_settlement::{PENDING_DIRECTORY, PROOFS_DIRECTORY, Pack, needs_proofs, 
 use vireo_store::{Store, StoreOptions};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
-use crate::fixtures::{ACCOUNT_INDEX, create_genesis, create_node_key, create_node_secret, create_top_up};
+use crate::fixtures::{
+    ACCOUNT_INDEX, create_genesis, create_node_key, create_node_secret, create_top_up, sign_replacement,
+};
 
 pub const ALL_NODES: Range<usize> = 0..SETTLEMENT_NODE_COUNT;
+/// The nodes that a change can admit. No other node has their addresses.
+pub const SPARE_NODES: Range<usize> = SETTLEMENT_NODE_COUNT..SETTLEMENT_NODE_COUNT + 4;
 /// Only a failing test waits this long.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,7 +50,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const CLIENT_KEY_INDEX: usize = 60;
 /// Below the ephemeral range, so that no outbound connection takes the port of a stopped node.
 const PORT_RANGE: Range<u16> = 12_000..16_000;
-const PORTS_PER_NETWORK: usize = 1 + 2 * SETTLEMENT_NODE_COUNT;
+const PORTS_PER_NETWORK: usize = 1 + 2 * SPARE_NODES.end;
 
 /// One network runs at a time, so that the tests pass on 2 cores.
 static NETWORK_LOCK: Mutex<()> = Mutex::new(());
@@ -60,14 +65,18 @@ impl WallClock for SkewedClock {
 }
 
 struct Node {
+    key: PublicKey,
     config: NodeConfig,
     clock: Arc<SkewedClock>,
+    /// Whether the node may stop by itself.
+    is_replaced: bool,
     /// Dropping the sender stops the node.
     running: Option<(oneshot::Sender<()>, JoinHandle<anyhow::Result<()>>)>,
 }
 
 pub struct Network {
-    genesis: Arc<Genesis>,
+    /// With the changes that [`Network::wait_for_change`] has seen.
+    pub genesis: Arc<Genesis>,
     nodes: Vec<Node>,
     endpoint: Endpoint,
     events: mpsc::Receiver<TransportEvent>,
@@ -106,10 +115,13 @@ impl Network {
         let first_port = port_reservation.local_addr().unwrap().port() + 1;
         let (directory, genesis) = (tempfile::tempdir().unwrap(), create_genesis());
         let mut addresses = Addresses::default();
-        let nodes = ALL_NODES.map(|index| {
+        let nodes = (0..SPARE_NODES.end).map(|index| {
             let [rpc_address, consensus_address] = [0, 1].map(|offset| get_address(first_port + 2 * index as u16 + offset));
-            addresses.rpc.insert(genesis.settlement_nodes[index], rpc_address.to_string());
-            addresses.consensus.insert(genesis.settlement_nodes[index], consensus_address.to_string());
+            let key = create_node_key(index).get_public_key();
+            if ALL_NODES.contains(&index) {
+                addresses.rpc.insert(key, rpc_address.to_string());
+                addresses.consensus.insert(key, consensus_address.to_string());
+            }
             let config_file = directory.path().join(format!("{index}.toml"));
             let config_text = format!(
                 "name = 'node-{index}'\nrole = 'settlement'\nkey_file = '{index}.key'\ndata_directory = '{index}'\n\
@@ -119,16 +131,16 @@ impl Network {
             fs::write(&config_file, config_text).unwrap();
             let config = NodeConfig::load(config_file).unwrap();
             write_key_file(&config.key_file, &create_node_secret(index)).unwrap();
-            Node { config, clock: Arc::default(), running: None }
+            Node { key, config, clock: Arc::default(), is_replaced: false, running: None }
         });
-        let nodes = nodes.collect();
+        let nodes: Vec<_> = nodes.collect();
         write_json(directory.path().join("genesis.json"), &*genesis).unwrap();
         write_json(directory.path().join("addresses.json"), &addresses).unwrap();
 
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let config = EndpointConfig {
-            addresses: addresses.rpc,
+            addresses: nodes.iter().map(|node| (node.key, node.config.listen_address.to_string())).collect(),
             ..EndpointConfig::new(create_node_key(CLIENT_KEY_INDEX))
         };
         let (endpoint, events) = runtime.block_on(Endpoint::start(config)).unwrap();
@@ -260,7 +272,56 @@ impl Network {
     }
 
     fn list_running_nodes(&self) -> Vec<usize> {
-        ALL_NODES.filter(|&index| self.nodes[index].running.is_some()).collect()
+        let is_running =
+            |node: &Node| node.running.is_some() && self.genesis.settlement_nodes.contains(&node.key);
+        (0..SPARE_NODES.end).filter(|&index| is_running(&self.nodes[index])).collect()
+    }
+
+    /// Submits the change that replaces node `index` of the genesis file by `spare_index`, until it is stored.
+    pub fn submit_replacement(&mut self, index: usize, spare_index: usize) {
+        let config = &self.nodes[spare_index].config;
+        let addresses = [config.listen_address, config.consensus_listen_address.unwrap()];
+        let submission =
+            sign_replacement(&self.genesis, index, spare_index, addresses.map(|address| address.to_string()));
+        self.nodes[index].is_replaced = true;
+        let running_nodes = self.list_running_nodes();
+        running_nodes
+            .iter()
+            .for_each(|&node| self.send_message(node, &LedgerRequest::Submit(submission.clone())));
+        assert_eq!(self.submit_to_node(*running_nodes.last().unwrap(), &submission), SubmitStatus::Stored);
+    }
+
+    /// Waits until node `index` serves the next change, and applies it to `genesis`.
+    pub fn wait_for_change(&mut self, index: usize) {
+        let change_count = self.genesis.get_change_count();
+        let receipts = self.retry_until(|network| {
+            network.send_message(index, &LedgerRequest::GetChanges { change_count });
+            let receipts = network.receive_response(|_, response| match response {
+                LedgerResponse::Changes { receipts, .. } => Some(receipts),
+                _ => None,
+            });
+            receipts.filter(|receipts| !receipts.is_empty())
+        });
+        assert_eq!(self.genesis.apply_receipts(receipts, &mut rand::rng()), Ok(true));
+    }
+
+    /// Returns whether any node has saved the change after those in `genesis`.
+    pub fn has_saved_next_change(&self) -> bool {
+        self.nodes.iter().any(|node| {
+            node.config.load_genesis().unwrap().get_change_count() > self.genesis.get_change_count()
+        })
+    }
+
+    /// Waits until node `index` has stopped by itself.
+    pub fn wait_until_stopped(&mut self, index: usize) {
+        self.retry_until(|network| network.nodes[index].running.is_none().then_some(()));
+    }
+
+    /// Gives the disk of stopped node `index` to `spare_index`, as the rotation of a key does.
+    pub fn move_disk(&self, index: usize, spare_index: usize) {
+        let [source, destination] =
+            [index, spare_index].map(|index| &self.nodes[index].config.data_directory);
+        fs::rename(source, destination).unwrap();
     }
 
     /// Calls `attempt` until it returns a value.
@@ -273,7 +334,12 @@ impl Network {
             }
             for node in &mut self.nodes {
                 if let Some((_, handle)) = node.running.take_if(|(_, handle)| handle.is_finished()) {
-                    panic!("{} has stopped: {:?}", node.config.name, handle.join());
+                    let result = handle.join();
+                    assert!(
+                        node.is_replaced && matches!(result, Ok(Ok(()))),
+                        "{} has stopped: {result:?}",
+                        node.config.name
+                    );
                 }
             }
             assert!(Instant::now() < deadline, "the condition does not hold within {TEST_TIMEOUT:?}");
@@ -282,7 +348,7 @@ impl Network {
     }
 
     fn send_message(&self, index: usize, message: &impl Message) {
-        self.endpoint.send(Envelope::new(self.genesis.settlement_nodes[index], message));
+        self.endpoint.send(Envelope::new(self.nodes[index].key, message));
     }
 
     /// Passes each message of type `M` and its sender's index to `select`, until that returns a value.
@@ -293,8 +359,7 @@ impl Network {
         let receive = async {
             loop {
                 if let TransportEvent::Message(envelope) = self.events.recv().await?
-                    && let Some(index) =
-                        self.genesis.settlement_nodes.iter().position(|key| *key == envelope.peer)
+                    && let Some(index) = self.nodes.iter().position(|node| node.key == envelope.peer)
                     && let Some(value) = envelope.decode().ok().and_then(|message| select(index, message))
                 {
                     return Some(value);
@@ -412,7 +477,7 @@ impl Network {
     }
 
     /// Waits until every running node has applied every top-up. Then checks that all of them serve the same gapless
-    /// certified history, with one record for each top-up, and returns its headers.
+    /// certified history, with one record for each top-up or change, and returns its headers.
     pub fn check_convergence(&mut self) -> Vec<Header> {
         let running_nodes = self.list_running_nodes();
         let expected_balance = self.top_up_count;
@@ -425,7 +490,10 @@ impl Network {
         let last_height = self.get_height(running_nodes[0]);
         let mut histories = running_nodes.iter().map(|&index| {
             let blocks = self.read_blocks(index, last_height);
-            assert_eq!(blocks.iter().map(|block| block.records.len() as u64).sum::<u64>(), expected_balance);
+            assert_eq!(
+                blocks.iter().map(|block| block.records.len() as u64).sum::<u64>(),
+                expected_balance + u64::from(self.genesis.get_change_count())
+            );
             blocks.iter().map(|block| block.certificate.header).collect::<Vec<_>>()
         });
         let headers = histories.next().unwrap();
@@ -439,6 +507,6 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
-        self.stop_nodes(ALL_NODES);
+        self.stop_nodes(0..SPARE_NODES.end);
     }
 }

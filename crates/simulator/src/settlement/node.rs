@@ -229,7 +229,7 @@ impl SettlementNode {
                 Ok(candidate) => {
                     return Some(Input::Submission { source: Source::KnownClient(sender), candidate });
                 }
-                Err(reason) => SubmitStatus::Invalid { reason },
+                Err(status) => status,
             }
         };
         outbox.send(sender, &LedgerResponse::Submitted { digest: encoded.compute_digest(), status });
