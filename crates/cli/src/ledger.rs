@@ -30,6 +30,8 @@ const CLIENT_OPTIONS: ClientOptions = ClientOptions { max_wait_ms: 1_000, audit_
 /// A page of trades has about 2 MiB, which a node returns in one response.
 const RECEIPTS_PER_PAGE: u64 = 2_048;
 const MAX_READERS: u64 = 32;
+/// A batch of this many pages is long enough for its visitor to pipeline its own work.
+const PAGES_PER_BATCH: u64 = 16;
 
 pub struct LedgerReader {
     genesis: Arc<Genesis>,
@@ -110,19 +112,20 @@ impl LedgerReader {
             .with_context(|| format!("cannot read block {first_height}"))
     }
 
-    /// Passes every receipt of `account` up to `last_height` to `visit_receipts`, in order and in batches.
+    /// Passes the receipts of `account` from `first_sequence` up to `last_height` to `visit_receipts`, in order and in batches.
     ///
     /// A certified count shows that none is missing. Pages are downloaded from several nodes and verified on several
     /// threads at once, since a day's receipts have a certificate for almost every trade.
     pub async fn visit_receipts(
         mut self,
         account: PublicKey,
+        first_sequence: u64,
         last_height: u64,
         mut visit_receipts: impl FnMut(&[Arc<Receipt>]) -> Result<()>,
     ) -> Result<()> {
         let stream = Stream::Account(account);
         let record_count = self.read_record_count(stream, last_height).await?;
-        let page_count = record_count.div_ceil(RECEIPTS_PER_PAGE);
+        let page_count = record_count.saturating_sub(first_sequence).div_ceil(RECEIPTS_PER_PAGE);
         let reader_count = page_count.min(MAX_READERS).min(available_parallelism()?.get() as u64 + 1);
         let (mut tasks, mut page_receivers) = (JoinSet::new(), Vec::new());
         for first_page in 0..reader_count {
@@ -131,22 +134,26 @@ impl LedgerReader {
             page_receivers.push(page_receiver);
             tasks.spawn(async move {
                 for page in (first_page..page_count).step_by(reader_count as usize) {
-                    let sequences =
-                        page * RECEIPTS_PER_PAGE..record_count.min((page + 1) * RECEIPTS_PER_PAGE);
+                    let sequence = first_sequence + page * RECEIPTS_PER_PAGE;
+                    let sequences = sequence..record_count.min(sequence + RECEIPTS_PER_PAGE);
                     if page_sender.send(reader.read_receipts(stream, sequences).await).await.is_err() {
                         return;
                     }
                 }
             });
         }
-        for page in 0..page_count {
-            let receipts = page_receivers[(page % reader_count) as usize].recv().await;
-            let receipts = receipts.context("a reader of receipts has panicked")??;
+        for first_page in (0..page_count).step_by(PAGES_PER_BATCH as usize) {
+            let mut receipts = Vec::new();
+            for page in first_page..page_count.min(first_page + PAGES_PER_BATCH) {
+                let page = page_receivers[(page % reader_count) as usize].recv().await;
+                receipts.extend(page.context("a reader of receipts has panicked")??);
+            }
             let end_index = receipts.partition_point(|receipt| receipt.get_header().height <= last_height);
             visit_receipts(&receipts[..end_index])?;
             if end_index < receipts.len() {
                 break;
             }
+            tokio::task::spawn_blocking(move || drop(receipts));
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! A day of a member, an issuer and an auditor at the command line, on one network of real processes.
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     process::{Command, Output},
@@ -223,7 +224,10 @@ fn refuse_invalid_orders(test: &TestNetwork) {
 
 /// Returns the closing height.
 fn write_statements(test: &TestNetwork) -> u64 {
-    let summary = test.read_json("statement --output first --orders orders-today.csv --confirmations", 0);
+    let summary = test.read_json(
+        "statement --output first --orders orders-today.csv --confirmations --save-checkpoint first.state",
+        0,
+    );
     assert_eq!(
         select_fields(&summary["balances"], "asset credits debits closing outgoing incoming"),
         [
@@ -238,6 +242,11 @@ fn write_statements(test: &TestNetwork) -> u64 {
     assert_eq!(
         select_fields(&test.read_json("trade list --member D2", 0), "counterparty side status"),
         ["C1 sell pending"]
+    );
+    let order_ids = select_fields(&test.read_json("trade list --gateway-orders", 0), "order_id");
+    assert_eq!(
+        order_ids.iter().map(String::as_str).collect::<BTreeSet<_>>(),
+        ["=P1", "A1", "B1", "F1"].into()
     );
     summary["closing_height"].as_u64().unwrap()
 }
@@ -269,6 +278,11 @@ fn pay_and_reconcile_supply(test: &TestNetwork, statement_height: u64) {
     }
     let next = test.read_json(&format!("statement --output next --after-height {statement_height}"), 0);
     assert_eq!(select_fields(&next["balances"], "opening debits closing")[2], "4086620.41 100.41 4086520.00");
+    let options = format!("--after-checkpoint first.state --height {}", next["closing_height"]);
+    assert_eq!(test.read_json(&format!("statement --output resumed {options}"), 0), next);
+    for name in ["blotter.csv", "camt.053.xml"] {
+        assert_eq!(test.read_file(&format!("resumed/{name}")), test.read_file(&format!("next/{name}")));
+    }
 
     let custody = format!("asset,amount\nUSD,5000000\n{NOTE},18000000\nEUR,98799.50\n");
     fs::write(test.get_path("custody.csv"), &custody).unwrap();

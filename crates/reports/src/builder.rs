@@ -8,6 +8,7 @@ use std::{
     sync::Arc,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use vireo_crypto::PublicKey;
 use vireo_market::{Asset, Market};
@@ -16,15 +17,21 @@ use vireo_protocol::{
 };
 use vireo_wallet::{GroupId, NoteChange, OpenedEvent, Wallet, open_account_events};
 
-use crate::{BlockTime, Holding, Movement, MovementKind, Statement, Trade, TradeLine, TradeState, Viewer};
+use crate::{
+    BlockTime, Checkpoint, Holding, Movement, MovementKind, Statement, Trade, TradeLine, TradeState, Viewer,
+};
 
 /// The number of events whose openings share one batch verification, and so one thread.
 const EVENTS_PER_BATCH: usize = 256;
+/// One chunk is opened on all threads while the previous one is applied.
+const EVENTS_PER_CHUNK: usize = 16 * EVENTS_PER_BATCH;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StatementError {
     #[error("the viewing key does not belong to account {0}")]
     WrongViewingKey(PublicKey),
+    #[error("the checkpoint is of account {actual}, expected {expected}")]
+    WrongCheckpoint { expected: PublicKey, actual: PublicKey },
     #[error("opening height {opening_height} is above closing height {closing_height}")]
     InvalidPeriod { opening_height: u64, closing_height: u64 },
     #[error("the receipt at height {height} is not record {expected_sequence} of the account's stream")]
@@ -36,7 +43,8 @@ pub enum StatementError {
 /// The net change of the account's notes in one event.
 type NoteDeltas = BTreeMap<AssetId, i128>;
 
-struct PendingClaim {
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PendingClaim {
     /// The position of its acceptance in the account's stream.
     sequence: u64,
     trade: Trade,
@@ -53,10 +61,21 @@ pub struct StatementBuilder<'a> {
     group_amounts: HashMap<GroupId, u64>,
     /// `None` until an event after the opening height is applied.
     opening_balances: Option<BTreeMap<AssetId, u128>>,
-    pending_claims: HashMap<Nullifier, PendingClaim>,
+    pending_claims: BTreeMap<Nullifier, PendingClaim>,
     /// Each with the position of its acceptance in the account's stream.
     final_trades: Vec<(u64, Trade)>,
     movements: Vec<Movement>,
+}
+
+fn open_receipts<'a>(
+    viewer: &Viewer,
+    receipts: &'a [Arc<Receipt>],
+) -> Vec<(&'a Arc<Receipt>, OpenedEvent<'a>)> {
+    let open_batch = |batch: &'a [Arc<Receipt>]| {
+        let events = batch.iter().map(|receipt| receipt.get_event());
+        batch.iter().zip(open_account_events(viewer.account, &viewer.viewing_key, events, &mut rand::rng()))
+    };
+    receipts.par_chunks(EVENTS_PER_BATCH).flat_map_iter(open_batch).collect()
 }
 
 impl<'a> StatementBuilder<'a> {
@@ -86,26 +105,58 @@ impl<'a> StatementBuilder<'a> {
             wallet: Wallet::new(viewer.account),
             group_amounts: HashMap::new(),
             opening_balances: None,
-            pending_claims: HashMap::new(),
+            pending_claims: BTreeMap::new(),
             final_trades: Vec::new(),
             movements: Vec::new(),
         })
     }
 
-    /// Applies the next verified receipts of the account's stream, which must be given from its first on.
+    /// Starts a statement whose opening is the block of `checkpoint`.
+    pub fn from_checkpoint(
+        viewer: &'a Viewer,
+        market: &'a Market,
+        checkpoint: Checkpoint,
+        closing: BlockTime,
+    ) -> Result<Self, StatementError> {
+        let Checkpoint { account, block, wallet, pending_claims } = checkpoint;
+        if account != viewer.account {
+            return Err(StatementError::WrongCheckpoint { expected: viewer.account, actual: account });
+        }
+        let get_amount = |change| match change {
+            NoteChange::Added { group, amount, .. } => Some((group, amount)),
+            NoteChange::Removed { .. } => None,
+        };
+        let group_amounts = wallet.list_notes().filter_map(get_amount).collect();
+        Ok(Self { wallet, group_amounts, pending_claims, ..Self::new(viewer, market, block, closing)? })
+    }
+
+    /// Returns the position of the next receipt to apply in the account's stream.
+    pub fn get_next_sequence(&self) -> u64 {
+        self.wallet.get_event_count()
+    }
+
+    /// Every receipt up to the closing height must have been applied.
+    pub fn create_checkpoint(&self) -> Checkpoint {
+        let (wallet, pending_claims) = (self.wallet.clone(), self.pending_claims.clone());
+        Checkpoint { account: self.viewer.account, block: self.closing, wallet, pending_claims }
+    }
+
+    /// Applies the next verified receipts of the account's stream, from [`Self::get_next_sequence`] on.
     /// Those above the closing height are ignored. Long slices are opened in parallel.
     pub fn apply_receipts(&mut self, receipts: &[Arc<Receipt>]) -> Result<(), StatementError> {
         let receipts = &receipts
             [..receipts.partition_point(|receipt| receipt.get_header().height <= self.closing.height)];
-        let Viewer { account, viewing_key } = self.viewer;
-        let opened_batches: Vec<_> = (receipts.par_chunks(EVENTS_PER_BATCH))
-            .map(|batch| {
-                let events = batch.iter().map(|receipt| receipt.get_event());
-                open_account_events(*account, viewing_key, events, &mut rand::rng())
-            })
-            .collect();
-        let mut events = receipts.iter().zip(opened_batches.iter().flatten());
-        events.try_for_each(|(receipt, opened)| self.apply_event(receipt, opened))
+        let (viewer, mut chunks) = (self.viewer, receipts.chunks(EVENTS_PER_CHUNK));
+        let mut opened_chunk = chunks.next().map(|chunk| open_receipts(viewer, chunk));
+        while let Some(events) = opened_chunk {
+            let (result, next_chunk) = rayon::join(
+                || events.iter().try_for_each(|(receipt, opened)| self.apply_event(receipt, opened)),
+                || chunks.next().map(|chunk| open_receipts(viewer, chunk)),
+            );
+            result?;
+            opened_chunk = next_chunk;
+        }
+        Ok(())
     }
 
     /// The caller must know from a certified record count, or from a later receipt, that none is missing at the end.

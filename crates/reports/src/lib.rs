@@ -4,6 +4,7 @@
 //! height. Nothing in it or in its files depends on a clock, so a repeated request gives identical bytes.
 
 mod builder;
+mod checkpoint;
 mod files;
 mod format;
 pub mod iso20022;
@@ -13,6 +14,7 @@ pub mod table;
 mod viewer;
 
 pub use builder::{StatementBuilder, StatementError};
+pub use checkpoint::Checkpoint;
 pub use files::{WriteError, write_statement_files};
 pub use format::{AssetFormat, format_thirty_seconds, format_time, get_account_name};
 pub use rows::{OrderIds, create_balance_table, create_blotter_table, create_movement_table};

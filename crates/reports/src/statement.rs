@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, impl_redacted_debug};
 use vireo_market::{Date, Market, compute_principal};
 use vireo_protocol::{AssetId, Header, LineAssets, Mode, Nullifier, Party, Side, VenueId};
 use vireo_prover::LineAmounts;
 
 /// The block in which something happened.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockTime {
     pub height: u64,
     /// The certified Unix time.
@@ -21,14 +22,14 @@ impl From<&Header> for BlockTime {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pricing {
     pub price: u64,
     pub principal: u64,
     pub accrued: u64,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TradeLine {
     /// Its side is the client's.
     pub assets: LineAssets,
@@ -62,7 +63,7 @@ impl TradeLine {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TradeState {
     Pending,
     Challenged,
@@ -90,7 +91,7 @@ impl TradeState {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Trade {
     pub nullifier: Nullifier,
     /// The side of the statement's account.

@@ -130,7 +130,7 @@ impl Subject {
             receipts.extend(batch.iter().filter(is_selected).cloned());
             Ok(())
         };
-        ledger.visit_receipts(viewer.account, height, collect_receipts).await?;
+        ledger.visit_receipts(viewer.account, 0, height, collect_receipts).await?;
         ensure!(
             !receipts.is_empty(),
             "up to height {height}, the account has no trade or payment with this id or nullifier"

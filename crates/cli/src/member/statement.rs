@@ -2,15 +2,17 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
+use vireo_gateway::api::MAX_NULLIFIERS_PER_CALL;
 use vireo_market::Market;
+use vireo_protocol::Party;
 use vireo_reports::{
-    BlockTime, OrderIds, Statement, StatementBuilder, Viewer, create_balance_table, format_time,
+    BlockTime, Checkpoint, OrderIds, Statement, StatementBuilder, Viewer, create_balance_table, format_time,
     get_account_name, write_statement_files,
 };
 
-use super::order_file::read_order_ids;
+use super::{order_file::read_order_ids, retry_call};
 use crate::{
     connection::{NetworkFiles, ViewerArguments},
     output::{InvalidArgument, OutputFormat, print_json, print_text},
@@ -21,28 +23,58 @@ pub struct Period {
     /// Start after this ledger height, such as the closing height of the previous statement
     #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
     after_height: u64,
+    /// Start after the statement that saved this file, without reading the account's earlier receipts
+    #[arg(long, value_name = "FILE", conflicts_with = "after_height")]
+    after_checkpoint: Option<PathBuf>,
     /// End at this ledger height [default: the latest]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     height: Option<u64>,
 }
 
 #[derive(clap::Args)]
-pub struct OrderFiles {
+pub struct OrderSources {
     /// Show the ids of the orders in this CSV file's order_id column. The ledger holds only their keyed hashes
     #[arg(long = "orders", value_name = "FILE")]
     paths: Vec<PathBuf>,
+    /// Also ask the member's gateway for the ids of its recent orders
+    #[arg(long)]
+    gateway_orders: bool,
 }
 
-impl OrderFiles {
-    pub fn load_order_ids(&self, network: &NetworkFiles, viewer: &Viewer) -> Result<OrderIds> {
-        let (network_id, mut order_ids) = (network.genesis.get_network_id(), OrderIds::new());
+impl OrderSources {
+    /// Returns the ids in the files, and those that the gateway has of the orders in `statement`.
+    pub async fn load_order_ids(
+        &self,
+        network: &NetworkFiles,
+        market: &Market,
+        viewer: &Viewer,
+        statement: &Statement,
+    ) -> Result<OrderIds> {
+        let mut order_ids = Vec::new();
         for path in &self.paths {
-            let ids = read_order_ids(path)?.into_iter();
-            order_ids.extend(
-                ids.map(|order_id| (viewer.compute_order_nullifier(network_id, &order_id), order_id)),
-            );
+            order_ids.extend(read_order_ids(path)?);
         }
-        Ok(order_ids)
+        if self.gateway_orders {
+            let member =
+                &market.get_member_by_account(&viewer.account).context("the account is not a member's")?.id;
+            let client = network.connect_as_member(member).await?;
+            retry_call(async || client.get_stream_head(member.clone(), statement.closing.height).await)
+                .await?;
+            let orders = statement.trades.iter().filter(|trade| trade.party == Party::Client);
+            for nullifiers in
+                orders.map(|trade| trade.nullifier).collect::<Vec<_>>().chunks(MAX_NULLIFIERS_PER_CALL)
+            {
+                order_ids.extend(
+                    retry_call(async || client.list_order_ids(member.clone(), nullifiers.to_vec()).await)
+                        .await?,
+                );
+            }
+        }
+        let network_id = network.genesis.get_network_id();
+        Ok(order_ids
+            .into_iter()
+            .map(|order_id| (viewer.compute_order_nullifier(network_id, &order_id), order_id))
+            .collect())
     }
 }
 
@@ -54,49 +86,85 @@ pub struct StatementArguments {
     /// Also write a sese.025 for each bond line, and a camt.054 for each trade or payment that moved cash
     #[arg(long)]
     confirmations: bool,
+    /// Also create this file, with mode 0600, for the next statement's --after-checkpoint
+    #[arg(long, value_name = "FILE")]
+    save_checkpoint: Option<PathBuf>,
     #[command(flatten)]
     period: Period,
     #[command(flatten)]
-    order_files: OrderFiles,
+    order_sources: OrderSources,
     #[command(flatten)]
     account: ViewerArguments,
     #[command(flatten)]
     format: OutputFormat,
 }
 
-/// Downloads and verifies the account's receipts, and warns of anything that they leave unknown.
 pub async fn read_statement(
     network: &NetworkFiles,
     market: &Market,
     viewer: &Viewer,
     period: &Period,
 ) -> Result<Statement> {
+    finish_statement(read_period(network, market, viewer, period).await?)
+}
+
+/// Downloads, verifies and applies the account's receipts.
+async fn read_period<'a>(
+    network: &NetworkFiles,
+    market: &'a Market,
+    viewer: &'a Viewer,
+    period: &Period,
+) -> Result<StatementBuilder<'a>> {
+    let read_checkpoint = |path| Checkpoint::read_file(path, network.genesis.get_network_id());
+    let checkpoint = period.after_checkpoint.as_deref().map(read_checkpoint).transpose()?;
+    let (opening_option, opening_height) = match &checkpoint {
+        Some(checkpoint) => ("--after-checkpoint", checkpoint.get_block().height),
+        None => ("--after-height", period.after_height),
+    };
     let mut ledger = network.connect_to_ledger().await?;
     let latest = ledger.read_latest_header().await?;
     let closing_height = period.height.unwrap_or(latest.height);
     for (name, height, max_height, bound) in [
         ("--height", closing_height, latest.height, "the ledger's height"),
-        ("--after-height", period.after_height, closing_height, "the closing height"),
+        (opening_option, opening_height, closing_height, "the closing height"),
     ] {
         if height > max_height {
-            return Err(InvalidArgument::new(name, format!("{height} is above {bound}, {max_height}")).into());
+            return Err(InvalidArgument::new(
+                name,
+                format!("height {height} is above {bound}, {max_height}"),
+            )
+            .into());
         }
     }
     let mut read_wall_time_ms = async |height| match height == latest.height {
         true => anyhow::Ok(latest.wall_time_ms),
         false => Ok(ledger.read_blocks(height).await?[0].certificate.header.wall_time_ms),
     };
-    // Genesis has no time of its own, so a statement that starts there has that of the first block.
-    let opening_time_ms = read_wall_time_ms(period.after_height.max(1)).await?;
-    let opening = BlockTime { height: period.after_height, wall_time_ms: opening_time_ms };
     let closing =
         BlockTime { height: closing_height, wall_time_ms: read_wall_time_ms(closing_height).await? };
-    let mut builder = StatementBuilder::new(viewer, market, opening, closing)?;
+    let mut builder = match checkpoint {
+        Some(checkpoint) => StatementBuilder::from_checkpoint(viewer, market, checkpoint, closing)?,
+        None => {
+            // Genesis has no time of its own, so a statement that starts there has that of the first block.
+            let opening = BlockTime {
+                height: opening_height,
+                wall_time_ms: read_wall_time_ms(opening_height.max(1)).await?,
+            };
+            StatementBuilder::new(viewer, market, opening, closing)?
+        }
+    };
+    let first_sequence = builder.get_next_sequence();
     ledger
-        .visit_receipts(viewer.account, closing_height, |receipts| Ok(builder.apply_receipts(receipts)?))
+        .visit_receipts(viewer.account, first_sequence, closing_height, |receipts| {
+            Ok(builder.apply_receipts(receipts)?)
+        })
         .await?;
-    let statement = builder.finish()?;
+    Ok(builder)
+}
 
+/// Warns of anything that the receipts leave unknown.
+fn finish_statement(builder: StatementBuilder) -> Result<Statement> {
+    let statement = builder.finish()?;
     if statement.unreadable_note_count > 0 {
         eprintln!(
             "warning: no balance includes {} notes that their memos do not open",
@@ -123,12 +191,22 @@ pub async fn write_statement(arguments: StatementArguments) -> Result<()> {
         let reason = format!("{} exists and is not an empty directory", output_directory.display());
         return Err(InvalidArgument::new("--output", reason).into());
     }
+    if let Some(path) = arguments.save_checkpoint.as_ref().filter(|path| path.symlink_metadata().is_ok()) {
+        return Err(
+            InvalidArgument::new("--save-checkpoint", format!("{} already exists", path.display())).into()
+        );
+    }
     let network = arguments.account.network.load_network()?;
     let (market, viewer) = (network.load_market()?, arguments.account.load_viewer(&network)?);
-    let order_ids = arguments.order_files.load_order_ids(&network, &viewer)?;
-    let statement = read_statement(&network, &market, &viewer, &arguments.period).await?;
+    let builder = read_period(&network, &market, &viewer, &arguments.period).await?;
+    let checkpoint = arguments.save_checkpoint.as_ref().map(|path| (path, builder.create_checkpoint()));
+    let statement = finish_statement(builder)?;
+    let order_ids = arguments.order_sources.load_order_ids(&network, &market, &viewer, &statement).await?;
     let file_count =
         write_statement_files(&statement, &market, &order_ids, arguments.confirmations, output_directory)?;
+    if let Some((path, checkpoint)) = checkpoint {
+        checkpoint.write_file(path, network.genesis.get_network_id())?;
+    }
 
     let (account, balances) =
         (get_account_name(&market, &viewer.account), create_balance_table(&statement, &market));

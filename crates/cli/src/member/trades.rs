@@ -7,7 +7,7 @@ use vireo_reports::create_blotter_table;
 
 use super::{
     retry_call,
-    statement::{OrderFiles, Period, read_statement},
+    statement::{OrderSources, Period, read_statement},
 };
 use crate::{
     audit::disclosure,
@@ -36,7 +36,7 @@ pub struct ListArguments {
     #[command(flatten)]
     period: Period,
     #[command(flatten)]
-    order_files: OrderFiles,
+    order_sources: OrderSources,
     #[command(flatten)]
     account: ViewerArguments,
     #[command(flatten)]
@@ -64,11 +64,11 @@ pub async fn run_command(command: TradeCommand) -> Result<()> {
     }
 }
 
-async fn list_trades(ListArguments { period, order_files, account, format }: ListArguments) -> Result<()> {
+async fn list_trades(ListArguments { period, order_sources, account, format }: ListArguments) -> Result<()> {
     let network = account.network.load_network()?;
     let (market, viewer) = (network.load_market()?, account.load_viewer(&network)?);
-    let order_ids = order_files.load_order_ids(&network, &viewer)?;
     let statement = read_statement(&network, &market, &viewer, &period).await?;
+    let order_ids = order_sources.load_order_ids(&network, &market, &viewer, &statement).await?;
     format.print_table(
         create_blotter_table(&viewer.account, &statement.trades, &market, &order_ids),
         &BLOTTER_DETAIL_COLUMNS,

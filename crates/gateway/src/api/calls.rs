@@ -20,6 +20,7 @@ use super::{
 pub const MAX_ID_BYTES: usize = 128;
 pub const MAX_CALLS_PER_MESSAGE: usize = 256;
 pub const MAX_FAILURES_PER_CALL: usize = 1024;
+pub const MAX_NULLIFIERS_PER_CALL: usize = 4096;
 pub const MAX_RECEIPTS_PER_CALL: u32 = 1024;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -91,6 +92,7 @@ pub enum Call {
     PollEvents(EventPoll),
     GetStreamHead { member: MemberId, min_height: u64 },
     ListFailures { member: MemberId, after_tag: Option<u64> },
+    ListOrderIds { member: MemberId, nullifiers: Vec<Nullifier> },
     GetControls { member: MemberId },
     ListRequestInstruments { member: MemberId, request_id: Digest },
     SetDealerLimits { member: MemberId, limits: DealerLimits },
@@ -136,6 +138,7 @@ pub enum Reply {
     Events(EventBatch),
     StreamHead(StreamHead),
     Failures(Vec<FailedOrder>),
+    OrderIds(Vec<String>),
     Controls(Controls),
     Instruments(Vec<InstrumentId>),
     MarketUpdates(Vec<CommittedUpdate>),

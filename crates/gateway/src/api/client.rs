@@ -267,6 +267,16 @@ impl GatewayClient {
         call!(self, Call::ListFailures { member, after_tag }, Reply::Failures(orders) => orders)
     }
 
+    /// Returns the ids of the member's own traded orders among `nullifiers`, as far as the gateway still has them.
+    /// It takes at most [`super::MAX_NULLIFIERS_PER_CALL`].
+    pub async fn list_order_ids(
+        &self,
+        member: MemberId,
+        nullifiers: Vec<Nullifier>,
+    ) -> Result<Vec<String>, ApiError> {
+        call!(self, Call::ListOrderIds { member, nullifiers }, Reply::OrderIds(order_ids) => order_ids)
+    }
+
     /// Waits for one batch of events. A key has one poll at a time, so do not also call [`Self::subscribe_events`].
     pub async fn poll_events(&self, poll: EventPoll) -> Result<EventBatch, ApiError> {
         call!(self, Call::PollEvents(poll), Reply::Events(batch) => batch)

@@ -9,6 +9,7 @@ use crate::{
     api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, Reply},
     context::{CallResult, Caller, create_argument_error},
     dealers::{QuoteCall, get_controls, set_limits},
+    orders::list_order_ids,
     reads::{get_balances, get_stream_head},
 };
 
@@ -22,6 +23,7 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         | Call::GetBalances { member, .. }
         | Call::GetStreamHead { member, .. }
         | Call::ListFailures { member, .. }
+        | Call::ListOrderIds { member, .. }
         | Call::ListRequestInstruments { member, .. }
         | Call::GetControls { member }
         | Call::SetDealerLimits { member, .. }
@@ -95,6 +97,7 @@ impl GatewayCore {
                 let client = context.accounts[account].keys.get_account();
                 Ok(Some(Reply::Failures(context.failures.list_failures(&client, after_tag))))
             }
+            Call::ListOrderIds { nullifiers, .. } => list_order_ids(context, account, &nullifiers),
             Call::SubmitPayment { payment, .. } => {
                 payments.submit_payment(context, reads, caller, account, payment)
             }

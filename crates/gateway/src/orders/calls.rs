@@ -1,15 +1,36 @@
 //! The API calls that submit and look up orders.
 
+use vireo_protocol::{Nullifier, check_count};
+
 use super::{Orders, compute_nullifier, terms::validate_order};
 use crate::{
     accounts::AccountIndex,
-    api::{ApiError, ErrorCode, NewOrder, OrderReport, OrderState, OrderStatus, Reply},
-    context::{CallResult, Caller, Context, SyncAction, check_id},
+    api::{
+        ApiError, ErrorCode, MAX_NULLIFIERS_PER_CALL, NewOrder, OrderReport, OrderState, OrderStatus, Reply,
+    },
+    context::{CallResult, Caller, Context, SyncAction, check_id, create_argument_error},
     finished::{Fingerprint, Outcome},
     reads::Reads,
     storage::{Change, StoredOrder},
     trades::OrderIdentity,
 };
+
+pub(crate) fn list_order_ids(
+    context: &Context,
+    account: AccountIndex,
+    nullifiers: &[Nullifier],
+) -> CallResult {
+    check_count("nullifiers", nullifiers.len(), 0, MAX_NULLIFIERS_PER_CALL).map_err(create_argument_error)?;
+    let find_order_id = |nullifier: &Nullifier| {
+        let order_id = match context.accounts[account].pending_trades.get(nullifier) {
+            Some(trade) => &trade.order.as_ref()?.order_id,
+            None => context.finished.find_order_id(nullifier)?,
+        };
+        // The index serves all hosted members, and only the order's own client derives its nullifier from the id.
+        (compute_nullifier(context, account, order_id) == *nullifier).then(|| order_id.to_owned())
+    };
+    Ok(Some(Reply::OrderIds(nullifiers.iter().filter_map(find_order_id).collect())))
+}
 
 impl Orders {
     pub fn submit_order(

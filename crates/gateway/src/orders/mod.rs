@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use admission::Admission;
 use attempt::Attempt;
+pub(crate) use calls::list_order_ids;
 use retry::RetryHistory;
 use terms::{LastPrices, validate_order};
 use vireo_crypto::Digest;

@@ -2,7 +2,7 @@
 
 use vireo_protocol::{Mode, PaymentKind};
 use vireo_prover::testing::BOND_ID;
-use vireo_reports::{Holding, MovementKind, Statement, StatementBuilder, StatementError, Viewer};
+use vireo_reports::{Checkpoint, Holding, MovementKind, Statement, StatementBuilder, StatementError, Viewer};
 
 use crate::fixture::{Fixture, create_viewer};
 
@@ -113,5 +113,37 @@ fn refuse_a_missing_receipt_and_a_foreign_key() {
     assert_eq!(
         fixture.try_create_statement(&foreign_viewer, 0, 1),
         Err(StatementError::WrongViewingKey(viewer.account))
+    );
+}
+
+#[test]
+fn continue_from_a_checkpoint_as_from_the_first_receipt() {
+    let (fixture, directory) = (Fixture::with_trading_day(), tempfile::tempdir().unwrap());
+    let (viewer, market, path) =
+        (create_viewer("client-0"), fixture.get_market(), directory.path().join("checkpoint"));
+    let (receipts, network_id) =
+        (fixture.chain.list_receipts(viewer.account), fixture.chain.network.genesis.get_network_id());
+    let closing = fixture.get_block_time(fixture.chain.get_height());
+    for height in 1..=closing.height {
+        let mut first =
+            StatementBuilder::new(&viewer, market, fixture.get_block_time(0), fixture.get_block_time(height))
+                .unwrap();
+        first.apply_receipts(&receipts).unwrap();
+        first.create_checkpoint().write_file(&path, network_id).unwrap();
+
+        let checkpoint = Checkpoint::read_file(&path, network_id).unwrap();
+        let mut second = StatementBuilder::from_checkpoint(&viewer, market, checkpoint, closing).unwrap();
+        second.apply_receipts(&receipts[second.get_next_sequence() as usize..]).unwrap();
+
+        assert_eq!(second.finish().unwrap(), fixture.create_statement("client-0", height), "height {height}");
+    }
+
+    let (checkpoint, other_viewer) =
+        (Checkpoint::read_file(&path, network_id).unwrap(), create_viewer("dealer-0"));
+    let result = StatementBuilder::from_checkpoint(&other_viewer, market, checkpoint, closing);
+    assert!(matches!(result, Err(StatementError::WrongCheckpoint { .. })));
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replacen("AAAA", "AAAB", 1)).unwrap();
+    assert!(
+        Checkpoint::read_file(&path, network_id).is_err_and(|error| error.to_string().contains("damaged"))
     );
 }
