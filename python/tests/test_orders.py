@@ -3,6 +3,7 @@
 import json
 import socket
 import subprocess
+from datetime import timedelta
 from decimal import Decimal
 from urllib.parse import urlsplit
 
@@ -41,7 +42,7 @@ def test_settle_the_printed_curl_order_and_verify_its_receipt(sandbox, tmp_path)
             "net": "996917.30",
         }
     ]
-    (tmp_path / "receipt.json").write_text(json.dumps(order["receipt"]))
+    (tmp_path / "receipt.json").write_text(json.dumps(order), encoding="utf-8-sig")
     genesis_file = sandbox.directory / "genesis.json"
     output = sandbox.run_vireo("receipt", "verify", tmp_path / "receipt.json", "--genesis", genesis_file)
     assert order["nullifier"] in output
@@ -59,6 +60,18 @@ def test_move_every_leg_of_a_package(client, order_id):
     after = client.get_balances()
     for asset, change in {BOND: 1_000_000, "USD": -bond.net - 100, "JPY": 14_999}.items():
         assert after.get_balance(asset).settled - before.get_balance(asset).settled == change
+
+
+def test_refuse_an_order_for_another_settlement_date(client, order_id):
+    settlement_date = client.get_status().settlement_date
+
+    with pytest.raises(ApiError, match=r"^invalid_argument: settlement_date"):
+        client.submit_order(order_id, [create_line()], settlement_date=settlement_date + timedelta(days=1))
+    client.submit_order(
+        order_id, [create_line()], dealers=AUTOMATIC_DEALERS, mode="proven", settlement_date=settlement_date
+    )
+
+    assert client.wait_for_order(order_id).trade.lines[0].settlement_date == settlement_date
 
 
 def test_trade_once_if_the_reply_is_lost_and_the_gateway_restarts(sandbox, connect):

@@ -17,7 +17,17 @@ const DOCUMENT_VERSION: u32 = 1;
 #[derive(Serialize, Deserialize)]
 struct ReceiptFile {
     version: Option<u32>,
-    receipt: String,
+    receipt: Option<ReceiptField>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "the field receipt must be a string, or an object with such a field")]
+enum ReceiptField {
+    Encoded(String),
+    /// As in the REST API's order.
+    Nested {
+        receipt: String,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,13 +53,20 @@ fn decode_field<T: BorshDeserialize>(
 /// Returns the receipt unverified.
 pub fn read_receipt_file(path: &Path) -> Result<Receipt, FileError> {
     let file: ReceiptFile = read_json(path)?;
-    decode_field(path, file.version.unwrap_or(DOCUMENT_VERSION), "receipt", &file.receipt)
+    let Some(ReceiptField::Encoded(receipt) | ReceiptField::Nested { receipt }) = file.receipt else {
+        let reason = "it has no field receipt; an order has one once it is settled or rejected".to_owned();
+        return Err(FileError::Invalid { path: path.to_owned(), reason });
+    };
+    decode_field(path, file.version.unwrap_or(DOCUMENT_VERSION), "receipt", &receipt)
 }
 
 pub fn write_receipt_file(path: &Path, receipt: &Receipt) -> Result<(), FileError> {
     write_json(
         path,
-        &ReceiptFile { version: Some(DOCUMENT_VERSION), receipt: BASE64_STANDARD.encode(encode(receipt)) },
+        &ReceiptFile {
+            version: Some(DOCUMENT_VERSION),
+            receipt: Some(ReceiptField::Encoded(BASE64_STANDARD.encode(encode(receipt)))),
+        },
     )
 }
 

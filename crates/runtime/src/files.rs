@@ -40,7 +40,9 @@ impl FileError {
 
 pub fn read_json<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, FileError> {
     let path = path.as_ref();
-    serde_json::from_slice(&read_file(path, false)?).map_err(|error| FileError::from_reason(path, error))
+    let content = read_file(path, false)?;
+    serde_json::from_slice(content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&content))
+        .map_err(|error| FileError::from_reason(path, error))
 }
 
 /// Refuses a file that anyone but its owner may access. An error never quotes the content.

@@ -5,6 +5,7 @@ import ssl
 import threading
 import time
 from collections.abc import Iterator, Sequence
+from datetime import date
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self
@@ -108,6 +109,7 @@ class Client:
         mode: Mode = "optimistic",
         path_count: int = 1,
         reference: str = "",
+        settlement_date: date | None = None,
     ) -> Order:
         """Returns once the order is durable. Repeating `order_id` returns the status of the original."""
         body = {
@@ -117,6 +119,7 @@ class Client:
             "mode": mode,
             "path_count": path_count,
             "reference": reference,
+            "settlement_date": settlement_date and settlement_date.isoformat(),
         }
         return self._parse_order(self._send_request("POST", "/v1/orders", body))
 

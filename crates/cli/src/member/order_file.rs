@@ -25,8 +25,9 @@ const DEALERS: Column = Column::required("dealers", ColumnKind::Text);
 const LINE: Column = Column::optional("line", ColumnKind::Amount);
 const MODE: Column = Column::optional("mode", ColumnKind::Text);
 const CLIENT_ID: Column = Column::optional("client_id", ColumnKind::Text);
-const COLUMNS: [Column; 9] =
-    [ORDER_ID, INSTRUMENT_ID, SIDE, QUANTITY, LIMIT_PRICE, DEALERS, LINE, MODE, CLIENT_ID];
+const SETTLEMENT_DATE: Column = Column::optional("settlement_date", ColumnKind::Date);
+const COLUMNS: [Column; 10] =
+    [ORDER_ID, INSTRUMENT_ID, SIDE, QUANTITY, LIMIT_PRICE, DEALERS, LINE, MODE, CLIENT_ID, SETTLEMENT_DATE];
 
 struct NumberedLine {
     line_number: usize,
@@ -77,9 +78,11 @@ pub fn read_orders(path: &Path, market: &Market, client: &MemberId) -> Result<Ve
             );
             return Err(row.create_value_error(ORDER_ID, reason));
         }
-        for (column, is_equal) in
-            [(DEALERS, order.dealers == first_row.dealers), (MODE, order.mode == first_row.mode)]
-        {
+        for (column, is_equal) in [
+            (DEALERS, order.dealers == first_row.dealers),
+            (MODE, order.mode == first_row.mode),
+            (SETTLEMENT_DATE, order.settlement_date == first_row.settlement_date),
+        ] {
             if !is_equal {
                 let reason = format!("it differs from {} of the same order", describe_row(&lines[0]));
                 return Err(row.create_value_error(column, reason));
@@ -132,8 +135,9 @@ fn parse_row(row: &Row, market: &Market, client: &MemberId) -> Result<(NewOrder,
     let line_number =
         row.parse_optional(LINE, |column| row.parse_integer(column, 1..=MAX_LINES_PER_ORDER as u64))?;
     let line_number = line_number.unwrap_or(1) as usize;
+    let settlement_date = row.parse_optional(SETTLEMENT_DATE, |column| row.parse_date(column))?;
     Ok((
-        create_order(order_id, Vec::new(), dealers, mode),
+        NewOrder { settlement_date, ..create_order(order_id, Vec::new(), dealers, mode) },
         NumberedLine { line_number, position: row.get_position(), line },
     ))
 }
@@ -207,6 +211,15 @@ mod tests {
             assert_eq!((error.line, error.column), (Some(line), column), "{error}");
             assert!(error.message.contains(cause), "{error}");
         }
+    }
+
+    #[test]
+    fn bind_an_order_to_the_settlement_date_of_its_row() {
+        let text = "order_id,instrument_id,side,quantity,limit_price,dealers,Settlement Date\nA1,EURUSD,buy,1,,,30.01.2027\n";
+        assert_eq!(
+            read_text(text, create_market_spec()).unwrap()[0].settlement_date,
+            "2027-01-30".parse().ok()
+        );
     }
 
     #[test]

@@ -70,7 +70,8 @@ pub struct SubmitArguments {
 
 #[derive(clap::Args)]
 pub struct SubmitFileArguments {
-    /// Has the columns order_id, instrument_id, side, quantity, limit_price and dealers, and optionally line and mode
+    /// Has the columns order_id, instrument_id, side, quantity, limit_price and dealers, and optionally line, mode and
+    /// settlement_date
     file: PathBuf,
     #[command(flatten)]
     options: SubmitOptions,

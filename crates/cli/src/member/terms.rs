@@ -19,7 +19,9 @@ fn find_instrument<'a>(market: &'a Market, text: &str) -> Result<&'a Instrument,
     let instrument =
         exact_match.or_else(|| find_ignoring_case(&market.instruments, text, |item| item.id.as_str()));
     instrument.ok_or_else(|| match isin::parse_loose(text) {
-        Err(error) if text.len() == ISIN_LENGTH => format!("it is not a valid ISIN ({error})"),
+        Err(error) if text.len() == ISIN_LENGTH && text.is_ascii() => {
+            format!("it is not a valid ISIN ({error})")
+        }
         _ => "it is not listed in the market file".to_owned(),
     })
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vireo_gateway::api::{self, Failure, OrderState, TradeStage};
-use vireo_market::{InstrumentId, Market, MemberId};
+use vireo_market::{Date, InstrumentId, Market, MemberId};
 use vireo_protocol::Nullifier;
 
 use super::{Block, Price, Receipt, find_instrument, mirror_enum, parse_price};
@@ -52,6 +52,9 @@ pub(crate) struct NewOrder {
     path_count: Option<u8>,
     /// Free text that the dealers see.
     reference: Option<String>,
+    /// With a date, the order is refused or fails rather than trade for another. The default is the market's.
+    #[schema(value_type = Option<String>, format = Date)]
+    settlement_date: Option<Date>,
 }
 
 impl NewOrderLine {
@@ -88,7 +91,7 @@ impl NewOrder {
             dealers: self.dealers.unwrap_or_default(),
             mode: self.mode.unwrap_or(Mode::Optimistic).into(),
             path_count: self.path_count.unwrap_or(1),
-            settlement_date: None,
+            settlement_date: self.settlement_date,
         })
     }
 }
