@@ -4,9 +4,9 @@
     benchmarks/stress.py generate DIRECTORY [NAME ...]    write each workload to DIRECTORY/NAME
     benchmarks/stress.py run [NAME ...]                   replay each on real processes, and print its figures
 
-A workload passes if `vireo check` finds no violation, and every order settles at the best quote and on time. The
-files of a failed run are kept. VIREO names the executable (default: target/release/vireo), and PROFILE the network's
-size (default: small).
+A workload passes if `vireo check` finds no violation, and every order settles at the best quote and on time.
+The files of a failed run are kept. VIREO names the executable (default: target/release/vireo), and PROFILE
+the network's size (default: small).
 """
 
 import argparse
@@ -24,10 +24,15 @@ from dataclasses import dataclass
 from pathlib import Path
 
 VIREO = os.environ.get("VIREO", str(Path(__file__).resolve().parent.parent / "target/release/vireo"))
-SCENARIO = "settlement_date = 2027-01-29\nchallenge_window_ms = 20000\nresponse_window_ms = 30000\nquote_timeout_ms = 1000\n"
+SCENARIO = """settlement_date = 2027-01-29
+challenge_window_ms = 20000
+response_window_ms = 30000
+quote_timeout_ms = 1000
+"""
 COLUMNS = {
     "members": "member_id role",
-    "instruments": "instrument_id kind currency coupon_percent coupon_frequency day_count issue_date maturity_date",
+    "instruments": "instrument_id kind currency coupon_percent coupon_frequency day_count "
+    "issue_date maturity_date",
     "holdings": "member_id asset amount",
     "orders": "order_id line time_ms client_id instrument_id side quantity limit_price mode path_count",
     "quotes": "order_id line dealer_id price delay_ms",
@@ -48,12 +53,14 @@ class Order:
 
 
 def write_workload(directory: Path, orders: list[Order], holdings: Iterable[tuple[str, str, int]]) -> None:
-    """Write CLIENT's `orders` in USD bonds, each with a quote from each of DEALERS, of which a random one is best."""
+    """Write CLIENT's `orders` in USD bonds, each with a quote from all DEALERS. A random quote is best."""
     generator = random.Random(1)
     bond_ids = sorted({instrument_id for order in orders for instrument_id, _, _ in order.lines})
-    tables = {
+    tables: dict[str, list[tuple[object, ...]]] = {
         "members": [(CLIENT, "client"), *((dealer_id, "dealer") for dealer_id in DEALERS)],
-        "instruments": [(bond_id, "bond", "USD", 4, 2, "ACT/ACT-ICMA", "2020-05-15", "2030-05-15") for bond_id in bond_ids],
+        "instruments": [
+            (bond_id, "bond", "USD", 4, 2, "ACT/ACT-ICMA", "2020-05-15", "2030-05-15") for bond_id in bond_ids
+        ],
         "holdings": list(holdings),
         "orders": [],
         "quotes": [],
@@ -62,7 +69,20 @@ def write_workload(directory: Path, orders: list[Order], holdings: Iterable[tupl
         order_id, ranked_dealer_ids = f"O{order_number}", generator.sample(DEALERS, len(DEALERS))
         delays_ms = [generator.randint(0, 50) for _ in DEALERS]
         for line_number, (instrument_id, side, quantity) in enumerate(order.lines, 1):
-            tables["orders"].append((order_id, line_number, order.time_ms, CLIENT, instrument_id, side, quantity, "", order.mode, 1))
+            tables["orders"].append(
+                (
+                    order_id,
+                    line_number,
+                    order.time_ms,
+                    CLIENT,
+                    instrument_id,
+                    side,
+                    quantity,
+                    "",
+                    order.mode,
+                    1,
+                )
+            )
             for rank, dealer_id in enumerate(ranked_dealer_ids):
                 price = f"99.{50 + rank if side == 'buy' else 49 - rank}"
                 tables["quotes"].append((order_id, line_number, dealer_id, price, delays_ms[rank]))
@@ -74,7 +94,7 @@ def write_workload(directory: Path, orders: list[Order], holdings: Iterable[tupl
 
 
 def write_burst(directory: Path, duration_ms: int, dealer_percent: int) -> None:
-    """Write purchases that spend about 90% of one note. Each dealer holds `dealer_percent` of their total quantity."""
+    """Write purchases that spend about 90% of one note. Each dealer holds `dealer_percent` of their sum."""
     generator = random.Random(1)
     orders = [
         Order(
@@ -85,23 +105,41 @@ def write_burst(directory: Path, duration_ms: int, dealer_percent: int) -> None:
         for index in range(BURST_ORDER_COUNT)
     ]
     dealer_amount = sum(order.lines[0][2] for order in orders) * dealer_percent // 100
-    holdings = [(CLIENT, "USD", ONE_NOTE_AMOUNT), *((dealer_id, "BOND", dealer_amount) for dealer_id in DEALERS)]
+    holdings = [
+        (CLIENT, "USD", ONE_NOTE_AMOUNT),
+        *((dealer_id, "BOND", dealer_amount) for dealer_id in DEALERS),
+    ]
     write_workload(directory, orders, holdings)
 
 
 def write_packages(directory: Path) -> None:
     """Write a package in each mode twice, one a second. Each buys half of its bonds and sells the others."""
-    lines = [(f"BOND{index:03}", "sell" if index % 2 else "buy", 100_000 + 1_000 * index) for index in range(PACKAGE_LINE_COUNT)]
+    lines = [
+        (f"BOND{index:03}", "sell" if index % 2 else "buy", 100_000 + 1_000 * index)
+        for index in range(PACKAGE_LINE_COUNT)
+    ]
     orders = [Order(1000 * index, mode, lines) for index, mode in enumerate(["optimistic", "proven"] * 2)]
     holdings = [(member_id, "USD", 50_000_000) for member_id in (CLIENT, *DEALERS)]
     for bond_id, side, quantity in lines:
-        holdings += [(member_id, bond_id, 5 * quantity) for member_id in (DEALERS if side == "buy" else [CLIENT])]
+        holdings += [
+            (member_id, bond_id, 5 * quantity) for member_id in (DEALERS if side == "buy" else [CLIENT])
+        ]
     write_workload(directory, orders, holdings)
 
 
 def write_generated(directory: Path, options: str, settings: str = "") -> None:
     """Write the workload of `vireo workload generate` with `options`, and add `settings` to its scenario."""
-    command = [VIREO, "workload", "generate", directory, "--clients", "300", "--instruments", "500", *options.split()]
+    command = [
+        VIREO,
+        "workload",
+        "generate",
+        str(directory),
+        "--clients",
+        "300",
+        "--instruments",
+        "500",
+        *options.split(),
+    ]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     with (directory / "scenario.toml").open("a", encoding="utf-8") as file:
         file.write(settings)
@@ -110,10 +148,16 @@ def write_generated(directory: Path, options: str, settings: str = "") -> None:
 WORKLOADS: dict[str, Callable[[Path], None]] = {
     "burst": functools.partial(write_burst, duration_ms=1, dealer_percent=2000),
     "burst-tight-dealers": functools.partial(write_burst, duration_ms=100, dealer_percent=105),
-    "forty-dealers": functools.partial(write_generated, options="--rate 10 --seconds 10 --quotes-per-order 40 --proven-fraction 0.5"),
+    "forty-dealers": functools.partial(
+        write_generated, options="--rate 10 --seconds 10 --quotes-per-order 40 --proven-fraction 0.5"
+    ),
     "package": write_packages,
-    "out-of-bond": functools.partial(write_generated, options="--rate 200 --seconds 30", settings="venue_bond_claims = 500\n"),
-    "top-dealer": functools.partial(write_generated, options="--rate 400 --seconds 30 --top-dealer-share 0.65"),
+    "out-of-bond": functools.partial(
+        write_generated, options="--rate 200 --seconds 30", settings="venue_bond_claims = 500\n"
+    ),
+    "top-dealer": functools.partial(
+        write_generated, options="--rate 400 --seconds 30 --top-dealer-share 0.65"
+    ),
 }
 
 
@@ -124,8 +168,8 @@ def run_workload(name: str, directory: Path) -> bool:
     profile = os.environ.get("PROFILE", "small")
     with (directory / "log.txt").open("w", encoding="utf-8") as log:
         for arguments in (
-            ["replay", workload_directory, "--output", output_directory, "--profile", profile],
-            ["check", output_directory],
+            ["replay", str(workload_directory), "--output", str(output_directory), "--profile", profile],
+            ["check", str(output_directory)],
         ):
             if subprocess.run([VIREO, *arguments], check=False, stdout=log, stderr=log).returncode != 0:
                 print(f"{name}: vireo {arguments[0]} failed")
@@ -135,19 +179,26 @@ def run_workload(name: str, directory: Path) -> bool:
     order_count, mode_change_count = summary["order_count"], summary["mode_change_count"]
     print(
         f"{name}: of {order_count} orders, {summary['on_time_share'] * order_count:.0f} on time, "
-        f"{summary['best_quote_share'] * order_count:.0f} at the best quote, {mode_change_count} proven instead; "
-        f"slowest {max((figures['max'] for figures in overheads), default=0):.0f} ms; load average {os.getloadavg()[0]:.0f}"
+        f"{summary['best_quote_share'] * order_count:.0f} at the best quote, "
+        f"{mode_change_count} proven instead; "
+        f"slowest {max((figures['max'] for figures in overheads), default=0):.0f} ms; "
+        f"load average {os.getloadavg()[0]:.0f}"
     )
-    return summary["on_time_best_quote_share"] == 1 and (mode_change_count > 0) == (name == "out-of-bond")
+    is_on_time: bool = summary["on_time_best_quote_share"] == 1
+    return is_on_time and (mode_change_count > 0) == (name == "out-of-bond")
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     commands = parser.add_subparsers(dest="command", required=True)
     generate_parser, run_parser = commands.add_parser("generate"), commands.add_parser("run")
     generate_parser.add_argument("directory", type=Path)
     for command_parser in (generate_parser, run_parser):
-        command_parser.add_argument("names", nargs="*", metavar="NAME", help=f"default: all of {', '.join(WORKLOADS)}")
+        command_parser.add_argument(
+            "names", nargs="*", metavar="NAME", help=f"default: all of {', '.join(WORKLOADS)}"
+        )
     arguments = parser.parse_args()
     if unknown_names := [name for name in arguments.names if name not in WORKLOADS]:
         parser.error(f"unknown workload {unknown_names[0]!r}, expected one of {', '.join(WORKLOADS)}")

@@ -40,6 +40,7 @@ def test_settle_the_printed_curl_order_and_verify_its_receipt(sandbox, tmp_path)
             # 15 of the 181 days from 31 December, at 2.125% for the period.
             "accrued": "1761.05",
             "net": "996917.30",
+            "settlement_date": "2027-01-15",
         }
     ]
     (tmp_path / "receipt.json").write_text(json.dumps(order), encoding="utf-8-sig")
