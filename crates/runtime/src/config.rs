@@ -11,7 +11,7 @@ use std::{
 };
 
 use borsh::BorshSerialize;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::IntoDeserializer};
 use vireo_crypto::{PublicKey, Secret};
 use vireo_protocol::Genesis;
 use vireo_transport::AddressBook;
@@ -38,6 +38,11 @@ pub enum Role {
     Quoter,
 }
 
+/// Accepts any letter case.
+fn deserialize_role<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Role, D::Error> {
+    Role::deserialize(String::deserialize(deserializer)?.to_lowercase().into_deserializer())
+}
+
 impl fmt::Display for Role {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(&format!("{self:?}").to_lowercase())
@@ -58,6 +63,7 @@ pub struct Addresses {
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub name: String,
+    #[serde(deserialize_with = "deserialize_role")]
     pub role: Role,
     pub key_file: PathBuf,
     pub data_directory: PathBuf,
