@@ -41,6 +41,8 @@ pub struct Application {
     open_orders: BTreeMap<String, PublicKey>,
     /// The greatest height of a receipt or a deposit so far.
     pub max_receipt_height: u64,
+    /// The least height of any balances, whatever `min_height` the call had.
+    pub min_balance_height: u64,
     /// Whether every note must be readable, as it is once no claim is open.
     pub is_quiescent: bool,
 }
@@ -55,6 +57,7 @@ impl Application {
             next_id: 0,
             open_orders: BTreeMap::new(),
             max_receipt_height: 0,
+            min_balance_height: 0,
             is_quiescent: false,
         };
         GATEWAYS.into_iter().for_each(|gateway| application.poll_events(get_key(gateway), None));
@@ -197,7 +200,11 @@ impl Application {
             (Call::GetBalances { member, min_height }, Ok(Reply::Balances(balances))) => {
                 let count = balances.unreadable_note_count;
                 require!(P11, count == 0 || !self.is_quiescent, "{member} has {count} unreadable notes");
-                self.oracle.borrow().check_balances(member.as_str(), min_height, &balances)
+                self.oracle.borrow().check_balances(
+                    member.as_str(),
+                    min_height.max(self.min_balance_height),
+                    &balances,
+                )
             }
             (Call::SubmitOrder { order, .. }, reply) => {
                 Err((Promise::Outcome, format!("{} got {reply:?}", order.order_id)))

@@ -93,6 +93,7 @@ pub struct Plan {
     pub venue_lies: [BTreeSet<Lie>; 2],
     pub lying_nodes: BTreeSet<String>,
     pub faults: Vec<Fault>,
+    pub conditions: Conditions,
     /// In force during a [`FaultKind::LossyNetwork`].
     pub lossy_conditions: Conditions,
     /// Whether a fault can keep a correct dealer's quote from a venue's correct members.
@@ -113,6 +114,9 @@ impl Plan {
         let (rng, mut plan) = (&mut create_rng(seed, "plan"), Self::default());
         plan.lies = select_lies(rng, &[Lie::DoubleSpend, Lie::NonexistentNote], 0.25);
         plan.lies.extend(select_lies(rng, &[Lie::FrivolousChallenge], 0.6));
+        // A slow disk leaves more unsynced writes for a crash to lose.
+        let max_delay_ms = *[3, 10, 30].choose(rng).expect("it is not empty");
+        (plan.conditions.job_delay_ms, plan.conditions.sync_delay_ms) = (1..=max_delay_ms, 1..=max_delay_ms);
         plan.add_settlement_faults(rng);
         if rng.random_bool(0.08) {
             plan.add_fault(rng, FaultKind::Crash, list_nodes(), MAX_SHORT_FAULT_MS);

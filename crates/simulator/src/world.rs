@@ -13,10 +13,7 @@ use vireo_instruction::InstructionCore;
 use vireo_issuer::IssuerCore;
 use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
 use vireo_prover::testing::derive_test_secret;
-use vireo_runtime::{
-    Core,
-    simulation::{Conditions, Simulation},
-};
+use vireo_runtime::{Core, simulation::Simulation};
 
 use crate::{
     Counter, Fault, FaultKind, Plan, Promise,
@@ -121,6 +118,7 @@ impl World {
         );
         let (adversary, committee) = (Rc::new(RefCell::new(adversary)), SharedCommittee::default());
         let mut simulation = Simulation::new(seed);
+        simulation.conditions = plan.conditions.clone();
         simulation.set_message_filter({
             let (adversary, oracle, recorder) = (adversary.clone(), oracle.clone(), recorder.clone());
             move |sender, envelope| {
@@ -181,16 +179,19 @@ impl World {
         self.run_until("the claims' deadlines", |world| !world.oracle.borrow().has_open_claims())?;
         self.application.is_quiescent = true;
         self.check_wallets()?;
-        for gateway in GATEWAYS.map(get_key) {
-            self.simulation.wipe_node(gateway);
-            self.simulation.restart_node(gateway);
-        }
-        self.check_wallets()?;
-        self.recorder.add_count(Counter::RestoredWallets, CLIENTS.len() + DEALERS.len());
         let height = self.application.max_receipt_height;
         self.run_until("every settlement node's copy of every receipt", |world| {
             world.committee.borrow().disks.iter().all(|disk| disk.get_certified_height() >= height)
         })?;
+        for gateway in GATEWAYS.map(get_key) {
+            self.simulation.wipe_node(gateway);
+            self.simulation.restart_node(gateway);
+        }
+        // A member that has only its seed knows no height, and must still get its current balances.
+        self.application.min_balance_height = height;
+        self.application.read_all_balances(0);
+        self.wait_for_calls("restoring the wallets")?;
+        self.recorder.add_count(Counter::RestoredWallets, CLIENTS.len() + DEALERS.len());
         self.recorder.report_result(self.oracle.borrow().check_failed_orders());
         Some(())
     }
@@ -235,7 +236,7 @@ impl World {
 
     fn end_fault(&mut self, index: usize, fault: &Fault) {
         match fault.kind {
-            FaultKind::LossyNetwork => self.simulation.conditions = Conditions::default(),
+            FaultKind::LossyNetwork => self.simulation.conditions = self.plan.conditions.clone(),
             FaultKind::Partition | FaultKind::SettlementPartition => {
                 self.partition_indexes.retain(|other_index| *other_index != index);
                 self.apply_partition();

@@ -65,7 +65,7 @@ impl Liar {
         is_due: bool,
     ) -> Option<ReadResult> {
         if history.get_height() > 1 && self.draw_lie(Lie::StaleRead, 0.6) {
-            let height = history.get_height().saturating_sub(self.rng.random_range(1..20)).max(1);
+            let height = self.rng.random_range(1..history.get_height());
             return history.answer_query(&request.query, height, true);
         }
         let mut result = history.answer_read(request, is_due)?;
