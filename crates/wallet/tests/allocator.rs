@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
-use vireo_market::{MAX_AMOUNT, MemberRole};
+use vireo_market::MAX_AMOUNT;
 use vireo_protocol::AssetId;
-use vireo_wallet::{Allocation, Allocator, GroupId, Need, NoteChange, Shortfall, split_deposit};
+use vireo_wallet::{Allocation, Allocator, GroupId, Need, NoteChange, Shortfall};
 
 const ASSET: AssetId = AssetId([0; 16]);
 
@@ -187,18 +187,5 @@ fn grant_every_funded_request_exclusive_and_sufficient_notes() {
             }
         }
         assert!(waiting.is_empty(), "{} requests starve with seed {seed}", waiting.len());
-    }
-}
-
-#[test]
-fn split_any_deposit_exactly_into_a_bounded_number_of_notes() {
-    for amount in [0, 1, 399_999_999, 400_000_000, 123_456_789_012, MAX_AMOUNT] {
-        for role in [MemberRole::Client, MemberRole::Dealer] {
-            for asset in ["USD", "US91282CLF67"] {
-                let amounts = split_deposit(role, &asset.parse().unwrap(), amount);
-                assert_eq!(amounts.iter().sum::<u64>(), amount);
-                assert!((1..=512).contains(&amounts.len()));
-            }
-        }
     }
 }

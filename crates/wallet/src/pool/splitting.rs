@@ -106,7 +106,7 @@ impl<H: Copy> NotePool<H> {
         let max_input_count = (useful_count / 4).clamp(1, MAX_GROWTH_INPUTS);
         let input_count = list_notes_from(4 * SPARE_NOTE_RATIO).take(max_input_count).count();
         if input_count > 0 {
-            let spare_count = (3 * peak_count - useful_count + input_count) as u64;
+            let spare_count = 3 * peak_count as u64;
             self.start_split(self.list_largest_notes(input_count, u64::MAX), &[], spare_count, outcomes);
         }
     }
@@ -142,7 +142,10 @@ impl<H: Copy> NotePool<H> {
         trial.grants.iter().for_each(|(_, groups)| self.notes.release(groups, HELD_WEIGHT));
     }
 
-    /// Splits `inputs` into those of `exact_amounts` that they cover, and the rest into up to `spare_count` notes.
+    /// Splits `inputs` into those of `exact_amounts` that they cover, and the rest into spare notes.
+    ///
+    /// Settlement nodes count outputs, so zeros replace the notes that `inputs` cannot afford. The count then shows
+    /// only how many requests wait or were held.
     fn start_split(
         &mut self,
         inputs: Vec<GroupId>,
@@ -159,7 +162,8 @@ impl<H: Copy> NotePool<H> {
                 amounts.push(amount);
             }
         }
-        let mut spare_count = spare_count.min(MAX_SPARE_NOTES);
+        let mut spare_count = spare_count.clamp(1, MAX_SPARE_NOTES);
+        let output_count = exact_amounts.len() + spare_count as usize;
         if !exact_amounts.is_empty() {
             // Most requests are far below the mean, so up to half of the rest follows the recent amounts.
             let min_remainder = remainder / 2;
@@ -175,6 +179,7 @@ impl<H: Copy> NotePool<H> {
         }
         let affordable_count = remainder / self.mean_amount.saturating_mul(SPARE_NOTE_RATIO).max(1);
         amounts.extend(divide_evenly(remainder, spare_count.min(affordable_count).max(1)));
+        amounts.resize(output_count, 0);
         self.notes.hold(&inputs, SPENDING_WEIGHT);
         self.split_inputs = Some(inputs.clone());
         outcomes.push(PoolOutcome::Split { inputs, amounts });
