@@ -14,8 +14,8 @@ use vireo_transport::{Endpoint, EndpointConfig, LocalPeer};
 
 use super::{
     ApiError, Balances, BondReport, Call, Controls, DealerLimits, ErrorCode, EventBatch, EventKind,
-    EventPoll, FailedOrder, MemberEvent, NewOrder, NewPayment, OrderReport, QuoteState, Reply, StreamHead,
-    StreamItem, TradeUpdates, VenueReport,
+    EventPoll, FailedOrder, MemberEvent, NewOrder, NewPayment, OrderReport, OrderState, OrderStatus,
+    QuoteState, Reply, StreamHead, StreamItem, TradeStage, TradeUpdates, VenueReport,
     connection::{Command, Connection, Link},
 };
 
@@ -312,6 +312,7 @@ impl GatewayClient {
 
     async fn forward_events(&self, with_receipts: bool, sender: &ItemSender) -> Result<(), ApiError> {
         let (mut cursor, mut certificates) = (None, BTreeMap::new());
+        let mut replies = ForwardedReplies::default();
         loop {
             let poll =
                 EventPoll { cursor, with_receipts, cached_heights: certificates.keys().copied().collect() };
@@ -323,12 +324,16 @@ impl GatewayClient {
             let is_reset = batch.is_reset;
             if is_reset {
                 drop(sender.send(Ok(StreamItem::Reset)).await);
+            } else if batch.is_empty() {
+                replies = ForwardedReplies::default();
             }
             for event in batch.unpack_events(&mut certificates) {
-                self.forward_event(event, sender).await;
+                if !replies.is_superseded(&event) {
+                    self.forward_event(event, sender).await;
+                }
             }
             if is_reset {
-                self.resubmit_open_orders(sender).await;
+                self.resubmit_open_orders(&mut replies, sender).await;
             }
         }
     }
@@ -345,7 +350,7 @@ impl GatewayClient {
     }
 
     /// Submits each open order again, which also restores it at a gateway that has lost its disk.
-    async fn resubmit_open_orders(&self, sender: &ItemSender) {
+    async fn resubmit_open_orders(&self, replies: &mut ForwardedReplies, sender: &ItemSender) {
         let open_orders = self.lock_open_orders().clone().unwrap_or_default();
         let mut tasks = tokio::task::JoinSet::new();
         for ((member, _), order) in open_orders {
@@ -363,10 +368,46 @@ impl GatewayClient {
         }
         while let Some(result) = tasks.join_next().await {
             if let Ok((member, Ok(OrderReport { status, receipt }))) = result {
+                replies.0.insert((member.clone(), status.order_id.clone()), rank_status(&status));
                 self.forward_event(MemberEvent { member, kind: EventKind::Order(status), receipt }, sender)
                     .await;
             }
         }
+    }
+}
+
+/// The rank of each resubmitted order's reply, until the gateway's events have caught up with it.
+///
+/// A reply shows the order's present status, so it can overtake events that the client has yet to poll.
+#[derive(Default)]
+struct ForwardedReplies(HashMap<(MemberId, String), u8>);
+
+impl ForwardedReplies {
+    fn is_superseded(&mut self, event: &MemberEvent) -> bool {
+        let EventKind::Order(status) = &event.kind else { return false };
+        if self.0.is_empty() {
+            return false;
+        }
+        let key = (event.member.clone(), status.order_id.clone());
+        let is_superseded = self.0.get(&key).is_some_and(|rank| rank_status(status) < *rank);
+        if !is_superseded {
+            self.0.remove(&key);
+        }
+        is_superseded
+    }
+}
+
+/// Returns a number that never decreases in the life of an order.
+fn rank_status(status: &OrderStatus) -> u8 {
+    match &status.state {
+        OrderState::Open | OrderState::Matched { .. } | OrderState::Failed { is_final: false, .. } => 0,
+        OrderState::Failed { is_final: true, .. } => 4,
+        OrderState::Traded(trade) => match trade.stage {
+            TradeStage::Pending => 1,
+            TradeStage::Challenged { .. } => 2,
+            TradeStage::Defended => 3,
+            TradeStage::Settled(_) | TradeStage::Rejected(_) => 4,
+        },
     }
 }
 

@@ -78,3 +78,38 @@ async fn repeat_an_unavailable_call_and_resubmit_open_orders_after_a_reset() {
     };
     assert_eq!(stream.receive_item().await, Ok(StreamItem::Event(event)));
 }
+
+#[tokio::test]
+async fn drop_the_events_that_the_reply_to_a_resubmitted_order_has_overtaken() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let mut stream = client.subscribe_events(false);
+    let is_order = |call: &Call| matches!(call, Call::SubmitOrder { .. });
+    let is_poll = |call: &Call| matches!(call, Call::PollEvents(_));
+    let create_reply = |state| Ok(Reply::Order(OrderReport { status: create_status(state), receipt: None }));
+    let create_event = |state| MemberEvent {
+        member: parse_member(CLIENT),
+        kind: EventKind::Order(create_status(state)),
+        receipt: None,
+    };
+    let create_failure = |is_final| OrderState::Failed { failure: Failure::NoTrade, is_final };
+    let (report, ()) = tokio::join!(
+        client.submit_order(parse_member(CLIENT), create_order("a", MILLION, Mode::Proven)),
+        gateway.answer_call(is_order, create_reply(OrderState::Open))
+    );
+    report.unwrap();
+
+    let batch = EventBatch::new(EventCursor { epoch: 2, sequence: 0 }, true);
+    gateway.answer_call(is_poll, Ok(Reply::Events(batch))).await;
+    gateway.answer_call(is_order, create_reply(create_failure(true))).await;
+    let mut batch = EventBatch::new(EventCursor { epoch: 2, sequence: 3 }, false);
+    let poll = EventPoll { cursor: None, with_receipts: false, cached_heights: Vec::new() };
+    for state in [OrderState::Open, create_failure(false), create_failure(true)] {
+        batch.push_event(&create_event(state), &poll);
+    }
+    gateway.answer_call(is_poll, Ok(Reply::Events(batch))).await;
+
+    assert_eq!(stream.receive_item().await, Ok(StreamItem::Reset));
+    for _ in 0..2 {
+        assert_eq!(stream.receive_item().await, Ok(StreamItem::Event(create_event(create_failure(true)))));
+    }
+}
