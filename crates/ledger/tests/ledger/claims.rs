@@ -317,3 +317,19 @@ fn defend_a_flood_of_late_challenges_without_a_free_bond() {
     assert_eq!(chain.get_bond("venue-0"), create_free_balance(1_100 * CLAIM_COUNT as u64));
     assert_eq!(chain.get_bond("challenger"), create_free_balance(900 * CLAIM_COUNT as u64));
 }
+
+/// A challenge batch is not consumed, because an order has one claim and a claim has one challenge.
+#[test]
+fn charge_nothing_for_a_replayed_challenge_at_any_stage() {
+    let mut chain = Chain::new();
+    let (trade, _) = chain.accept_claim();
+    let challenge = [chain.create_challenge("challenger", &trade)];
+    assert_eq!(chain.execute_now(&challenge).len(), 1);
+
+    assert_eq!(chain.execute_now(&challenge), []);
+    chain.execute_now(&[chain.create_evidence(&trade)]);
+    assert_eq!(chain.execute_now(&challenge), []);
+    chain.execute_at(CHALLENGE_DEADLINE_MS, &[]);
+    assert_eq!(chain.execute_now(&challenge), []);
+    assert_eq!(chain.get_bond("challenger"), create_free_balance(OPENING_BOND - 100));
+}
