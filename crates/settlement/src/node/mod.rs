@@ -8,6 +8,7 @@ mod changes;
 mod consensus;
 mod driver;
 mod epochs;
+mod fair_queue;
 mod ingress;
 mod metrics;
 mod reads;

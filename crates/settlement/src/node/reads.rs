@@ -9,17 +9,18 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
     rpc::{LedgerResponse, Query, ReadRequest, ReadResult},
     wire::Envelope,
 };
 
-use super::{Shared, Threads};
+use super::{Shared, Threads, fair_queue::FairQueue};
 
-const MAX_QUEUED_REQUESTS: usize = 1024;
 const MAX_PARKED_PER_READER: usize = 16;
 const MAX_PARKED_READS: usize = 4096;
+const MAX_PARKED_BYTES: usize = 256 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
 pub(super) struct Read {
@@ -28,6 +29,14 @@ pub(super) struct Read {
 }
 
 impl Read {
+    fn count_bytes(&self) -> usize {
+        match &self.request.query {
+            Query::Records { cursors, .. } => size_of_val(&cursors[..]),
+            Query::State { keys } => size_of_val(&keys[..]),
+            Query::Blocks { .. } => 0,
+        }
+    }
+
     pub fn send_result(&self, shared: &Shared, result: ReadResult) {
         let response = LedgerResponse::Read { request_id: self.request.request_id, result };
         shared.endpoint.send(Envelope::new(self.reader, &response));
@@ -58,69 +67,92 @@ impl ReadServices {
             Query::Blocks { .. } => &self.known_blocks,
             Query::Records { .. } | Query::State { .. } => &self.known_records,
         };
-        if let Err(mpsc::TrySendError::Full(Some(read))) = service.sender.try_send(Some(read)) {
-            read.send_result(&service.shared, ReadResult::Unavailable);
-        }
+        let max_wait = Duration::from_millis(read.request.max_wait_ms.into()).min(MAX_WAIT);
+        queue_read(&service.shared, &service.queue, Instant::now() + max_wait, read);
+        service.wake_thread();
     }
 
     pub fn notify_certified(&self) {
-        for service in [&self.known_records, &self.known_blocks, &self.unknown] {
-            // If the queue is full the thread is awake, and it checks the height after every request.
-            let _ = service.sender.try_send(None);
-        }
+        [&self.known_records, &self.known_blocks, &self.unknown]
+            .into_iter()
+            .for_each(ReadService::wake_thread);
+    }
+}
+
+/// Each read with the end of its wait. A page of old records costs far more than a poll, so readers
+/// get equal time: otherwise one member could keep every watcher from seeing a false claim.
+type ReadQueue = Arc<Mutex<FairQueue<(Instant, Read)>>>;
+
+fn queue_read(shared: &Shared, queue: &ReadQueue, deadline: Instant, read: Read) {
+    let (reader, byte_count) = (read.reader, read.count_bytes());
+    let result = queue.lock().push_item(reader, (deadline, read), byte_count);
+    if let Err((_, read)) = result {
+        read.send_result(shared, ReadResult::Unavailable);
     }
 }
 
 #[derive(Clone)]
 struct ReadService {
     shared: Arc<Shared>,
-    /// `None` only wakes the thread.
-    sender: mpsc::SyncSender<Option<Read>>,
+    queue: ReadQueue,
+    wake_sender: mpsc::SyncSender<()>,
 }
 
 impl ReadService {
     fn start(threads: &Threads, name: &'static str, shared: Arc<Shared>) -> anyhow::Result<Self> {
-        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
-        let parked_reads = ParkedReads { shared: shared.clone(), reads: Vec::new(), counts: HashMap::new() };
-        threads.spawn(name, move || parked_reads.run(&receiver))?;
-        Ok(Self { shared, sender })
+        let ((wake_sender, wake_receiver), queue) = (mpsc::sync_channel(1), ReadQueue::default());
+        let (reads, counts) = Default::default();
+        let parked_reads =
+            ParkedReads { shared: shared.clone(), queue: queue.clone(), reads, counts, byte_count: 0 };
+        threads.spawn(name, move || parked_reads.run(&wake_receiver))?;
+        Ok(Self { shared, queue, wake_sender })
+    }
+
+    fn wake_thread(&self) {
+        // If the channel is full, the thread is about to wake anyway.
+        let _ = self.wake_sender.try_send(());
     }
 }
 
 struct ParkedReads {
     shared: Arc<Shared>,
+    queue: ReadQueue,
     /// Ordered by deadline.
     reads: Vec<(Instant, Read)>,
     counts: HashMap<PublicKey, usize>,
+    byte_count: usize,
 }
 
 impl ParkedReads {
-    fn run(mut self, receiver: &mpsc::Receiver<Option<Read>>) -> anyhow::Result<()> {
+    fn run(mut self, wake_receiver: &mpsc::Receiver<()>) -> anyhow::Result<()> {
         let mut checked_height = 0;
         loop {
-            let message = match self.reads.first() {
-                Some((deadline, _)) => {
-                    receiver.recv_timeout(deadline.saturating_duration_since(Instant::now()))
-                }
-                None => receiver.recv().map_err(RecvTimeoutError::from),
-            };
             let certified_height = self.shared.get_certified_height();
             if certified_height > checked_height {
                 checked_height = certified_height;
                 self.counts.clear();
-                for (deadline, read) in std::mem::take(&mut self.reads) {
-                    self.answer_or_park(deadline, read)?;
+                self.byte_count = 0;
+                for (deadline, read) in self.reads.drain(..) {
+                    queue_read(&self.shared, &self.queue, deadline, read);
                 }
-            }
-            match message {
-                Ok(Some(read)) => {
-                    let max_wait = Duration::from_millis(read.request.max_wait_ms.into()).min(MAX_WAIT);
-                    self.answer_or_park(Instant::now() + max_wait, read)?;
-                }
-                Ok(None) | Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
             self.answer_timed_out();
+            let next_read = self.queue.lock().pop_item();
+            if let Some((deadline, read)) = next_read {
+                let (reader, start) = (read.reader, Instant::now());
+                self.answer_or_park(deadline, read)?;
+                self.queue.lock().add_usage(reader, start.elapsed());
+                continue;
+            }
+            let wakeup = match self.reads.first() {
+                Some((deadline, _)) => {
+                    wake_receiver.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+                }
+                None => wake_receiver.recv().map_err(RecvTimeoutError::from),
+            };
+            if wakeup == Err(RecvTimeoutError::Disconnected) {
+                return Ok(());
+            }
         }
     }
 
@@ -131,10 +163,12 @@ impl ParkedReads {
             read.send_result(&self.shared, result);
         } else if self.counts.get(&read.reader) == Some(&MAX_PARKED_PER_READER)
             || self.reads.len() == MAX_PARKED_READS
+            || self.byte_count + read.count_bytes() > MAX_PARKED_BYTES
         {
             read.send_result(&self.shared, ReadResult::Unavailable);
         } else {
             *self.counts.entry(read.reader).or_default() += 1;
+            self.byte_count += read.count_bytes();
             let index = self.reads.partition_point(|(other_deadline, _)| *other_deadline <= deadline);
             self.reads.insert(index, (deadline, read));
         }
@@ -145,6 +179,7 @@ impl ParkedReads {
         let now = Instant::now();
         let timed_out_count = self.reads.partition_point(|(deadline, _)| *deadline <= now);
         for (_, read) in self.reads.drain(..timed_out_count) {
+            self.byte_count -= read.count_bytes();
             if let Entry::Occupied(mut count) = self.counts.entry(read.reader) {
                 *count.get_mut() -= 1;
                 if *count.get() == 0 {
