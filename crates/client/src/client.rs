@@ -15,6 +15,7 @@ use crate::{
     nodes::NodeSelector,
     submissions::Submissions,
     subscription::Subscription,
+    survey::Survey,
     verifier::{ResponseError, Verifier},
 };
 
@@ -81,6 +82,8 @@ pub struct LedgerClient {
     verifier: Verifier,
     subscription: Subscription,
     submissions: Submissions,
+    /// Audits start when it ends.
+    survey: Option<Survey>,
     tasks: BTreeMap<Purpose, Task>,
     sent_requests: BTreeMap<u64, SentRequest>,
     next_id: u64,
@@ -101,10 +104,11 @@ impl LedgerClient {
             nodes: NodeSelector::default(),
             subscription: Subscription::default(),
             submissions: Submissions::default(),
+            survey: None,
             tasks: BTreeMap::new(),
             sent_requests: BTreeMap::new(),
         };
-        client.add_task(0, Purpose::Audit, None);
+        client.survey = Some(Survey::new(client.allocate_id()));
         client
     }
 
@@ -174,6 +178,11 @@ impl LedgerClient {
                 let outcome = self.submissions.handle_status(node_index, digest, status);
                 updates.extend(outcome.map(|outcome| LedgerUpdate::Submission { digest, outcome }));
             }
+            Some((node_index, LedgerResponse::Read { request_id, result }))
+                if self.survey.as_ref().is_some_and(|survey| survey.request_id == request_id) =>
+            {
+                self.handle_survey_result(now_ms, node_index, result);
+            }
             Some((node_index, LedgerResponse::Read { request_id, result })) => {
                 self.handle_result(now_ms, node_index, request_id, result, &mut updates);
             }
@@ -212,6 +221,9 @@ impl LedgerClient {
         let mut updates: Vec<_> = expired_digests
             .map(|digest| LedgerUpdate::Submission { digest, outcome: outcome.clone() })
             .collect();
+        if let Some(survey) = &mut self.survey {
+            survey.advance(now_ms, &self.verifier.genesis.settlement_nodes, outbox);
+        }
         let due_tasks = self.tasks.iter().filter(|(_, task)| task.due_ms <= now_ms);
         for purpose in due_tasks.map(|(purpose, _)| *purpose).collect::<Vec<_>>() {
             match (purpose, &self.tasks[&purpose].read) {
@@ -235,7 +247,13 @@ impl LedgerClient {
         if self.is_configuration_new || self.change_source.is_some() {
             return Some(0);
         }
-        self.tasks.values().map(|task| task.due_ms).chain(self.submissions.get_next_deadline_ms()).min()
+        let survey_ms = self.survey.as_ref().map(|survey| survey.resend_ms);
+        self.tasks
+            .values()
+            .map(|task| task.due_ms)
+            .chain(self.submissions.get_next_deadline_ms())
+            .chain(survey_ms)
+            .min()
     }
 
     /// `node_change_count` is the node's own claim, which costs one request for each valid response.
@@ -255,6 +273,9 @@ impl LedgerClient {
         let change_count = self.verifier.genesis.get_change_count();
         (change_count > previous_count).then(|| {
             self.is_configuration_new = true;
+            if let Some(survey) = &mut self.survey {
+                *survey = Survey::new(survey.request_id);
+            }
             self.change_source = (node_change_count > change_count).then_some(node);
             LedgerUpdate::Configuration(self.verifier.genesis.clone())
         })
@@ -300,6 +321,19 @@ impl LedgerClient {
             request_id,
             SentRequest { purpose, node_index: task.node_index, sent_ms: now_ms, request },
         );
+    }
+
+    fn handle_survey_result(&mut self, now_ms: u64, node_index: usize, result: ReadResult) {
+        let ReadResult::Records { counts: Some(state), .. } = result else { return };
+        match self.verifier.verify_state(now_ms, &[], 0, state) {
+            Ok(_) if self.survey.take_if(|survey| survey.add_responder(node_index)).is_some() => {
+                self.add_task(now_ms, Purpose::Audit, None);
+            }
+            Err(ResponseError::UnknownChange) => {
+                self.change_source = Some(self.verifier.genesis.settlement_nodes[node_index]);
+            }
+            _ => {}
+        }
     }
 
     fn handle_result(

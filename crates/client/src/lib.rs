@@ -8,6 +8,7 @@ mod client;
 mod nodes;
 mod submissions;
 mod subscription;
+mod survey;
 mod verifier;
 
 use std::sync::Arc;
@@ -28,6 +29,8 @@ pub enum LedgerUpdate {
         receipt: Arc<Receipt>,
     },
     /// Every record of every subscribed stream, up to and including this header's block, has been delivered.
+    ///
+    /// The first one follows the answers of 11 nodes, and is no older than any of them.
     Complete(Header),
     Submission {
         digest: Digest,

@@ -194,6 +194,30 @@ fn never_read_forged_state_or_state_older_than_a_held_header() {
 }
 
 #[test]
+fn report_no_stale_state_as_complete_after_a_restart() {
+    for seed in 0..16 {
+        let mut first_counts = None;
+        let repeat_first_counts = alter_reads(move |result| {
+            if let ReadResult::Records { counts: Some(counts), .. } = result {
+                *counts = first_counts.get_or_insert(counts.clone()).clone();
+            }
+        });
+        let mut fixture = Fixture::new(seed, repeat_first_counts);
+        fixture.run_for(5_000);
+        let held_height = fixture.client.get_header().unwrap().height;
+        let (genesis, seed) = (TestNetwork::default().genesis, Secret::from_bytes([!seed; 32]));
+        fixture.client = LedgerClient::new(genesis, &seed, ClientOptions::for_gateway());
+        fixture.updates.clear();
+        fixture.run_for(1_000);
+        let first_update = fixture.updates.first();
+        assert!(
+            matches!(first_update, Some(LedgerUpdate::Complete(header)) if header.height >= held_height),
+            "{first_update:?} after held_height {held_height}"
+        );
+    }
+}
+
+#[test]
 fn report_a_submission_that_honest_nodes_refuse() {
     let mut fixture = Fixture::new(1, create_fault("silent"));
     fixture.client.submit(0, EncodedSubmission(vec![0xff].into()), &mut fixture.outbox);

@@ -36,6 +36,16 @@ pub struct ReadRequest {
     pub query: Query,
 }
 
+impl ReadRequest {
+    /// Raises the `min_height` of a reader that holds no header to `executed_height`, the highest that the node
+    /// may have signed. A restarted reader may have acted on a certificate that only another node has so far.
+    pub fn resolve_min_height(&mut self, executed_height: u64) {
+        if self.min_height == 0 && !matches!(self.query, Query::Blocks { .. }) {
+            self.min_height = executed_height;
+        }
+    }
+}
+
 /// The first record of `stream` that the reader lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {

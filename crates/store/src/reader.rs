@@ -64,6 +64,11 @@ impl StoreReader {
         self.shared.executed.read().1.get_bond(account)
     }
 
+    /// Returns the height of the latest executed block, which may not be certified yet.
+    pub fn get_executed_height(&self) -> u64 {
+        self.shared.executed.read().0.height
+    }
+
     /// A hint: returns the ledger time of the latest executed block.
     pub fn get_ledger_time_ms(&self) -> u64 {
         self.shared.executed.read().0.ledger_time_ms

@@ -123,7 +123,8 @@ impl Router {
                     LedgerResponse::from_changes(&self.shared.latest.get_configuration(), change_count);
                 self.shared.endpoint.send(Envelope::new(sender, &response));
             }
-            LedgerRequest::Read(request) => {
+            LedgerRequest::Read(mut request) => {
+                request.resolve_min_height(self.shared.store_reader.get_executed_height());
                 let read = Read { reader: sender, request };
                 if !self.shared.is_serving() && !is_committee_member {
                     read.send_result(&self.shared, ReadResult::Unavailable);

@@ -202,7 +202,8 @@ impl SettlementNode {
                     outbox.send(sender, &LedgerResponse::from_changes(&DIRECTORY.genesis, change_count));
                     None
                 }
-                LedgerRequest::Read(request) => {
+                LedgerRequest::Read(mut request) => {
+                    request.resolve_min_height(self.store.ledger.get_header().height);
                     let due_ms = now_ms + u64::from(request.max_wait_ms);
                     if !self.answer_read(sender, &request, now_ms >= due_ms, outbox) {
                         self.next_read_check_ms = self.next_read_check_ms.min(due_ms);
