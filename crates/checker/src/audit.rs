@@ -12,6 +12,7 @@ use crate::{
     model::LedgerModel,
     observations::Observations,
     orders::OrderAudit,
+    paths::PathAudit,
     pipeline::{process_windows, run_concurrently},
     privacy::LeakSearch,
     report::{require, violate},
@@ -67,6 +68,7 @@ pub(crate) fn audit_chain(
     let mut ledger = LedgerModel::new(context, observations);
     let mut wallets = WalletModel::new(context, observations, keys);
     let mut orders = OrderAudit::new(context, observations);
+    let mut paths = PathAudit::default();
     let (mut min_holder_count, mut verified_count, mut unverified_count) = (None::<usize>, 0, 0);
 
     let mut blocks = logs.chain.iter().peekable();
@@ -90,6 +92,7 @@ pub(crate) fn audit_chain(
             },
         );
         for PreparedBlock { header, holder_count, submissions, .. } in &window {
+            paths.add_instructions(&submissions.instructions);
             verified_count += submissions.verified_event_count;
             unverified_count += submissions.unverified_event_count;
             let (height, is_durable) = (header.height, *holder_count >= SETTLEMENT_QUORUM);
@@ -110,6 +113,7 @@ pub(crate) fn audit_chain(
     ledger.finish(logs.chain.last().map(|block| &block.header));
     wallets.finish();
     orders.finish();
+    paths.finish(context, observations);
 
     let findings = context.findings;
     if let Some(count) = min_holder_count {

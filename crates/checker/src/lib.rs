@@ -13,6 +13,7 @@ mod logs;
 mod model;
 mod observations;
 mod orders;
+mod paths;
 mod pipeline;
 mod privacy;
 mod report;

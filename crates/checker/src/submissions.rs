@@ -15,6 +15,7 @@ use vireo_protocol::{
 use crate::{
     Context, Promise,
     logs::Logs,
+    paths::ExecutedInstruction,
     report::{require, violate},
 };
 
@@ -319,6 +320,7 @@ fn derive_effects(reference: TradeReference, trade: &Trade, values: &TradeValues
 #[derive(Default)]
 pub(crate) struct SubmissionAudit {
     pub moves: Moves,
+    pub instructions: Vec<ExecutedInstruction>,
     /// The trades, payments and bond operations that match a valid submission.
     pub verified_event_count: usize,
     /// Those whose submission no node retains.
@@ -351,7 +353,12 @@ pub(crate) fn audit_submissions(
     let (mut batches, mut operations) = (HashMap::new(), HashMap::new());
     for authorization in authorizations {
         match authorization {
-            Authorization::Trades { batch_digest, trades } => _ = batches.insert(batch_digest, trades),
+            Authorization::Trades { batch_digest, trades } => {
+                audit
+                    .instructions
+                    .extend(trades.iter().map(|trade| ExecutedInstruction::new(&trade.effects)));
+                batches.insert(batch_digest, trades);
+            }
             Authorization::Operation { digest, event, expiry_ms } => {
                 _ = operations.insert(digest, (event, expiry_ms))
             }

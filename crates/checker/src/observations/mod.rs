@@ -135,6 +135,11 @@ impl Observations {
         self.start_unix_ms.saturating_add(time_us / 1000)
     }
 
+    pub fn is_partitioned(&self, time_us: u64) -> bool {
+        let is_active = |fault: &Fault| (fault.started_us..fault.ended_us).contains(&time_us);
+        self.faults.values().any(|fault| fault.action == FaultAction::Partition && is_active(fault))
+    }
+
     /// Returns the most nodes whose name starts with `prefix` that were faulty at one time.
     pub fn count_concurrent_faults(&self, prefix: &str) -> usize {
         let count_faulty_nodes = |time_us: u64| {
