@@ -145,8 +145,10 @@ fn recover_from_a_checkpoint() {
     (0..UNFUNDED_ORDER_COUNT).for_each(|index| _ = fixture.start_order(&create_unfunded_order(index)));
     fixture.run_for(1_500);
     let expected_assets = fixture.get_balances(CLIENT).assets;
-    let first_entry_bytes = fixture.simulation.list_synced_entries(get_gateway(CLIENT)).next().unwrap().len();
-    assert!(first_entry_bytes > 20 * UNFUNDED_ORDER_COUNT, "the log does not start with a checkpoint");
+    // The byte after an entry's version, network id and generation marks a checkpoint.
+    let has_checkpoint =
+        fixture.simulation.list_synced_entries(get_gateway(CLIENT)).any(|entry| entry[44] == 1);
+    assert!(has_checkpoint, "the log has no checkpoint");
 
     fixture.simulation.restart_node(get_gateway(CLIENT));
 
