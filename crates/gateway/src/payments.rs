@@ -69,11 +69,23 @@ struct Operation {
     attempt_count: u32,
     /// `None` while the operation waits for notes.
     attempt: Option<Attempt>,
+    /// The payments that this pool split must precede, because they may spend its outputs.
+    waiting_payments: Vec<Nullifier>,
 }
 
 impl Operation {
     fn new(account: AccountIndex, tag: Digest, purpose: Purpose, fingerprint: Option<Fingerprint>) -> Self {
-        Self { account, tag, purpose, fingerprint, callers: BTreeSet::new(), attempt_count: 0, attempt: None }
+        let (callers, waiting_payments) = Default::default();
+        Self {
+            account,
+            tag,
+            purpose,
+            fingerprint,
+            callers,
+            attempt_count: 0,
+            attempt: None,
+            waiting_payments,
+        }
     }
 
     fn compute_nullifier(&self, context: &Context) -> Nullifier {
@@ -361,6 +373,7 @@ impl Payments {
             return;
         }
         let code = match refusal {
+            Refusal::InputSpent if self.wait_for_split(context, nullifier) => return,
             Refusal::InputSpent | Refusal::Expired => return self.retry_operation(context, nullifier),
             Refusal::InsufficientBond => ErrorCode::InsufficientFunds,
             Refusal::DuplicateNullifier => ErrorCode::Conflict,
@@ -416,6 +429,28 @@ impl Payments {
         Ok(None)
     }
 
+    /// Defers a refused payment until the split of its pool ends, and returns whether there is one. The ledger can
+    /// order a stored split late, and every attempt at its outputs fails until then.
+    fn wait_for_split(&mut self, context: &mut Context, nullifier: &Nullifier) -> bool {
+        let Operation { account, purpose: Purpose::Payment { asset, .. }, .. } = self.operations[nullifier]
+        else {
+            return false;
+        };
+        let Some(split) = self.operations.values_mut().find(|other| {
+            other.account == account
+                && matches!(other.purpose, Purpose::PoolSplit { asset: split_asset, .. } if split_asset == asset)
+        }) else {
+            return false;
+        };
+        split.waiting_payments.push(*nullifier);
+        context.accounts.update_allocator(account).release(Holder::Payment(*nullifier));
+        self.operations.entry(*nullifier).and_modify(|payment| {
+            payment.attempt = None;
+            payment.attempt_count -= 1;
+        });
+        true
+    }
+
     /// Starts the next attempt of an operation that has no live one.
     fn retry_operation(&mut self, context: &mut Context, nullifier: &Nullifier) {
         let Some(operation) = self.operations.get_mut(nullifier) else { return };
@@ -463,6 +498,7 @@ impl Payments {
             _ => funds.allocator.release(Holder::Payment(*nullifier)),
         }
         operation.callers.into_iter().for_each(|caller| context.send_reply(caller, result.clone()));
+        operation.waiting_payments.iter().for_each(|payment| self.retry_operation(context, payment));
     }
 }
 
