@@ -2,52 +2,77 @@
 //!
 //! A window runs from its block's timestamp, but nobody can see a claim until that block is certified. After a slow
 //! certification, leaders therefore keep their timestamps just below the deadline for a little longer, which keeps
-//! the claim open to challenges. All times here are wall times.
+//! the claim open to challenges.
 
 use std::collections::VecDeque;
 
+use vireo_protocol::Header;
+
 /// The delay between a block's timestamp and its certificate that is not made up for.
 const CERTIFICATION_ALLOWANCE_MS: u64 = 150;
-/// The most that a timestamp trails the leader's clock. It leaves room within [`super::MAX_CLOCK_SKEW_MS`].
-const MAX_EXTENSION_MS: u64 = 320;
+/// The most that a timestamp trails the leader's clock. With the allowance it is the default `max_time_step_ms`,
+/// which is all the ledger time that a stall of any length takes from a window. It leaves room within
+/// [`super::duty::MAX_TIMESTAMP_AGE_MS`].
+const MAX_EXTENSION_MS: u64 = 850;
 /// How far below a deadline timestamps stop. Each further block must still advance by a millisecond.
-const HELD_MARGIN_MS: u64 = 8;
+const HELD_MARGIN_MS: u64 = 16;
 
 struct Window {
-    deadline_ms: u64,
-    /// The clock reading from which a timestamp may reach `deadline_ms`.
-    release_ms: u64,
+    deadline_ledger_ms: u64,
+    /// The clock reading at which a whole window has passed since the certificate.
+    end_ms: u64,
 }
 
-/// The windows of the certified blocks that have submissions, in ascending order of deadline.
 #[derive(Default)]
-pub(super) struct ClaimWindows(VecDeque<Window>);
+pub(super) struct ClaimWindows {
+    /// Those of the certified blocks that have submissions, in ascending order of deadline.
+    windows: VecDeque<Window>,
+    /// Wall time minus ledger time at the latest certified header. Each stall raises it.
+    offset_ms: u64,
+}
 
 impl ClaimWindows {
-    /// Records a block with `timestamp_ms`, whose certificate this node obtained at `clock_ms`.
-    pub fn add_block(&mut self, clock_ms: u64, timestamp_ms: u64, challenge_window_ms: u64) {
-        self.0.drain(..self.count_closed(timestamp_ms));
-        let extension_ms =
-            clock_ms.saturating_sub(timestamp_ms + CERTIFICATION_ALLOWANCE_MS).min(MAX_EXTENSION_MS);
-        let deadline_ms = timestamp_ms + challenge_window_ms;
-        self.0.push_back(Window { deadline_ms, release_ms: deadline_ms + extension_ms });
+    pub fn record_header(&mut self, header: &Header) {
+        self.offset_ms = header.wall_time_ms.saturating_sub(header.ledger_time_ms);
+        self.windows.drain(..self.count_closed(header.wall_time_ms));
+    }
+
+    /// Records a block whose certificate this node obtained at `clock_ms`.
+    pub fn add_block(&mut self, clock_ms: u64, header: &Header, challenge_window_ms: u64) {
+        self.windows.push_back(Window {
+            deadline_ledger_ms: header.ledger_time_ms + challenge_window_ms,
+            end_ms: (clock_ms + challenge_window_ms).saturating_sub(CERTIFICATION_ALLOWANCE_MS),
+        });
     }
 
     /// Returns the clock reading at which a block can close the next window, so that an idle leader proposes one.
     pub fn get_next_release_ms(&self, parent_timestamp_ms: u64) -> Option<u64> {
-        self.0.get(self.count_closed(parent_timestamp_ms)).map(|window| window.release_ms)
+        self.windows.get(self.count_closed(parent_timestamp_ms)).map(|window| self.get_release_ms(window))
     }
 
     pub fn select_timestamp_ms(&self, clock_ms: u64, parent_timestamp_ms: u64) -> u64 {
-        let mut open_windows = self.0.range(self.count_closed(parent_timestamp_ms)..);
-        let held_window = open_windows.find(|window| clock_ms < window.release_ms);
+        let mut open_windows = self.windows.range(self.count_closed(parent_timestamp_ms)..);
+        let held_window = open_windows.find(|window| clock_ms < self.get_release_ms(window));
         held_window
-            .map_or(clock_ms, |window| clock_ms.min(window.deadline_ms.saturating_sub(HELD_MARGIN_MS)))
+            .map_or(clock_ms, |window| {
+                clock_ms.min(self.get_deadline_ms(window).saturating_sub(HELD_MARGIN_MS))
+            })
             .max(parent_timestamp_ms + 1)
     }
 
+    /// Returns the timestamp that closes `window`, unless the ledger stalls before.
+    fn get_deadline_ms(&self, window: &Window) -> u64 {
+        window.deadline_ledger_ms + self.offset_ms
+    }
+
+    /// Returns the clock reading from which a timestamp may close `window`.
+    fn get_release_ms(&self, window: &Window) -> u64 {
+        let deadline_ms = self.get_deadline_ms(window);
+        window.end_ms.clamp(deadline_ms, deadline_ms + MAX_EXTENSION_MS)
+    }
+
     fn count_closed(&self, timestamp_ms: u64) -> usize {
-        self.0.partition_point(|window| window.deadline_ms <= timestamp_ms)
+        self.windows.partition_point(|window| self.get_deadline_ms(window) <= timestamp_ms)
     }
 }
 
@@ -55,13 +80,24 @@ impl ClaimWindows {
 mod tests {
     use super::*;
 
+    fn create_header(wall_time_ms: u64, ledger_time_ms: u64) -> Header {
+        Header { wall_time_ms, ledger_time_ms, ..Header::default() }
+    }
+
+    /// Returns the window of a block with timestamp 1,000.
+    fn create_windows(certification_delay_ms: u64) -> ClaimWindows {
+        let (mut windows, header) = (ClaimWindows::default(), create_header(1_000, 300));
+        windows.record_header(&header);
+        windows.add_block(1_000 + certification_delay_ms, &header, 20_000);
+        windows
+    }
+
     #[test]
     fn stay_below_a_deadline_for_as_long_as_its_certificate_was_late() {
         for (certification_delay_ms, expected_extension_ms) in
             [(40, 0), (400, 250), (5_000, MAX_EXTENSION_MS)]
         {
-            let mut windows = ClaimWindows::default();
-            windows.add_block(1_000 + certification_delay_ms, 1_000, 20_000);
+            let windows = create_windows(certification_delay_ms);
             let release_ms = 21_000 + expected_extension_ms;
             assert_eq!(windows.get_next_release_ms(20_900), Some(release_ms));
             assert!(windows.select_timestamp_ms(release_ms - 1, 20_900) < 21_000);
@@ -71,11 +107,21 @@ mod tests {
     }
 
     #[test]
+    fn give_a_whole_window_to_a_block_whose_certificate_a_stall_delayed() {
+        for stall_ms in [1_000, 1_500, 120_000] {
+            let mut windows = create_windows(stall_ms);
+            windows.record_header(&create_header(1_000 + stall_ms, 1_300));
+            let (deadline_ms, release_ms) =
+                (20_000 + stall_ms, 21_000 + stall_ms - CERTIFICATION_ALLOWANCE_MS);
+            assert!(windows.select_timestamp_ms(release_ms - 1, deadline_ms - 100) < deadline_ms);
+            assert_eq!(windows.select_timestamp_ms(release_ms, deadline_ms - 100), release_ms);
+        }
+    }
+
+    #[test]
     fn leave_room_for_several_blocks_below_a_held_deadline() {
-        let mut windows = ClaimWindows::default();
-        windows.add_block(2_000, 1_000, 20_000);
-        let mut timestamp_ms = 20_900;
-        for clock_ms in [21_000, 21_100, 21_200, 21_300] {
+        let (windows, mut timestamp_ms) = (create_windows(1_000), 20_900);
+        for clock_ms in (21_000..21_000 + MAX_EXTENSION_MS).step_by(100) {
             let next_ms = windows.select_timestamp_ms(clock_ms, timestamp_ms);
             assert!((timestamp_ms + 1..21_000).contains(&next_ms));
             timestamp_ms = next_ms;

@@ -18,9 +18,11 @@ use crate::{
 pub const BLOCK_INTERVAL_MS: u64 = 100;
 /// The time between a block and an empty child, which keeps ledger time moving.
 pub const IDLE_BLOCK_INTERVAL_MS: u64 = 500;
-/// The most that a block's wall time may differ from a voter's clock. With the idle interval it adds up to the
-/// default `max_time_step_ms`, so a skewed leader's block makes the ledger lose no time.
+/// The most that a block's wall time may lead a voter's clock.
 pub const MAX_CLOCK_SKEW_MS: u64 = 500;
+/// The most that it may trail. This is as long as a view lasts, so a voter that reads a proposal late, under load,
+/// does not refuse it while it can still be notarized.
+pub(super) const MAX_TIMESTAMP_AGE_MS: u64 = 1_100;
 
 pub(super) struct Duty {
     pub view: u64,
@@ -56,7 +58,7 @@ pub(super) enum Refusal {
 /// Checks that `wall_time_ms` is after the parent's and close to the voter's clock. The smallest step is never too
 /// late, so that the chain continues if all clocks step back.
 fn check_wall_time(wall_time_ms: u64, parent_wall_time_ms: u64, clock_ms: u64) -> Result<(), Refusal> {
-    let min_ms = (parent_wall_time_ms + 1).max(clock_ms.saturating_sub(MAX_CLOCK_SKEW_MS));
+    let min_ms = (parent_wall_time_ms + 1).max(clock_ms.saturating_sub(MAX_TIMESTAMP_AGE_MS));
     let max_ms = (parent_wall_time_ms + 1).max(clock_ms.saturating_add(MAX_CLOCK_SKEW_MS));
     if (min_ms..=max_ms).contains(&wall_time_ms) {
         Ok(())

@@ -185,13 +185,14 @@ impl Replica {
             "certified"
         );
         self.mempool.set_certified_height(self.certified_height);
+        self.claim_windows.record_header(last_header);
         for header in headers {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);
             if let Some((_, block)) = self.chain.get_finalized_block(header.height) {
                 self.mempool.drop_certified(&block.submissions);
                 if !block.submissions.is_empty() {
                     let window_ms = self.genesis.parameters.challenge_window_ms;
-                    self.claim_windows.add_block(now.wall_time_ms, header.wall_time_ms, window_ms);
+                    self.claim_windows.add_block(now.wall_time_ms, header, window_ms);
                 }
             }
         }

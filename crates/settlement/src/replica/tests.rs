@@ -1,7 +1,7 @@
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::wire::Envelope;
 
-use super::*;
+use super::{duty::MAX_TIMESTAMP_AGE_MS, *};
 use crate::{
     Block, Candidate, PeerMessage, ReplicaMessage, Source, SubmissionRecord, chain::MAX_UNCERTIFIED_BLOCKS,
     compute_genesis_digest, mempool::TIME_TO_LIVE_BLOCKS, parse_submission, test_support::*,
@@ -180,12 +180,12 @@ fn refuse_a_child_that_breaks_a_rule() {
         (0, Block { parent: parent.parent, ..child.clone() }),
         (0, Block { wall_time_ms: parent.wall_time_ms, ..child.clone() }),
         (0, Block { wall_time_ms: START_WALL_TIME_MS + MAX_CLOCK_SKEW_MS + 1, ..child.clone() }),
-        (MAX_CLOCK_SKEW_MS + 2, child.clone()),
+        (MAX_TIMESTAMP_AGE_MS + 2, child.clone()),
         (0, Block { submissions: vec![create_digest(0)], ..child.clone() }),
         (0, Block { submissions: vec![create_digest(1); 2], ..child.clone() }),
     ];
     for is_parent_finalized in [false, true] {
-        for (now_ms, block) in invalid_children.iter().chain([&(MAX_CLOCK_SKEW_MS + 1, child.clone())]) {
+        for (now_ms, block) in invalid_children.iter().chain([&(MAX_TIMESTAMP_AGE_MS + 1, child.clone())]) {
             let mut fixture = Fixture::new();
             fixture.validate_block(&parent);
             fixture.handle_inputs(
@@ -194,7 +194,7 @@ fn refuse_a_child_that_breaks_a_rule() {
             fixture.advance_to(*now_ms);
             fixture.request_vote(2, child.parent, block);
             fixture.sync_blocks();
-            let is_valid = *now_ms == MAX_CLOCK_SKEW_MS + 1;
+            let is_valid = *now_ms == MAX_TIMESTAMP_AGE_MS + 1;
             assert_eq!(fixture.conclusions, [is_valid.then_some(compute_digest(block))], "{block:?}");
         }
     }
