@@ -14,7 +14,7 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_ledger::{ExecutedBlock, Ledger, MemoryStorage};
-use vireo_market::messages::{CertifiedBatch, ToVenue};
+use vireo_market::messages::{CertifiedBatch, ToMember, ToVenue};
 use vireo_protocol::{
     CertifiedHeader, Event, Header, Receipt, Refusal, Stream,
     limits::SETTLEMENT_QUORUM,
@@ -105,6 +105,15 @@ impl Oracle {
                 let decisions =
                     envelope.decode().into_iter().flat_map(|batch: CertifiedBatch| batch.decisions);
                 self.certified_trades.extend(decisions.map(|decision| decision.trade_digest));
+            }
+            // Signers can also complete a certificate among themselves, and serve it to a watcher.
+            Channel::ToMember => {
+                if let Ok(ToMember::Matched { certificate, notices }) = envelope.decode() {
+                    let decisions = notices.iter().map(|notice| &notice.decision);
+                    let certified =
+                        decisions.filter(|proved| proved.compute_root() == Some(certificate.root));
+                    self.certified_trades.extend(certified.map(|proved| proved.decision.trade_digest));
+                }
             }
             // Settlement nodes learn nothing except through these, so the scan covers what they store and relay.
             Channel::LedgerRequest => {
