@@ -147,7 +147,12 @@ impl Oracle {
         match event {
             Event::ClaimDefended { challenger, .. } => {
                 let name = get_name(challenger);
-                require!(P5, name == CHALLENGER, "the watcher of {name} lost a bond on {order_id}");
+                // A corrupt triple can claim an outcome whose fifth signer is paused until after the challenge.
+                require!(
+                    P5,
+                    name == CHALLENGER || is_forged,
+                    "the watcher of {name} lost a bond on {order_id}"
+                );
             }
             Event::ClaimRejected { .. } => {
                 require!(
