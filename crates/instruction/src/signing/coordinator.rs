@@ -152,14 +152,15 @@ impl Coordinator {
         let session = self.sessions.get_mut(batch_digest)?;
         let attempt_index = session.attempts.iter().position(|attempt| attempt.awaited.contains(&signer))?;
         session.has_answered[peer_index] = share.is_some();
+        // A peer that refuses owes nothing, and may be asked again once it has sent new commitments.
+        let attempt = &mut session.attempts[attempt_index];
+        attempt.awaited.retain(|awaited| *awaited != signer);
         let Some(share) = share else {
             session.next_attempt_ms = now_ms;
             return None;
         };
-        let attempt = &mut session.attempts[attempt_index];
-        attempt.awaited.retain(|awaited| *awaited != signer);
         attempt.shares.push((peer_index as u8, share));
-        if !attempt.awaited.is_empty() {
+        if attempt.shares.len() < INSTRUCTION_THRESHOLD - 1 {
             return None;
         }
         // This member signs last, so that an attempt that never completes costs it nothing.
