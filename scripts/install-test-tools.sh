@@ -1,13 +1,14 @@
 # shellcheck shell=bash
 # Sourced by the test scripts. Installs each missing Debian package and Rust tool.
 
-packages=(build-essential ca-certificates curl libquickfix-dev libssl-dev libxml2-utils openssl python3-venv)
+packages=(build-essential ca-certificates chromium curl libquickfix-dev libssl-dev libxml2-utils openssl python3-venv)
+command -v npm >/dev/null || packages+=(nodejs npm)
 
+as_root=(env DEBIAN_FRONTEND=noninteractive)
+[ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
 installed_count=$(dpkg-query --show --showformat='${db:Status-Status}\n' "${packages[@]}" 2>/dev/null |
   grep --count --line-regexp installed || true)
 if [ "$installed_count" -lt "${#packages[@]}" ]; then
-  as_root=(env DEBIAN_FRONTEND=noninteractive)
-  [ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
   "${as_root[@]}" apt-get update
   "${as_root[@]}" apt-get install --yes --no-install-recommends "${packages[@]}"
 fi

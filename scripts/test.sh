@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks formatting and lints, and runs every test. Arguments go to nextest, for example `-p vireo-ledger`, and
-# leave out the Python checks. Requires Rust from rustup, and Debian 12 or later as root or with sudo. It installs the rest.
+# leave out the Python and browser checks. Requires Rust from rustup, and Debian 12 or later as root or with sudo. It installs the rest.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -11,3 +11,4 @@ cargo clippy --locked --workspace --all-targets -- -D warnings
 cargo test --locked --workspace --doc
 cargo nextest run --locked --no-fail-fast "$@"
 [ $# -gt 0 ] || scripts/test-python.sh
+[ $# -gt 0 ] || scripts/test-monitoring.sh

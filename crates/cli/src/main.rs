@@ -6,6 +6,7 @@ mod bench;
 mod ceremony;
 mod check;
 mod connection;
+mod console;
 mod demo;
 mod issuer;
 mod ledger;
@@ -85,6 +86,8 @@ enum Command {
     Audit(audit::history::AuditArguments),
     /// Take one firm's steps in the creation of a network
     Ceremony(ceremony::CeremonyArguments),
+    /// Serve the read-only web console of a network until SIGTERM
+    Console(console::ConsoleArguments),
     /// Run one node until SIGTERM
     Node(node::NodeArguments),
     /// Run one node with injected faults until SIGTERM
@@ -113,6 +116,7 @@ fn main() -> ExitCode {
         Command::History(command) => audit::history::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Audit(arguments) => audit::history::run_audit(arguments),
         Command::Ceremony(arguments) => ceremony::run_command(arguments).map(|()| ExitCode::SUCCESS),
+        Command::Console(arguments) => console::run_console(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Node(arguments) => node::run_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::FaultyNode(arguments) => node::run_faulty_node(&arguments).map(|()| ExitCode::SUCCESS),
     };

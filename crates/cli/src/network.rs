@@ -126,6 +126,7 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
         started_at.elapsed().as_secs_f64(),
         network.get_layout().get_endpoints_file().display(),
     );
+    endpoints.console_url.iter().for_each(|url| println!("Console: {url}"));
     if is_sandbox(endpoints) {
         println!("\nBuy a bond, and wait for its receipt:\n\n{}", create_first_order_command(&network)?);
     }

@@ -46,6 +46,7 @@ pub fn run_faulty_node(arguments: &FaultyNodeArguments) -> Result<()> {
 }
 
 fn run_role(config: &NodeConfig, clock: Arc<dyn WallClock>) -> Result<()> {
+    let _console = crate::console::start_hosted_console(config)?;
     match config.role {
         Role::Settlement => vireo_settlement::run_settlement_node(config, clock),
         Role::Decision => vireo_decision::run_decision_node(config),

@@ -1,4 +1,4 @@
-//! The build keeps plaintext out of the settlement node.
+//! The build keeps plaintext out of the settlement node and the web console.
 
 use std::{collections::BTreeSet, process::Command};
 
@@ -7,6 +7,7 @@ use serde_json::Value;
 /// Every other crate of the workspace, including any new one, counts as able to see plaintext.
 const CONFIDENTIAL_CRATES: &[&str] = &[
     "vireo-client",
+    "vireo-console",
     "vireo-crypto",
     "vireo-ledger",
     "vireo-metrics",
@@ -38,7 +39,7 @@ fn list_plaintext_dependencies<'a>(packages: &'a [Value], name: &str) -> BTreeSe
 
 /// The set is closed under direct dependencies, and therefore under transitive ones.
 #[test]
-fn keep_crates_that_see_plaintext_out_of_the_settlement_node() {
+fn keep_crates_that_see_plaintext_out_of_the_settlement_node_and_the_console() {
     let packages = load_packages();
     for name in CONFIDENTIAL_CRATES {
         let dependencies = list_plaintext_dependencies(&packages, name);

@@ -110,7 +110,10 @@ impl Context {
     }
 
     pub fn emit_event(&mut self, account: AccountIndex, kind: EventKind, receipt: Option<Arc<Receipt>>) {
-        self.metrics.count_event(&kind);
+        // While it catches up, a gateway repeats events that an earlier process has counted.
+        if self.complete.is_some() {
+            self.metrics.count_event(&kind);
+        }
         if let Some(member) = self.accounts[account].member.clone() {
             self.events.push_event(self.now_ms, account, MemberEvent { member, kind, receipt });
         }

@@ -1,6 +1,10 @@
 //! P8 on real processes: planted values appear nowhere in the traffic, files or memory of the settlement nodes,
-//! during challenges too. The same scanner finds them at the decision nodes.
+//! during challenges too. Nor are they in any node's metrics or log, or in the console's responses. The same scanner
+//! finds them at the decision nodes.
 
+#[path = "../http/mod.rs"]
+mod http;
+mod monitoring;
 mod taps;
 mod workload;
 
@@ -139,6 +143,7 @@ async fn dump_during_challenges(
     network: &Network,
     settlement: &mut Exposure,
     decision: &mut Exposure,
+    monitored: &mut Exposure,
 ) -> Result<()> {
     let layout = network.get_layout();
     let is_trade = |event: &Event| matches!(event, Event::ClaimAccepted { .. } | Event::TradeSettled(_));
@@ -157,6 +162,8 @@ async fn dump_during_challenges(
         .await?;
     wait_for_events(layout, CLAIM_COUNT, |event| matches!(event, Event::ClaimChallenged { .. })).await?;
 
+    monitoring::scrape_nodes(network, |node| node.role == Role::Settlement, monitored).await?;
+    monitoring::read_overview(network, monitored).await?;
     settlement.add_streams("memory during challenges", [dump_memory(network, OBSERVED_NODE)?]);
     network.resume_node(OBSERVED_NODE)?;
     decision.add_streams(
@@ -211,10 +218,12 @@ async fn run_privacy_test(context: Context, directory: &Path) -> Result<()> {
         Network::start_with(&network_directory, executable, |network| taps.route_network(network)).await?;
 
     let (mut settlement, mut decision) = (Exposure::default(), Exposure::default());
+    let mut monitored = Exposure::default();
     tokio::try_join!(
         replay_workload(directory),
-        dump_during_challenges(&network, &mut settlement, &mut decision)
+        dump_during_challenges(&network, &mut settlement, &mut decision, &mut monitored)
     )?;
+    monitoring::add_final_outputs(&network, &mut monitored).await?;
     network.stop()?;
     settlement.add_traffic_and_files(&network, &taps, Role::Settlement)?;
     decision.add_traffic_and_files(&network, &taps, Role::Decision)?;
@@ -228,6 +237,10 @@ async fn run_privacy_test(context: Context, directory: &Path) -> Result<()> {
         let byte_count: usize = settlement.0[medium].iter().map(Vec::len).sum();
         eprintln!("settlement, {medium}: {} of {} values in {byte_count} bytes", found.len(), planted.len());
         assert!(found.is_empty(), "settlement nodes saw {found:?} in: {medium}");
+    }
+
+    for (medium, found) in monitored.find_values(&scanner) {
+        assert!(found.is_empty(), "an operator saw {found:?} in: {medium}");
     }
 
     let found = decision.find_values(&scanner);

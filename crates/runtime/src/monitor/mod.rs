@@ -33,7 +33,7 @@ const CACHE_LIFETIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Health {
-    /// The event loop does not run yet.
+    /// No event loop runs yet, or that of an epoch has ended and the next has not begun.
     Starting,
     Unresponsive,
     CatchingUp,
@@ -118,8 +118,10 @@ impl Shared {
             receiver.await.ok()
         };
         let wait_for_answer = async {
-            let answer = timeout(PROBE_TIMEOUT, send_probe).await;
-            answer.ok().flatten().unwrap_or((Health::Unresponsive, Report::default()))
+            match timeout(PROBE_TIMEOUT, send_probe).await {
+                Ok(answer) => answer.unwrap_or((Health::Starting, Report::default())),
+                Err(_) => (Health::Unresponsive, Report::default()),
+            }
         };
         self.answer.get_or_compute(wait_for_answer).await
     }
@@ -190,7 +192,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn follow_a_node_from_its_start_until_its_event_loop_is_stuck() {
+    async fn follow_a_node_from_its_start_until_its_event_loop_is_stuck_and_ends() {
         let config = "name = 'a'\nrole = 'challenger'\nkey_file = 'a'\ndata_directory = 'a'\ngenesis_file = 'a'\n\
                       addresses_file = 'a'\nlisten_address = '127.0.0.1:0'\nworker_thread_count = 1";
         let monitor = Monitor::start(&toml::from_str(config).unwrap()).unwrap();
@@ -210,5 +212,8 @@ mod tests {
 
         assert_eq!(read_health().await, (false, false));
         assert!(monitor.shared.collect_metrics().await.contains("\nvireo_live 0.0\n"));
+
+        drop(probes);
+        assert_eq!(read_health().await, (true, false));
     }
 }

@@ -1,0 +1,40 @@
+//! Requests to a local network's monitoring endpoints.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use vireo_harness::network::Network;
+
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn get_metrics_url<'a>(network: &'a Network, name: &str) -> Result<&'a str> {
+    network.get_endpoints().get_node(name)?.metrics_url.as_deref().context("the node has no metrics_url")
+}
+
+pub fn create_console_url(network: &Network, api_path: &str) -> Result<String> {
+    let url = network.get_endpoints().console_url.as_ref().context("the network has no console_url")?;
+    Ok(format!("{url}api/{api_path}"))
+}
+
+/// Returns the status code and the body.
+pub fn fetch_url(url: &str) -> Result<(u16, String)> {
+    let (address, path) =
+        url.strip_prefix("http://").and_then(|rest| rest.split_once('/')).context("invalid URL")?;
+    let (mut stream, mut response) = (TcpStream::connect(address)?, String::new());
+    stream.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
+    stream.write_all(format!("GET /{path} HTTP/1.0\r\n\r\n").as_bytes())?;
+    stream.read_to_string(&mut response)?;
+    let (head, body) = response.split_once("\r\n\r\n").context("the response has no body")?;
+    Ok((head.split(' ').nth(1).context("the response has no status")?.parse()?, body.to_owned()))
+}
+
+/// Returns the body of a response that must have status 200.
+pub fn fetch_text(url: &str) -> Result<String> {
+    let (status, body) = fetch_url(url)?;
+    ensure!(status == 200, "{url} returned status {status}: {body}");
+    Ok(body)
+}

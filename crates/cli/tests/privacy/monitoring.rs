@@ -1,0 +1,75 @@
+//! Collects everything that monitoring shows an operator.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use vireo_harness::network::{Network, NodeEndpoint};
+
+use super::{
+    CLAIM_COUNT, Exposure, LEDGER_POLL_INTERVAL, LEDGER_TIMEOUT, OBSERVED_NODE,
+    http::{create_console_url, fetch_text, get_metrics_url},
+    read_ledger,
+};
+
+async fn fetch_in_background(url: String) -> Result<String> {
+    tokio::task::spawn_blocking(move || fetch_text(&url)).await?
+}
+
+async fn fetch_console(network: &Network, path: &str, exposure: &mut Exposure) -> Result<Value> {
+    let text = fetch_in_background(create_console_url(network, path)?).await?;
+    let value = serde_json::from_str(&text)?;
+    exposure.add_streams("console", [text.into_bytes()]);
+    Ok(value)
+}
+
+pub async fn scrape_nodes(
+    network: &Network,
+    is_selected: fn(&NodeEndpoint) -> bool,
+    exposure: &mut Exposure,
+) -> Result<()> {
+    for node in network.get_endpoints().nodes.iter().filter(|node| is_selected(node)) {
+        let text = fetch_in_background(get_metrics_url(network, &node.name)?.to_owned()).await?;
+        ensure!(text.contains("vireo_transport_peers"), "{} exports only: {text}", node.name);
+        exposure.add_streams("metrics", [text.into_bytes()]);
+    }
+    Ok(())
+}
+
+/// Reads the overview until it shows every claim as challenged.
+pub async fn read_overview(network: &Network, exposure: &mut Exposure) -> Result<()> {
+    let poll_overview = async {
+        while fetch_console(network, "overview", exposure).await?["claims"]["challenged"] != CLAIM_COUNT {
+            tokio::time::sleep(LEDGER_POLL_INTERVAL).await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(LEDGER_TIMEOUT, poll_overview)
+        .await
+        .context("the console shows too few challenges")?
+}
+
+/// Adds every node's metrics and log, and the console's page of every record.
+pub async fn add_final_outputs(network: &Network, exposure: &mut Exposure) -> Result<()> {
+    scrape_nodes(network, |_| true, exposure).await?;
+    for node in &network.get_endpoints().nodes {
+        exposure.add_streams("logs", [fs::read(network.get_layout().get_log_file(&node.name))?]);
+    }
+    network.pause_node(OBSERVED_NODE)?;
+    network.wait_until_paused(OBSERVED_NODE)?;
+    let blocks = read_ledger(network.get_layout(), OBSERVED_NODE)?;
+    network.resume_node(OBSERVED_NODE)?;
+    for (header, records) in blocks {
+        let mut offset = 0;
+        while offset < records.len() {
+            let page = fetch_console(network, &format!("blocks/{}?offset={offset}", header.height), exposure)
+                .await?;
+            offset += page["records"]
+                .as_array()
+                .map(Vec::len)
+                .filter(|count| *count > 0)
+                .context("a page is empty")?;
+        }
+    }
+    Ok(())
+}

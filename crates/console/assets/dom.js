@@ -1,0 +1,114 @@
+// Builds and updates the page. A string always becomes a text node, so no value is ever parsed as markup.
+
+/** @typedef {Node | string | null | false} Child */
+/** @typedef {Record<string, string | number>} Attributes */
+
+const SVG_TAGS = new Set(["svg", "path", "line", "text"]);
+
+/**
+ * @param {string} tag
+ * @param {Attributes} attributes
+ * @param {...Child} children
+ */
+export function createElement(tag, attributes, ...children) {
+  const element = SVG_TAGS.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.append(...children.filter((child) => child !== null && child !== false));
+  return element;
+}
+
+/** @param {string} id */
+export function getElement(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`the page has no element with id ${id}`);
+  return element;
+}
+
+/**
+ * Makes the children of element `id` equal to `children`. Unchanged nodes stay, with their focus, selection, tooltip
+ * and scroll position.
+ * @param {string} id
+ * @param {...Child} children
+ */
+export function updateChildren(id, ...children) {
+  patchChildren(getElement(id), createElement("div", {}, ...children));
+}
+
+/**
+ * @param {Element} current
+ * @param {Element} next
+ */
+function patchChildren(current, next) {
+  const nextNodes = [...next.childNodes];
+  for (const [index, node] of nextNodes.entries()) {
+    const existing = current.childNodes[index];
+    if (!existing) current.append(node);
+    else if (existing instanceof Element && node instanceof Element && existing.tagName === node.tagName) {
+      for (const name of existing.getAttributeNames()) if (!node.hasAttribute(name)) existing.removeAttribute(name);
+      for (const { name, value } of node.attributes)
+        if (existing.getAttribute(name) !== value) existing.setAttribute(name, value);
+      patchChildren(existing, node);
+    } else if (!existing.isEqualNode(node)) existing.replaceWith(node);
+  }
+  while (current.childNodes.length > nextNodes.length) current.lastChild?.remove();
+}
+
+/**
+ * @param {string} tone
+ * @param {string} text
+ */
+export function createBadge(tone, text) {
+  return createElement("span", { class: `badge ${tone}` }, text);
+}
+
+/** @param {...Child} children */
+export function createNote(...children) {
+  return createElement("span", { class: "note" }, ...children);
+}
+
+/**
+ * @param {string} title
+ * @param {...Child} children
+ */
+export function createHeading(title, ...children) {
+  return createElement("div", { class: "heading" }, createElement("h2", {}, title), ...children);
+}
+
+/**
+ * @template Row
+ * @param {Row[]} rows
+ * @param {{title: string, isNumeric?: boolean, createCell: (row: Row) => Child | Child[]}[]} columns
+ */
+export function createTable(rows, columns) {
+  const getAttributes = (/** @type {{title: string, isNumeric?: boolean}} */ column) => ({
+    class: column.isNumeric ? "number" : "",
+    "data-title": column.title,
+  });
+  const titles = columns.map((column) => createElement("th", getAttributes(column), column.title));
+  const createRow = (/** @type {Row} */ row) =>
+    createElement(
+      "tr",
+      {},
+      ...columns.map((column) => createElement("td", getAttributes(column), ...[column.createCell(row)].flat())),
+    );
+  const head = createElement("thead", {}, createElement("tr", {}, ...titles));
+  return createElement(
+    "div",
+    { class: "scroll" },
+    createElement("table", {}, head, createElement("tbody", {}, ...rows.map(createRow))),
+  );
+}
+
+/**
+ * Returns the resource at `path`, or throws the server's error message.
+ * @param {string} path
+ * @param {AbortSignal} signal
+ */
+export async function fetchJson(path, signal) {
+  const response = await fetch(path, { signal });
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}

@@ -1,0 +1,35 @@
+/** @import { Overview } from "./api.js" */
+import { createBadge, fetchJson, getElement, updateChildren } from "./dom.js";
+import { renderRecentRecords, showFragment, submitQuery } from "./explorer.js";
+import { renderOverview } from "./overview.js";
+
+const POLL_INTERVAL_MS = 1000;
+const POLL_TIMEOUT_MS = 5000;
+
+/** A hidden page asks for nothing, so the server disconnects from the network. */
+async function pollOverview() {
+  setTimeout(pollOverview, await refreshOverview());
+}
+
+/** Returns the delay until the next poll. */
+async function refreshOverview() {
+  if (document.hidden) return POLL_INTERVAL_MS;
+  /** @type {Overview | null} */
+  const overview = await fetchJson("api/overview", AbortSignal.timeout(POLL_TIMEOUT_MS)).catch(() => null);
+  document.querySelector("main")?.classList.toggle("stale", !overview);
+  if (!overview) {
+    updateChildren("status", createBadge("red", "Console unreachable"), "The figures are out of date.");
+    return POLL_INTERVAL_MS;
+  }
+  renderOverview(overview);
+  renderRecentRecords(overview.records);
+  return overview.is_synchronized ? POLL_INTERVAL_MS : POLL_INTERVAL_MS / 4;
+}
+
+getElement("search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  submitQuery(/** @type {HTMLInputElement} */ (getElement("query")).value);
+});
+window.addEventListener("hashchange", showFragment);
+showFragment();
+pollOverview();

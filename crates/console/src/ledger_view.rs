@@ -1,0 +1,333 @@
+//! What the console keeps of the recent blocks: open claims, totals for each second, and an index of nullifiers.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use serde::Serialize;
+use vireo_protocol::{CertifiedBlock, Event, Genesis, Header, Nullifier, VenueId};
+
+/// Five minutes under load.
+pub(crate) const MAX_INDEXED_BLOCKS: usize = 3_000;
+const MAX_SERIES_SECONDS: u64 = 300;
+const MAX_RECENT_RECORDS: usize = 14;
+
+/// Returns the nullifier that names the event's trade, payment or bond operation.
+pub(crate) fn find_nullifier(event: &Event) -> Option<Nullifier> {
+    match event {
+        Event::PaymentApplied(effects) => Some(effects.nullifier),
+        Event::BondChanged { nullifier, .. } | Event::OperationRefused { nullifier, .. } => Some(*nullifier),
+        _ => event.find_trade().map(|trade| trade.nullifier),
+    }
+}
+
+fn get_prefix(nullifier: &Nullifier) -> u32 {
+    u32::from_le_bytes(std::array::from_fn(|index| nullifier.0[index]))
+}
+
+#[derive(Clone, Serialize)]
+pub(crate) struct RecordSummary {
+    height: u64,
+    index: usize,
+    wall_time_ms: u64,
+    kind: &'static str,
+    nullifier: Option<Nullifier>,
+    venue: Option<VenueId>,
+}
+
+impl RecordSummary {
+    pub fn new(header: &Header, index: usize, event: &Event) -> Self {
+        let venue = match event {
+            Event::BatchExecuted { venue, .. } => Some(*venue),
+            _ => event.find_trade().map(|trade| trade.venue),
+        };
+        let Header { height, wall_time_ms, .. } = *header;
+        Self { height, index, wall_time_ms, kind: event.into(), nullifier: find_nullifier(event), venue }
+    }
+}
+
+/// The blocks whose timestamps are in one second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub(crate) struct Sample {
+    /// Unix time.
+    second: u64,
+    /// Accepted claims and proven trades.
+    trades: u32,
+    /// Settled claims and proven trades.
+    settlements: u32,
+    challenges: u32,
+    /// The longest time from a block's timestamp to its verified arrival at the console.
+    latency_ms: Option<u64>,
+    /// The longest time from one block's timestamp to the next.
+    interval_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+enum ClaimStage {
+    Pending,
+    Challenged { response_deadline_ms: u64 },
+    Defended,
+}
+
+struct OpenClaim {
+    venue: VenueId,
+    /// `None` if the claim was accepted before the view's first block.
+    challenge_deadline_ms: Option<u64>,
+    stage: ClaimStage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub(crate) struct ClaimTotals {
+    pending: u64,
+    challenged: u64,
+    defended: u64,
+    /// The ledger time until the next claim settles.
+    challenge_deadline_in_ms: Option<u64>,
+    /// The ledger time until the next unanswered challenge costs a bond.
+    response_deadline_in_ms: Option<u64>,
+}
+
+impl ClaimTotals {
+    fn add_claim(&mut self, claim: &OpenClaim, ledger_time_ms: u64) {
+        let (count, nearest_ms, deadline_ms) = match claim.stage {
+            ClaimStage::Pending => {
+                (&mut self.pending, &mut self.challenge_deadline_in_ms, claim.challenge_deadline_ms)
+            }
+            ClaimStage::Defended => {
+                (&mut self.defended, &mut self.challenge_deadline_in_ms, claim.challenge_deadline_ms)
+            }
+            ClaimStage::Challenged { response_deadline_ms } => {
+                (&mut self.challenged, &mut self.response_deadline_in_ms, Some(response_deadline_ms))
+            }
+        };
+        *count += 1;
+        let remaining_ms = deadline_ms.map(|deadline_ms| deadline_ms.saturating_sub(ledger_time_ms));
+        *nearest_ms = nearest_ms.iter().copied().chain(remaining_ms).min();
+    }
+}
+
+struct IndexedBlock {
+    height: u64,
+    wall_time_ms: u64,
+    /// Sorted.
+    nullifier_prefixes: Box<[u32]>,
+}
+
+#[derive(Default)]
+pub(crate) struct LedgerView {
+    /// The first and the latest applied header.
+    span: Option<(Header, Header)>,
+    /// The venues' bonds bound their number.
+    claims: HashMap<Nullifier, OpenClaim>,
+    samples: BTreeMap<u64, Sample>,
+    /// Consecutive, oldest first.
+    blocks: VecDeque<IndexedBlock>,
+    /// Newest first.
+    recent_records: VecDeque<RecordSummary>,
+}
+
+impl LedgerView {
+    /// Every open claim has had an event within this much ledger time.
+    pub fn get_required_span_ms(genesis: &Genesis) -> u64 {
+        genesis.parameters.challenge_window_ms.max(genesis.parameters.response_window_ms)
+    }
+
+    /// Applies the block after the previous one.
+    pub fn apply_block(&mut self, block: &CertifiedBlock, latency_ms: Option<u64>) {
+        let (header, records) = (block.certificate.header, &block.records);
+        let second = header.wall_time_ms / 1_000;
+        let mut sample = self.samples.remove(&second).unwrap_or_default();
+        let interval_ms =
+            self.span.map(|(_, latest)| header.wall_time_ms.saturating_sub(latest.wall_time_ms));
+        sample.interval_ms = sample.interval_ms.max(interval_ms);
+        sample.latency_ms = sample.latency_ms.max(latency_ms);
+        records.iter().for_each(|record| self.apply_event(&record.event, &mut sample));
+        self.samples.insert(second, sample);
+        self.samples = self.samples.split_off(&second.saturating_sub(MAX_SERIES_SECONDS));
+        self.span.get_or_insert((header, header)).1 = header;
+
+        let nullifiers = records.iter().filter_map(|record| find_nullifier(&record.event));
+        let mut nullifier_prefixes: Box<[_]> = nullifiers.map(|nullifier| get_prefix(&nullifier)).collect();
+        nullifier_prefixes.sort_unstable();
+        if self.blocks.len() == MAX_INDEXED_BLOCKS {
+            self.blocks.pop_front();
+        }
+        let Header { height, wall_time_ms, .. } = header;
+        self.blocks.push_back(IndexedBlock { height, wall_time_ms, nullifier_prefixes });
+
+        for (index, record) in
+            records.iter().enumerate().skip(records.len().saturating_sub(MAX_RECENT_RECORDS))
+        {
+            self.recent_records.push_front(RecordSummary::new(&header, index, &record.event));
+        }
+        self.recent_records.truncate(MAX_RECENT_RECORDS);
+    }
+
+    fn apply_event(&mut self, event: &Event, sample: &mut Sample) {
+        let Some(trade) = event.find_trade() else { return };
+        let mut set_stage = |stage, challenge_deadline_ms| {
+            let claim = OpenClaim { venue: trade.venue, challenge_deadline_ms, stage };
+            self.claims.entry(trade.nullifier).or_insert(claim).stage = stage;
+        };
+        match *event {
+            Event::TradeSettled(_) => {
+                sample.trades += 1;
+                sample.settlements += 1;
+            }
+            Event::ClaimAccepted { challenge_deadline_ms, .. } => {
+                sample.trades += 1;
+                set_stage(ClaimStage::Pending, Some(challenge_deadline_ms));
+            }
+            Event::ClaimChallenged { response_deadline_ms, .. } => {
+                sample.challenges += 1;
+                set_stage(ClaimStage::Challenged { response_deadline_ms }, None);
+            }
+            Event::ClaimDefended { .. } => set_stage(ClaimStage::Defended, None),
+            Event::ClaimSettled { .. } => {
+                sample.settlements += 1;
+                self.claims.remove(&trade.nullifier);
+            }
+            Event::ClaimRejected { .. } => drop(self.claims.remove(&trade.nullifier)),
+            _ => {}
+        }
+    }
+
+    /// Returns whether the view reaches back far enough to hold every open claim.
+    pub fn has_every_claim(&self, genesis: &Genesis) -> bool {
+        self.span.is_some_and(|(first, latest)| {
+            first.height == 1
+                || first.ledger_time_ms + Self::get_required_span_ms(genesis) <= latest.ledger_time_ms
+        })
+    }
+
+    /// Returns the totals of the network, and of each venue by id.
+    pub fn count_claims(&self, venue_count: usize) -> (ClaimTotals, Vec<ClaimTotals>) {
+        let ledger_time_ms = self.span.map_or(0, |(_, latest)| latest.ledger_time_ms);
+        let (mut totals, mut venue_totals) =
+            (ClaimTotals::default(), vec![ClaimTotals::default(); venue_count]);
+        for claim in self.claims.values() {
+            totals.add_claim(claim, ledger_time_ms);
+            if let Some(totals) = venue_totals.get_mut(usize::from(claim.venue)) {
+                totals.add_claim(claim, ledger_time_ms);
+            }
+        }
+        (totals, venue_totals)
+    }
+
+    /// Returns one sample for each whole second before `end_ms`, or before the latest block if that is `None`.
+    pub fn list_samples(&self, end_ms: Option<u64>) -> Vec<Sample> {
+        let Some((first, latest)) = self.span else { return Vec::new() };
+        let end_second = latest.wall_time_ms.max(end_ms.unwrap_or(0)) / 1_000;
+        let first_second =
+            (first.wall_time_ms / 1_000 + 1).max(end_second.saturating_sub(MAX_SERIES_SECONDS));
+        let get_sample = |second| Sample { second, ..self.samples.get(&second).copied().unwrap_or_default() };
+        (first_second..end_second).map(get_sample).collect()
+    }
+
+    pub fn list_recent_records(&self) -> Vec<RecordSummary> {
+        self.recent_records.iter().cloned().collect()
+    }
+
+    pub fn get_first_indexed_height(&self) -> Option<u64> {
+        self.blocks.front().map(|block| block.height)
+    }
+
+    /// Returns the timestamp of the block at `height`, or of the oldest indexed block if that is later.
+    pub fn find_wall_time_ms(&self, height: u64) -> Option<u64> {
+        let index = self.blocks.partition_point(|block| block.height < height);
+        self.blocks.get(index).map(|block| block.wall_time_ms)
+    }
+
+    /// Returns the indexed heights that may have an event of `nullifier`, in ascending order.
+    pub fn list_candidate_heights(&self, nullifier: &Nullifier) -> Vec<u64> {
+        let prefix = get_prefix(nullifier);
+        let blocks =
+            self.blocks.iter().filter(|block| block.nullifier_prefixes.binary_search(&prefix).is_ok());
+        blocks.map(|block| block.height).collect()
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use vireo_crypto::{Commitment, Digest, PublicKey};
+    use vireo_protocol::{
+        CertifiedHeader, Memo, PartyEffects, Ranking, Record, Side, TradeEffects, TradeReference,
+    };
+
+    use super::*;
+
+    const KEY: PublicKey = PublicKey([0; 32]);
+
+    /// Both clocks advance by one second for each height.
+    pub fn create_block(height: u64, events: impl IntoIterator<Item = Event>) -> CertifiedBlock {
+        let header = Header {
+            height,
+            wall_time_ms: height * 1_000,
+            ledger_time_ms: height * 1_000,
+            ..Header::default()
+        };
+        let records = events.into_iter().map(|event| Record { event, sequences: Vec::new() }).collect();
+        CertifiedBlock { certificate: CertifiedHeader { header, signatures: Vec::new() }, records }
+    }
+
+    fn create_reference(id: u8) -> TradeReference {
+        let (nullifier, trade_digest) = (Nullifier([id; 32]), Digest::default());
+        TradeReference { nullifier, trade_digest, client: KEY, dealer: KEY, venue: (id % 2).into() }
+    }
+
+    fn create_claim(id: u8, challenge_deadline_ms: u64) -> Event {
+        let party = PartyEffects { spent_notes: Vec::new(), change: Vec::new(), memo: Memo(Vec::new()) };
+        let reference = create_reference(id);
+        let effects =
+            TradeEffects { reference, attempt: 0, lines: Vec::new(), client: party.clone(), dealer: party };
+        let ranking = Ranking { side: Side::Buy, winner: Commitment([0; 32]) };
+        Event::ClaimAccepted { effects, ranking, evidence_weight: 1, challenge_deadline_ms }
+    }
+
+    fn create_challenge(id: u8, response_deadline_ms: u64) -> Event {
+        Event::ClaimChallenged { reference: create_reference(id), challenger: KEY, response_deadline_ms }
+    }
+
+    #[test]
+    fn follow_claims_through_each_stage_including_one_from_before_the_view() {
+        let mut view = LedgerView::default();
+        view.apply_block(&create_block(5, [create_claim(1, 25_000), create_claim(2, 24_000)]), None);
+        view.apply_block(&create_block(6, [create_challenge(2, 36_000), create_challenge(4, 37_000)]), None);
+
+        let (totals, venues) = view.count_claims(2);
+        let expected = ClaimTotals {
+            pending: 1,
+            challenged: 2,
+            defended: 0,
+            challenge_deadline_in_ms: Some(19_000),
+            response_deadline_in_ms: Some(30_000),
+        };
+        assert_eq!(totals, expected);
+        assert_eq!((venues[0].challenged, venues[0].pending, venues[1].pending), (2, 0, 1));
+
+        let events = [
+            Event::ClaimDefended { reference: create_reference(2), challenger: KEY },
+            Event::ClaimRejected { reference: create_reference(4), challenger: KEY },
+            Event::ClaimSettled { reference: create_reference(1), was_challenged: false },
+        ];
+        view.apply_block(&create_block(7, events), Some(80));
+        let expected =
+            ClaimTotals { defended: 1, challenge_deadline_in_ms: Some(17_000), ..Default::default() };
+        assert_eq!(view.count_claims(2).0, expected);
+        assert_eq!(view.list_candidate_heights(&Nullifier([2; 32])), [5, 6, 7]);
+        let samples = view.list_samples(Some(9_500));
+        let list_values =
+            |sample: &Sample| (sample.second, sample.challenges, sample.settlements, sample.latency_ms);
+        let values: Vec<_> = samples.iter().map(list_values).collect();
+        assert_eq!(values, [(6, 2, 0, None), (7, 0, 1, Some(80)), (8, 0, 0, None)]);
+    }
+
+    #[test]
+    fn bound_the_index_and_the_series() {
+        let mut view = LedgerView::default();
+        (1..=MAX_INDEXED_BLOCKS as u64 + 10)
+            .for_each(|height| view.apply_block(&create_block(height, []), None));
+
+        assert_eq!(view.get_first_indexed_height(), Some(11));
+        assert_eq!(view.samples.len() as u64, MAX_SERIES_SECONDS + 1);
+        assert_eq!(view.list_samples(Some(u64::MAX)).len() as u64, MAX_SERIES_SECONDS);
+    }
+}

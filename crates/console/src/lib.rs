@@ -1,0 +1,27 @@
+//! A read-only web console, built from certified public data.
+//!
+//! The console is an anonymous client of the network. It holds no key, verifies every block and state value from the
+//! genesis file, and has no connection to any node unless a browser has asked for something in the last 20 s.
+
+mod explorer;
+mod health;
+mod ledger_view;
+mod overview;
+mod routes;
+mod session;
+
+use std::{net::SocketAddr, sync::Arc};
+
+use vireo_protocol::Genesis;
+use vireo_runtime::HttpServer;
+use vireo_transport::AddressBook;
+
+/// Serves the console on a thread of its own until the result is dropped. The calling thread must be outside any
+/// async runtime.
+pub fn start_console(
+    listen_address: SocketAddr,
+    genesis: Arc<Genesis>,
+    addresses: AddressBook,
+) -> anyhow::Result<HttpServer> {
+    HttpServer::start("console", listen_address, routes::create_router(genesis, addresses))
+}

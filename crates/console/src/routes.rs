@@ -1,0 +1,155 @@
+//! The HTTP interface: the embedded page, and three JSON resources.
+
+use std::sync::{Arc, Weak};
+
+use axum::{
+    Json, Router,
+    extract::{Path, Query, State, rejection::QueryRejection},
+    http::{HeaderValue, StatusCode, header},
+    middleware::map_response,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use serde::Deserialize;
+use tokio::sync::{Mutex, Semaphore};
+use vireo_protocol::{Genesis, Nullifier};
+use vireo_transport::AddressBook;
+
+use crate::{
+    explorer::{BlockPage, NullifierSearch, read_block_page, search_nullifier},
+    overview::{Overview, create_overview},
+    session::{LedgerUnavailable, Session},
+};
+
+/// Bounds what all viewers together can ask of the settlement nodes.
+const MAX_CONCURRENT_LOOKUPS: usize = 2;
+const SECURITY_POLICY: &str =
+    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+/// The path, media type and content of each file.
+const ASSETS: [(&str, &str, &str); 9] = [
+    ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
+    ("/console.css", "text/css; charset=utf-8", include_str!("../assets/console.css")),
+    ("/logo.svg", "image/svg+xml", include_str!("../assets/logo.svg")),
+    ("/chart.js", SCRIPT, include_str!("../assets/chart.js")),
+    ("/dom.js", SCRIPT, include_str!("../assets/dom.js")),
+    ("/explorer.js", SCRIPT, include_str!("../assets/explorer.js")),
+    ("/format.js", SCRIPT, include_str!("../assets/format.js")),
+    ("/main.js", SCRIPT, include_str!("../assets/main.js")),
+    ("/overview.js", SCRIPT, include_str!("../assets/overview.js")),
+];
+
+struct ApiError(StatusCode, String);
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.0, Json(serde_json::json!({ "error": self.1 }))).into_response()
+    }
+}
+
+impl From<LedgerUnavailable> for ApiError {
+    fn from(error: LedgerUnavailable) -> Self {
+        Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(error: QueryRejection) -> Self {
+        Self(StatusCode::BAD_REQUEST, error.body_text())
+    }
+}
+
+struct Console {
+    addresses: AddressBook,
+    /// The session, and the latest configuration that it has verified, with which the next one starts.
+    current: Mutex<(Weak<Session>, Arc<Genesis>)>,
+    lookup_permits: Semaphore,
+}
+
+impl Console {
+    async fn open_session(&self) -> Result<Arc<Session>, ApiError> {
+        let (current, genesis) = &mut *self.current.lock().await;
+        if let Some(session) = current.upgrade().filter(|session| session.record_use()) {
+            *genesis = session.state.lock().genesis.clone();
+            return Ok(session);
+        }
+        let session = Session::start(genesis.clone(), self.addresses.clone()).await;
+        let session =
+            session.map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
+        *current = Arc::downgrade(&session);
+        Ok(session)
+    }
+
+    /// The number of connections bounds the lookups that wait.
+    async fn run_lookup<T>(
+        &self,
+        look_up: impl AsyncFnOnce(&Session) -> Result<T, LedgerUnavailable>,
+    ) -> Result<T, ApiError> {
+        let _permit = self.lookup_permits.acquire().await;
+        Ok(look_up(&*self.open_session().await?).await?)
+    }
+}
+
+pub(crate) fn create_router(genesis: Arc<Genesis>, addresses: AddressBook) -> Router {
+    let lookup_permits = Semaphore::new(MAX_CONCURRENT_LOOKUPS);
+    let console =
+        Arc::new(Console { addresses, current: Mutex::new((Weak::new(), genesis)), lookup_permits });
+    let mut router = Router::new()
+        .route("/api/overview", get(serve_overview))
+        .route("/api/blocks/{height}", get(serve_block))
+        .route("/api/nullifiers/{nullifier}", get(serve_nullifier));
+    for (path, media_type, content) in ASSETS {
+        router = router.route(path, get(async move || ([(header::CONTENT_TYPE, media_type)], content)));
+    }
+    router.layer(map_response(add_headers)).with_state(console)
+}
+
+async fn add_headers(mut response: Response) -> Response {
+    let headers = [
+        (header::CONTENT_SECURITY_POLICY, SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}
+
+async fn serve_overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>, ApiError> {
+    Ok(Json(create_overview(&*console.open_session().await?)))
+}
+
+#[derive(Deserialize)]
+struct BlockParameters {
+    #[serde(default)]
+    offset: usize,
+}
+
+async fn serve_block(
+    State(console): State<Arc<Console>>,
+    Path(height): Path<String>,
+    parameters: Result<Query<BlockParameters>, QueryRejection>,
+) -> Result<Json<BlockPage>, ApiError> {
+    let offset = parameters?.offset;
+    let height: u64 = height
+        .parse()
+        .map_err(|error| ApiError(StatusCode::BAD_REQUEST, format!("invalid height: {error}")))?;
+    let page = console.run_lookup(async |session| read_block_page(session, height, offset).await).await?;
+    page.map(Json)
+        .ok_or_else(|| ApiError(StatusCode::NOT_FOUND, format!("no certified block has height {height}")))
+}
+
+#[derive(Deserialize)]
+struct SearchParameters {
+    before: Option<u64>,
+}
+
+async fn serve_nullifier(
+    State(console): State<Arc<Console>>,
+    Path(nullifier): Path<String>,
+    parameters: Result<Query<SearchParameters>, QueryRejection>,
+) -> Result<Json<NullifierSearch>, ApiError> {
+    let before = parameters?.before;
+    let nullifier = nullifier.parse::<Nullifier>();
+    let nullifier = nullifier.map_err(|error| ApiError(StatusCode::BAD_REQUEST, error.to_string()))?;
+    Ok(Json(console.run_lookup(async |session| search_nullifier(session, nullifier, before).await).await?))
+}
