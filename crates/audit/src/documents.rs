@@ -1,13 +1,13 @@
 //! The JSON files of a receipt and of a disclosure. Each holds its borsh encoding in base64, and nothing that a
-//! reader could mistake for verified content.
+//! reader could mistake for verified content. Each also carries the configuration changes that its verification needs.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::BorshDeserialize;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{Receipt, wire::encode};
-use vireo_runtime::{FileError, read_json, write_json, write_secret_json};
+use vireo_protocol::{Configuration, Receipt, wire::encode};
+use vireo_runtime::{ChangeReceipt, FileError, read_json, write_json, write_secret_json};
 
 use crate::Disclosure;
 
@@ -18,6 +18,8 @@ const DOCUMENT_VERSION: u32 = 1;
 struct ReceiptFile {
     version: Option<u32>,
     receipt: Option<ReceiptField>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    changes: Vec<ChangeReceipt>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +36,8 @@ enum ReceiptField {
 struct DisclosureFile {
     version: u32,
     disclosure: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    changes: Vec<ChangeReceipt>,
 }
 
 fn decode_field<T: BorshDeserialize>(
@@ -50,34 +54,53 @@ fn decode_field<T: BorshDeserialize>(
     value.ok_or_else(|| create_error(format!("the field {field} is not the base64 encoding of a {field}")))
 }
 
-/// Returns the receipt unverified.
-pub fn read_receipt_file(path: &Path) -> Result<Receipt, FileError> {
+fn list_changes(configuration: &Configuration, change_count: u32) -> Vec<ChangeReceipt> {
+    configuration.list_receipts_after(0).take(change_count as usize).map(ChangeReceipt).collect()
+}
+
+/// Returns the receipt unverified, after verifying the file's changes and applying them to `configuration`.
+pub fn read_receipt_file(path: &Path, configuration: &mut Arc<Configuration>) -> Result<Receipt, FileError> {
     let file: ReceiptFile = read_json(path)?;
     let Some(ReceiptField::Encoded(receipt) | ReceiptField::Nested { receipt }) = file.receipt else {
         let reason = "it has no field receipt; an order has one once it is settled or rejected".to_owned();
         return Err(FileError::Invalid { path: path.to_owned(), reason });
     };
-    decode_field(path, file.version.unwrap_or(DOCUMENT_VERSION), "receipt", &receipt)
+    let receipt = decode_field(path, file.version.unwrap_or(DOCUMENT_VERSION), "receipt", &receipt)?;
+    ChangeReceipt::apply_all(file.changes, path, configuration)?;
+    Ok(receipt)
 }
 
-pub fn write_receipt_file(path: &Path, receipt: &Receipt) -> Result<(), FileError> {
-    write_json(
-        path,
-        &ReceiptFile {
-            version: Some(DOCUMENT_VERSION),
-            receipt: Some(ReceiptField::Encoded(BASE64_STANDARD.encode(encode(receipt)))),
-        },
-    )
+/// Includes the changes of `configuration` up to the one that began the receipt's epoch.
+pub fn write_receipt_file(
+    path: &Path,
+    receipt: &Receipt,
+    configuration: &Configuration,
+) -> Result<(), FileError> {
+    let base = configuration.find_epoch(receipt.get_header().height).base;
+    let changes = list_changes(configuration, base.map_or(0, |header| header.change_count));
+    let receipt = Some(ReceiptField::Encoded(BASE64_STANDARD.encode(encode(receipt))));
+    write_json(path, &ReceiptFile { version: Some(DOCUMENT_VERSION), receipt, changes })
 }
 
-/// Returns the disclosure unverified.
-pub fn read_disclosure_file(path: &Path) -> Result<Disclosure, FileError> {
+/// Returns the disclosure unverified, after verifying the file's changes and applying them to `configuration`.
+pub fn read_disclosure_file(
+    path: &Path,
+    configuration: &mut Arc<Configuration>,
+) -> Result<Disclosure, FileError> {
     let file: DisclosureFile = read_json(path)?;
-    decode_field(path, file.version, "disclosure", &file.disclosure)
+    let disclosure = decode_field(path, file.version, "disclosure", &file.disclosure)?;
+    ChangeReceipt::apply_all(file.changes, path, configuration)?;
+    Ok(disclosure)
 }
 
 /// Writes a file of mode 0600, since it shows the trade's amounts.
-pub fn write_disclosure_file(path: &Path, disclosure: &Disclosure) -> Result<(), FileError> {
+pub fn write_disclosure_file(
+    path: &Path,
+    disclosure: &Disclosure,
+    configuration: &Configuration,
+) -> Result<(), FileError> {
+    let last_receipt = disclosure.final_receipt.as_ref().unwrap_or(&disclosure.first_receipt);
+    let changes = list_changes(configuration, last_receipt.get_header().change_count);
     let disclosure = BASE64_STANDARD.encode(encode(disclosure));
-    write_secret_json(path, &DisclosureFile { version: DOCUMENT_VERSION, disclosure })
+    write_secret_json(path, &DisclosureFile { version: DOCUMENT_VERSION, disclosure, changes })
 }

@@ -27,7 +27,7 @@ use anyhow::{Context as _, Result, ensure};
 use vireo_harness::{history::HISTORY_FILE_NAME, network::Layout};
 use vireo_market::Market;
 use vireo_protocol::Genesis;
-use vireo_runtime::read_json;
+use vireo_runtime::{CHANGES_FILE, read_changes, read_configuration, read_json};
 
 use self::{logs::Logs, observations::Observations, report::Findings};
 pub use self::{
@@ -38,6 +38,7 @@ pub use self::{
 /// What every part of a check shares.
 #[derive(Clone, Copy)]
 struct Context<'a> {
+    /// With every change that a settlement node has saved.
     genesis: &'a Genesis,
     market: &'a Market,
     findings: &'a Findings,
@@ -55,7 +56,10 @@ pub fn check_run(output_directory: &Path, network_directory: &Path) -> Result<Re
         network_directory.display()
     );
     let layout = Layout::new(network_directory)?;
-    let genesis: Genesis = read_json(network_directory.join("genesis.json"))?;
+    let mut genesis = read_configuration(network_directory.join("genesis.json"))?;
+    for name in (0..logs::count_settlement_nodes(&layout)).map(logs::get_settlement_node_name) {
+        read_changes(&layout.get_data_directory(&name).join(CHANGES_FILE), &mut genesis)?;
+    }
     let market: Market = read_json(network_directory.join("market.json"))?;
     let findings = Findings::default();
     let context = Context { genesis: &genesis, market: &market, findings: &findings };

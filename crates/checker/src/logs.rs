@@ -26,15 +26,23 @@ pub(crate) fn get_settlement_node_name(node_index: usize) -> String {
     format!("settlement-{node_index}")
 }
 
-/// Returns whether at least 11 distinct settlement nodes have signed the header.
+/// Counts the nodes of the genesis file and their replacements, whose names continue the numbering.
+pub(crate) fn count_settlement_nodes(layout: &Layout) -> usize {
+    let has_node = |index: &usize| layout.get_node_directory(&get_settlement_node_name(*index)).is_dir();
+    SETTLEMENT_NODE_COUNT + (SETTLEMENT_NODE_COUNT..).take_while(has_node).count()
+}
+
+/// Returns whether at least 11 distinct settlement nodes of its height's epoch have signed the header.
 pub(crate) fn is_certified(genesis: &Genesis, certificate: &CertifiedHeader) -> bool {
     let CertifiedHeader { header, signatures } = certificate;
     let (digest, mut batch) = (header.compute_digest(genesis.get_network_id()), SignatureBatch::new());
+    let epoch = genesis.find_epoch(header.height);
     for (signer_index, signature) in signatures {
-        let Some(key) = genesis.settlement_nodes.get(usize::from(*signer_index)) else { return false };
+        let Some(key) = epoch.settlement_nodes.get(usize::from(*signer_index)) else { return false };
         batch.add(key, &digest, signature);
     }
-    signatures.len() >= SETTLEMENT_QUORUM
+    header.epoch == epoch.number
+        && signatures.len() >= SETTLEMENT_QUORUM
         && signatures.is_sorted_by(|left, right| left.0 < right.0)
         && batch.verify(&mut rand::rng()).is_ok()
 }
@@ -182,7 +190,7 @@ impl NodeLogs {
 impl Logs {
     pub fn read(context: Context, layout: &Layout) -> Self {
         let read_node = |node_index| NodeLogs::read(context, layout, node_index);
-        let nodes: Vec<_> = (0..SETTLEMENT_NODE_COUNT).into_par_iter().map(read_node).collect();
+        let nodes: Vec<_> = (0..count_settlement_nodes(layout)).into_par_iter().map(read_node).collect();
         let (mut logs, mut copies_by_height) = (Self::default(), BTreeMap::<u64, Vec<BlockCopy>>::new());
         for node in nodes {
             logs.consensus_blocks.extend(node.consensus_blocks);

@@ -16,12 +16,11 @@ use rayon::prelude::*;
 use vireo_gateway::api::OrderState;
 use vireo_harness::{history::HistoryRecord, network::Layout};
 use vireo_market::Market;
-use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
 use walkdir::WalkDir;
 
 use crate::{
     Context, Plaintext, Promise, Scanner,
-    logs::get_settlement_node_name,
+    logs::{count_settlement_nodes, get_settlement_node_name},
     observations::{Fingerprint, Observations, compute_fingerprint},
     report::violate,
 };
@@ -135,7 +134,7 @@ impl<'a> LeakSearch<'a> {
     }
 
     pub fn scan_settlement_files(&self, layout: &Layout) -> Result<()> {
-        let directories = (0..SETTLEMENT_NODE_COUNT)
+        let directories = (0..count_settlement_nodes(layout))
             .map(|index| layout.get_node_directory(&get_settlement_node_name(index)));
         let mut paths = Vec::new();
         for entry in directories.filter(|directory| directory.exists()).flat_map(WalkDir::new) {

@@ -6,9 +6,9 @@ use rayon::prelude::*;
 use vireo_crypto::{Digest, Point, Proof, ProofBatch, PublicKey, Relation, Signature, SignatureBatch};
 use vireo_protocol::{
     Backing, BondChange, ChallengeBatch, DecisionCertificate, EncodedSubmission, Event, EvidenceBatch,
-    Header, Instruction, InstructionBatch, LineLegs, Nullifier, Output, Party, PartyEffects, Payment,
+    Header, Instruction, InstructionBatch, KeySet, LineLegs, Nullifier, Output, Party, PartyEffects, Payment,
     PaymentEffects, PaymentKind, ProvedDecision, Ranking, Record, Submission, Trade, TradeEffects,
-    TradeReference, TradeValues, VenueId, append_ranking, compute_batch_context, compute_batch_digest,
+    TradeReference, TradeValues, append_ranking, compute_batch_context, compute_batch_digest,
     compute_evidence_context, compute_score, limits::DECISION_QUORUM, list_input_nullifiers,
 };
 
@@ -38,7 +38,7 @@ struct AuthorizedTrade {
 /// A certified decision whose ranking is proved.
 pub(crate) struct ValidEvidence {
     pub claim: Nullifier,
-    pub venue: VenueId,
+    pub key_set: KeySet,
     pub trade_digest: Digest,
     pub ranking: Ranking,
     pub weight: u16,
@@ -48,6 +48,7 @@ pub(crate) struct ValidEvidence {
 enum Authorization {
     Trades {
         batch_digest: Digest,
+        key_sets: Vec<KeySet>,
         trades: Vec<AuthorizedTrade>,
     },
     Operation {
@@ -126,11 +127,11 @@ impl Verifier<'_> {
         check_condition(result.is_ok(), Promise::P9, "has an invalid proof")
     }
 
-    /// Returns the venue of each certified root.
+    /// Returns the signers of each certified root.
     fn verify_certificates(
         &self,
         certificates: &[DecisionCertificate],
-    ) -> Result<HashMap<Digest, VenueId>, Defect> {
+    ) -> Result<HashMap<Digest, KeySet>, Defect> {
         const INVALID: Defect = (Promise::P9, "has an invalid decision certificate");
         let (genesis, mut batch) = (self.context.genesis, SignatureBatch::new());
         for certificate @ DecisionCertificate { venue, revision, root, signatures } in certificates {
@@ -150,15 +151,19 @@ impl Verifier<'_> {
             }
         }
         batch.verify(&mut rand::rng()).map_err(|_| INVALID)?;
-        Ok(certificates.iter().rev().map(|certificate| (certificate.root, certificate.venue)).collect())
+        Ok(certificates
+            .iter()
+            .rev()
+            .map(|certificate| (certificate.root, certificate.get_key_set()))
+            .collect())
     }
 
-    /// Requires that the winner is no worse than each rival, and returns the venue that certified `proved`.
+    /// Requires that the winner is no worse than each rival, and returns the keys that certified `proved`.
     fn add_decision(
         &mut self,
         proved: &ProvedDecision,
-        venues: &HashMap<Digest, VenueId>,
-    ) -> Result<VenueId, Defect> {
+        venues: &HashMap<Digest, KeySet>,
+    ) -> Result<KeySet, Defect> {
         let Ranking { side, winner } = proved.decision.ranking;
         let rivals: Result<Vec<_>, _> =
             proved.decision.rivals.iter().map(|rival| rival.decompress()).collect();
@@ -210,7 +215,7 @@ impl Verifier<'_> {
                 }
                 Backing::Evidence(proved) => {
                     let decided = (
-                        self.add_decision(proved, &venues)?,
+                        self.add_decision(proved, &venues)?.venue,
                         proved.decision.trade_digest,
                         proved.decision.ranking,
                     );
@@ -231,7 +236,8 @@ impl Verifier<'_> {
             trades.push(AuthorizedTrade { effects, claim, expiry_ms });
         }
         self.verify_proof(&compute_batch_context(&batch_digest, &batch.instructions), &batch.proof)?;
-        Ok(Authorization::Trades { batch_digest, trades })
+        let key_sets = batch.revisions.list_key_sets(venue).into_iter().chain(venues.into_values()).collect();
+        Ok(Authorization::Trades { batch_digest, key_sets, trades })
     }
 
     fn verify_evidence(&mut self, batch: &EvidenceBatch) -> Result<Authorization, Defect> {
@@ -240,7 +246,7 @@ impl Verifier<'_> {
             let decision = &evidence.decision.decision;
             items.push(ValidEvidence {
                 claim: evidence.claim,
-                venue: self.add_decision(&evidence.decision, &venues)?,
+                key_set: self.add_decision(&evidence.decision, &venues)?,
                 trade_digest: decision.trade_digest,
                 ranking: decision.ranking,
                 weight: decision.get_evidence_weight(),
@@ -321,6 +327,8 @@ fn derive_effects(reference: TradeReference, trade: &Trade, values: &TradeValues
 pub(crate) struct SubmissionAudit {
     pub moves: Moves,
     pub instructions: Vec<ExecutedInstruction>,
+    /// The keys on which each retained batch relies, by its digest.
+    pub batch_key_sets: HashMap<Digest, Vec<KeySet>>,
     /// The trades, payments and bond operations that match a valid submission.
     pub verified_event_count: usize,
     /// Those whose submission no node retains.
@@ -353,7 +361,8 @@ pub(crate) fn audit_submissions(
     let (mut batches, mut operations) = (HashMap::new(), HashMap::new());
     for authorization in authorizations {
         match authorization {
-            Authorization::Trades { batch_digest, trades } => {
+            Authorization::Trades { batch_digest, key_sets, trades } => {
+                audit.batch_key_sets.insert(batch_digest, key_sets);
                 audit
                     .instructions
                     .extend(trades.iter().map(|trade| ExecutedInstruction::new(&trade.effects)));

@@ -105,6 +105,14 @@ impl NetworkFiles {
         LedgerReader::start(self.genesis.clone(), self.endpoints.create_address_book(), self.timeout).await
     }
 
+    /// Adds the changes up to the latest certified header to `genesis`, and returns the connection.
+    pub async fn update_configuration(&mut self) -> Result<LedgerReader> {
+        let mut ledger = self.connect_to_ledger().await?;
+        ledger.read_latest_header().await?;
+        self.genesis = ledger.get_configuration().clone();
+        Ok(ledger)
+    }
+
     pub async fn connect_as_member(&self, id: &MemberId) -> Result<GatewayClient> {
         let member = self.get_member(id)?;
         self.connect_to_gateway(self.endpoints.get_node(&member.gateway)?, &member.api_key_file).await

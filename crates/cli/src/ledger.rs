@@ -17,7 +17,8 @@ use tokio::{
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::{
-    CertifiedBlock, Genesis, Header, Receipt, StateKey, StateValue, Stream,
+    CertifiedBlock, EncodedSubmission, Genesis, Header, Receipt, SignedChange, StateKey, StateValue, Stream,
+    Submission,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
     wire::{Envelope, Outbox},
@@ -26,6 +27,7 @@ use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
 /// How long the remaining nodes get to report a later header once a quorum has answered, and the resend interval.
 const HEADER_ROUND: Duration = Duration::from_millis(300);
+const CHANGE_RESEND_INTERVAL: Duration = Duration::from_secs(10);
 const CLIENT_OPTIONS: ClientOptions = ClientOptions { max_wait_ms: 1_000, audit_interval_ms: 1_000 };
 /// A page of trades has about 2 MiB, which a node returns in one response.
 const RECEIPTS_PER_PAGE: u64 = 2_048;
@@ -34,7 +36,6 @@ const MAX_READERS: u64 = 32;
 const PAGES_PER_BATCH: u64 = 16;
 
 pub struct LedgerReader {
-    genesis: Arc<Genesis>,
     addresses: AddressBook,
     endpoint: Endpoint,
     events: mpsc::Receiver<TransportEvent>,
@@ -53,9 +54,9 @@ impl LedgerReader {
             ..EndpointConfig::new(SigningKey::from_secret(&secret))
         };
         let (endpoint, events) = Endpoint::start(config).await?;
-        let client = LedgerClient::new(genesis.clone(), &secret, CLIENT_OPTIONS);
+        endpoint.add_changed_peers(&genesis);
+        let client = LedgerClient::new(genesis, &secret, CLIENT_OPTIONS);
         Ok(Self {
-            genesis,
             addresses,
             endpoint,
             events,
@@ -66,12 +67,35 @@ impl LedgerReader {
         })
     }
 
+    /// Submits `signed` until the ledger has a change with its number, and returns the configuration with that change.
+    pub async fn submit_change(&mut self, signed: &SignedChange) -> Result<Arc<Genesis>> {
+        let submission = EncodedSubmission::new(&Submission::Change(Box::new(signed.clone())));
+        let (number, deadline) = (signed.change.number, Instant::now() + self.timeout);
+        let mut resend_at = Instant::now();
+        while self.get_configuration().get_change_count() < number {
+            ensure!(
+                Instant::now() < deadline,
+                "change {number} has no receipt after {:?}; it may still apply",
+                self.timeout
+            );
+            if Instant::now() >= resend_at {
+                let mut outbox = Outbox::default();
+                self.client.submit(self.get_time_ms(), submission.clone(), &mut outbox);
+                self.send_messages(outbox);
+                resend_at += CHANGE_RESEND_INTERVAL;
+            }
+            self.client.request_audit(self.get_time_ms());
+            self.receive_update(deadline.min(resend_at)).await;
+        }
+        Ok(self.get_configuration().clone())
+    }
+
     /// Returns the highest certified header among at least 11 nodes, so that no minority can pass off an old one.
     pub async fn read_latest_header(&mut self) -> Result<Header> {
         let query = Query::Records { cursors: Vec::new(), max_record_count: 1, with_counts: true };
         let request =
             LedgerRequest::Read(ReadRequest { request_id: 0, min_height: 1, max_wait_ms: 0, query });
-        let mut silent_nodes = HashSet::from(self.genesis.settlement_nodes);
+        let mut silent_nodes = HashSet::from(self.get_configuration().settlement_nodes);
         let (mut latest, deadline) = (Header::default(), Instant::now() + self.timeout);
         while SETTLEMENT_NODE_COUNT - silent_nodes.len() < SETTLEMENT_QUORUM {
             ensure!(
@@ -86,14 +110,33 @@ impl LedgerReader {
             while !silent_nodes.is_empty()
                 && let Ok(Some(event)) = timeout_at(round_end, self.events.recv()).await
             {
-                if let TransportEvent::Message(envelope) = event
-                    && let Ok(LedgerResponse::Read { result, .. }) = envelope.decode()
-                    && let ReadResult::Records { counts: Some(state), .. } = result
-                    && silent_nodes.contains(&envelope.peer)
-                    && state.certificate.verify(&self.genesis, &mut rand::rng()).is_ok()
-                {
-                    silent_nodes.remove(&envelope.peer);
-                    latest = std::cmp::max_by_key(latest, state.certificate.header, |header| header.height);
+                let TransportEvent::Message(envelope) = event else { continue };
+                match envelope.decode() {
+                    Ok(LedgerResponse::Read {
+                        result: ReadResult::Records { counts: Some(state), .. },
+                        ..
+                    }) if silent_nodes.contains(&envelope.peer) => {
+                        let (header, change_count) =
+                            (state.certificate.header, self.get_configuration().get_change_count());
+                        if header.change_count > change_count {
+                            self.endpoint.send(Envelope::new(
+                                envelope.peer,
+                                &LedgerRequest::GetChanges { change_count },
+                            ));
+                        } else if state.certificate.verify(self.get_configuration(), &mut rand::rng()).is_ok()
+                        {
+                            silent_nodes.remove(&envelope.peer);
+                            latest = std::cmp::max_by_key(latest, header, |header| header.height);
+                        }
+                    }
+                    Ok(LedgerResponse::Changes { .. })
+                        if !self.client.handle_message(self.get_time_ms(), &envelope).is_empty() =>
+                    {
+                        self.endpoint.add_changed_peers(self.get_configuration());
+                        silent_nodes = HashSet::from(self.get_configuration().settlement_nodes);
+                        break;
+                    }
+                    _ => {}
                 }
             }
         }
@@ -129,7 +172,8 @@ impl LedgerReader {
         let reader_count = page_count.min(MAX_READERS).min(available_parallelism()?.get() as u64 + 1);
         let (mut tasks, mut page_receivers) = (JoinSet::new(), Vec::new());
         for first_page in 0..reader_count {
-            let mut reader = Self::start(self.genesis.clone(), self.addresses.clone(), self.timeout).await?;
+            let mut reader =
+                Self::start(self.get_configuration().clone(), self.addresses.clone(), self.timeout).await?;
             let (page_sender, page_receiver) = mpsc::channel(1);
             page_receivers.push(page_receiver);
             tasks.spawn(async move {
@@ -213,8 +257,8 @@ impl LedgerReader {
         self.started_at.elapsed().as_millis() as u64
     }
 
-    fn send_messages(&self, outbox: Outbox) {
-        outbox.envelopes.into_iter().for_each(|envelope| self.endpoint.send(envelope));
+    fn send_messages(&self, mut outbox: Outbox) {
+        self.endpoint.send_outbox(&mut outbox);
     }
 
     /// Returns `None` at `deadline`.

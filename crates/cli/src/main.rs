@@ -4,6 +4,7 @@ mod api_bench;
 mod audit;
 mod bench;
 mod ceremony;
+mod change;
 mod check;
 mod connection;
 mod console;
@@ -49,6 +50,9 @@ enum Command {
     /// Create a test network, or start, inspect or stop the nodes of a directory
     #[command(subcommand)]
     Network(network::NetworkCommand),
+    /// Propose, sign, submit or list the changes of a running network
+    #[command(subcommand)]
+    Change(change::ChangeCommand),
     /// Drive a network from a workload directory, and write what the clients observed
     Replay(replay::ReplayArguments),
     /// Verify a replay's history and the settlement nodes' logs against each promise
@@ -100,6 +104,7 @@ fn main() -> ExitCode {
         Command::Demo => demo::run_demo(),
         Command::Network(command) => network::run_command(command),
         Command::Replay(arguments) => replay::run_replay(arguments).map(|()| ExitCode::SUCCESS),
+        Command::Change(command) => change::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Check(arguments) => Ok(check::run_check(&arguments)),
         Command::Simulate(arguments) => simulate::run_simulation(&arguments),
         Command::BenchApi(options) => api_bench::compare_apis(&options).map(|()| ExitCode::SUCCESS),

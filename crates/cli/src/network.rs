@@ -177,6 +177,7 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
     print_row(["NODE", "STATE", "PID", "ADDRESS", "HEIGHT", "CPU_S", "PEAK_MIB"])?;
     for ((node, status), usage) in nodes.iter().zip(&statuses).zip(network.measure_usage()) {
         let state = match (usage.process_id, status) {
+            (_, None) if network.is_replaced(node) => "replaced",
             (None, _) if !network.is_remote(&node.name) => "stopped",
             (_, None) => "unresponsive",
             (_, Some(status)) if status.is_ready => "ready",
@@ -192,8 +193,9 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
         print_row([&node.name, state, &process_id, &node.address, &height, &cpu, &memory])?;
     }
     let ready_count = statuses.iter().flatten().filter(|status| status.is_ready).count();
-    writeln!(output, "{ready_count} of {} nodes are ready", nodes.len())?;
-    Ok(if ready_count == nodes.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let node_count = nodes.iter().filter(|node| !network.is_replaced(node)).count();
+    writeln!(output, "{ready_count} of {node_count} nodes are ready")?;
+    Ok(if ready_count == node_count { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn stop_network(directory: &Path) -> Result<()> {

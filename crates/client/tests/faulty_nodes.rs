@@ -3,7 +3,8 @@
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate, SubmissionOutcome, VerifiedRead};
 use vireo_crypto::{PublicKey, Secret};
 use vireo_protocol::{
-    BondBalance, EncodedSubmission, Event, Parameters, StateKey, StateValue, Stream, Submission,
+    BondBalance, ChangeAction, EncodedSubmission, Event, NodeAddress, Parameters, StateKey, StateValue,
+    Stream, Submission,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
     rpc::{Cursor, LedgerResponse, Query, ReadResult, SubmitStatus},
     wire::{Envelope, Outbox},
@@ -18,6 +19,7 @@ const DEPOSIT_COUNT: usize = 6;
 type Fault = Box<dyn FnMut(LedgerResponse) -> Option<LedgerResponse>>;
 
 struct Fixture {
+    committee: MemoryCommittee,
     client: LedgerClient,
     nodes: Vec<(PublicKey, MemoryNode)>,
     fault: Fault,
@@ -33,7 +35,7 @@ impl Fixture {
         let nodes = genesis.settlement_nodes.iter().map(|key| (*key, committee.create_node())).collect();
         let client =
             LedgerClient::new(genesis, &Secret::from_bytes([seed; 32]), ClientOptions::for_gateway());
-        Self { client, nodes, fault, outbox: Outbox::default(), now_ms: 0, updates: Vec::new() }
+        Self { committee, client, nodes, fault, outbox: Outbox::default(), now_ms: 0, updates: Vec::new() }
     }
 
     fn run_for(&mut self, duration_ms: u64) {
@@ -226,4 +228,40 @@ fn report_a_submission_that_honest_nodes_refuse() {
         matches!(update, LedgerUpdate::Submission { outcome: SubmissionOutcome::Invalid { .. }, .. })
     };
     assert!(fixture.updates.iter().any(is_invalid));
+}
+
+#[test]
+fn report_a_change_before_any_later_receipt_and_reach_the_new_node() {
+    let (mut network, key) = (TestNetwork::default(), derive_test_key("new"));
+    let address = NodeAddress { key, address: "host:1".into(), consensus_address: Some("host:2".into()) };
+    let change = network.sign_change(ChangeAction::ReplaceSettlementNode { index: 15, key }, vec![address]);
+    network.create_funding("client-0", vec![(network.get_asset_id("USD"), 1)]);
+    for (name, seed) in FAULT_NAMES.into_iter().flat_map(|name| (0..4).map(move |seed| (name, seed))) {
+        let mut fixture = Fixture::new(seed, create_fault(name));
+        fixture
+            .client
+            .subscribe(Cursor { stream: Stream::Account(derive_test_key("client-0")), sequence: 0 });
+        fixture.committee.submit(&Submission::Change(Box::new(change.clone())));
+        fixture.nodes[15].0 = key;
+        fixture.run_for(100);
+        fixture.committee.submit(&Submission::Payment(network.deposits[0].clone()));
+        fixture.run_for(8_000);
+
+        let expected = fixture.committee.get_configuration();
+        let mut updates =
+            (fixture.updates.iter()).filter(|update| !matches!(update, LedgerUpdate::Complete(_)));
+        assert!(
+            matches!(updates.next(), Some(LedgerUpdate::Configuration(actual)) if *actual == expected),
+            "{name}"
+        );
+        assert!(
+            matches!(updates.next(), Some(LedgerUpdate::Receipt { receipt, .. }) if receipt.get_header().epoch == 1)
+        );
+        assert!(updates.next().is_none(), "{name}, seed {seed}");
+        assert_eq!(fixture.outbox.configuration, Some(expected));
+
+        let submission = EncodedSubmission::new(&Submission::Payment(network.deposits[0].clone()));
+        fixture.client.submit(fixture.now_ms, submission, &mut fixture.outbox);
+        assert!(fixture.outbox.envelopes.iter().any(|envelope| envelope.peer == key));
+    }
 }

@@ -16,6 +16,21 @@ const CHANGES_VERSION: u32 = 1;
 #[serde(try_from = "String", into = "String")]
 pub struct ChangeReceipt(pub Arc<Receipt>);
 
+impl ChangeReceipt {
+    /// Verifies the `changes` of the file `path` that `configuration` lacks, and applies them.
+    pub fn apply_all(
+        changes: Vec<Self>,
+        path: &Path,
+        configuration: &mut Arc<Configuration>,
+    ) -> Result<(), FileError> {
+        let result =
+            configuration.apply_receipts(changes.into_iter().map(|change| change.0), &mut rand::rng());
+        result
+            .map(drop)
+            .map_err(|error| FileError::Invalid { path: path.to_owned(), reason: error.to_string() })
+    }
+}
+
 impl TryFrom<String> for ChangeReceipt {
     type Error = &'static str;
 
@@ -50,13 +65,12 @@ pub fn read_changes(path: &Path, configuration: &mut Arc<Configuration>) -> Resu
     if !path.exists() {
         return Ok(());
     }
-    let create_error = |reason| FileError::Invalid { path: path.to_owned(), reason };
     let ChangesFile { version, changes } = read_json(path)?;
     if version != CHANGES_VERSION {
-        return Err(create_error(format!("version {version} is not supported, expected {CHANGES_VERSION}")));
+        let reason = format!("version {version} is not supported, expected {CHANGES_VERSION}");
+        return Err(FileError::Invalid { path: path.to_owned(), reason });
     }
-    let result = configuration.apply_receipts(changes.into_iter().map(|change| change.0), &mut rand::rng());
-    result.map(drop).map_err(|error| create_error(error.to_string()))
+    ChangeReceipt::apply_all(changes, path, configuration)
 }
 
 pub fn write_changes(path: &Path, configuration: &Configuration) -> Result<(), FileError> {

@@ -4,6 +4,7 @@ mod changes_file;
 mod clock;
 mod config;
 mod driver;
+mod fetch_epoch;
 mod files;
 mod http;
 mod linger;
@@ -21,6 +22,7 @@ pub use changes_file::{CHANGES_FILE, ChangeReceipt, read_changes, read_configura
 pub use clock::{SystemClock, WallClock};
 pub use config::{Addresses, NodeConfig, Role};
 pub use driver::{NodeContext, run_node, run_node_with_services};
+pub use fetch_epoch::fetch_epoch;
 pub use files::*;
 pub use http::HttpServer;
 pub use log::{

@@ -49,8 +49,13 @@ fn show_a_trade_with_its_losing_quotes() {
     for mode in [Mode::Proven, Mode::Optimistic] {
         let (mut chain, directory) = (TestChain::new(TestNetwork::default()), tempfile::tempdir().unwrap());
         let path = directory.path().join("trade.json");
-        write_disclosure_file(&path, &disclose_bond_trade(&mut chain, "A1", mode)).unwrap();
-        let trade = verify_disclosure(&chain, &read_disclosure_file(&path).unwrap()).unwrap();
+        let disclosure = disclose_bond_trade(&mut chain, "A1", mode);
+        write_disclosure_file(&path, &disclosure, &chain.network.genesis).unwrap();
+        let trade = verify_disclosure(
+            &chain,
+            &read_disclosure_file(&path, &mut chain.network.genesis.clone()).unwrap(),
+        )
+        .unwrap();
         assert!(matches!(trade.state, TradeState::Settled(_)));
         assert_eq!((trade.mode, trade.reference.dealer), (mode, derive_test_key("dealer-1")));
         assert_eq!((trade.lines[0].quantity, trade.lines[0].cash), (100_000_000, 101_274_117));

@@ -19,15 +19,19 @@ pub(super) struct OpenClaim {
     challenge_height: u64,
 }
 
-fn has_evidence(moves: &Moves, claim: &Claim) -> bool {
-    let TradeReference { nullifier, venue, trade_digest, .. } = claim.reference;
-    moves.evidence.get(&nullifier).into_iter().flatten().any(|evidence| {
-        (evidence.venue, evidence.trade_digest, evidence.ranking) == (venue, trade_digest, claim.ranking)
-            && evidence.weight <= claim.evidence_weight
-    })
-}
-
 impl LedgerModel<'_> {
+    fn has_evidence(&self, moves: &Moves, claim: &Claim) -> bool {
+        let TradeReference { nullifier, venue, trade_digest, .. } = claim.reference;
+        let accepted_at_ms =
+            claim.challenge_deadline_ms.saturating_sub(self.context.genesis.parameters.challenge_window_ms);
+        moves.evidence.get(&nullifier).into_iter().flatten().any(|evidence| {
+            (evidence.key_set.venue, evidence.trade_digest, evidence.ranking)
+                == (venue, trade_digest, claim.ranking)
+                && evidence.weight <= claim.evidence_weight
+                && self.configuration.is_valid(&evidence.key_set, accepted_at_ms)
+        })
+    }
+
     fn update_venue(&mut self, venue: VenueId, update: impl FnOnce(&mut VenueStatus)) {
         let status = self.venues.entry(venue).or_default();
         update(status);
@@ -86,10 +90,10 @@ impl LedgerModel<'_> {
             "claim {nullifier:.16}, accepted at {now_ms} ms, has deadline {challenge_deadline_ms} ms"
         );
         self.lock_bond(proposer, parameters.claim_bond);
+        let weight_cap = parameters.max_evidence_weight / self.configuration.count_active_venues();
         self.update_venue(venue, |status| {
             status.pending_weight += u64::from(evidence_weight);
-            let is_allowed = now_ms >= status.suspended_until_ms
-                && status.pending_weight <= context.genesis.get_venue_weight_cap();
+            let is_allowed = now_ms >= status.suspended_until_ms && status.pending_weight <= weight_cap;
             require!(
                 context,
                 P5,
@@ -150,7 +154,7 @@ impl LedgerModel<'_> {
                     now_ms < response_deadline_ms,
                     "claim {nullifier:.16} was defended too late"
                 );
-                let is_proved = has_evidence(moves, &open.claim) || !moves.is_complete;
+                let is_proved = self.has_evidence(moves, &open.claim) || !moves.is_complete;
                 require!(context, P5, is_proved, "claim {nullifier:.16} was defended without valid evidence");
                 self.pay_locked_bond(challenger, open.proposer, parameters.challenge_bond);
                 self.release_weight(&open.claim);
@@ -231,7 +235,7 @@ impl LedgerModel<'_> {
             let is_ignored = self.claims.get(nullifier).is_some_and(|open| {
                 matches!(open.claim.dispute, Dispute::Open { response_deadline_ms, .. } if now_ms < response_deadline_ms)
                     && open.challenge_height < self.header.height
-                    && has_evidence(moves, &open.claim)
+                    && self.has_evidence(moves, &open.claim)
             });
             require!(context, P5, !is_ignored, "valid evidence for claim {nullifier:.16} was ignored");
         }

@@ -2,6 +2,7 @@
 //! rules forbid. Its state must hash to the certified roots.
 
 mod claims;
+mod configuration;
 mod situations;
 
 use std::collections::{HashMap, HashSet};
@@ -16,7 +17,7 @@ use vireo_protocol::{
     StateValue, Stream, TradeEffects, TradeReference, VenueId, VenueStatus, list_leg_notes,
 };
 
-use self::{claims::OpenClaim, situations::Situations};
+use self::{claims::OpenClaim, configuration::ConfigurationModel, situations::Situations};
 use crate::{
     Context, Promise,
     block::PreparedBlock,
@@ -30,6 +31,7 @@ pub(crate) struct LedgerModel<'a> {
     context: Context<'a>,
     /// The header of the block that is being applied.
     header: Header,
+    configuration: ConfigurationModel,
     /// The owner of each unspent note.
     notes: HashMap<Nullifier, PublicKey>,
     spent_notes: HashSet<Nullifier>,
@@ -57,6 +59,7 @@ impl<'a> LedgerModel<'a> {
         let mut model = Self {
             context,
             header: Header::default(),
+            configuration: ConfigurationModel::new(context.genesis.get_genesis_spec()),
             notes: HashMap::new(),
             spent_notes: HashSet::new(),
             consumed_nullifiers: HashSet::new(),
@@ -155,6 +158,15 @@ impl<'a> LedgerModel<'a> {
             }
             Event::BatchExecuted { venue, batch_digest, ref refusals, bond, .. } => {
                 self.consume_nullifier(Nullifier(batch_digest.0));
+                let mut key_sets = block.submissions.batch_key_sets.get(&batch_digest).into_iter().flatten();
+                let is_valid =
+                    key_sets.all(|key_set| self.configuration.is_valid(key_set, self.header.ledger_time_ms));
+                require!(
+                    context,
+                    P9,
+                    is_valid,
+                    "a batch at height {height} relies on expired keys of venue {venue}"
+                );
                 let is_equal =
                     self.find_bond_account(venue).is_some_and(|account| self.get_bond(&account) == bond);
                 require!(
@@ -179,7 +191,9 @@ impl<'a> LedgerModel<'a> {
                     BondChange::Withdrawal(amount) => self.change_collateral(account, -i128::from(amount)),
                 }
             }
-            Event::ConfigurationChanged(_) => {}
+            Event::ConfigurationChanged(ref signed) => {
+                self.changes.extend(self.configuration.apply_change(context, &self.header, signed));
+            }
             Event::OperationRefused { digest, .. } => self.consume_nullifier(Nullifier(digest.0)),
         }
     }
@@ -252,7 +266,7 @@ impl<'a> LedgerModel<'a> {
     }
 
     fn find_bond_account(&self, venue: VenueId) -> Option<PublicKey> {
-        self.context.genesis.get_venue(venue).map(|venue| venue.bond_account)
+        self.configuration.find_bond_account(venue)
     }
 
     fn get_bond(&self, account: &PublicKey) -> BondBalance {

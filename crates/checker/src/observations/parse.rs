@@ -192,7 +192,10 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
                 HistoryRecord::Start { version, genesis, .. } => {
                     let expected = vireo_harness::history::HISTORY_VERSION;
                     ensure!(*version == expected, "version {version} is not supported, expected {expected}");
-                    ensure!(**genesis == *context.genesis, "the history belongs to another network");
+                    ensure!(
+                        genesis.get_network_id() == context.genesis.get_network_id(),
+                        "the history belongs to another network"
+                    );
                 }
                 HistoryRecord::Certificate { height, certificate } => {
                     let is_valid = is_certified(context.genesis, &certificate.0)

@@ -58,9 +58,9 @@ pub async fn disclose_trade(
     DiscloseArguments { subject, output, without_quotes, auctions, account }: DiscloseArguments,
 ) -> Result<()> {
     check_absent(&output)?;
-    let network = account.network.load_network()?;
+    let mut network = account.network.load_network()?;
     let (market, viewer) = (network.load_market()?, account.load_viewer(&network)?);
-    let receipts = subject.read_receipts(&network, &viewer).await?;
+    let receipts = subject.read_receipts(&mut network, &viewer).await?;
     let final_receipt = (receipts.iter()).find(|receipt| {
         matches!(receipt.get_event(), Event::ClaimSettled { .. } | Event::ClaimRejected { .. })
     });
@@ -71,7 +71,7 @@ pub async fn disclose_trade(
         (disclosure, trade) = add_auction(&network, auctions, &market, &disclosure, &trade)
             .context("cannot add the losing quotes; --without-quotes discloses the trade alone")?;
     }
-    write_disclosure_file(&output, &disclosure)?;
+    write_disclosure_file(&output, &disclosure, &network.genesis)?;
     print_text(&format!(
         "Wrote a {} trade with {} quotes to {}",
         trade.state.get_name(),
@@ -107,8 +107,8 @@ fn add_auction(
 }
 
 pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: VerifyArguments) -> Result<()> {
-    let (genesis, market): (_, Market) = (genesis.load_genesis()?, read_json(&market)?);
-    let trade = (read_disclosure_file(&file)?.verify(&genesis, &market))
+    let (mut genesis, market): (_, Market) = (genesis.load_genesis()?, read_json(&market)?);
+    let trade = (read_disclosure_file(&file, &mut genesis)?.verify(&genesis, &market))
         .with_context(|| format!("{} is NOT a valid disclosure", file.display()))?;
     let (trades, order_ids) = ([create_client_trade(&trade)], OrderIds::new());
     let lines = create_blotter_table(&trade.reference.client, &trades, &market, &order_ids)

@@ -20,7 +20,7 @@ pub struct GenesisArgument {
 }
 
 impl GenesisArgument {
-    fn load_genesis(&self) -> Result<Arc<Genesis>> {
+    pub fn load_genesis(&self) -> Result<Arc<Genesis>> {
         Ok(read_configuration(&self.genesis)?)
     }
 }

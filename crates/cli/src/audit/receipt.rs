@@ -115,7 +115,13 @@ fn summarize_event(event: &Event) -> EventSummary {
 
 impl Subject {
     /// Returns the subject's receipts in ledger order, of which there is at least one. Refusals are left out.
-    pub async fn read_receipts(&self, network: &NetworkFiles, viewer: &Viewer) -> Result<Vec<Arc<Receipt>>> {
+    ///
+    /// It adds the changes up to their heights to the configuration of `network`.
+    pub async fn read_receipts(
+        &self,
+        network: &mut NetworkFiles,
+        viewer: &Viewer,
+    ) -> Result<Vec<Arc<Receipt>>> {
         let network_id = network.genesis.get_network_id();
         let order = self.order.as_ref().map(|id| viewer.compute_order_nullifier(network_id, id));
         let payment = self.payment.as_ref().map(|id| viewer.compute_payment_nullifier(network_id, id));
@@ -126,6 +132,7 @@ impl Subject {
         };
         let mut ledger = network.connect_to_ledger().await?;
         let (height, mut receipts) = (ledger.read_latest_header().await?.height, Vec::new());
+        network.genesis = ledger.get_configuration().clone();
         let collect_receipts = |batch: &[Arc<Receipt>]| {
             receipts.extend(batch.iter().filter(is_selected).cloned());
             Ok(())
@@ -149,10 +156,11 @@ pub fn run_command(command: ReceiptCommand) -> Result<()> {
 #[tokio::main]
 async fn export_receipt(ExportArguments { subject, output, account }: ExportArguments) -> Result<()> {
     check_absent(&output)?;
-    let network = account.network.load_network()?;
-    let receipts = subject.read_receipts(&network, &account.load_viewer(&network)?).await?;
+    let mut network = account.network.load_network()?;
+    let viewer = account.load_viewer(&network)?;
+    let receipts = subject.read_receipts(&mut network, &viewer).await?;
     let receipt = receipts.last().expect("there is at least one");
-    write_receipt_file(&output, receipt)?;
+    write_receipt_file(&output, receipt, &network.genesis)?;
     let EventSummary { name, is_final, .. } = summarize_event(receipt.get_event());
     let (finality, height) = (if is_final { "final" } else { "not yet final" }, receipt.get_header().height);
     print_text(&format!(
@@ -162,7 +170,8 @@ async fn export_receipt(ExportArguments { subject, output, account }: ExportArgu
 }
 
 fn verify_receipt(VerifyArguments { file, genesis, format }: VerifyArguments) -> Result<()> {
-    let (genesis, receipt) = (genesis.load_genesis()?, read_receipt_file(&file)?);
+    let mut genesis = genesis.load_genesis()?;
+    let receipt = read_receipt_file(&file, &mut genesis)?;
     let network_id = genesis.get_network_id();
     (receipt.verify(&genesis, &mut rand::rng()))
         .with_context(|| format!("{} is NOT a valid receipt of network {network_id}", file.display()))?;

@@ -175,7 +175,10 @@ async fn submit_payment(
     let client = network.connect_as_member(&caller.member).await?;
     let receipt =
         retry_call(async || client.submit_payment(caller.member.clone(), payment.clone()).await).await?;
-    receipt.verify(&network.genesis, &mut rand::rng())?;
+    let mut configuration = network.genesis.clone();
+    let addresses = network.endpoints.create_address_book();
+    vireo_runtime::fetch_epoch(&mut configuration, receipt.get_header(), addresses, network.timeout).await?;
+    receipt.verify(&configuration, &mut rand::rng())?;
     let (Event::PaymentApplied(effects), height) = (receipt.get_event(), receipt.get_header().height) else {
         anyhow::bail!("the gateway's receipt for payment {id:?} is not that of a payment");
     };

@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use vireo_market::Market;
 use vireo_protocol::Genesis;
-use vireo_runtime::{Addresses, Role, Status, lock_directory, raise_open_file_limit, read_json};
+use vireo_runtime::{
+    Addresses, CHANGES_FILE, Role, Status, lock_directory, raise_open_file_limit, read_changes, read_json,
+};
 
 use super::{
     Endpoints, Layout, NetworkSpec, NodeEndpoint,
@@ -254,11 +256,28 @@ impl Network {
     /// Fails, with the end of the node's log, if a node has exited other than on request.
     pub fn check_processes(&self) -> Result<()> {
         for (node, state) in std::iter::zip(&self.endpoints.nodes, &self.nodes) {
-            if let Some(process) = state.lock().process.as_ref().filter(|process| process.has_exited()) {
-                return Err(create_exit_error(&self.layout, &node.name, process));
+            let mut state = state.lock();
+            if let Some(process) = state.process.as_ref().filter(|process| process.has_exited()) {
+                if !self.is_replaced(node) {
+                    return Err(create_exit_error(&self.layout, &node.name, process));
+                }
+                state.end_process()?;
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the saved changes show that `node` is a replaced settlement node, which exits by itself.
+    pub fn is_replaced(&self, node: &NodeEndpoint) -> bool {
+        let load_configuration = || {
+            let mut configuration = self.load_genesis()?;
+            read_changes(&self.layout.get_data_directory(&node.name).join(CHANGES_FILE), &mut configuration)?;
+            anyhow::Ok(configuration)
+        };
+        node.role == Role::Settlement
+            && load_configuration().is_ok_and(|latest| {
+                latest.is_node_key(&node.key) && !latest.settlement_nodes.contains(&node.key)
+            })
     }
 
     /// Sends SIGSTOP.

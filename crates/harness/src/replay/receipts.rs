@@ -1,23 +1,38 @@
 //! Verifies receipts against genesis, and a gateway's account of a trade against its receipt.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, ensure};
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::{LedgerPosition, TradeStage, TradeStatus};
 use vireo_market::Market;
 use vireo_protocol::{Event, Genesis, Header, Mode, Receipt};
+use vireo_transport::AddressBook;
 
 use crate::history::{Encoded, HistoryRecord, HistoryWriter, ReceiptBody, ReceiptRecord};
 
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// Remembers one header for each height, so that its 11 signatures are verified and recorded once.
-#[derive(Default)]
 pub(super) struct ReceiptVerifier {
+    configuration: Arc<Genesis>,
+    addresses: AddressBook,
     headers: HashMap<u64, Header>,
     max_height: u64,
 }
 
 impl ReceiptVerifier {
+    pub fn new(configuration: Arc<Genesis>, addresses: AddressBook) -> Self {
+        Self { configuration, addresses, headers: HashMap::new(), max_height: 0 }
+    }
+
+    /// Blocks for one round trip to the settlement nodes, on a thread that is outside the caller's runtime.
+    #[tokio::main(flavor = "current_thread")]
+    async fn fetch_epoch(&mut self, header: &Header) -> anyhow::Result<()> {
+        vireo_runtime::fetch_epoch(&mut self.configuration, header, self.addresses.clone(), EPOCH_TIMEOUT)
+            .await
+    }
+
     /// Returns the height of the latest verified receipt.
     pub fn get_max_height(&self) -> u64 {
         self.max_height
@@ -43,12 +58,16 @@ impl ReceiptVerifier {
         Ok(ReceiptRecord { height, body })
     }
 
-    pub fn verify_receipt(&mut self, receipt: &Receipt, genesis: &Genesis) -> anyhow::Result<()> {
+    pub fn verify_receipt(&mut self, receipt: &Receipt) -> anyhow::Result<()> {
         let header = receipt.get_header();
         if self.headers.get(&header.height) == Some(header) {
             return Ok(receipt.proved.check_inclusion(header)?);
         }
-        receipt.verify(genesis, &mut rand::rng())?;
+        if header.epoch > self.configuration.get_current_epoch().number {
+            let result = thread::scope(|scope| scope.spawn(|| self.fetch_epoch(header)).join());
+            result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        }
+        receipt.verify(&self.configuration, &mut rand::rng())?;
         let earlier_header = self.headers.insert(header.height, *header);
         ensure!(earlier_header.is_none(), "two different headers are certified at height {}", header.height);
         self.max_height = self.max_height.max(header.height);

@@ -77,7 +77,7 @@ impl<'a> Trader<'a> {
             sent_count: 0,
             open_orders: HashMap::new(),
             calls: FuturesUnordered::new(),
-            verifier: ReceiptVerifier::default(),
+            verifier: ReceiptVerifier::new(session.genesis.clone(), session.addresses.clone()),
             trades_file: TradesFile::create(
                 &session.plan.get_output_path(TRADES_FILE_NAME),
                 session.workload,
@@ -291,7 +291,7 @@ impl<'a> Trader<'a> {
 
     /// Records a status before it checks anything, so that the history holds the evidence of a failed check.
     fn handle_report(&mut self, member: MemberId, report: OrderReport, is_reply: bool) -> anyhow::Result<()> {
-        let Session { history, genesis, market, .. } = self.session;
+        let Session { history, market, .. } = self.session;
         let (status, receipt) = (report.status, report.receipt.as_deref());
         let now_us = history.append_record(HistoryRecord::OrderStatus {
             member: member.clone(),
@@ -303,7 +303,7 @@ impl<'a> Trader<'a> {
         })?;
         let describe_failure = || format!("order {:?} of {member} has an invalid receipt", status.order_id);
         if let Some(receipt) = receipt {
-            self.verifier.verify_receipt(receipt, genesis).with_context(describe_failure)?;
+            self.verifier.verify_receipt(receipt).with_context(describe_failure)?;
         }
         let now_ms = self.clock.compute_replay_ms(now_us);
         let Some(open_order) = self.find_open_order(&member, &status.order_id) else { return Ok(()) };

@@ -88,7 +88,13 @@ fn run_epochs(
                 stop.clone(),
             )?;
         } else if std::mem::replace(&mut has_fetched_changes, true) {
-            import_snapshot(&ledger_directory, &configuration, &signing_key, config.load_addresses()?.rpc)?;
+            import_snapshot(
+                &ledger_directory,
+                &configuration,
+                &signing_key,
+                config.load_addresses()?.rpc,
+                stop.clone(),
+            )?;
         } else {
             stand_by_until(&|_, informed_count| informed_count > SETTLEMENT_FAULT_BOUND)?;
         }

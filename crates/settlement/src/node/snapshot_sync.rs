@@ -11,7 +11,10 @@ use std::{
 
 use anyhow::{Context as _, bail};
 use rand::seq::SliceRandom;
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::{mpsc, watch},
+    time::timeout,
+};
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_protocol::{Genesis, limits::SETTLEMENT_NODE_COUNT, wire::Envelope};
 use vireo_store::{SnapshotExport, SnapshotImport, StoreError};
@@ -124,12 +127,14 @@ impl Download {
 }
 
 /// Creates the store in `directory` from the first peer, in random order, whose snapshot matches its certificate.
+/// It returns early if `stop` closes.
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn import_snapshot(
     directory: &Path,
     genesis: &Arc<Genesis>,
     signing_key: &SigningKey,
     addresses: AddressBook,
+    mut stop: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
     let config = EndpointConfig { addresses, ..EndpointConfig::new(signing_key.clone()) };
     let (endpoint, events) = Endpoint::start(config).await?;
@@ -138,7 +143,11 @@ pub(super) async fn import_snapshot(
     let mut peers = genesis.settlement_nodes;
     peers.shuffle(&mut rand::rng());
     for peer in peers.into_iter().filter(|peer| *peer != signing_key.get_public_key()) {
-        match download.import_from(peer, directory, genesis).await {
+        let result = tokio::select! {
+            _ = stop.changed() => return Ok(()),
+            result = download.import_from(peer, directory, genesis) => result,
+        };
+        match result {
             Ok(height) => {
                 tracing::info!(height, %peer, "imported a snapshot");
                 return Ok(());
