@@ -7,8 +7,8 @@
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::PublicKey;
-use vireo_protocol::{LineLegs, Ranking, TradeReference};
+use vireo_crypto::{Digest, PublicKey};
+use vireo_protocol::{LineLegs, Ranking, TradeReference, VenueId};
 
 /// The progress of the challenge game for one claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +42,9 @@ pub struct ClaimSummary {
     /// See [`Claim::get_deadline_ms`].
     pub deadline_ms: u64,
     pub status: ClaimStatus,
+    /// Only a decision of this venue for `trade_digest` can defend the claim.
+    pub venue: VenueId,
+    pub trade_digest: Digest,
 }
 
 impl Claim {
@@ -60,6 +63,7 @@ impl Claim {
             Dispute::Open { .. } => ClaimStatus::Challenged,
             Dispute::Defended => ClaimStatus::Defended,
         };
-        ClaimSummary { deadline_ms: self.get_deadline_ms(), status }
+        let TradeReference { venue, trade_digest, .. } = self.reference;
+        ClaimSummary { deadline_ms: self.get_deadline_ms(), status, venue, trade_digest }
     }
 }

@@ -27,7 +27,7 @@ pub use history::{
     BlockProofs, ClientStopped, HistoryClient, HistoryStatus, PROOFS_DIRECTORY, Pack, PackError,
     list_pack_indexes, needs_proofs,
 };
-pub use mempool::{Candidate, Lane, Round, RoundItem, Source, SubmissionRecord};
+pub use mempool::{Candidate, DisputeSubject, Lane, Round, RoundItem, Source, SubmissionRecord};
 pub use message::{PeerMessage, ReplicaMessage, SnapshotPart, VoteReport};
 pub use node::{PENDING_DIRECTORY, SubmissionLogEntry, run_settlement_node, run_settlement_node_until};
 pub use node_set::NodeIndex;

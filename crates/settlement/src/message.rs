@@ -52,7 +52,7 @@ impl Message for PeerMessage {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReplicaMessage {
-    /// The sender has verified and synced these submissions.
+    /// The sender has synced these submissions, and it or 11 other nodes have verified them.
     Announce(Vec<Digest>),
     GetSubmissions(Vec<Digest>),
     /// The sender leads the block's view, and is about to vote for this block.

@@ -1,6 +1,7 @@
 //! The four classes of submission, each with its own share of the queue, the memory and every block.
 
-use vireo_protocol::{Submission, limits::MAX_SUBMISSION_BYTES};
+use vireo_crypto::PublicKey;
+use vireo_protocol::{Nullifier, Submission, limits::MAX_SUBMISSION_BYTES};
 
 const MIB: usize = 1 << 20;
 
@@ -56,6 +57,18 @@ impl Lane {
     pub(super) fn get_memory_limit(self) -> usize {
         4 * self.get_queue_limit()
     }
+}
+
+/// What earns a dispute its deadline's rank in a block, once for each block.
+///
+/// One move has any number of valid variants, which would otherwise displace every dispute with a later deadline.
+/// A subject costs its holder a trade or a bond account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum DisputeSubject {
+    /// A challenged claim that the evidence defends.
+    Claim(Nullifier),
+    /// The signer of challenges. Their claims are no subjects, since its bond need not cover them all.
+    Challenger(PublicKey),
 }
 
 /// What a block has used of each lane's share.

@@ -26,7 +26,7 @@ use vireo_protocol::{EncodedSubmission, Submission, limits::SETTLEMENT_QUORUM, r
 pub(crate) use self::fetcher::Requirement;
 use self::{fetcher::Fetcher, lane::BlockUsage, queue::Queue, roster::Roster};
 pub use self::{
-    lane::Lane,
+    lane::{DisputeSubject, Lane},
     queue::{Round, RoundItem},
 };
 use crate::node_set::{NodeIndex, NodeSet};
@@ -46,6 +46,8 @@ pub struct Candidate {
     pub lane: Lane,
     /// For a dispute, the earliest deadline among its claims. Equal for all submissions of any other lane.
     pub deadline_ms: u64,
+    /// Empty unless the submission is a dispute that would take effect in this node's state.
+    pub subjects: Vec<DisputeSubject>,
     /// The answer if the ledger's state suggests that the submission has no effect. The state may lag, so this
     /// never applies to a submission that a peer has announced or a block names.
     pub refusal: Option<SubmitStatus>,
@@ -121,6 +123,7 @@ enum Stage {
 struct Entry {
     encoded: EncodedSubmission,
     rank: Rank,
+    subjects: Vec<DisputeSubject>,
     stage: Stage,
     holders: NodeSet,
     waiters: Vec<PublicKey>,
@@ -196,8 +199,11 @@ impl Mempool {
         holders.insert(self.own_index);
         let rank = Rank { lane, deadline_ms, sequence };
         let stage = Stage::Stored { verified: Arc::new(verified), stored_at_ms: 0 };
-        let waiters = Vec::new();
-        self.insert(digest, Entry { encoded, rank, stage, holders, waiters, admission_height, named_height });
+        let (subjects, waiters) = (Vec::new(), Vec::new());
+        self.insert(
+            digest,
+            Entry { encoded, rank, subjects, stage, holders, waiters, admission_height, named_height },
+        );
         Ok(())
     }
 
@@ -269,7 +275,7 @@ impl Mempool {
     }
 
     fn enqueue(&mut self, now_ms: u64, source: Source, candidate: Candidate) {
-        let Candidate { digest, encoded, submission, lane, deadline_ms, .. } = candidate;
+        let Candidate { digest, encoded, submission, lane, deadline_ms, subjects, .. } = candidate;
         let rank = Rank { lane, deadline_ms, sequence: self.next_sequence };
         self.next_sequence += 1;
         let item = RoundItem { digest, submission, is_attested: false };
@@ -278,6 +284,7 @@ impl Mempool {
         let entry = Entry {
             encoded,
             rank,
+            subjects,
             stage: Stage::Unverified { source: source.get_key() },
             holders: missing.as_ref().map(|missing| missing.holders).unwrap_or_default(),
             waiters: source.get_waiter().into_iter().collect(),
@@ -376,16 +383,25 @@ impl Mempool {
     }
 
     /// Fills each lane's share of a block in rank order, omitting the submissions of the block's `ancestors`.
+    ///
+    /// A dispute with no new [`DisputeSubject`] comes after all the others of its lane.
     pub fn select_submissions(&self, ancestors: &HashSet<Digest>) -> Vec<Digest> {
         let mut usage = BlockUsage::default();
         let mut selected = Vec::new();
         for lane in Lane::ALL {
             let ranked =
                 self.proposable.range(Rank::get_lowest(lane)..).take_while(|(rank, _)| rank.lane == lane);
+            let mut seen_subjects = HashSet::new();
+            let (distinct, redundant): (Vec<Digest>, Vec<Digest>) = (ranked
+                .map(|(_, digest)| *digest)
+                .filter(|digest| !ancestors.contains(digest)))
+            .partition(|digest| {
+                let seen_count = seen_subjects.len();
+                seen_subjects.extend(self.entries[digest].subjects.iter().copied());
+                seen_subjects.len() > seen_count
+            });
             selected.extend(
-                ranked
-                    .map(|(_, digest)| *digest)
-                    .filter(|digest| !ancestors.contains(digest))
+                (distinct.into_iter().chain(redundant))
                     .take_while(|digest| usage.try_add(lane, self.entries[digest].encoded.0.len())),
             );
         }

@@ -255,3 +255,47 @@ fn stand_by_until_eleven_announcements_or_the_delay() {
         assert_eq!((1..1_000).find_map(take_round), Some((expected_start_ms, is_attested)));
     }
 }
+
+#[test]
+fn propose_a_later_dispute_before_the_variants_of_an_earlier_one() {
+    let list_subjects = |byte| {
+        [
+            (Lane::Evidence, DisputeSubject::Claim(vireo_protocol::Nullifier([byte; 32]))),
+            (Lane::Challenges, DisputeSubject::Challenger(PublicKey([byte; 32]))),
+        ]
+    };
+    for ((lane, early_subject), (_, late_subject)) in list_subjects(1).into_iter().zip(list_subjects(2)) {
+        let mut mempool = create_mempool();
+        let mut store_dispute = |index, deadline_ms, subject| {
+            let candidate =
+                Candidate { subjects: vec![subject], ..create_ranked(index, lane, deadline_ms, 1) };
+            store_candidate(&mut mempool, candidate, 10)
+        };
+        let variants: Vec<_> =
+            (1..=Lane::MAX_BLOCK_COUNT as u64).map(|index| store_dispute(index, 10, early_subject)).collect();
+        let late_dispute = store_dispute(0, 20, late_subject);
+        let selected = mempool.select_submissions(&HashSet::new());
+        assert_eq!(selected[..3], [variants[0], late_dispute, variants[1]]);
+        assert_eq!(selected.len(), Lane::MAX_BLOCK_COUNT);
+    }
+}
+
+#[test]
+fn verify_what_ten_nodes_announce_and_propose_however_often() {
+    for is_submission_first in [true, false] {
+        let (mut mempool, digest) = (create_mempool(), create_candidate(0).digest);
+        if is_submission_first {
+            mempool.admit(0, CLIENT, create_candidate(0));
+        }
+        for peer in (1..=10).cycle().take(30) {
+            mempool.add_holder(0, digest, peer);
+            mempool.require_submissions(0, &[digest], Requirement::Proposed { height: 1, leader: peer });
+        }
+        mempool.admit(0, PEER, create_candidate(0));
+        assert!(!mempool.take_round(0).unwrap().items[0].is_attested);
+
+        mempool.finish_round(0, false, vec![(digest, Err("the proof does not verify".to_owned()))]);
+        assert!(mempool.mark_synced(0, vec![digest]).is_empty());
+        assert_eq!(mempool.check_availability(&[digest]), Availability::Pending);
+    }
+}
