@@ -1,7 +1,7 @@
 //! The Simplex engine, its peer-to-peer network and their settings.
 
 use std::{
-    net::{SocketAddr, ToSocketAddrs},
+    net::{Ipv4Addr, SocketAddr},
     num::{NonZeroU16, NonZeroU32, NonZeroUsize},
     path::Path,
     sync::Arc,
@@ -21,7 +21,7 @@ use commonware_consensus::{
     types::{Epoch, ViewDelta},
 };
 use commonware_cryptography::{ChaCha20Poly1305, Sha256, ed25519};
-use commonware_p2p::{Address, AddressableManager as _, authenticated::lookup};
+use commonware_p2p::{Address, AddressableManager as _, Ingress, authenticated::lookup};
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Quota, Supervisor as _, buffer::paged::CacheRef};
 use commonware_stream::{
@@ -29,7 +29,7 @@ use commonware_stream::{
     sake::{self, Sake},
 };
 use commonware_utils::{
-    NZDuration, NZU16, NZU32, NZUsize,
+    Hostname, NZDuration, NZU16, NZU32, NZUsize,
     ordered::{Map, Set},
 };
 use tokio::sync::oneshot;
@@ -130,33 +130,33 @@ impl Committee {
         self.members.iter().position(|(_, member)| member == key)
     }
 
-    /// `addresses` overrides those in the changes of `genesis`. Only a bad local address is an error, since a bad one
-    /// in a change would stop every node.
-    fn resolve_addresses(
+    /// `addresses` overrides those in the changes of `genesis`, whose syntax the ledger has checked.
+    fn parse_addresses(
         &self,
         addresses: &AddressBook,
         genesis: &Genesis,
     ) -> anyhow::Result<Map<ed25519::PublicKey, Address>> {
-        let resolve_address = |address: &String| {
-            (address.to_socket_addrs().ok().and_then(|mut resolved| resolved.next()).map(Address::from))
-                .with_context(|| format!("cannot resolve consensus address {address}"))
-        };
-        let mut resolved = Vec::new();
-        for (key, member) in &self.members {
+        let parse_member = |(key, member): &(PublicKey, ed25519::PublicKey)| {
             let announced = genesis.list_addresses().find(|node| node.key == *key);
-            match (addresses.get(key), announced.and_then(|node| node.consensus_address.as_ref())) {
-                (Some(address), _) => resolved.push((member.clone(), resolve_address(address)?)),
-                (None, Some(address)) => match resolve_address(address) {
-                    Ok(address) => resolved.push((member.clone(), address)),
-                    Err(error) => {
-                        tracing::error!(%key, "{error}; this node will not reach that peer until it restarts")
-                    }
-                },
-                (None, None) => bail!("settlement node {key} has no consensus address"),
-            }
-        }
-        Ok(Map::from_iter_dedup(resolved))
+            let address = (addresses.get(key).or(announced.and_then(|node| node.consensus_address.as_ref())))
+                .with_context(|| format!("settlement node {key} has no consensus address"))?;
+            let parsed = parse_address(address)
+                .with_context(|| format!("consensus address {address} is not host:port"))?;
+            anyhow::Ok((member.clone(), parsed))
+        };
+        Ok(Map::from_iter_dedup(self.members.iter().map(parse_member).collect::<anyhow::Result<Vec<_>>>()?))
     }
+}
+
+/// A host name is resolved at each dial, so a peer may move, and its missing name does not stop this node.
+fn parse_address(address: &str) -> anyhow::Result<Address> {
+    if let Ok(socket_address) = address.parse() {
+        return Ok(Address::Symmetric(socket_address));
+    }
+    let (host, port) = address.rsplit_once(':').context("the port is missing")?;
+    let ingress = Ingress::Dns { host: Hostname::new(host)?, port: port.parse()? };
+    // `bypass_ip_check` leaves `egress` unused.
+    Ok(Address::Asymmetric { ingress, egress: (Ipv4Addr::UNSPECIFIED, 0).into() })
 }
 
 type Channel = (lookup::Sender<ed25519::PublicKey, Context>, lookup::Receiver<ed25519::PublicKey>);
@@ -205,7 +205,7 @@ impl ConsensusNetwork {
             ..defaults
         };
         let (mut network, mut oracle) = lookup::Network::new(context, config);
-        oracle.track(0, committee.resolve_addresses(addresses, genesis)?);
+        oracle.track(0, committee.parse_addresses(addresses, genesis)?);
         let channels =
             [0, 1, 2].map(|channel| network.register(channel, Quota::per_second(MESSAGES_PER_SECOND)));
         Ok(Self { task: network.start(), oracle, channels })
@@ -335,5 +335,31 @@ impl Reporter for Application {
             }
         }
         Feedback::Ok
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parse_an_address_without_resolving_its_host() {
+        let get_ingress = |address| parse_address(address).ok().map(|address| address.ingress());
+        let host = Hostname::new("node-3.invalid").unwrap();
+        assert_eq!(get_ingress("node-3.invalid:7000"), Some(Ingress::Dns { host, port: 7000 }));
+        for address in ["127.0.0.1:7000", "[::1]:7000"] {
+            assert_eq!(get_ingress(address), Some(Ingress::Socket(address.parse().unwrap())));
+        }
+        for address in ["node-3", "node-3:70000", ":7000", "node 3:7000"] {
+            assert_eq!(get_ingress(address), None, "{address}");
+        }
+    }
+
+    /// The network panics on a larger payload.
+    #[test]
+    fn fit_every_payload_of_simplex_in_a_message() {
+        let max_payload_bytes =
+            simplex::max_payload_size::<Scheme, BlockDigest>(SETTLEMENT_NODE_COUNT as u32);
+        assert!(max_payload_bytes <= MAX_MESSAGE_BYTES as usize, "{max_payload_bytes}");
     }
 }
