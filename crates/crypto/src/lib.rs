@@ -10,6 +10,7 @@ mod merkle;
 mod proof;
 mod secret;
 mod signature;
+mod small_order;
 
 pub use backend::get_backend_name;
 pub use bytes::ParseHexError;
@@ -25,3 +26,4 @@ pub use signature::{
     InvalidSignature, PublicKey, Signature, SignatureBatch, SigningKey, encode_signed_message,
     with_signature_cache,
 };
+pub use small_order::is_small_order_x25519;

@@ -3,16 +3,16 @@
 //! ZIP-215 makes batch and single verification agree on every input. Small-order public keys, for which
 //! anyone can sign, are refused by both.
 
-use std::{cell::RefCell, collections::HashSet, sync::LazyLock};
+use std::{cell::RefCell, collections::HashSet};
 
 use commonware_codec::{DecodeExt, EncodeFixed};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as ed25519;
 use commonware_parallel::Sequential;
-use curve25519_dalek::constants::EIGHT_TORSION;
 use rand::CryptoRng;
 
 use crate::bytes::impl_redacted_debug;
+use crate::small_order::is_small_order_edwards;
 use crate::{Digest, Secret, define_bytes};
 
 define_bytes!(
@@ -118,24 +118,9 @@ impl PublicKey {
         !self.is_small_order() && curve25519_dalek::edwards::CompressedEdwardsY(self.0).decompress().is_some()
     }
 
-    /// Recognizes every encoding of the eight torsion points by its y coordinate, without decompression.
+    /// Returns whether anyone can sign for this key.
     fn is_small_order(&self) -> bool {
-        fn clear_sign(mut bytes: [u8; 32]) -> [u8; 32] {
-            bytes[31] &= 0x7f;
-            bytes
-        }
-        static COORDINATES: LazyLock<Vec<[u8; 32]>> = LazyLock::new(|| {
-            // The field modulus and its successor are the non-canonical encodings of 0 and 1.
-            let non_canonical =
-                [0xed, 0xee].map(|low| std::array::from_fn(|i| if i == 0 { low } else { 0xff }));
-            EIGHT_TORSION
-                .iter()
-                .map(|point| point.compress().0)
-                .chain(non_canonical)
-                .map(clear_sign)
-                .collect()
-        });
-        COORDINATES.contains(&clear_sign(self.0))
+        is_small_order_edwards(self.0)
     }
 }
 

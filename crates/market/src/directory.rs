@@ -7,7 +7,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{Digest, PublicKey, define_bytes, hash};
+use vireo_crypto::{Digest, PublicKey, define_bytes, hash, is_small_order_x25519};
 use vireo_protocol::{AssetId, LineAssets, Side};
 
 use crate::{
@@ -86,6 +86,8 @@ pub enum MarketError {
     UnsupportedVersion(u32),
     #[error("member {0} repeats the id or the account of another member")]
     DuplicateMember(MemberId),
+    #[error("the encryption_key of account {0} has small order, so anyone could decrypt its memos")]
+    InvalidEncryptionKey(PublicKey),
     #[error("instrument {0} is listed twice")]
     DuplicateInstrument(InstrumentId),
     #[error("asset {asset} has issuer index {issuer_index}, but there are {issuer_count} issuers")]
@@ -115,6 +117,10 @@ impl TryFrom<MarketSpec> for Market {
     fn try_from(spec: MarketSpec) -> Result<Self, MarketError> {
         if spec.version != MARKET_VERSION {
             return Err(MarketError::UnsupportedVersion(spec.version));
+        }
+        let mut addresses = spec.members.iter().map(|member| &member.address).chain(&spec.issuers);
+        if let Some(address) = addresses.find(|address| is_small_order_x25519(address.encryption_key.0)) {
+            return Err(MarketError::InvalidEncryptionKey(address.account));
         }
         let (mut member_indexes_by_id, mut member_indexes_by_account) = (HashMap::new(), HashMap::new());
         for (index, member) in spec.members.iter().enumerate() {

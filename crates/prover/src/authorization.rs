@@ -14,6 +14,8 @@ use vireo_protocol::{
 use crate::AccountKeys;
 
 /// Input notes with their total for each asset. A wallet may know a total without knowing its terms.
+///
+/// The notes are sorted by public fields: the order in which a wallet selects them would rank their amounts.
 #[derive(Clone, Debug, Default)]
 pub struct Funding {
     inputs: Vec<InputNote>,
@@ -27,11 +29,12 @@ impl Funding {
     ///
     /// If `notes` is empty.
     pub fn add_notes(&mut self, notes: &[InputNote], total: Opening) {
-        match list_input_assets(&self.inputs).iter().position(|asset| *asset == notes[0].asset) {
-            Some(index) => self.totals[index] += total,
-            None => self.totals.push(total),
+        match list_input_assets(&self.inputs).binary_search(&notes[0].asset) {
+            Ok(index) => self.totals[index] += total,
+            Err(index) => self.totals.insert(index, total),
         }
         self.inputs.extend_from_slice(notes);
+        self.inputs.sort_by_key(|note| (note.asset, note.origin));
     }
 
     pub fn get_inputs(&self) -> &[InputNote] {

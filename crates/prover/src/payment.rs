@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::CryptoRng;
+use rand::{CryptoRng, seq::SliceRandom};
 use vireo_crypto::{Blinding, Digest, Opening, ProofError, Relation, prove};
 use vireo_market::Address;
 use vireo_protocol::{
@@ -62,12 +62,15 @@ fn create_output_openings(
 }
 
 /// Returns the signed and proved payment. A withdrawal still needs its issuer's signature.
+///
+/// The outputs of each payout are shuffled, so that an index reveals neither the change nor the rank of an amount.
 pub fn create_payment(
     keys: &AccountKeys,
     genesis: &Genesis,
-    draft: PaymentDraft,
+    mut draft: PaymentDraft,
     rng: &mut impl CryptoRng,
 ) -> Result<Payment, PaymentError> {
+    draft.payouts.iter_mut().for_each(|payout| payout.amounts.shuffle(rng));
     let openings = create_output_openings(&draft, rng)?;
     let mut remaining_openings = openings.iter();
     let mut payouts = Vec::with_capacity(draft.payouts.len());
