@@ -1,6 +1,6 @@
 //! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250).
 
-use std::{io, net::Ipv4Addr, sync::Arc};
+use std::{io, sync::Arc};
 
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
@@ -58,6 +58,7 @@ impl TlsIdentity {
                 certified_key.clone(),
             )));
         client_config.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
+        client_config.enable_sni = false;
         client_config.resumption = Resumption::disabled();
 
         let mut server_config = ServerConfig::builder_with_provider(provider)
@@ -71,13 +72,12 @@ impl TlsIdentity {
     }
 
     /// Completes a handshake as the client. Fails unless the server holds `expected_key`.
+    ///
+    /// The failure precedes the client's authentication. Another server therefore neither learns the client's key,
+    /// nor replaces a connection that it has with this client.
     pub async fn connect(&self, socket: TcpStream, expected_key: &PublicKey) -> io::Result<TlsStream> {
-        // The key identifies the server. An IP address as its name suppresses the SNI extension.
-        let stream = self.connector.connect(ServerName::from(Ipv4Addr::UNSPECIFIED), socket).await?.into();
-        match get_peer_key(&stream)? {
-            key if key == *expected_key => Ok(stream),
-            key => Err(io::Error::other(format!("the server has key {key}, expected {expected_key}"))),
-        }
+        let stream = self.connector.connect(create_server_name(expected_key), socket).await?.into();
+        get_peer_key(&stream).map(|_| stream)
     }
 
     /// Completes a handshake as the server, and returns the key that the client holds.
@@ -85,6 +85,14 @@ impl TlsIdentity {
         let stream = self.acceptor.accept(socket).await?.into();
         Ok((get_peer_key(&stream)?, stream))
     }
+}
+
+/// Returns the name by which the verifier learns which key to expect. It is neither resolved nor sent.
+fn create_server_name(key: &PublicKey) -> ServerName<'static> {
+    let hex = key.to_string();
+    // A label has at most 63 characters, and the last one must not be numeric.
+    let (head, tail) = hex.split_at(hex.len() / 2);
+    format!("{head}.{tail}.invalid").try_into().expect("hexadecimal labels form a DNS name")
 }
 
 fn get_peer_key(stream: &TlsStream) -> io::Result<PublicKey> {
@@ -98,10 +106,11 @@ fn get_peer_key(stream: &TlsStream) -> io::Result<PublicKey> {
 
 fn parse_raw_key(raw_key: &CertificateDer<'_>) -> Result<PublicKey, Error> {
     let bytes = raw_key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|bytes| bytes.try_into().ok());
-    bytes.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
+    // aws-lc accepts a key of small order, for which anyone can sign.
+    bytes.map(PublicKey).filter(|key| !key.is_small_order()).ok_or(CertificateError::BadEncoding.into())
 }
 
-/// Accepts any peer that proves possession of an Ed25519 key. The caller decides what that key may do.
+/// Accepts the named server, and any client, if it proves possession of its Ed25519 key.
 #[derive(Debug)]
 struct RawKeyVerifier(WebPkiSupportedAlgorithms);
 
@@ -144,11 +153,12 @@ impl ServerCertVerifier for RawKeyVerifier {
         &self,
         raw_key: &CertificateDer<'_>,
         _intermediates: &[CertificateDer<'_>],
-        _server_name: &ServerName<'_>,
+        server_name: &ServerName<'_>,
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        parse_raw_key(raw_key).map(|_| ServerCertVerified::assertion())
+        let is_expected = create_server_name(&parse_raw_key(raw_key)?) == *server_name;
+        is_expected.then(ServerCertVerified::assertion).ok_or(CertificateError::NotValidForName.into())
     }
 }
 
@@ -166,5 +176,41 @@ impl ClientCertVerifier for RawKeyVerifier {
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         parse_raw_key(raw_key).map(|_| ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+    use vireo_crypto::Secret;
+
+    use super::*;
+
+    fn create_key(seed: u8) -> SigningKey {
+        SigningKey::from_secret(&Secret::from_bytes([seed; 32]))
+    }
+
+    #[tokio::test]
+    async fn authenticate_the_client_only_to_the_expected_server() {
+        let [server, client] = [1, 2].map(|seed| TlsIdentity::new(&create_key(seed)).unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (server_seed, expected_client) in [(1, Some(create_key(2).get_public_key())), (3, None)] {
+            let client_socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (server_socket, _) = listener.accept().await.unwrap();
+            let server_key = create_key(server_seed).get_public_key();
+            let (connected, accepted) =
+                tokio::join!(client.connect(client_socket, &server_key), server.accept(server_socket));
+            assert_eq!(connected.is_ok(), expected_client.is_some());
+            assert_eq!(accepted.ok().map(|(key, _)| key), expected_client);
+        }
+    }
+
+    #[test]
+    fn refuse_a_key_of_small_order() {
+        let parse_key = |key: [u8; 32]| parse_raw_key(&[PUBLIC_KEY_PREFIX, &key].concat().into()).ok();
+        let key = create_key(1).get_public_key();
+        assert_eq!(parse_key(key.0), Some(key));
+        assert_eq!(parse_key([0; 32]), None);
+        assert_eq!(parse_key(std::array::from_fn(|index| (index == 0).into())), None);
     }
 }

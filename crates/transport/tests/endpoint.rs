@@ -160,12 +160,10 @@ async fn keep_every_message_in_order_after_simultaneous_dials() {
 
 #[tokio::test]
 async fn refuse_a_server_with_another_key() {
-    let mut impostor = Node::start(create_config(1)).await;
+    let impostor = Node::start(create_config(1)).await;
     let mut client = Node::start(create_client_config(2, get_key(3), impostor.address)).await;
     client.send(get_key(3), 0, 0);
     assert!(matches!(client.receive_event().await, TransportEvent::Disconnected(peer) if peer == get_key(3)));
-    drop(client.endpoint);
-    impostor.expect_disconnection(client.key).await;
 }
 
 #[tokio::test]
