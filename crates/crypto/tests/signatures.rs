@@ -1,9 +1,10 @@
 //! Ed25519 signatures, alone and in batches.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use rand::SeedableRng;
 use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
 use sha2::{Digest as _, Sha512};
 use vireo_crypto::{
     Digest, PublicKey, Secret, Signature, SignatureBatch, SigningKey, encode_signed_message, hash,
@@ -102,6 +103,60 @@ fn accepts_torsion_components_as_zip_215_requires() {
             )));
         }
     }
+}
+
+fn compute_challenge(nonce: &[u8; 32], public_key: &PublicKey, digest: &Digest) -> Scalar {
+    let input = [&nonce[..], &public_key.0, &encode_signed_message(digest)];
+    Scalar::from_hash(Sha512::new_with_prefix(input.concat()))
+}
+
+/// Applies ZIP-215 and the rule on small orders with curve25519-dalek, which shares no code with the verifier.
+fn verify_with_reference((public_key, digest, signature): Item) -> Option<()> {
+    let [nonce, response] = signature.0.as_chunks().0 else { unreachable!() };
+    let key_point = CompressedEdwardsY(public_key.0).decompress().filter(|point| !point.is_small_order())?;
+    let residue = EdwardsPoint::mul_base(&Scalar::from_canonical_bytes(*response).into_option()?)
+        - CompressedEdwardsY(*nonce).decompress()?
+        - compute_challenge(nonce, &public_key, &digest) * key_point;
+    residue.is_small_order().then_some(())
+}
+
+/// Nodes batch differently, so they diverge unless a verdict is independent of the batch's size and order.
+#[test]
+fn agrees_with_the_reference_on_unusual_encodings_at_any_index_of_a_batch() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(2);
+    let valid_items: Vec<_> = (0..=u8::MAX).map(create_item).collect();
+    let mut encodings = EIGHT_TORSION.map(|point| point.compress().0).to_vec();
+    for low_byte in 0..19 {
+        encodings.push(std::array::from_fn(|index| if index == 0 { low_byte } else { 0 }));
+        encodings.push(std::array::from_fn(|index| if index == 0 { 0xed + low_byte } else { 0xff }));
+    }
+    let mut verdict_counts = [0; 2];
+    for (mut encoding, sign_bit) in encodings.into_iter().flat_map(|bytes| [(bytes, 0), (bytes, 0x80)]) {
+        encoding[31] ^= sign_bit;
+        let [secret, nonce] = [(); 2].map(|()| Scalar::random(rng));
+        let [key_bytes, nonce_bytes] = [secret, nonce].map(|scalar| {
+            (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[rng.random_range(0..8)]).compress().0
+        });
+        for (key_bytes, nonce_bytes, nonce) in [
+            (key_bytes, nonce_bytes, nonce),
+            (key_bytes, encoding, Scalar::ZERO),
+            (encoding, nonce_bytes, nonce),
+        ] {
+            let (public_key, digest) = (PublicKey(key_bytes), Digest(rng.random()));
+            let response = nonce + compute_challenge(&nonce_bytes, &public_key, &digest) * secret;
+            let signature = Signature([nonce_bytes, response.to_bytes()].as_flattened().try_into().unwrap());
+            let item = (public_key, digest, signature);
+            let expected = verify_with_reference(item).is_some();
+            verdict_counts[usize::from(expected)] += 1;
+            assert_eq!(is_valid(item), expected, "{item:?}");
+            for other_count in [3, 4, 7, 8, 16, rng.random_range(17..=valid_items.len())] {
+                let mut items = valid_items[..other_count].to_vec();
+                items.insert(rng.random_range(0..=other_count), item);
+                assert_eq!(is_batch_valid(&items), expected, "{item:?} among {other_count}");
+            }
+        }
+    }
+    assert!(verdict_counts.iter().all(|&count| count > 100), "{verdict_counts:?}");
 }
 
 #[test]

@@ -350,3 +350,32 @@ fn scheme_names_agree_between_text_and_serde() {
     }
     assert!("groth16".parse::<ProofScheme>().unwrap_err().to_string().contains("bulletproofs-plus"));
 }
+
+/// Two dealers can sign one price commitment, whose margin over itself is the identity.
+#[test]
+fn accepts_commitments_that_are_the_identity_or_equal() {
+    let mut relation = create_relation(&[[0; 4]], &[0, 0, 5, 5]);
+    relation.values.iter_mut().for_each(|opening| opening.blinding = Blinding::default());
+    for &scheme in ProofScheme::ALL {
+        assert_eq!(
+            verify_batch(scheme, &[(&relation, &create_proof(scheme, &relation))]),
+            Ok(()),
+            "{scheme}"
+        );
+    }
+}
+
+/// The library takes the number of blindings, and with it the layout of the rest, from a proof's first byte.
+#[test]
+fn refuses_every_other_tag_of_a_library_proof() {
+    let (scheme, relation) = (ProofScheme::BulletproofsPlus, create_relation(&[], &[5]));
+    let proof = create_proof(scheme, &relation);
+    for tag in (0..=u8::MAX).filter(|tag| *tag != proof.0[0]) {
+        // Zero is a canonical scalar, so this body decodes under every layout.
+        for body in [proof.0[1..].to_vec(), vec![0; proof.0.len() - 1]] {
+            let forged = Proof([vec![tag], body].concat());
+            assert!(verify_batch(scheme, &[(&relation, &proof), (&relation, &forged)]).is_err(), "{tag}");
+            assert!(verify_batch(scheme, &[(&relation, &forged)]).is_err(), "{tag}");
+        }
+    }
+}
