@@ -3,7 +3,7 @@
 ## Problem
 
 Proofs are most of a trade's bytes. At 5 KB a trade and 5,000 trades a second, 16 copies are 400 MB/s, and the disk has
-about 50 GB. Yet every voter must verify every proof itself, or fewer than 11 corrupt nodes could mint.
+about 50 GB. Yet minting must take 11 corrupt nodes, so a voter must verify each proof or know that 11 nodes have.
 
 ## Options
 
@@ -15,8 +15,8 @@ None of the rejected options was built; the figures are arithmetic.
 | Signed availability certificates | 1 | 11 signatures to verify for each submission on each node |
 | Clients send to all 16, nodes announce digests, blocks name digests (chosen) | 1 | verification ends before the proposal, so a vote is a few lookups |
 
-Announcements are unsigned. They only guide the leader: safety rests on each voter having verified and synced every
-submission that it votes for. A node that lacks an announced submission requests it after 150 ms, and at once if a
+Announcements are unsigned, and the transport authenticates them. A voter has synced every submission that it votes
+for, and has verified it unless 11 others announced it (`cryptography-review.md` has the argument). A node that lacks an announced submission requests it after 150 ms, and at once if a
 block names it, so one correct recipient is enough for a dispute.
 
 ## Verification rounds
