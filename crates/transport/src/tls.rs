@@ -107,7 +107,7 @@ fn get_peer_key(stream: &TlsStream) -> io::Result<PublicKey> {
 fn parse_raw_key(raw_key: &CertificateDer<'_>) -> Result<PublicKey, Error> {
     let bytes = raw_key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|bytes| bytes.try_into().ok());
     // aws-lc accepts a key of small order, for which anyone can sign.
-    bytes.map(PublicKey).filter(|key| !key.is_small_order()).ok_or(CertificateError::BadEncoding.into())
+    bytes.map(PublicKey).filter(PublicKey::is_valid).ok_or(CertificateError::BadEncoding.into())
 }
 
 /// Accepts the named server, and any client, if it proves possession of its Ed25519 key.
