@@ -164,7 +164,12 @@ mod tests {
         let signatures = (0..5).map(|index| (index, Signature([0; 64]))).collect();
         let batch = EvidenceBatch {
             evidence: (0..hints.claims.len() as u8).map(create_item).collect(),
-            certificates: vec![DecisionCertificate { venue: 0, root: tree.get_root(), signatures }],
+            certificates: vec![DecisionCertificate {
+                venue: 0,
+                revision: 0,
+                root: tree.get_root(),
+                signatures,
+            }],
             proof: Proof::default(),
         };
         parse_submission(&create_genesis(), hints, &EncodedSubmission::new(&Submission::Evidence(batch)))
