@@ -54,6 +54,8 @@ struct Session {
     attempts: Vec<Attempt>,
     /// The peers that have answered, and so have already verified the batch.
     has_answered: [bool; VENUE_COMMITTEE_SIZE],
+    /// A faulty peer can refuse any number of times, so the peers that have refused less are asked first.
+    refusal_counts: [u32; VENUE_COMMITTEE_SIZE],
     is_announced: bool,
     next_attempt_ms: u64,
 }
@@ -125,6 +127,7 @@ impl Coordinator {
             summaries,
             attempts: Vec::new(),
             has_answered: Default::default(),
+            refusal_counts: Default::default(),
             is_announced: false,
             next_attempt_ms: 0,
         };
@@ -156,6 +159,7 @@ impl Coordinator {
         let attempt = &mut session.attempts[attempt_index];
         attempt.awaited.retain(|awaited| *awaited != signer);
         let Some(share) = share else {
+            session.refusal_counts[peer_index] += 1;
             session.next_attempt_ms = now_ms;
             return None;
         };
@@ -215,6 +219,7 @@ impl Coordinator {
         batch_digest: &Digest,
         session: &mut Session,
     ) -> Option<Vec<(u8, NonceCommitment)>> {
+        session.attempts.retain(|attempt| !attempt.awaited.is_empty());
         let mut candidates: Vec<usize> = self.list_peers().collect();
         for attempt in
             session.attempts.iter().filter(|attempt| now_ms < attempt.started_ms + SHARE_TIMEOUT_MS)
@@ -229,7 +234,8 @@ impl Coordinator {
             now_ms >= peers[index].excluded_until_ms && !peers[index].commitments.is_empty()
         });
         candidates.sort_by_key(|&index| {
-            (!session.has_answered[index], peers[index].is_absent, peers[index].is_slow)
+            let peer = &peers[index];
+            (!session.has_answered[index], session.refusal_counts[index], peer.is_absent, peer.is_slow)
         });
         let awaited = (candidates.get(..INSTRUCTION_THRESHOLD - 1)?.iter())
             .map(|&index| Some((index as u8, peers[index].commitments.pop_front()?)))
@@ -253,5 +259,51 @@ impl Coordinator {
         if let SigningError::FaultyMembers(indexes) = error {
             indexes.into_iter().for_each(|index| self.peers[index].excluded_until_ms = now_ms + EXCLUSION_MS);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_prover::testing::{derive_test_key, derive_test_secret};
+
+    use super::*;
+    use crate::{signing::NoncePool, simulate_key_generation};
+
+    #[test]
+    fn pass_over_peers_that_refuse_and_pose_as_ready_again() {
+        let members = std::array::from_fn(|index| derive_test_key(&format!("instruction-0-{index}")));
+        let key_shares = simulate_key_generation(members, &derive_test_secret("key generation")).unwrap();
+        let mut coordinator =
+            Coordinator::new(Arc::new(key_shares[0].clone()), members, &derive_test_secret("seed"));
+        let mut pools = members.map(|member| NoncePool::new(&derive_test_secret(&member.to_string())));
+        let (digest, faulty_indexes) = (Digest([1; 32]), [1, 2]);
+        coordinator.open_session(digest, Vec::new());
+        let mut signature = None;
+        for now_ms in [0, 50] {
+            for index in 1..VENUE_COMMITTEE_SIZE {
+                let commitments = pools[index].create_commitments(now_ms, &key_shares[index], 0, 1);
+                // A share outside any session clears `is_slow`.
+                coordinator.handle_share(
+                    now_ms,
+                    index,
+                    &Digest::default(),
+                    commitments[0],
+                    Some(SignatureShare([0; 32])),
+                );
+                coordinator.add_commitments(index, &commitments);
+            }
+            let mut outbox = Outbox::default();
+            coordinator.advance(now_ms, &mut outbox);
+            let Ok(PeerMessage::Proposal(Proposal { signers, .. })) = outbox.envelopes[0].decode() else {
+                panic!("the coordinator sends only proposals");
+            };
+            for &(index, commitment) in &signers[..INSTRUCTION_THRESHOLD - 1] {
+                let index = usize::from(index);
+                let share = pools[index].sign(&key_shares[index], 0, &digest, &signers);
+                let share = share.filter(|_| !faulty_indexes.contains(&index));
+                signature = coordinator.handle_share(now_ms, index, &digest, commitment, share);
+            }
+        }
+        assert_eq!(key_shares[0].get_group_key().verify(&digest, &signature.unwrap()), Ok(()));
     }
 }
