@@ -18,7 +18,8 @@ use vireo_protocol::{CertifiedHeader, Nullifier, Party};
 use vireo_workload::FaultAction;
 
 pub(crate) use self::parse::{
-    Fingerprint, ReportedTrade, SentOrder, compute_acceptance, compute_fingerprint, get_final_outcome,
+    Fingerprint, ReportedTrade, SentOrder, compute_acceptance, compute_deposit_fingerprint,
+    compute_fingerprint, get_final_outcome,
 };
 use self::parse::{Observation, Progress, StatusObservation, get_account, read_chunks};
 use crate::{Context, Promise, pipeline::process_windows, privacy::PlaintextSample, report::require};
@@ -247,8 +248,8 @@ impl HistoryReader<'_> {
             }
             HistoryRecord::Deposit { member, notes, height, .. } => {
                 let notes = notes.iter().map(|(asset, amount)| (context.market.get_asset_id(asset), *amount));
-                let deposit = (height, get_account(context, &member), notes.collect::<Vec<_>>());
-                observations.deposits.push((height, compute_fingerprint(&deposit)));
+                let fingerprint = compute_deposit_fingerprint(height, get_account(context, &member), notes);
+                observations.deposits.push((height, fingerprint));
             }
             HistoryRecord::Balances { sent_us, member, min_height, balances } => {
                 let (account, height) = (get_account(context, &member), balances.complete.height);

@@ -32,6 +32,17 @@ pub(crate) fn compute_fingerprint(value: &impl BorshSerialize) -> Fingerprint {
     Fingerprint::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
 }
 
+/// A deposit's outputs are shuffled, so its fingerprint does not depend on the order of `notes`.
+pub(crate) fn compute_deposit_fingerprint(
+    height: u64,
+    owner: Option<PublicKey>,
+    notes: impl Iterator<Item = (Option<vireo_protocol::AssetId>, u64)>,
+) -> Fingerprint {
+    let mut notes: Vec<_> = notes.collect();
+    notes.sort_unstable();
+    compute_fingerprint(&(height, owner, notes))
+}
+
 /// Returns the fingerprint of all that the first event of a trade fixes in public.
 pub(crate) fn compute_acceptance(
     (client, dealer): (PublicKey, PublicKey),

@@ -23,7 +23,7 @@ use crate::{
     Context, Promise,
     block::PreparedBlock,
     model::PARTIES,
-    observations::{Fingerprint, Observations, compute_fingerprint},
+    observations::{Fingerprint, Observations, compute_deposit_fingerprint},
     report::require,
 };
 
@@ -286,11 +286,7 @@ impl<'a> WalletModel<'a> {
                     .iter()
                     .zip(openings)
                     .map(|(note, opening)| (Some(note.body.asset), opening.value as u64));
-                self.deposits.insert(compute_fingerprint(&(
-                    height,
-                    Some(owner),
-                    amounts.collect::<Vec<_>>(),
-                )));
+                self.deposits.insert(compute_deposit_fingerprint(height, Some(owner), amounts));
             }
             for (note, &opening) in notes.into_iter().zip(openings) {
                 *inflows.entry(note.body.asset).or_default() += opening.value;
