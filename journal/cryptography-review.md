@@ -14,8 +14,9 @@ forged inputs to our own verifiers. It found no way to mint, to spend another's 
 | 2 | high | The same with a true move: one defence, or one challenge, has any number of valid variants, which all took the earliest deadline's rank. | A block first takes the disputes that add a new claim (evidence) or a new signer (challenges), and then the variants. | `propose_a_later_dispute_before_the_variants_of_an_earlier_one` |
 | 3 | medium | Order revealed relative amounts. Inputs were listed as selected: largest first, dust last. A split listed its exact notes first, then its spares, or its change last. | `Funding` sorts notes by public fields, and `create_payment` shuffles each payout. Every builder goes through these two. | `prover/tests/privacy.rs` |
 | 4 | medium | An X25519 key of small order in the market file, such as a placeholder of zeros, made the shared secret zero. Any settlement node could then decrypt every payout to that member. | A market with such a key is refused, for members and issuers. | `privacy.rs`, `small_order.rs` |
-| 5 | low | The proof's tests all used the prover's own constraint code, so an error common to both sides would have passed. | A second verifier, written from `docs/proofs.md` on another field implementation, checks each equation separately. | `lookup_specification.rs` |
-| 6 | low | The documents said that every voter verifies every proof. | Corrected, with the argument below. | `verify_what_ten_nodes_announce_and_propose_however_often` |
+| 5 | medium | Once a signer that refuses may be asked again without a timeout, a faulty one could refuse, send new commitments and be chosen for every attempt. | Within a session, signers that have refused less come first. | `pass_over_peers_that_refuse_and_pose_as_ready_again` |
+| 6 | low | The proof's tests all used the prover's own constraint code, so an error common to both sides would have passed. | A second verifier, written from `docs/proofs.md` on another field implementation, checks each equation separately. | `lookup_specification.rs` |
+| 7 | low | The documents said that every voter verifies every proof. | Corrected, with the argument below. | `verify_what_ten_nodes_announce_and_propose_however_often` |
 
 Findings 1 and 2 follow from reading and from unit tests of the mempool. Neither was run against a network.
 
@@ -70,7 +71,8 @@ block, and none of them was correct. A proposal counts as its leader's announcem
 
 The digest covers every byte, `change` included, and verifiers compare `change` with inputs minus legs. Both paths
 then derive the effects with one function. Validity does not depend on how submissions are grouped. So correct nodes
-do not diverge, and minting in one history takes 11. Forking the history takes 6, as in any such consensus.
+do not diverge: a submission names the revisions of the venue keys that it relies on, and only ordered execution decides
+whether they have expired. Minting in one history takes 11. Forking the history takes 6, as in any such consensus.
 
 ### Secrets
 

@@ -7,7 +7,7 @@ documentation and source of the locked version. The libraries' own algorithms we
 
 | # | severity | finding | fix |
 | --- | --- | --- | --- |
-| 1 | high | Consensus addresses were resolved once, at start. One peer whose name did not resolve stopped every other node from restarting, and a peer that moved was never found. | Names go to commonware as `Ingress::Dns`, which it resolves at each dial. |
+| 1 | high | Consensus addresses were resolved once, at start. One peer whose name did not resolve stopped every other node from restarting, and a peer that moved was never found. | Names go to commonware as `Ingress::Dns`, which it resolves at each dial. The ledger refuses a change with a name that commonware would refuse. |
 | 2 | medium | `lookup::Config::local` accepts a peer only from the IP address that it is dialled at. Two nodes behind NAT or a load balancer could never connect, without any error. | `bypass_ip_check`. Keys authenticate peers. Strangers can now start a handshake, at the library's rate limits, so a firewall should restrict that port. |
 | 3 | medium | A TLS client compared the server's key only after the handshake, by when rustls had sent the client's own. A dial to a stale address thus revealed that key, and the wrong server replaced its live connection to the client. | The certificate verifier compares the key. |
 | 4 | low | The TLS verifier did not refuse Ed25519 keys of small order, for which anyone can sign. The ledger does. | It refuses them. |

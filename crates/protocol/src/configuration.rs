@@ -2,10 +2,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
     ops::Deref,
     sync::Arc,
 };
 
+use commonware_utils::Hostname;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, hash};
@@ -445,12 +447,11 @@ fn check_addresses(change: &Change, new_keys: &[PublicKey]) -> Result<(), Change
     Ok(())
 }
 
+/// A host name follows the rule of the consensus network, since no settlement node starts with one that breaks it.
 fn is_valid_address(address: &str) -> bool {
+    let is_named = |(host, port): (&str, &str)| Hostname::new(host).is_ok() && port.parse::<u16>().is_ok();
     address.len() <= MAX_ADDRESS_BYTES
-        && address.bytes().all(|byte| byte.is_ascii_graphic())
-        && address
-            .rsplit_once(':')
-            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        && (address.parse::<SocketAddr>().is_ok() || address.rsplit_once(':').is_some_and(is_named))
 }
 
 impl Deref for Configuration {
@@ -473,5 +474,20 @@ impl TryFrom<GenesisSpec> for Configuration {
     fn try_from(spec: GenesisSpec) -> Result<Self, GenesisError> {
         spec.validate()?;
         Ok(Self::from_valid_spec(Arc::new(spec)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accept_only_addresses_that_a_node_can_dial() {
+        assert!(["node-3.example.com:7000", "10.0.0.3:7000", "[::1]:7000"].into_iter().all(is_valid_address));
+        assert!(
+            !["node_3:7000", "node..com:7000", "::1:7000", "node:70000", "node"]
+                .into_iter()
+                .any(is_valid_address)
+        );
     }
 }
