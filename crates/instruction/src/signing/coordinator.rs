@@ -277,7 +277,7 @@ mod tests {
             Coordinator::new(Arc::new(key_shares[0].clone()), members, &derive_test_secret("seed"));
         let mut pools = members.map(|member| NoncePool::new(&derive_test_secret(&member.to_string())));
         let (digest, faulty_indexes) = (Digest([1; 32]), [1, 2]);
-        coordinator.open_session(digest, Vec::new());
+        coordinator.open_session(digest, VenueRevisions::default(), Vec::new());
         let mut signature = None;
         for now_ms in [0, 50] {
             for index in 1..VENUE_COMMITTEE_SIZE {
