@@ -20,6 +20,7 @@ use crate::{
     event_buffer::EventBuffer,
     failures::FailureLog,
     finished::FinishedIndex,
+    orders::{AttemptId, SignedAttempt},
     storage::LogWriter,
     venues::Venues,
 };
@@ -44,12 +45,12 @@ pub(crate) enum SyncAction {
     Reply(Caller, Reply),
     ReportFailure(AccountIndex, FailedOrder),
     ConfirmOrder(Nullifier),
-    /// By order digest.
-    SendAttempt(Digest),
+    ConfirmAttempt(AttemptId),
 }
 
 pub(crate) enum Completed {
     Synced(Vec<SyncAction>),
+    Signed(Vec<SignedAttempt>),
     /// The attempt of operation `nullifier` that expires at `expiry_ms` is proved.
     Proved {
         nullifier: Nullifier,

@@ -172,8 +172,11 @@ impl GatewayCore {
                     context.emit_event(account, EventKind::Order(order.into()), None);
                 }
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
-                SyncAction::SendAttempt(digest) => orders.send_attempt(context, &digest),
+                SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
             }),
+            Completed::Signed(attempts) => {
+                attempts.into_iter().for_each(|attempt| orders.handle_signed(context, attempt))
+            }
             Completed::Proved { nullifier, expiry_ms, result } => {
                 payments.handle_proof(context, &nullifier, expiry_ms, result)
             }
@@ -215,6 +218,7 @@ impl GatewayCore {
         self.orders.advance(&mut self.context);
         self.serve_allocations();
         let Self { context, orders, dealers, watcher, .. } = self;
+        orders.spawn_signing_jobs(context);
         dealers.share_overdue_notes(context);
         dealers.reply_to_callers(context);
         watcher.advance(context);

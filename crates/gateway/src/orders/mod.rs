@@ -7,6 +7,7 @@ mod admission;
 mod attempt;
 mod calls;
 mod retry;
+mod signing;
 mod terms;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -15,15 +16,15 @@ use admission::Admission;
 use attempt::Attempt;
 pub(crate) use calls::list_order_ids;
 use retry::RetryHistory;
+pub(crate) use signing::{AttemptId, SignedAttempt};
+use signing::{Signing, UnsignedAttempt};
 use terms::{LastPrices, validate_order};
 use vireo_crypto::Digest;
 use vireo_market::{
     Unmatched,
     messages::{MatchNotice, OrderRefusal},
 };
-use vireo_protocol::{Mode, Nullifier, compute_order_nullifier};
-use vireo_prover::{DraftLine, OrderDraft, create_order};
-use vireo_wallet::GroupId;
+use vireo_protocol::{Nullifier, compute_order_nullifier};
 
 use crate::{
     accounts::{AccountIndex, Holder},
@@ -44,6 +45,8 @@ enum Phase {
     Delayed(u64),
     /// Waits for notes.
     Reserving,
+    /// Waits for a worker's signature, and for the sync of the attempt's expiry.
+    Signing(Box<Signing>),
     Attempting(Box<Attempt>),
     /// Waits until every attempt has expired.
     Failed(Failure),
@@ -75,7 +78,7 @@ impl OpenOrder {
         match &self.phase {
             Phase::Delayed(due_ms) => Some(*due_ms),
             Phase::Attempting(attempt) => attempt.due_ms,
-            Phase::Queued | Phase::Reserving | Phase::Failed(_) => None,
+            Phase::Queued | Phase::Reserving | Phase::Signing(_) | Phase::Failed(_) => None,
         }
     }
 }
@@ -85,6 +88,10 @@ pub(crate) struct Orders {
     orders: BTreeMap<Nullifier, OpenOrder>,
     /// The order of each attempt in progress, by the attempt's digest.
     attempts: HashMap<Digest, Nullifier>,
+    /// The number of orders in [`Phase::Signing`].
+    signing_count: usize,
+    /// The attempts of the current burst of inputs, which no job has yet.
+    unsigned_attempts: Vec<UnsignedAttempt>,
     /// Exactly the [`OpenOrder::get_due_ms`] of each order.
     timers: BTreeSet<(u64, Nullifier)>,
     /// Ledger times at which an order may have to be retried or finished.
@@ -159,7 +166,7 @@ impl Orders {
         }
         let Some(header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else { return };
         self.admission.record_height(now_ms, header.height);
-        let mut attempt_count = self.attempts.len();
+        let mut attempt_count = self.count_attempts();
         while let Some(nullifier) = self.admission.pop_order(now_ms, attempt_count) {
             attempt_count += 1;
             self.reserve_notes(context, nullifier);
@@ -167,7 +174,7 @@ impl Orders {
     }
 
     pub fn get_next_deadline_ms(&self, now_ms: u64) -> Option<u64> {
-        if self.admission.can_start_order(now_ms, self.attempts.len()) {
+        if self.admission.can_start_order(now_ms, self.count_attempts()) {
             return Some(now_ms);
         }
         self.timers.first().map(|(due_ms, _)| *due_ms)
@@ -180,52 +187,6 @@ impl Orders {
         for nullifier in reserving.map(|(nullifier, _)| *nullifier).collect::<Vec<_>>() {
             self.retry_order(context, nullifier, 0);
         }
-    }
-
-    /// Signs an attempt that spends `inputs`, and sends it once its expiry is synced.
-    pub fn start_attempt(&mut self, context: &mut Context, nullifier: Nullifier, inputs: &[GroupId]) {
-        let expiry_ms = context.estimate_ledger_time_ms() + context.get_order_lifetime_ms();
-        let Some(OpenOrder { account, stored, history, phase, .. }) = self.orders.get_mut(&nullifier) else {
-            return;
-        };
-        let (account, order) = (&context.accounts[*account], &stored.order);
-        let coordinators = context.venues.select_coordinators(context.now_ms, order.path_count.into());
-        let create_line = |line: &crate::api::NewOrderLine| DraftLine {
-            instrument: line.instrument.clone(),
-            side: line.side,
-            quantity: line.quantity,
-            limit_price: line.limit_price,
-        };
-        let draft = OrderDraft {
-            order_tag: account.keys.viewing_key.derive_order_tag(&order.order_id),
-            attempt: stored.attempt_count,
-            reference: order.reference.clone(),
-            lines: order.lines.iter().map(create_line).collect(),
-            dealers: history.list_dealers(&context.market, stored),
-            venues: coordinators.iter().map(|node| node.venue).collect(),
-            is_claim_allowed: order.mode == Mode::Optimistic,
-            expiry_ms,
-            funding: account.create_funding(inputs),
-        };
-        let (order, digest) = create_order(
-            &account.keys,
-            context.genesis.get_network_id(),
-            &context.market,
-            draft,
-            &mut context.rng,
-        )
-        .expect("the order is valid");
-        context.auctions.expect_notices(digest, &order.get_authorization().venues);
-        *phase = Phase::Attempting(Box::new(Attempt::new(digest, order, coordinators, context.now_ms)));
-        self.attempts.insert(digest, nullifier);
-        self.expiries.insert((expiry_ms, nullifier));
-        self.restore_attempt(&nullifier, expiry_ms);
-        context.log.append_change(Change::AttemptSigned { nullifier, expiry_ms });
-        context.log.run_after_sync(SyncAction::SendAttempt(digest));
-    }
-
-    pub fn send_attempt(&mut self, context: &mut Context, digest: &Digest) {
-        self.update_attempt(context, digest, Attempt::send_order);
     }
 
     pub fn handle_opened(&mut self, context: &mut Context, sender: DecisionNode, digest: &Digest) {
@@ -292,7 +253,7 @@ impl Orders {
                 context.now_ms,
                 ledger_latency_ms,
                 open_latency_ms,
-                self.attempts.len(),
+                self.count_attempts(),
             );
         }
         context.venues.get_venue_health(trade.venue).record_success();
@@ -320,6 +281,9 @@ impl Orders {
                     self.admission.record_congestion(context.now_ms);
                     self.retry_order(context, nullifier, 0);
                 }
+                Phase::Signing(signing) if signing.expiry_ms <= ledger_time_ms => {
+                    self.retry_order(context, nullifier, 0)
+                }
                 Phase::Failed(failure) if self.get_failure_time_ms(order) <= ledger_time_ms => {
                     self.finish_order(context, nullifier, *failure);
                 }
@@ -334,6 +298,10 @@ impl Orders {
         let Some(order) = self.orders.get_mut(&nullifier) else { return };
         order.report_state(context, nullifier, OrderState::Failed { failure, is_final: false });
         self.expiries.insert((self.get_failure_time_ms(&self.orders[&nullifier]), nullifier));
+    }
+
+    fn count_attempts(&self) -> usize {
+        self.signing_count + self.attempts.len()
     }
 
     fn get_failure_time_ms(&self, order: &OpenOrder) -> u64 {
@@ -398,8 +366,10 @@ impl Orders {
         if let Some(due_ms) = order.get_due_ms() {
             self.timers.remove(&(due_ms, nullifier));
         }
-        if let Phase::Attempting(attempt) = std::mem::replace(&mut order.phase, phase) {
-            self.attempts.remove(&attempt.digest);
+        match std::mem::replace(&mut order.phase, phase) {
+            Phase::Signing(_) => self.signing_count -= 1,
+            Phase::Attempting(attempt) => drop(self.attempts.remove(&attempt.digest)),
+            _ => {}
         }
         self.timers.extend(order.get_due_ms().map(|due_ms| (due_ms, nullifier)));
         context.accounts.update_allocator(order.account).release(Holder::Order(nullifier));

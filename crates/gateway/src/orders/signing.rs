@@ -1,0 +1,137 @@
+//! Signs attempts on worker threads while their expiries are synced.
+//!
+//! An attempt's commitments and signature are half of what an order costs a gateway, so they would saturate the
+//! core's thread at 2,500 orders a second. See `journal/member-interfaces.md`.
+
+use vireo_crypto::Digest;
+use vireo_market::Order;
+use vireo_protocol::{Mode, Nullifier};
+use vireo_prover::{AccountKeys, DraftLine, OrderDraft, create_order};
+use vireo_runtime::Priority;
+use vireo_wallet::GroupId;
+
+use super::{Attempt, OpenOrder, Orders, Phase};
+use crate::{
+    api::NewOrderLine,
+    context::{Completed, Completion, Context, SyncAction},
+    storage::Change,
+    venues::DecisionNode,
+};
+
+/// A job of this many attempts takes about as long as the sync beside it.
+const ATTEMPTS_PER_JOB: usize = 8;
+
+/// An order's nullifier, and the number of one of its attempts.
+pub(crate) type AttemptId = (Nullifier, u16);
+
+pub(super) struct UnsignedAttempt {
+    nullifier: Nullifier,
+    keys: AccountKeys,
+    draft: OrderDraft,
+}
+
+pub(crate) struct SignedAttempt {
+    id: AttemptId,
+    order: Order,
+    digest: Digest,
+}
+
+pub(super) struct Signing {
+    pub expiry_ms: u64,
+    number: u16,
+    coordinators: Vec<DecisionNode>,
+    is_synced: bool,
+    signed: Option<SignedAttempt>,
+}
+
+impl Orders {
+    /// Starts an attempt that spends `inputs`. It is sent once it is signed and its expiry is synced.
+    pub fn start_attempt(&mut self, context: &mut Context, nullifier: Nullifier, inputs: &[GroupId]) {
+        let expiry_ms = context.estimate_ledger_time_ms() + context.get_order_lifetime_ms();
+        let Some(OpenOrder { account, stored, history, phase, .. }) = self.orders.get_mut(&nullifier) else {
+            return;
+        };
+        let (account, order, number) = (&context.accounts[*account], &stored.order, stored.attempt_count);
+        let coordinators = context.venues.select_coordinators(context.now_ms, order.path_count.into());
+        let create_line = |line: &NewOrderLine| DraftLine {
+            instrument: line.instrument.clone(),
+            side: line.side,
+            quantity: line.quantity,
+            limit_price: line.limit_price,
+        };
+        let draft = OrderDraft {
+            order_tag: account.keys.viewing_key.derive_order_tag(&order.order_id),
+            attempt: number,
+            reference: order.reference.clone(),
+            lines: order.lines.iter().map(create_line).collect(),
+            dealers: history.list_dealers(&context.market, stored),
+            venues: coordinators.iter().map(|node| node.venue).collect(),
+            is_claim_allowed: order.mode == Mode::Optimistic,
+            expiry_ms,
+            funding: account.create_funding(inputs),
+        };
+        self.unsigned_attempts.push(UnsignedAttempt { nullifier, keys: account.keys.clone(), draft });
+        *phase = Phase::Signing(Box::new(Signing {
+            expiry_ms,
+            number,
+            coordinators,
+            is_synced: false,
+            signed: None,
+        }));
+        self.signing_count += 1;
+        self.expiries.insert((expiry_ms, nullifier));
+        self.restore_attempt(&nullifier, expiry_ms);
+        context.log.append_change(Change::AttemptSigned { nullifier, expiry_ms });
+        context.log.run_after_sync(SyncAction::ConfirmAttempt((nullifier, number)));
+    }
+
+    /// Must follow [`Self::start_attempt`] before the market changes, since the attempts were checked against it.
+    pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
+        let mut attempts = std::mem::take(&mut self.unsigned_attempts).into_iter().peekable();
+        while attempts.peek().is_some() {
+            let batch: Vec<_> = attempts.by_ref().take(ATTEMPTS_PER_JOB).collect();
+            let (network_id, market, mut rng) =
+                (*context.genesis.get_network_id(), context.market.clone(), context.fork_rng());
+            let sign_attempt = move |UnsignedAttempt { nullifier, keys, draft }| {
+                let id = (nullifier, draft.attempt);
+                let (order, digest) =
+                    create_order(&keys, &network_id, &market, draft, &mut rng).expect("the order is valid");
+                SignedAttempt { id, order, digest }
+            };
+            context.effects.spawn_job(Priority::Urgent, move || {
+                Completion(Completed::Signed(batch.into_iter().map(sign_attempt).collect()))
+            });
+        }
+    }
+
+    pub fn confirm_attempt(&mut self, context: &mut Context, id: AttemptId) {
+        self.update_signing(context, id, |signing| signing.is_synced = true);
+    }
+
+    pub fn handle_signed(&mut self, context: &mut Context, attempt: SignedAttempt) {
+        self.update_signing(context, attempt.id, |signing| signing.signed = Some(attempt));
+    }
+
+    /// Applies `update` if the attempt is still its order's current one, and sends it if it is then ready.
+    fn update_signing(
+        &mut self,
+        context: &mut Context,
+        (nullifier, number): AttemptId,
+        update: impl FnOnce(&mut Signing),
+    ) {
+        let Some(OpenOrder { phase, .. }) = self.orders.get_mut(&nullifier) else { return };
+        let signing = match phase {
+            Phase::Signing(signing) if signing.number == number => signing,
+            _ => return,
+        };
+        update(signing);
+        let is_synced = signing.is_synced;
+        let Some(SignedAttempt { order, digest, .. }) = signing.signed.take_if(|_| is_synced) else { return };
+        context.auctions.expect_notices(digest, &order.get_authorization().venues);
+        let coordinators = std::mem::take(&mut signing.coordinators);
+        *phase = Phase::Attempting(Box::new(Attempt::new(digest, order, coordinators, context.now_ms)));
+        self.signing_count -= 1;
+        self.attempts.insert(digest, nullifier);
+        self.update_attempt(context, &digest, Attempt::send_order);
+    }
+}
