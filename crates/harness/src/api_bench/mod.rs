@@ -30,8 +30,8 @@ use crate::{
 
 /// A run fails if its orders make no progress for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-/// Precedes the measured orders at the same rate, while connections open and wallets adapt their note pools.
-const WARM_UP_SECONDS: u32 = 3;
+/// Precedes the measured orders at the same rate, while the gateway's admission window and note pools grow.
+const WARM_UP_SECONDS: u32 = 4;
 /// The probe adds one order for this many.
 const ORDERS_PER_PROBE: u32 = 10;
 
@@ -50,7 +50,7 @@ pub struct ApiBenchOptions {
     /// Orders a second, with Poisson arrivals
     #[arg(long, default_value_t = 2_500, value_parser = clap::value_parser!(u32).range(1..=50_000))]
     pub rate: u32,
-    /// The length of each run, after 3 s of warm-up
+    /// The length of each run, after 4 s of warm-up
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=300))]
     pub seconds: u32,
     /// The runs of each API, which alternate
@@ -109,7 +109,8 @@ impl Observer {
     }
 }
 
-/// Latencies count from the time at which an order was due, and omit the warm-up. The counts include it.
+/// Latencies count from the time at which an order was due, and every figure omits the warm-up.
+/// An order that has not settled was refused as overloaded, or has failed.
 pub struct ClientReport {
     pub order_count: usize,
     pub settled_count: usize,
@@ -260,8 +261,8 @@ async fn measure_orders(
             samples_ms[milestone as usize].push((time - (started_at + *offset)).as_secs_f32() * 1000.0);
         }
     }
-    let [acknowledged_ms, traded_ms, ..] = samples_ms;
+    let [acknowledged_ms, traded_ms, settled_ms, failed_ms] = samples_ms;
     let [acknowledgement_ms, trade_ms] = [acknowledged_ms, traded_ms].map(Percentiles::compute);
-    let settled_count = counts[Milestone::Settled as usize];
+    let (order_count, settled_count) = (settled_ms.len() + failed_ms.len(), settled_ms.len());
     Ok(ClientReport { order_count, settled_count, acknowledgement_ms, trade_ms })
 }
