@@ -14,6 +14,7 @@
 mod batch;
 mod book;
 mod changes;
+mod clock;
 mod committee;
 mod coordinator;
 mod disputes;

@@ -16,6 +16,7 @@ use crate::{
     StartError,
     batch::{BatchEntry, VerifiedBatch, verify_batch},
     book::{Book, Duty},
+    clock::Clock,
     committee::{Committee, MemberIndex},
     coordinator::Coordinator,
     disputes::Disputes,
@@ -38,6 +39,7 @@ pub(crate) enum CompletionKind {
 
 /// One member of a decision committee.
 pub struct DecisionCore {
+    clock: Clock,
     pub(crate) committee: Arc<Committee>,
     pub(crate) rng: ChaCha12Rng,
     pub(crate) book: Book,
@@ -72,6 +74,7 @@ impl DecisionCore {
             metrics: Metrics::new(),
             next_resend_ms: 0,
             has_caught_up: false,
+            clock: Clock::default(),
             committee,
             rng,
         };
@@ -200,12 +203,23 @@ impl DecisionCore {
         }
         self.send_inquiries(now_ms, &inquiries, effects);
     }
+
+    fn find_deadline_ms(&self) -> Option<u64> {
+        let deadlines = [
+            self.book.get_next_timer_ms(),
+            self.signer.get_next_deadline_ms(),
+            self.coordinator.get_next_deadline_ms(),
+            self.disputes.get_next_deadline_ms(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
 }
 
 impl Core for DecisionCore {
     type Completion = Completion;
 
     fn handle_input(&mut self, now_ms: u64, input: Input<Completion>, effects: &mut Effects) {
+        let now_ms = self.clock.advance_to(now_ms);
         match input {
             Input::Message(envelope) => self.handle_envelope(now_ms, &envelope, effects),
             Input::Connected(_) => {}
@@ -218,22 +232,18 @@ impl Core for DecisionCore {
     }
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects) {
+        let now_ms = self.clock.advance_to(now_ms);
         self.book.remove_expired(now_ms);
         self.store.remove_old_auctions(now_ms);
         self.handle_auction_timers(now_ms, effects);
         self.advance_signer(now_ms, effects);
         self.advance_coordinator(now_ms, effects);
         self.advance_disputes(now_ms, effects);
+        self.clock.set_deadline(self.find_deadline_ms());
     }
 
     fn get_next_deadline_ms(&self) -> Option<u64> {
-        let deadlines = [
-            self.book.get_next_timer_ms(),
-            self.signer.get_next_deadline_ms(),
-            self.coordinator.get_next_deadline_ms(),
-            self.disputes.get_next_deadline_ms(),
-        ];
-        deadlines.into_iter().flatten().min()
+        self.find_deadline_ms().map(|deadline_ms| self.clock.compute_driver_time_ms(deadline_ms))
     }
 
     fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
@@ -241,7 +251,7 @@ impl Core for DecisionCore {
     }
 
     fn report_metrics(&self, now_ms: u64, report: &mut vireo_metrics::Report) {
-        metrics::report_metrics(self, now_ms, report);
+        metrics::report_metrics(self, self.clock.get_time_ms(now_ms), report);
     }
 
     fn is_ready(&self) -> bool {

@@ -305,3 +305,18 @@ fn certify_every_order_despite_message_loss_and_restarts() {
         }
     }
 }
+
+#[test]
+fn count_a_quote_that_arrived_while_every_member_was_paused() {
+    let mut fixture = Fixture::new(20);
+    let order_digest = fixture.submit_bond_order(&[10, 400, 20]);
+    fixture.escalate_order(order_digest);
+    fixture.run_for(50);
+
+    (0..7).for_each(|member| fixture.simulation.pause_node(get_member_key(member)));
+    fixture.run_for(1_500);
+    (0..7).for_each(|member| fixture.simulation.resume_node(get_member_key(member)));
+
+    fixture.wait_for_outcomes(2_000);
+    fixture.assert_best_quote_won(order_digest);
+}
