@@ -8,9 +8,15 @@ use std::collections::VecDeque;
 
 use vireo_protocol::Header;
 
-/// The delay between a block's timestamp and its certificate that is not made up for.
-const CERTIFICATION_ALLOWANCE_MS: u64 = 150;
-/// The most that a timestamp trails the leader's clock. With the allowance it is the default `max_time_step_ms`,
+/// The delay between a block's timestamp and its certificate that is not made up for, unless the mean delay is
+/// longer. The block that settles a claim has the mean delay too.
+const MIN_ALLOWANCE_MS: u64 = 150;
+/// A held timestamp makes its own block late one window on. This much of each such hold is not passed on, so that
+/// holds decay under any load.
+const HOLD_DECAY_MS: u64 = 25;
+/// The number of blocks over which the mean delay is taken.
+const MEAN_BLOCK_COUNT: u64 = 64;
+/// The most that a timestamp trails the leader's clock. With the least allowance it is the default `max_time_step_ms`,
 /// which is all the ledger time that a stall of any length takes from a window. It leaves room within
 /// [`super::duty::MAX_TIMESTAMP_AGE_MS`].
 const MAX_EXTENSION_MS: u64 = 850;
@@ -29,6 +35,8 @@ pub(super) struct ClaimWindows {
     windows: VecDeque<Window>,
     /// Wall time minus ledger time at the latest certified header. Each stall raises it.
     offset_ms: u64,
+    /// The mean time from a block's arrival to its certificate, times [`MEAN_BLOCK_COUNT`].
+    delay_sum_ms: u64,
 }
 
 impl ClaimWindows {
@@ -37,11 +45,14 @@ impl ClaimWindows {
         self.windows.drain(..self.count_closed(header.wall_time_ms));
     }
 
-    /// Records a block whose certificate this node obtained at `clock_ms`.
-    pub fn add_block(&mut self, clock_ms: u64, header: &Header, challenge_window_ms: u64) {
+    /// Records a block whose certificate this node obtained at `clock_ms`, `delay_ms` after the block.
+    pub fn add_block(&mut self, clock_ms: u64, delay_ms: u64, header: &Header, challenge_window_ms: u64) {
+        let mean_delay_ms = self.delay_sum_ms / MEAN_BLOCK_COUNT;
+        self.delay_sum_ms = self.delay_sum_ms - mean_delay_ms + delay_ms.min(MAX_EXTENSION_MS);
+        let allowance_ms = MIN_ALLOWANCE_MS.max(mean_delay_ms + HOLD_DECAY_MS);
         self.windows.push_back(Window {
             deadline_ledger_ms: header.ledger_time_ms + challenge_window_ms,
-            end_ms: (clock_ms + challenge_window_ms).saturating_sub(CERTIFICATION_ALLOWANCE_MS),
+            end_ms: (clock_ms + challenge_window_ms).saturating_sub(allowance_ms),
         });
     }
 
@@ -88,7 +99,7 @@ mod tests {
     fn create_windows(certification_delay_ms: u64) -> ClaimWindows {
         let (mut windows, header) = (ClaimWindows::default(), create_header(1_000, 300));
         windows.record_header(&header);
-        windows.add_block(1_000 + certification_delay_ms, &header, 20_000);
+        windows.add_block(1_000 + certification_delay_ms, certification_delay_ms, &header, 20_000);
         windows
     }
 
@@ -111,10 +122,22 @@ mod tests {
         for stall_ms in [1_000, 1_500, 120_000] {
             let mut windows = create_windows(stall_ms);
             windows.record_header(&create_header(1_000 + stall_ms, 1_300));
-            let (deadline_ms, release_ms) =
-                (20_000 + stall_ms, 21_000 + stall_ms - CERTIFICATION_ALLOWANCE_MS);
+            let (deadline_ms, release_ms) = (20_000 + stall_ms, 21_000 + stall_ms - MIN_ALLOWANCE_MS);
             assert!(windows.select_timestamp_ms(release_ms - 1, deadline_ms - 100) < deadline_ms);
             assert_eq!(windows.select_timestamp_ms(release_ms, deadline_ms - 100), release_ms);
+        }
+    }
+
+    #[test]
+    fn let_timestamps_catch_up_although_every_certificate_is_slow() {
+        const DELAY_MS: u64 = 400;
+        let (mut windows, mut timestamp_ms) = (ClaimWindows::default(), 0);
+        for clock_ms in (100..=600_000).step_by(100) {
+            timestamp_ms = windows.select_timestamp_ms(clock_ms, timestamp_ms);
+            let header = create_header(timestamp_ms, timestamp_ms);
+            windows.record_header(&header);
+            windows.add_block(clock_ms + DELAY_MS, DELAY_MS, &header, 20_000);
+            assert!(clock_ms < 500_000 || clock_ms - timestamp_ms <= 100, "{timestamp_ms} at {clock_ms}");
         }
     }
 

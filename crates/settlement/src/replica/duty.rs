@@ -20,9 +20,9 @@ pub const BLOCK_INTERVAL_MS: u64 = 100;
 pub const IDLE_BLOCK_INTERVAL_MS: u64 = 500;
 /// The most that a block's wall time may lead a voter's clock.
 pub const MAX_CLOCK_SKEW_MS: u64 = 500;
-/// The most that it may trail. This is as long as a view lasts, so a voter that reads a proposal late, under load,
-/// does not refuse it while it can still be notarized.
-pub(super) const MAX_TIMESTAMP_AGE_MS: u64 = 1_100;
+/// The most that it may trail. This outlasts a view, so a voter that reads a proposal late, under load, does not
+/// refuse it while it can still be notarized. It also covers a held timestamp plus the skew.
+pub(super) const MAX_TIMESTAMP_AGE_MS: u64 = 1_350;
 
 pub(super) struct Duty {
     pub view: u64,

@@ -188,11 +188,13 @@ impl Replica {
         self.claim_windows.record_header(last_header);
         for header in headers {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);
-            if let Some((_, block)) = self.chain.get_finalized_block(header.height) {
+            if let Some((digest, block)) = self.chain.get_finalized_block(header.height) {
                 self.mempool.drop_certified(&block.submissions);
                 if !block.submissions.is_empty() {
                     let window_ms = self.genesis.parameters.challenge_window_ms;
-                    self.claim_windows.add_block(now.wall_time_ms, header, window_ms);
+                    let delay_ms =
+                        self.chain.get_block(&digest).map_or(0, |known| now_ms - known.added_at_ms);
+                    self.claim_windows.add_block(now.wall_time_ms, delay_ms, header, window_ms);
                 }
             }
         }
