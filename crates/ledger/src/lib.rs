@@ -16,6 +16,7 @@ mod validation;
 pub use claim::{Claim, ClaimStatus, ClaimSummary, Dispute};
 pub use execution::{
     BlockInput, ExecutedBlock, Ledger, LedgerError, LedgerState, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK,
+    MAX_OPEN_STATE_ENTRIES,
 };
 pub use set_hash::{SetElement, SetHash};
 pub use state_tree::StateTree;

@@ -17,6 +17,7 @@ pub struct StateTree(Option<Arc<Node>>);
 #[derive(Debug)]
 struct Node {
     digest: Digest,
+    entry_count: usize,
     content: Content,
 }
 
@@ -36,6 +37,10 @@ struct Entry {
 impl StateTree {
     pub fn get_root(&self) -> Digest {
         self.0.as_ref().map(|node| node.digest).unwrap_or_default()
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.0.as_ref().map_or(0, |node| node.entry_count)
     }
 
     pub fn get_value(&self, key: &StateKey) -> Option<StateValue> {
@@ -121,12 +126,13 @@ impl StateTree {
         let left = children[0].merge(&entries[..split_index], depth + 1);
         let right = children[1].merge(&entries[split_index..], depth + 1);
         let digest = hash_state_branch(&left.get_root(), &right.get_root());
-        Self(Some(Arc::new(Node { digest, content: Content::Branch([left, right]) })))
+        let entry_count = left.count_entries() + right.count_entries();
+        Self(Some(Arc::new(Node { digest, entry_count, content: Content::Branch([left, right]) })))
     }
 
     fn create_leaf(entry: Entry) -> Self {
         let digest = hash_state_leaf(&entry.path, &entry.value);
-        Self(Some(Arc::new(Node { digest, content: Content::Leaf(entry) })))
+        Self(Some(Arc::new(Node { digest, entry_count: 1, content: Content::Leaf(entry) })))
     }
 
     fn collect_changes(&self, older: &Self, changes: &mut Vec<(StateKey, StateValue)>) {
@@ -187,6 +193,7 @@ mod tests {
         for (tree, expected) in versions {
             assert_eq!(tree.get_root(), StateTree::default().update(expected.clone()).get_root());
             assert_eq!(BTreeMap::from_iter(tree.list_entries()), expected);
+            assert_eq!(tree.count_entries(), expected.len());
             for key in (0..200).map(create_key) {
                 assert_eq!(tree.get_value(&key), expected.get(&key).copied());
                 assert_eq!(tree.create_proof(&key).verify(key, tree.get_root()), Ok(tree.get_value(&key)));

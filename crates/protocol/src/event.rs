@@ -124,6 +124,8 @@ pub enum Refusal {
     VenueSuspended,
     #[error("the venue's pending evidence weight is at its cap")]
     EvidenceCapReached,
+    #[error("the ledger is at its limit of accounts, so only a deposit can open one")]
+    AccountLimitReached,
 }
 
 impl Refusal {

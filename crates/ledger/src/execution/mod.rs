@@ -21,6 +21,10 @@ pub const MAX_DEADLINES_PER_BLOCK: usize = 10_000;
 /// The limit on the sum of all bond accounts, which keeps every balance from overflowing.
 pub const MAX_BOND_TOTAL: u64 = i64::MAX as u64;
 
+/// The state tree is in memory and has an entry for each account. Once a block starts with this many entries, only an
+/// issuer can add an account, so that paying fresh keys cannot exhaust the nodes' memory.
+pub const MAX_OPEN_STATE_ENTRIES: usize = 131_072;
+
 /// A finalized consensus block.
 #[derive(Clone, Copy, Debug)]
 pub struct BlockInput<'a> {

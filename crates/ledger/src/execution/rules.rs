@@ -9,7 +9,7 @@ use vireo_protocol::{
     Record, Refusal, SignedChange, StateKey, Stream, VenueId,
 };
 
-use super::{LedgerError, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK, Transition};
+use super::{LedgerError, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK, MAX_OPEN_STATE_ENTRIES, Transition};
 use crate::{
     Claim, Dispute, Storage, VerifiedSubmission,
     validation::{Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction},
@@ -155,7 +155,8 @@ impl<'a, S: Storage> Executor<'a, S> {
                 },
                 (Some(refusal), _) => {
                     refusals.push((index, refusal));
-                    if refusal.is_claim_throttled() {
+                    let parties = [effects.reference.client, effects.reference.dealer];
+                    if refusal.is_claim_throttled() || self.exceeds_account_limit(parties) {
                         continue;
                     }
                     Event::InstructionRefused {
@@ -220,7 +221,13 @@ impl<'a, S: Storage> Executor<'a, S> {
             expiry_ms,
             is_signed_by_issuer: effects.kind != PaymentKind::Transfer,
         };
-        let refusal = (!self.are_unspent(&effects.spent_notes)?).then_some(Refusal::InputSpent);
+        let payees = effects.payouts.iter().map(|payout| payout.owner);
+        let refusal = if !self.are_unspent(&effects.spent_notes)? {
+            Some(Refusal::InputSpent)
+        } else {
+            (effects.kind != PaymentKind::Deposit && self.exceeds_account_limit(payees))
+                .then_some(Refusal::AccountLimitReached)
+        };
         self.execute_operation(operation, refusal, || Event::PaymentApplied(effects.clone()))
     }
 
@@ -273,6 +280,12 @@ impl<'a, S: Storage> Executor<'a, S> {
             }
             Some(_) => Ok(()),
         }
+    }
+
+    /// Returns whether an event for `accounts` would add one to a state tree that is full.
+    fn exceeds_account_limit(&self, accounts: impl IntoIterator<Item = PublicKey>) -> bool {
+        self.transition.ledger.state.tree.count_entries() >= MAX_OPEN_STATE_ENTRIES
+            && !accounts.into_iter().all(|account| self.is_known_account(account))
     }
 
     fn is_known_account(&self, account: PublicKey) -> bool {
