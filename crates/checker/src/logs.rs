@@ -18,7 +18,7 @@ use vireo_runtime::{LogPosition, LogReader};
 use vireo_settlement::{
     Block, PENDING_DIRECTORY, PROOFS_DIRECTORY, Pack, SubmissionLogEntry, list_pack_indexes,
 };
-use vireo_store::LedgerLogEntry;
+use vireo_store::{LedgerLogEntry, RecordDecoder};
 
 use crate::{Context, Promise, report::require};
 
@@ -58,7 +58,9 @@ impl EntryLocation {
 
     pub fn read_records(&self) -> Result<Vec<Record>> {
         match LedgerLogEntry::decode(&self.read_bytes()?)? {
-            LedgerLogEntry::Block { records, .. } => Ok(records.decompress()?),
+            LedgerLogEntry::Block { records, .. } => {
+                Ok(RecordDecoder::new(self.0.clone()).decompress(&records)?)
+            }
             _ => bail!("a ledger log changed during the check"),
         }
     }
@@ -129,6 +131,7 @@ impl NodeLogs {
         reader.scan_directory(directory, |entry| {
             match LedgerLogEntry::decode(&entry.bytes)? {
                 LedgerLogEntry::Format(format) => format.check(context.genesis)?,
+                LedgerLogEntry::Dictionary(_) => {}
                 LedgerLogEntry::Block { header, records } => {
                     let (height, previous) = (header.height, self.copies.last());
                     let is_next =

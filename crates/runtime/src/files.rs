@@ -38,6 +38,10 @@ impl FileError {
     }
 }
 
+pub fn read_bytes(path: impl AsRef<Path>) -> Result<Vec<u8>, FileError> {
+    read_file(path.as_ref(), false)
+}
+
 pub fn read_json<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, FileError> {
     let path = path.as_ref();
     let content = read_file(path, false)?;

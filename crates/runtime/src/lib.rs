@@ -27,7 +27,7 @@ pub use files::*;
 pub use http::HttpServer;
 pub use log::{
     Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, MAX_ENTRY_BYTES, RecoveredEntries,
-    find_tail_position,
+    find_tail_position, is_segment_path, measure_segment,
 };
 pub use log_thread::{CommandSender, ExitReceiver, start_log_thread};
 pub use logging::{LogFormat, MAX_LOG_FILE_BYTES};

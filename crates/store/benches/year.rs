@@ -26,7 +26,7 @@ use crate::support::*;
 /// Enough for the wallets to be funded and for claims to settle as fast as they arrive.
 const WARM_UP_TRADE_COUNT: usize = 200_000;
 /// The nullifiers of one run of the load. They are in random order, so the levels fill as they do over a year.
-const NULLIFIERS_PER_RUN: usize = 400_000;
+const NULLIFIERS_PER_RUN: usize = 2_000_000;
 
 #[derive(Parser)]
 struct Arguments {

@@ -15,10 +15,11 @@ use vireo_runtime::{Log, LogError, LogOptions, LogPosition, LogReader};
 
 use crate::{
     StoreOptions,
-    entry::{CompressedRecords, Entry},
+    codec::RecordEncoder,
+    entry::Entry,
     error::{Result, StoreError},
     history::{BlockLocation, RecordPosition, StreamTail},
-    tables::{Table, Tables, WriteBatch},
+    tables::{ONLY_KEY, Table, Tables, WriteBatch},
     writer::SharedState,
 };
 
@@ -33,11 +34,11 @@ pub(crate) struct BackfillProgress {
 
 impl BackfillProgress {
     pub fn load(tables: &Tables) -> Result<Self> {
-        Ok(tables.get_row(Table::Backfill, &())?.unwrap_or_default())
+        Ok(tables.get_row(Table::Backfill, &ONLY_KEY)?.unwrap_or_default())
     }
 
     pub fn add_row(&self, batch: &mut WriteBatch) {
-        batch.insert(Table::Backfill, &(), self);
+        batch.insert(Table::Backfill, &ONLY_KEY, self);
     }
 }
 
@@ -46,6 +47,7 @@ pub struct Backfill {
     shared: Arc<SharedState>,
     options: StoreOptions,
     log: Log,
+    encoder: RecordEncoder,
     /// The last height in `log`.
     height: u64,
     /// What the tables do not index yet.
@@ -70,8 +72,8 @@ impl Backfill {
         };
         let log = Log::open_with(directory.join(BACKFILL_DIRECTORY), log_options, |_| Ok::<_, LogError>(()))?;
         let (reader, height) = (log.get_reader(), shared.backfilled_height.load(Relaxed));
-        let (batch, streams) = Default::default();
-        let backfill = Self { shared, options, log, height, batch, streams, row_count: 0 };
+        let (encoder, batch, streams) = Default::default();
+        let backfill = Self { shared, options, log, encoder, height, batch, streams, row_count: 0 };
         Ok((reader, backfill.get_next_height().map(|_| backfill)))
     }
 
@@ -88,9 +90,8 @@ impl Backfill {
             if header.height != height {
                 return Err(StoreError::OutOfOrder { height: header.height, local_height: self.height });
             }
-            let records = CompressedRecords::compress(&block.records);
             let location = BlockLocation {
-                block: self.log.append(&encode(&Entry::Block { header, records }), height)?,
+                block: self.encoder.append_block(&mut self.log, header, &block.records)?.0,
                 certificate: self.log.append(&encode(&Entry::Certificate { height, signatures }), height)?,
             };
             self.batch.insert(Table::Blocks, &height.to_be_bytes(), &location);

@@ -14,7 +14,7 @@ use crate::{
     entry::Format,
     error::{Result, StoreError},
     history::History,
-    tables::{Table, Tables, WriteBatch},
+    tables::{ONLY_KEY, Table, Tables, WriteBatch},
 };
 
 /// The keys of [`Table::Summary`]. The format has its own row, so that it decodes in every version.
@@ -28,8 +28,24 @@ pub(crate) struct CheckpointSummary {
     pub set_hash: SetHash,
     /// The log entry after which replay starts.
     pub replay_position: LogPosition,
+}
+
+/// The last block whose rows the permanent tree holds. After a crash it can be later than the checkpoint's.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Extent {
+    pub height: u64,
     /// The log entry that the log must reach, or it is older than the tables.
     pub synced_position: LogPosition,
+}
+
+impl Extent {
+    pub fn load(tables: &Tables) -> Result<Option<Self>> {
+        tables.get_row(Table::Extent, &ONLY_KEY)
+    }
+
+    pub fn add_row(&self, batch: &mut WriteBatch) {
+        batch.insert(Table::Extent, &ONLY_KEY, self);
+    }
 }
 
 impl CheckpointSummary {
@@ -43,6 +59,7 @@ impl CheckpointSummary {
 pub(crate) struct Checkpoint {
     pub format: Format,
     pub summary: CheckpointSummary,
+    pub extent: Extent,
     pub changes: Arc<Changes>,
     pub tree: StateTree,
     /// The height of the previous checkpoint, or zero.
@@ -55,6 +72,9 @@ impl Checkpoint {
     pub fn write(self, tables: &Tables, history: &RwLock<History>) -> Result<()> {
         let mut batch = WriteBatch::default();
         self.summary.add_rows(self.format, &mut batch);
+        if Extent::load(tables)?.is_none_or(|extent| extent.height < self.extent.height) {
+            self.extent.add_row(&mut batch);
+        }
         self.changes.add_rows(&mut batch);
         for entry in self.tree.list_changes_since(&self.previous_tree) {
             batch.insert(Table::State, &entry.0, &entry);
@@ -90,6 +110,12 @@ impl LoadedCheckpoint {
             .get_row(Table::Summary, &SUMMARY_KEY)?
             .ok_or_else(|| StoreError::Corrupt("the tables have no checkpoint summary".to_owned()))?;
         let (header, set_hash) = (summary.certificate.header, summary.set_hash.clone());
+        if Extent::load(tables)?.is_none_or(|extent| extent.height < header.height) {
+            return Err(StoreError::Corrupt(format!(
+                "the nullifiers are older than the checkpoint at height {}",
+                header.height
+            )));
+        }
         let tree = StateTree::default().update(tables.list_values(Table::State)?);
         if (tree.get_root(), set_hash.compute_digest()) != (header.state_root, header.set_digest) {
             let message = format!("the checkpoint at height {} does not match its header", header.height);

@@ -2,12 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Signature;
-use vireo_protocol::{Genesis, Header, NetworkId, Record, wire::encode};
+use vireo_protocol::{Genesis, Header, NetworkId};
 
-use crate::error::{Result, StoreError, decode};
+use crate::{
+    codec::CompressedRecords,
+    error::{Result, StoreError, decode},
+};
 
 /// The version of the log's entries and of the tables' rows.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Format {
@@ -45,31 +48,12 @@ pub enum Entry {
         height: u64,
         signatures: Vec<(u8, Signature)>,
     },
+    /// Keys and asset ids that later blocks copy.
+    Dictionary(Vec<u8>),
 }
 
 impl Entry {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         decode("a log entry", bytes)
-    }
-}
-
-/// A block's records in the LZ4 block format, which removes repeated keys, asset ids and zero bytes.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub struct CompressedRecords {
-    pub uncompressed_bytes: u32,
-    bytes: Vec<u8>,
-}
-
-impl CompressedRecords {
-    pub fn compress(records: &[Record]) -> Self {
-        let encoding = encode(records);
-        let uncompressed_bytes = u32::try_from(encoding.len()).expect("a block's records are below 4 GiB");
-        Self { uncompressed_bytes, bytes: lz4_flex::block::compress(&encoding) }
-    }
-
-    pub fn decompress(&self) -> Result<Vec<Record>> {
-        let encoding = lz4_flex::block::decompress(&self.bytes, self.uncompressed_bytes as usize)
-            .map_err(|error| StoreError::Corrupt(format!("cannot decompress a block's records: {error}")))?;
-        decode("a block's records", &encoding)
     }
 }

@@ -14,6 +14,7 @@
 mod backfill;
 mod cache;
 mod checkpoint;
+mod codec;
 mod entry;
 mod error;
 mod history;
@@ -26,7 +27,8 @@ mod tables;
 mod writer;
 
 pub use backfill::Backfill;
-pub use entry::{CompressedRecords, Entry as LedgerLogEntry, Format};
+pub use codec::{CompressedRecords, RecordDecoder};
+pub use entry::{Entry as LedgerLogEntry, Format};
 pub use error::StoreError;
 pub use query::MAX_RESULT_BYTES;
 pub use reader::StoreReader;

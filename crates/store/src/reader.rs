@@ -5,10 +5,10 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use vireo_crypto::PublicKey;
 use vireo_ledger::ClaimSummary;
 use vireo_protocol::{BondBalance, CertifiedBlock, CertifiedHeader, Header, Nullifier, build_record_tree};
-use vireo_runtime::{LogPosition, LogReader};
 
 use crate::{
-    entry::{CompressedRecords, Entry},
+    codec::{CompressedRecords, RecordDecoder},
+    entry::Entry,
     error::{Result, StoreError},
     history::{BLOCK_OVERHEAD_BYTES, Block},
     tables::Table,
@@ -21,12 +21,12 @@ use crate::{
 #[derive(Clone)]
 pub struct StoreReader {
     pub(crate) shared: Arc<SharedState>,
-    log: LogReader,
-    backfill_log: LogReader,
+    log: RecordDecoder,
+    backfill_log: RecordDecoder,
 }
 
 impl StoreReader {
-    pub(crate) fn new(shared: Arc<SharedState>, log: LogReader, backfill_log: LogReader) -> Self {
+    pub(crate) fn new(shared: Arc<SharedState>, log: RecordDecoder, backfill_log: RecordDecoder) -> Self {
         Self { shared, log, backfill_log }
     }
 
@@ -81,7 +81,7 @@ impl StoreReader {
         }
         let Some((certificate, records)) = self.read_entries(height)? else { return Ok(None) };
         let byte_count = records.uncompressed_bytes as usize + BLOCK_OVERHEAD_BYTES;
-        let records = records.decompress()?;
+        let records = self.get_log(height).decompress(&records)?;
         let record_tree = build_record_tree(&records);
         if certificate.header.record_root != record_tree.get_root() {
             return Err(create_missing_error(height));
@@ -89,7 +89,7 @@ impl StoreReader {
         Ok(Some(Arc::new(Block { certificate: Arc::new(certificate), records, record_tree, byte_count })))
     }
 
-    fn get_log(&self, height: u64) -> &LogReader {
+    fn get_log(&self, height: u64) -> &RecordDecoder {
         if height <= self.shared.snapshot_height { &self.backfill_log } else { &self.log }
     }
 
@@ -100,10 +100,8 @@ impl StoreReader {
             None => self.shared.tables.get_row(Table::Blocks, &height.to_be_bytes())?,
         };
         let Some(location) = location else { return Ok(None) };
-        let read_entry = |position: LogPosition| {
-            self.get_log(height).read(position)?.map(|bytes| Entry::decode(&bytes)).transpose()
-        };
-        match (read_entry(location.block)?, read_entry(location.certificate)?) {
+        let log = self.get_log(height);
+        match (log.read_entry(location.block)?, log.read_entry(location.certificate)?) {
             (Some(Entry::Block { header, records }), Some(Entry::Certificate { signatures, .. }))
                 if header.height == height =>
             {

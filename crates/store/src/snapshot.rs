@@ -18,7 +18,7 @@ use vireo_runtime::Log;
 use crate::{
     Store, StoreReader,
     backfill::BackfillProgress,
-    checkpoint::{CheckpointSummary, SUMMARY_KEY},
+    checkpoint::{CheckpointSummary, Extent, SUMMARY_KEY},
     entry::{Entry, Format},
     error::{Result, StoreError, decode},
     query::MAX_RESULT_BYTES,
@@ -51,13 +51,19 @@ pub struct SnapshotExport {
 }
 
 impl StoreReader {
-    /// Starts an export of the latest checkpoint, or returns `None` before the first.
+    /// Starts an export of the latest checkpoint, or returns `None` if there is none or a crash has interrupted it.
     pub fn export_snapshot(&self) -> Result<Option<SnapshotExport>> {
-        let range = Table::Summary.create_key(&SUMMARY_KEY)..Table::Blocks.create_key(&());
-        let mut rows = Box::new(self.shared.tables.scan_range(range).fuse());
-        let Some(row) = rows.next() else { return Ok(None) };
-        let summary: CheckpointSummary = decode("the checkpoint summary", &row?.1)?;
-        Ok(Some(SnapshotExport { certificate: summary.certificate, rows }))
+        let tables = &self.shared.tables;
+        let _guard = tables.pause_writes();
+        let summary = tables.get_row::<CheckpointSummary>(Table::Summary, &SUMMARY_KEY)?;
+        let height = Extent::load(tables)?.map(|extent| extent.height);
+        let Some(summary) = summary.filter(|summary| Some(summary.certificate.header.height) == height)
+        else {
+            return Ok(None);
+        };
+        let rows = (tables.scan_range(Table::Claims.create_range_to(Table::State)))
+            .chain(tables.scan_range(Table::Nullifiers.create_range_to(Table::Nullifiers)));
+        Ok(Some(SnapshotExport { certificate: summary.certificate, rows: Box::new(rows.fuse()) }))
     }
 }
 
@@ -178,8 +184,8 @@ impl SnapshotImport {
         let mut batch = WriteBatch::default();
         BackfillProgress { snapshot_height: certificate.header.height, indexed_height: 0 }
             .add_row(&mut batch);
-        CheckpointSummary { certificate, set_hash, replay_position: position, synced_position: position }
-            .add_rows(format, &mut batch);
+        Extent { height: certificate.header.height, synced_position: position }.add_row(&mut batch);
+        CheckpointSummary { certificate, set_hash, replay_position: position }.add_rows(format, &mut batch);
         for entry in tree.list_entries() {
             batch.insert(Table::State, &entry.0, &entry);
         }

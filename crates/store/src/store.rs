@@ -8,12 +8,13 @@ use std::{
 
 use vireo_ledger::{BlockInput, ExecutedBlock};
 use vireo_protocol::{CertifiedBlock, CertifiedHeader, Genesis, Header, wire::encode};
-use vireo_runtime::{Log, LogOptions, LogPosition, create_private_directory};
+use vireo_runtime::{Log, LogOptions, LogPosition, LogReader, create_private_directory};
 
 use crate::{
     Backfill, StoreReader,
-    checkpoint::LoadedCheckpoint,
-    entry::{CompressedRecords, Entry, Format},
+    checkpoint::{Extent, LoadedCheckpoint},
+    codec::{RecordDecoder, RecordEncoder},
+    entry::{Entry, Format},
     error::{Result, StoreError},
     tables::Tables,
     writer::Writer,
@@ -43,6 +44,7 @@ impl Default for StoreOptions {
 pub struct Store {
     writer: Writer,
     log: Log,
+    encoder: RecordEncoder,
     backfill: Option<Backfill>,
     /// Declared last, so that it is released last.
     _directory_lock: File,
@@ -71,21 +73,30 @@ impl Store {
         let checkpoint_height = checkpoint.state.header.height;
         let summary = checkpoint.summary.as_ref();
         let replay_position = summary.map(|summary| summary.replay_position);
-        let synced_position = summary.map(|summary| summary.synced_position);
+        let synced_position = Extent::load(&tables)?.map(|extent| extent.synced_position);
         let mut writer = Writer::new(genesis.clone(), options, tables, checkpoint);
 
         let mut last_position: Option<LogPosition> = None;
         let log_options =
             LogOptions { segment_bytes: options.segment_bytes, first_recovered_position: replay_position };
-        let mut log = Log::open_with(directory.join(LOG_DIRECTORY), log_options, |entry| {
-            // Only the last segment can be unsynced, so a long replay checkpoints between segments.
-            if last_position.is_some_and(|last| last.segment_index < entry.position.segment_index) {
-                writer.start_checkpoint();
-                writer.finish_checkpoint()?;
-            }
-            last_position = Some(entry.position);
-            replay_entry(&mut writer, checkpoint_height, Entry::decode(&entry.bytes)?, entry.position)
-        })?;
+        let log_reader = LogReader::default();
+        let decoder = RecordDecoder::new(log_reader.clone());
+        let mut log =
+            Log::open_with_reader(directory.join(LOG_DIRECTORY), log_options, log_reader, |entry| {
+                // Only the last segment can be unsynced, so a long replay checkpoints between segments.
+                if last_position.is_some_and(|last| last.segment_index < entry.position.segment_index) {
+                    writer.start_checkpoint();
+                    writer.finish_checkpoint()?;
+                }
+                last_position = Some(entry.position);
+                replay_entry(
+                    &mut writer,
+                    &decoder,
+                    checkpoint_height,
+                    Entry::decode(&entry.bytes)?,
+                    entry.position,
+                )
+            })?;
         if last_position < synced_position {
             let message = format!("the log ends before the checkpoint at height {checkpoint_height}");
             return Err(StoreError::Corrupt(message));
@@ -95,8 +106,17 @@ impl Store {
             log.sync()?;
         }
         let (backfill_log, backfill) = Backfill::open(directory, writer.shared.clone(), options)?;
-        let reader = StoreReader::new(writer.shared.clone(), log.get_reader(), backfill_log);
-        Ok((Self { writer, log, backfill, _directory_lock: directory_lock }, reader))
+        let reader = StoreReader::new(writer.shared.clone(), decoder, RecordDecoder::new(backfill_log));
+        Ok((
+            Self {
+                writer,
+                log,
+                encoder: RecordEncoder::default(),
+                backfill,
+                _directory_lock: directory_lock,
+            },
+            reader,
+        ))
     }
 
     /// Returns the writer of the blocks before this store's snapshot, once, if the store lacks any of them.
@@ -184,9 +204,8 @@ impl Store {
 
     fn append_block(&mut self, executed: ExecutedBlock) -> Result<()> {
         self.writer.shared.record_counts.lock().add_records(&executed.records);
-        let (header, records) = (executed.header, CompressedRecords::compress(&executed.records));
-        let record_bytes = records.uncompressed_bytes as usize;
-        let position = self.log.append(&encode(&Entry::Block { header, records }), header.height)?;
+        let (position, record_bytes) =
+            self.encoder.append_block(&mut self.log, executed.header, &executed.records)?;
         self.writer.add_block(executed, record_bytes, position)
     }
 }
@@ -194,19 +213,21 @@ impl Store {
 /// Repeats the effect of `entry`, unless the checkpoint at `checkpoint_height` includes it.
 fn replay_entry(
     writer: &mut Writer,
+    decoder: &RecordDecoder,
     checkpoint_height: u64,
     entry: Entry,
     position: LogPosition,
 ) -> Result<()> {
     match entry {
         Entry::Format(format) => format.check(writer.ledger.get_genesis()),
+        Entry::Dictionary(_) => Ok(()),
         Entry::Block { header: Header { height, .. }, .. } | Entry::Certificate { height, .. }
             if height <= checkpoint_height =>
         {
             Ok(())
         }
         Entry::Block { header, records: compressed } => {
-            let records = compressed.decompress()?;
+            let records = decoder.decompress(&compressed)?;
             let record_tree = writer.ledger.apply_records(&header, &records)?;
             let record_bytes = compressed.uncompressed_bytes as usize;
             writer.add_block(ExecutedBlock { header, records, record_tree }, record_bytes, position)

@@ -15,7 +15,7 @@ use vireo_runtime::LogPosition;
 use crate::{
     StoreOptions,
     cache::{Cache, Changes, OpenClaims},
-    checkpoint::{Checkpoint, CheckpointSummary, LoadedCheckpoint},
+    checkpoint::{Checkpoint, CheckpointSummary, Extent, LoadedCheckpoint},
     entry::Format,
     error::{Result, StoreError},
     history::{BLOCK_OVERHEAD_BYTES, Block, BlockLocation, History},
@@ -189,8 +189,8 @@ impl Writer {
                 certificate: CertifiedHeader::clone(certificate),
                 set_hash,
                 replay_position: location.block,
-                synced_position: location.certificate,
             },
+            extent: Extent { height: header.height, synced_position: location.certificate },
             changes: frozen.changes.clone(),
             tree,
             previous_height,

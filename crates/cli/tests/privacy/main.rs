@@ -29,7 +29,7 @@ use vireo_harness::{
 };
 use vireo_protocol::{Event, Header, Record, wire::encode};
 use vireo_runtime::{LogReader, Role};
-use vireo_store::LedgerLogEntry;
+use vireo_store::{LedgerLogEntry, RecordDecoder};
 use vireo_workload::Workload;
 use walkdir::WalkDir;
 
@@ -69,9 +69,10 @@ fn dump_memory(network: &Network, name: &str) -> Result<Vec<u8>> {
 
 fn read_ledger(layout: &Layout, name: &str) -> Result<Vec<(Header, Vec<Record>)>> {
     let mut blocks = Vec::new();
-    LogReader::default().scan_directory(&layout.get_data_directory(name).join("ledger/log"), |entry| {
+    let reader = LogReader::default();
+    reader.scan_directory(&layout.get_data_directory(name).join("ledger/log"), |entry| {
         if let LedgerLogEntry::Block { header, records } = LedgerLogEntry::decode(&entry.bytes)? {
-            blocks.push((header, records.decompress()?));
+            blocks.push((header, RecordDecoder::new(reader.clone()).decompress(&records)?));
         }
         anyhow::Ok(())
     })?;

@@ -176,6 +176,16 @@ impl Log {
     pub fn open_with<E: From<LogError>>(
         directory: impl AsRef<Path>,
         options: LogOptions,
+        visit_entry: impl FnMut(LogEntry) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        Self::open_with_reader(directory, options, LogReader::default(), visit_entry)
+    }
+
+    /// Like [`Self::open_with`], and lets `visit_entry` read earlier entries through a clone of the new `reader`.
+    pub fn open_with_reader<E: From<LogError>>(
+        directory: impl AsRef<Path>,
+        options: LogOptions,
+        reader: LogReader,
         mut visit_entry: impl FnMut(LogEntry) -> Result<(), E>,
     ) -> Result<Self, E> {
         let directory = directory.as_ref().to_owned();
@@ -183,7 +193,6 @@ impl Log {
         let indexes = list_segment_indexes(&directory).map_err(LogError::from_io(&directory))?;
         let first_position =
             options.first_recovered_position.unwrap_or(LogPosition { segment_index: 0, offset: 0 });
-        let reader = LogReader::default();
         let mut sealed_segments = BTreeMap::new();
         let mut active = None;
         for &index in &indexes {
@@ -313,6 +322,16 @@ pub fn find_tail_position(directory: &Path) -> Result<Option<LogPosition>, LogEr
         }
         _ => Ok(None),
     }
+}
+
+pub fn is_segment_path(path: &Path) -> bool {
+    path.as_os_str().as_encoded_bytes().ends_with(SEGMENT_SUFFIX.as_bytes())
+}
+
+/// Verifies the segment that was opened from `path` as `file`, and returns the length of its complete entries. A
+/// process may still be appending to the last segment of a log.
+pub fn measure_segment(path: &Path, file: fs::File, is_last: bool) -> Result<u64, LogError> {
+    Segment::from_file(path, file)?.scan_records(is_last, |_, _, _| Ok(()))
 }
 
 fn create_active_segment(

@@ -52,6 +52,10 @@ impl Segment {
     pub(super) fn open(path: &Path, is_writable: bool) -> Result<Self, LogError> {
         let file =
             File::options().read(true).write(is_writable).open(path).map_err(LogError::from_io(path))?;
+        Self::from_file(path, file)
+    }
+
+    pub(super) fn from_file(path: &Path, file: File) -> Result<Self, LogError> {
         let mut header = [0; SEGMENT_HEADER_BYTES as usize];
         file.read_exact_at(&mut header, 0).map_err(LogError::from_io(path))?;
         let version = u32::from_le_bytes(get_field(&header, 8));

@@ -115,7 +115,9 @@ fn replay_only_the_tail_and_report_older_damage_when_it_is_read() {
     let (store, reader) = model.open_store(&directory);
     assert_eq!(store.get_certified_height(), 60);
     let errors: Vec<_> = (1..=60).filter_map(|height| reader.read_block(height).err()).collect();
-    assert!(matches!(errors[..], [StoreError::Log(LogError::Corrupt { .. })]));
+    // Later blocks may copy from the damaged one.
+    assert!((1..30).contains(&errors.len()));
+    assert!(errors.iter().all(|error| matches!(error, StoreError::Log(LogError::Corrupt { .. }))));
 }
 
 #[test]
@@ -131,7 +133,7 @@ fn stop_at_damaged_tables_and_rebuild_deleted_ones() {
     let model = Model::new(1, 60);
     let directory = create_store_directory(&model, SMALL_OPTIONS);
     let tables_directory = directory.path().join("tables");
-    for path in list_paths(&tables_directory.join("tables")) {
+    for path in list_paths(&tables_directory.join("live/tables")) {
         let mut bytes = fs::read(&path).unwrap();
         bytes[100] ^= 1;
         fs::write(path, bytes).unwrap();
@@ -143,6 +145,39 @@ fn stop_at_damaged_tables_and_rebuild_deleted_ones() {
         model.check_complete_store(&reader);
         assert!(reader.export_snapshot().unwrap().is_some(), "the replay must write checkpoints");
     }
+}
+
+#[test]
+fn recover_from_a_crash_between_the_two_trees_and_stop_if_the_nullifiers_are_older() {
+    let model = Model::new(1, 100);
+    let (newer, older) = (tempdir().unwrap(), tempdir().unwrap());
+    model.advance_store(&mut model.open_store(&newer).0, 40);
+    for entry in walkdir::WalkDir::new(&newer).min_depth(1).into_iter().map(Result::unwrap) {
+        let destination = older.path().join(entry.path().strip_prefix(&newer).unwrap());
+        if entry.file_type().is_dir() {
+            fs::create_dir(destination)
+        } else {
+            fs::copy(entry.path(), destination).map(drop)
+        }
+        .unwrap();
+    }
+    model.advance_store(&mut model.open_store(&newer).0, 70);
+    let [older_tree, newer_tree] = [&older, &newer].map(|directory| directory.path().join("tables/live"));
+    let spare_path = older.path().join("spare");
+    for (source, destination) in
+        [(&older_tree, &spare_path), (&newer_tree, &older_tree), (&spare_path, &newer_tree)]
+    {
+        fs::rename(source, destination).unwrap();
+    }
+    assert!(matches!(model.try_open_store(&older), Err(StoreError::Corrupt(_))));
+
+    // The replay cuts the stream index into other chunks than those that the permanent tree already holds.
+    let options = StoreOptions { checkpoint_rows: 170, ..SMALL_OPTIONS };
+    let (mut store, reader) = Store::open_with(&newer, model.genesis.clone(), options).unwrap();
+    model.advance_store(&mut store, 100);
+    model.check_complete_store(&reader);
+    drop((store, reader));
+    model.check_complete_store(&model.open_store(&newer).1);
 }
 
 #[test]
@@ -164,11 +199,11 @@ fn refuse_a_second_writer_and_another_network() {
 fn refuse_another_format_version() {
     let (model, directory) = (Model::new(1, 0), tempdir().unwrap());
     let (mut log, _) = Log::open(directory.path().join("log")).unwrap();
-    log.append(&[&[0, 2, 0, 0, 0][..], &model.genesis.get_network_id().0].concat(), 0).unwrap();
+    log.append(&[&[0, 9, 0, 0, 0][..], &model.genesis.get_network_id().0].concat(), 0).unwrap();
     log.sync().unwrap();
     assert!(matches!(
         model.try_open_store(&directory),
-        Err(StoreError::UnsupportedVersion { expected: 1, actual: 2 })
+        Err(StoreError::UnsupportedVersion { expected: 2, actual: 9 })
     ));
 }
 
@@ -178,13 +213,15 @@ fn keep_the_encoding_of_log_entries_and_table_rows() {
     let options = StoreOptions { checkpoint_blocks: 20, ..NO_CHECKPOINTS };
     let directory = create_store_directory(&Model::new(1, 20), options);
     let entries: Vec<_> = Log::open(directory.path().join("log")).unwrap().1.collect();
-    let config =
-        lsm_tree::Config::new(directory.path().join("tables"), Default::default(), Default::default());
-    let rows = config.open().unwrap().iter(SeqNo::MAX, None).map(|guard| guard.into_inner().unwrap());
+    let rows = ["tables/live", "tables/permanent"].into_iter().flat_map(|path| {
+        let config =
+            lsm_tree::Config::new(directory.path().join(path), Default::default(), Default::default());
+        config.open().unwrap().iter(SeqNo::MAX, None).map(|guard| guard.into_inner().unwrap())
+    });
     let rows: Vec<_> = rows.map(|(key, value)| (key.to_vec(), value.to_vec())).collect();
     let summaries = [
         format!("{} {:.16}", entries.len(), hash("snapshot", &entries)),
         format!("{} {:.16}", rows.len(), hash("snapshot", &rows)),
     ];
-    assert_eq!(summaries, ["41 9c786f6c7b4e510d", "530 510d1cd1eb43fd09"]);
+    assert_eq!(summaries, ["42 43a372d04e280d10", "531 bb46e70fc79b7c28"]);
 }
