@@ -134,6 +134,15 @@ pub fn get_operator_key_file(node: &NodeEndpoint) -> Result<&Path> {
     node.operator_key_file.as_deref().with_context(|| format!("node {} has no operator_key_file", node.name))
 }
 
+/// Reads the key file at `path`, which it first creates with a random key if it is absent.
+pub fn read_or_create_key(path: &Path) -> Result<Secret> {
+    if path.symlink_metadata().is_err() {
+        vireo_runtime::write_key_file(path, &Secret::generate(&mut rand::rng()))?;
+        eprintln!("Created the key file {}.", path.display());
+    }
+    Ok(read_key_file(path)?)
+}
+
 pub fn read_signing_key(path: &Path) -> Result<SigningKey> {
     Ok(SigningKey::from_secret(&read_key_file(path)?))
 }

@@ -2,6 +2,7 @@
 
 mod api_bench;
 mod audit;
+mod backup;
 mod bench;
 mod ceremony;
 mod change;
@@ -92,6 +93,9 @@ enum Command {
     Ceremony(ceremony::CeremonyArguments),
     /// Serve the read-only web console of a network until SIGTERM
     Console(console::ConsoleArguments),
+    /// Back up or restore the data or the keys of any node
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     /// Run one node until SIGTERM
     Node(node::NodeArguments),
     /// Run one node with injected faults until SIGTERM
@@ -122,6 +126,7 @@ fn main() -> ExitCode {
         Command::Audit(arguments) => audit::history::run_audit(arguments),
         Command::Ceremony(arguments) => ceremony::run_command(arguments).map(|()| ExitCode::SUCCESS),
         Command::Console(arguments) => console::run_console(&arguments).map(|()| ExitCode::SUCCESS),
+        Command::Backup(command) => backup::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Node(arguments) => node::run_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::FaultyNode(arguments) => node::run_faulty_node(&arguments).map(|()| ExitCode::SUCCESS),
     };

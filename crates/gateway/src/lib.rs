@@ -27,3 +27,4 @@ pub use auctions::{AUCTION_DIRECTORY, find_match_notices};
 pub use context::Completion;
 pub use gateway::GatewayCore;
 pub use node::run_gateway_node;
+pub use storage::abandon_open_orders;

@@ -3,12 +3,13 @@
 //! Recovery loads the last checkpoint, applies the later changes, and reads each account's later events from the
 //! ledger. An empty log is the state before any event, so the same path restores a gateway from its seeds.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_protocol::{NetworkId, Nullifier, wire::encode};
+use vireo_runtime::Log;
 use vireo_wallet::{Funds, Wallet};
 
 use crate::{
@@ -47,6 +48,8 @@ pub(crate) enum Change {
     /// A certified decision backs these claims. Losing this change costs only a fetch.
     ClaimsBacked(Vec<Nullifier>),
     ControlsSet(PublicKey, Controls),
+    /// The earlier entries come from a backup: see [`abandon_open_orders`].
+    Restored,
 }
 
 /// Precedes the body of each log entry: a [`Checkpoint`], or a list of [`Change`].
@@ -146,6 +149,19 @@ pub(crate) fn write_checkpoint(context: &mut Context, orders: &Orders, watcher: 
     context.effects.prune_log(context.log.generation);
 }
 
+/// Marks the log in `data_directory` as a backup's, so that its open orders get no further attempt.
+///
+/// Each of them has since traded, which the ledger shows, or may have been reported as finally failed.
+pub fn abandon_open_orders(data_directory: &Path, network_id: NetworkId) -> anyhow::Result<()> {
+    let (mut log, mut entries) = Log::open(data_directory.join("log"))?;
+    let Some(last_entry) = entries.next_back() else { return Ok(()) };
+    let EntryHeader { generation, .. } =
+        EntryHeader::deserialize(&mut &last_entry[..]).context("a log entry has no header")?;
+    let header = EntryHeader { version: LOG_VERSION, network_id, generation, is_checkpoint: false };
+    log.append(&encode(&(header, vec![Change::Restored])), generation)?;
+    Ok(log.sync()?)
+}
+
 /// Restores the state of `entries` into components that are new.
 pub(crate) fn recover_state(
     entries: &[Vec<u8>],
@@ -192,6 +208,7 @@ pub(crate) fn recover_state(
                 }
                 context.finished.insert(&nullifier, finished);
             }
+            Change::Restored => orders.exhaust_attempts(),
             Change::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             Change::ControlsSet(key, controls) => {
                 if let Some(index) = context.accounts.find_account(&key) {

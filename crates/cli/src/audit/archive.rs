@@ -9,12 +9,13 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use vireo_audit::{ArchiveWriter, HistoryBlock, ProofGaps};
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
 use vireo_settlement::HistoryStatus;
 
 use super::{history::list_ranges, source::HistorySource};
 use crate::{
-    connection::{NetworkArguments, read_signing_key},
+    connection::{NetworkArguments, read_or_create_key},
     output::OutputFormat,
 };
 
@@ -27,7 +28,8 @@ pub struct ArchiveArguments {
     /// The archive to create or continue. It shows no amount, price, asset or name
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
-    /// Acknowledge what is archived with this key, so that nodes that list it in archiver_keys delete their proofs
+    /// Acknowledge what is archived with this key, so that nodes that list it in archiver_keys delete their proofs.
+    /// It is created if absent
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
     /// Keep running, and archive each new block. It may be stopped at any moment
@@ -53,7 +55,8 @@ pub struct StatusArguments {
 struct Archiver {
     source: HistorySource,
     archive: ArchiveWriter,
-    is_acknowledging: bool,
+    /// The key with which it acknowledges, if it does.
+    public_key: Option<PublicKey>,
     allows_gaps: bool,
     gaps: ProofGaps,
     committed_at: Instant,
@@ -88,7 +91,7 @@ impl Archiver {
     /// The acknowledgement follows the sync, since the nodes then delete the other copies.
     fn commit_blocks(&mut self) -> Result<()> {
         self.archive.sync()?;
-        if self.is_acknowledging {
+        if self.public_key.is_some() {
             self.source.client.acknowledge_height(self.archive.get_height());
         }
         self.committed_at = Instant::now();
@@ -122,9 +125,9 @@ impl Archiver {
     fn warn_of_unknown_key(&mut self) -> Result<()> {
         let statuses = self.source.client.read_statuses()?;
         let node_count = statuses.iter().flatten().filter(|status| !status.is_archiver_known).count();
-        if self.is_acknowledging && node_count > 0 {
+        if let Some(key) = self.public_key.filter(|_| node_count > 0) {
             eprintln!(
-                "warning: {node_count} nodes do not list this key in archiver_keys, and will keep their proofs"
+                "warning: {node_count} nodes do not list {key} in archiver_keys, and will keep their proofs"
             );
         }
         Ok(())
@@ -134,12 +137,16 @@ impl Archiver {
 pub fn run_archiver(arguments: ArchiveArguments) -> Result<()> {
     let ArchiveArguments { output, key_file, follow, allow_gaps, network, format } = arguments;
     let network = network.load_network()?;
-    let signing_key = key_file.as_deref().map(read_signing_key).transpose()?;
+    let signing_key = key_file
+        .as_deref()
+        .map(read_or_create_key)
+        .transpose()?
+        .map(|secret| SigningKey::from_secret(&secret));
     let archive = ArchiveWriter::open(&output, *network.genesis.get_network_id())
         .with_context(|| format!("cannot open the archive {}", output.display()))?;
     let first_height = archive.get_height() + 1;
     let mut archiver = Archiver {
-        is_acknowledging: signing_key.is_some(),
+        public_key: signing_key.as_ref().map(SigningKey::get_public_key),
         source: HistorySource::connect(&network, signing_key)?,
         archive,
         allows_gaps: allow_gaps,

@@ -35,7 +35,6 @@ pub(super) fn run_backfill(
     let (mut retry_at, mut retry_interval) = (Instant::now(), MIN_RETRY_INTERVAL);
     let mut max_backfilled_count = u64::MAX;
     loop {
-        next_index = next_index.max(context.proofs.get_pruned_count());
         while next_index < context.proofs.get_released_count() {
             if is_assigned(next_index, context.own_index) && !complete_pack(context, &mut client, next_index)?
             {
@@ -45,7 +44,9 @@ pub(super) fn run_backfill(
                     max_backfilled_count = max_backfilled_count.min(next_index);
                 }
             }
-            next_index += 1;
+            let pruned_count =
+                context.proofs.get_pruned_count().max(client.get_pruned_height() / HEIGHTS_PER_PACK);
+            next_index = pruned_count.max(next_index + 1);
             client.wait(Duration::ZERO)?;
         }
         if incomplete_indexes.is_empty() {

@@ -1,0 +1,188 @@
+//! Copies a consistent state out of a data directory that its node may be changing.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::fs::PermissionsExt,
+    path::{self, Path, PathBuf},
+};
+
+use vireo_crypto::SigningKey;
+use vireo_runtime::{
+    NodeConfig, Role, SystemClock, WallClock, create_private_directory, is_segment_path, measure_segment,
+    sync_directory,
+};
+use walkdir::{DirEntryExt, WalkDir};
+
+use crate::{
+    BackupFile, Manifest,
+    error::{BackupError, Result},
+    keys::list_key_files,
+    manifest::DATA_DIRECTORY,
+};
+
+/// The settlement node's tables refer to its logs, so they are copied first.
+const TABLES_PATH: &str = "ledger/tables";
+const MAX_OPEN_ATTEMPTS: usize = 1_000;
+
+/// Returns the paths that a node of `role` does better without than with an old copy of.
+fn list_excluded_paths(role: Role) -> &'static [&'static str] {
+    match role {
+        // Without its votes, a node abstains until it cannot repeat one. It fetches the latest proofs again.
+        Role::Settlement => &["consensus", "blocks", "pending", "proofs/progress", "ledger/import"],
+        // Old sequence numbers would be used a second time, for other messages.
+        Role::Gateway => &["fix"],
+        _ => &[],
+    }
+}
+
+struct Copier<'a> {
+    source: &'a Path,
+    destination: PathBuf,
+    excluded_paths: Vec<PathBuf>,
+    files: Vec<BackupFile>,
+}
+
+impl Copier<'_> {
+    /// A name that starts with a dot is that of a temporary file.
+    fn is_included(&self, path: &Path) -> bool {
+        let is_temporary = path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
+        !is_temporary
+            && !path.ends_with("lost+found")
+            && !self.excluded_paths.iter().any(|excluded| excluded == path)
+    }
+
+    fn copy_file(&mut self, path: &Path, content: impl Read) -> Result<()> {
+        let relative_path =
+            path.strip_prefix(self.source).expect("every path is below the source").to_owned();
+        self.files.push(BackupFile::create(&self.destination, relative_path, content)?);
+        Ok(())
+    }
+
+    /// Returns the inode of each file below `directory`.
+    fn list_inodes(&self, directory: &Path) -> Result<BTreeMap<PathBuf, u64>> {
+        let entries =
+            WalkDir::new(directory).into_iter().filter_entry(|entry| self.is_included(entry.path()));
+        let mut inodes = BTreeMap::new();
+        for entry in entries {
+            let entry = entry.map_err(|error| BackupError::from_io(directory)(error.into()))?;
+            inodes.extend(entry.file_type().is_file().then(|| (entry.path().to_owned(), entry.ino())));
+        }
+        Ok(inodes)
+    }
+
+    /// Opens the files that are below `directory` at one moment. They stay readable when the node deletes them.
+    fn open_files(&self, directory: &Path) -> Result<BTreeMap<PathBuf, File>> {
+        let mut files = BTreeMap::<PathBuf, (u64, File)>::new();
+        for _ in 0..MAX_OPEN_ATTEMPTS {
+            let inodes = self.list_inodes(directory)?;
+            if inodes.iter().eq(files.iter().map(|(path, (inode, _))| (path, inode))) {
+                return Ok(files.into_iter().map(|(path, (_, file))| (path, file)).collect());
+            }
+            files.retain(|path, (inode, _)| inodes.get(path) == Some(inode));
+            for (path, inode) in inodes {
+                if !files.contains_key(&path)
+                    && let Some(file) = open_if_present(&path)?
+                {
+                    // The file may have been replaced since the listing. The next listing then shows another inode.
+                    files.insert(path, (inode, file));
+                }
+            }
+        }
+        Err(BackupError::Unstable(directory.to_owned()))
+    }
+
+    fn copy_tables(&mut self, directory: &Path) -> Result<()> {
+        self.open_files(directory)?.into_iter().try_for_each(|(path, file)| self.copy_file(&path, file))
+    }
+
+    /// Copies each segment up to its last complete entry, and fails if an entry before that is damaged.
+    fn copy_log(&mut self, directory: &Path) -> Result<()> {
+        let mut files = self.open_files(directory)?;
+        files.retain(|path, _| is_segment_path(path));
+        while let Some((path, file)) = files.pop_first() {
+            let duplicate = file.try_clone().map_err(BackupError::from_io(&path))?;
+            let length = measure_segment(&path, duplicate, files.is_empty())?;
+            self.copy_file(&path, file.take(length))?;
+        }
+        Ok(())
+    }
+
+    fn copy_directory(&mut self, directory: &Path) -> Result<()> {
+        let list_paths =
+            || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>();
+        let mut paths = match list_paths() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && directory != self.source => {
+                return Ok(());
+            }
+            result => result.map_err(BackupError::from_io(directory))?,
+        };
+        paths.retain(|path| self.is_included(path));
+        paths.sort();
+        if paths.iter().any(|path| is_segment_path(path)) {
+            return self.copy_log(directory);
+        }
+        for path in paths {
+            if path.is_dir() {
+                self.copy_directory(&path)?;
+            } else if let Some(file) = open_if_present(&path)? {
+                self.copy_file(&path, file)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn open_if_present(path: &Path) -> Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(BackupError::from_io(path)),
+    }
+}
+
+/// Writes a backup of the node's data to `output_directory`, which appears only once it is complete and durable.
+pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Manifest> {
+    let signing_key = SigningKey::from_secret(&config.load_secret()?);
+    let (network_id, started_at_ms) =
+        (*config.load_genesis()?.get_network_id(), SystemClock.get_unix_time_ms());
+    let source =
+        fs::canonicalize(&config.data_directory).map_err(BackupError::from_io(&config.data_directory))?;
+    if output_directory.symlink_metadata().is_ok() {
+        return Err(BackupError::AlreadyExists(output_directory.to_owned()));
+    }
+    let output_error = BackupError::from_io(output_directory);
+    let output_path = path::absolute(output_directory).map_err(&output_error)?;
+    let parent = output_path.parent().unwrap_or(&output_path);
+    let parent =
+        create_private_directory(parent).and_then(|()| fs::canonicalize(parent)).map_err(&output_error)?;
+    if parent.starts_with(&source) {
+        return Err(BackupError::InsideDataDirectory(output_directory.to_owned()));
+    }
+    let permissions = fs::Permissions::from_mode(0o700);
+    let staging = tempfile::Builder::new().prefix(".backup").permissions(permissions).tempdir_in(&parent);
+    let mut staging = staging.map_err(&output_error)?;
+
+    let tables_directory = source.join(TABLES_PATH);
+    let key_paths = list_key_files(config).filter_map(|(_, path)| fs::canonicalize(path).ok());
+    let excluded_paths =
+        list_excluded_paths(config.role).iter().map(|path| source.join(path)).chain(key_paths);
+    let mut copier = Copier {
+        source: &source,
+        destination: staging.path().join(DATA_DIRECTORY),
+        excluded_paths: excluded_paths.collect(),
+        files: Vec::new(),
+    };
+    if tables_directory.is_dir() {
+        copier.copy_tables(&tables_directory)?;
+    }
+    copier.excluded_paths.push(tables_directory);
+    copier.copy_directory(&source)?;
+
+    let (name, role, node_key) = (config.name.clone(), config.role, signing_key.get_public_key());
+    let manifest = Manifest { name, role, node_key, network_id, started_at_ms, files: copier.files };
+    manifest.write(staging.path(), &signing_key)?;
+    fs::rename(staging.path(), &output_path).and_then(|()| sync_directory(&parent)).map_err(&output_error)?;
+    staging.disable_cleanup(true);
+    Ok(manifest)
+}

@@ -1,0 +1,105 @@
+//! Verifies a backup, and makes it a stopped node's data.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use vireo_crypto::SigningKey;
+use vireo_runtime::{DirectoryLock, NodeConfig, create_private_directory, sync_directory};
+
+use crate::{
+    BackupFile, Manifest,
+    error::{BackupError, Result},
+    manifest::DATA_DIRECTORY,
+};
+
+/// Within the data directory, which may be a file system of its own.
+const STAGING_DIRECTORY: &str = ".restore";
+
+/// Checks the signature of the backup in `directory`, and the size and digest of every file.
+pub fn verify_backup(directory: &Path) -> Result<Manifest> {
+    let (manifest, data_directory) = (Manifest::read(directory)?, directory.join(DATA_DIRECTORY));
+    for file in &manifest.files {
+        if BackupFile::read(&data_directory, file.path.clone())? != *file {
+            return Err(BackupError::Damaged(data_directory.join(&file.path)));
+        }
+    }
+    Ok(manifest)
+}
+
+fn check_field<T: PartialEq + ToString>(field: &'static str, expected: T, actual: T) -> Result<()> {
+    if expected == actual {
+        return Ok(());
+    }
+    Err(BackupError::WrongNode { field, expected: expected.to_string(), actual: actual.to_string() })
+}
+
+fn list_names(directory: &Path) -> Result<Vec<PathBuf>> {
+    let list_entries =
+        || fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name().into())).collect::<io::Result<_>>();
+    list_entries().map_err(BackupError::from_io(directory))
+}
+
+/// A verified copy of a backup, which the node does not see before [`Self::commit`]. The node cannot start meanwhile.
+pub struct StagedRestore {
+    manifest: Manifest,
+    data_directory: PathBuf,
+    staging_directory: PathBuf,
+    _directory_lock: DirectoryLock,
+}
+
+impl StagedRestore {
+    /// The node must be stopped, have its key, and have no data.
+    pub fn new(config: &NodeConfig, backup_directory: &Path) -> Result<Self> {
+        let manifest = Manifest::read(backup_directory)?;
+        check_field("role", config.role, manifest.role)?;
+        check_field("network_id", *config.load_genesis()?.get_network_id(), manifest.network_id)?;
+        check_field(
+            "node_key",
+            SigningKey::from_secret(&config.load_secret()?).get_public_key(),
+            manifest.node_key,
+        )?;
+        let (directory_lock, data_directory) = (config.lock_data_directory()?, config.data_directory.clone());
+        let is_data =
+            |name: &PathBuf| ![STAGING_DIRECTORY, "lost+found"].map(Path::new).contains(&name.as_path());
+        if list_names(&data_directory)?.iter().any(is_data) {
+            return Err(BackupError::NotEmpty(data_directory));
+        }
+        let staging_directory = data_directory.join(STAGING_DIRECTORY);
+        // An interrupted restore leaves it behind. If it cannot be removed, creating its files fails.
+        let _ = fs::remove_dir_all(&staging_directory);
+        create_private_directory(&staging_directory).map_err(BackupError::from_io(&staging_directory))?;
+        let staged = Self { manifest, data_directory, staging_directory, _directory_lock: directory_lock };
+        for file in &staged.manifest.files {
+            let path = backup_directory.join(DATA_DIRECTORY).join(&file.path);
+            let content = File::open(&path).map_err(BackupError::from_io(&path))?;
+            if BackupFile::create(&staged.staging_directory, file.path.clone(), content)? != *file {
+                return Err(BackupError::Damaged(path));
+            }
+        }
+        Ok(staged)
+    }
+
+    /// Returns the directory that will become the node's data, for checks and changes that depend on its role.
+    pub fn get_directory(&self) -> &Path {
+        &self.staging_directory
+    }
+
+    /// Moves each log and store into place. Each moves as a whole, and a node can start with any subset of them.
+    pub fn commit(self) -> Result<Manifest> {
+        for name in list_names(&self.staging_directory)? {
+            let path = self.data_directory.join(&name);
+            fs::rename(self.staging_directory.join(name), &path).map_err(BackupError::from_io(&path))?;
+        }
+        sync_directory(&self.data_directory).map_err(BackupError::from_io(&self.data_directory))?;
+        Ok(self.manifest.clone())
+    }
+}
+
+impl Drop for StagedRestore {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.staging_directory);
+    }
+}

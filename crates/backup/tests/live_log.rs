@@ -1,0 +1,89 @@
+//! Backups of a log that another thread extends and prunes meanwhile.
+
+use std::{
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    thread,
+};
+
+use vireo_backup::{BackupError, StagedRestore, create_backup};
+use vireo_crypto::Secret;
+use vireo_protocol::{Genesis, Parameters};
+use vireo_prover::testing::create_genesis_spec;
+use vireo_runtime::{Log, LogError, LogOptions, NodeConfig, write_json, write_key_file};
+
+const RETAINED_ENTRY_COUNT: u64 = 20;
+const OPTIONS: LogOptions = LogOptions { segment_bytes: 4 << 10, first_recovered_position: None };
+
+/// The key file is inside the data directory.
+fn create_config(directory: &Path) -> NodeConfig {
+    let text = "name = 'node'\nrole = 'decision'\nkey_file = 'data/node.key'\ndata_directory = 'data'\n\
+                genesis_file = 'genesis.json'\naddresses_file = 'addresses.json'\nmarket_file = 'market.json'\n\
+                worker_thread_count = 1\nlisten_address = '127.0.0.1:1'\n";
+    std::fs::write(directory.join("config.toml"), text).unwrap();
+    std::fs::create_dir(directory.join("data")).unwrap();
+    write_key_file(directory.join("data/node.key"), &Secret::from_bytes([1; 32])).unwrap();
+    let genesis = Genesis::try_from(create_genesis_spec(Parameters::default())).unwrap();
+    write_json(directory.join("genesis.json"), &genesis).unwrap();
+    NodeConfig::load(directory.join("config.toml")).unwrap()
+}
+
+fn open_log(directory: &Path) -> (Log, Vec<u64>) {
+    let mut keys = Vec::new();
+    let log = Log::open_with(directory.join("log"), OPTIONS, |entry| {
+        keys.push(entry.retention_key);
+        Ok::<_, LogError>(())
+    });
+    (log.unwrap(), keys)
+}
+
+#[test]
+fn restore_every_synced_and_unpruned_entry_without_a_gap() {
+    let directory = tempfile::tempdir().unwrap();
+    let (config, synced_key) = (create_config(directory.path()), AtomicU64::new(0));
+    let (mut log, _) = open_log(&config.data_directory);
+    thread::scope(|scope| {
+        let backups = scope.spawn(|| {
+            for round in 0..20 {
+                let (min_key, backup) =
+                    (synced_key.load(SeqCst), directory.path().join(format!("backup-{round}")));
+                let manifest = create_backup(&config, &backup).unwrap();
+                assert!(manifest.files.iter().all(|file| file.path.starts_with("log")));
+                let data_directory = directory.path().join(format!("restored-{round}"));
+                StagedRestore::new(
+                    &NodeConfig { data_directory: data_directory.clone(), ..config.clone() },
+                    &backup,
+                )
+                .and_then(StagedRestore::commit)
+                .unwrap();
+                let (_, keys) = open_log(&data_directory);
+                let last_key = keys.last().copied().unwrap_or(0);
+                assert!(last_key >= min_key && keys.len() as u64 >= last_key.min(RETAINED_ENTRY_COUNT));
+                assert!(keys.windows(2).all(|pair| pair[0] + 1 == pair[1]));
+            }
+        });
+        for key in (1..).take_while(|_| !backups.is_finished()) {
+            log.append(&[1; 1_000], key).and_then(|_| log.sync()).unwrap();
+            synced_key.store(key, SeqCst);
+            log.prune(key.saturating_sub(RETAINED_ENTRY_COUNT)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn refuse_a_damaged_log_and_an_output_inside_the_data_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_config(directory.path());
+    let (mut log, _) = open_log(&config.data_directory);
+    (1..10).for_each(|key| log.append(&[1; 1_000], key).and_then(|_| log.sync()).unwrap());
+    let result = create_backup(&config, &config.data_directory.join("backup"));
+    assert!(matches!(result, Err(BackupError::InsideDataDirectory(_))));
+
+    let (path, backup) =
+        (config.data_directory.join("log/0000000000.segment"), directory.path().join("backup"));
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[500] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    assert!(matches!(create_backup(&config, &backup), Err(BackupError::Log(LogError::Corrupt { .. }))));
+    assert!(!backup.exists());
+}
