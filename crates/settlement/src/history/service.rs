@@ -7,6 +7,7 @@ use std::sync::{
 };
 
 use vireo_crypto::PublicKey;
+use vireo_metrics::Report;
 use vireo_protocol::{
     Genesis,
     rpc::{Query, ReadResult},
@@ -98,6 +99,32 @@ impl HistoryContext {
         }))
     }
 
+    /// Returns whether the node holds every receipt, and has asked its peers for all the proofs that it has missed.
+    pub fn has_backfilled(&self) -> bool {
+        self.store.find_missing_height().is_none()
+            && self.required_count.get().is_some_and(|&count| self.examined_count.load(Relaxed) >= count)
+    }
+
+    pub fn report_metrics(&self, report: &mut Report) {
+        let HistoryStatus { receipt_height, proof_height, pruned_height, .. } =
+            self.get_status(&self.endpoint.get_public_key());
+        report.add_gauge(
+            "vireo_history_receipt_height",
+            "The node serves every receipt up to here",
+            receipt_height,
+        );
+        report.add_gauge(
+            "vireo_history_proof_height",
+            "The node holds its share of the proofs up to here",
+            proof_height,
+        );
+        report.add_gauge(
+            "vireo_history_pruned_height",
+            "The proofs up to here are archived or discarded",
+            pruned_height,
+        );
+    }
+
     fn get_status(&self, requester: &PublicKey) -> HistoryStatus {
         let certified_height = self.get_certified_height();
         HistoryStatus {
@@ -170,10 +197,9 @@ impl HistoryService {
     /// `receipts` is the part of the store that lacks the blocks before its snapshot, if there is one.
     pub fn start(
         threads: &Threads,
-        context: HistoryContext,
+        context: Arc<HistoryContext>,
         receipts: Option<Backfill>,
     ) -> anyhow::Result<Self> {
-        let context = Arc::new(context);
         let start_server = |name| {
             let ((sender, requests), context) = (sync_channel(QUEUE_CAPACITY), context.clone());
             threads.spawn(name, move || context.serve_requests(&requests)).map(|()| sender)
@@ -199,16 +225,6 @@ impl HistoryService {
             filing,
             backfill,
         })
-    }
-
-    /// Returns whether the node holds every receipt, and has asked its peers for all the proofs that it has missed.
-    pub fn has_backfilled(&self) -> bool {
-        let context = &self.context;
-        context.store.find_missing_height().is_none()
-            && context
-                .required_count
-                .get()
-                .is_some_and(|&count| context.examined_count.load(Relaxed) >= count)
     }
 
     pub fn notify_caught_up(&self) {

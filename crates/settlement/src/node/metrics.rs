@@ -45,6 +45,7 @@ impl NodeMetrics {
     pub fn new(shared: Arc<Shared>) -> Self {
         let report_shared = move |report: &mut Report| {
             shared.endpoint.report_metrics(report);
+            shared.history.report_metrics(report);
             shared.store_reader.report_metrics(&shared.latest.get_configuration(), report);
             let IngressRefusals { busy_count, invalid_count } = &shared.ingress_refusals;
             report.add_counters(
@@ -105,7 +106,7 @@ impl NodeMetrics {
         );
         let certificate = shared.store_reader.get_certificate();
         probe.send_answer(
-            shared.is_voting(),
+            shared.is_ready(),
             certificate.as_ref().map(|certificate| &certificate.header),
             report,
         );

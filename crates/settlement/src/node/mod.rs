@@ -70,6 +70,7 @@ struct Shared {
     own_index: NodeIndex,
     endpoint: Endpoint,
     store_reader: StoreReader,
+    history: Arc<HistoryContext>,
     vote_registry: VoteRegistry,
     /// Set once the node has caught up after its start. Until then it refuses clients.
     serving: OnceLock<()>,
@@ -85,6 +86,11 @@ impl Shared {
 
     fn is_serving(&self) -> bool {
         self.serving.get().is_some()
+    }
+
+    /// Until the node has backfilled, removing another could lose history.
+    fn is_ready(&self) -> bool {
+        self.is_voting() && self.history.has_backfilled()
     }
 
     fn is_voting(&self) -> bool {
@@ -192,7 +198,16 @@ impl Node {
         })
         .await?;
         endpoint.add_changed_peers(&self.genesis);
+        let history_context = HistoryContext::new(
+            self.genesis.clone(),
+            self.own_index,
+            endpoint.clone(),
+            self.store_reader.clone(),
+            self.submission_log.get_pending_proofs(),
+            self.proofs.clone(),
+        );
         let shared = Arc::new(Shared {
+            history: Arc::new(history_context),
             latest: LatestConfiguration::new(self.genesis.clone()),
             genesis: self.genesis,
             own_index: self.own_index,
@@ -215,15 +230,7 @@ impl Node {
         let (vote_reports, vote_report_receiver) = mpsc::channel(VOTE_REPORT_CAPACITY);
         let threads = Threads { scope, events: events.clone() };
         let reads = ReadServices::start(&threads, &shared)?;
-        let history_context = HistoryContext::new(
-            shared.genesis.clone(),
-            shared.own_index,
-            shared.endpoint.clone(),
-            shared.store_reader.clone(),
-            self.submission_log.get_pending_proofs(),
-            self.proofs.clone(),
-        );
-        let history = HistoryService::start(&threads, history_context, self.store.take_backfill())?;
+        let history = HistoryService::start(&threads, shared.history.clone(), self.store.take_backfill())?;
         let get_prunable_heights = {
             let shared = shared.clone();
             move || (shared.get_certified_height(), self.proofs.get_released_height())

@@ -57,10 +57,8 @@ impl Router {
         match (envelope.channel, peer) {
             (Channel::Status, _) => {
                 envelope.decode::<StatusRequest>()?;
-                let status = Status {
-                    is_ready: shared.is_voting() && self.history.has_backfilled(),
-                    height: Some(shared.get_certified_height()),
-                };
+                let status =
+                    Status { is_ready: shared.is_ready(), height: Some(shared.get_certified_height()) };
                 shared.endpoint.send(Envelope::new(envelope.peer, &status));
             }
             (Channel::History, _) => self.history.handle_message(envelope, peer)?,
