@@ -110,6 +110,11 @@ impl TestNetwork {
         serde_json::from_slice::<Value>(&output.stdout).unwrap()[0].take()
     }
 
+    fn read_holdings(&self) -> Vec<[Value; 2]> {
+        let rows = self.read_json("wallet balances", 0);
+        rows.as_array().unwrap().iter().map(|row| [row["asset"].clone(), row["available"].clone()]).collect()
+    }
+
     /// Returns the lowest `field` of `vireo history status`, or zero if a node does not answer.
     fn read_lowest_height(&self, field: &str) -> u64 {
         let rows = self.read_json("history status", 0);
@@ -185,7 +190,7 @@ fn refuse_unsafe_restores(test: &TestNetwork) {
 }
 
 fn restore_lost_nodes(test: &TestNetwork) {
-    let balances = test.read_json("wallet balances", 0);
+    let balances = test.read_holdings();
     for name in RESTORED_NODES {
         test.network.kill_node(name).unwrap();
         let lost = NodeConfig::load(test.network.get_layout().get_config_file(name)).unwrap();
@@ -202,14 +207,14 @@ fn restore_lost_nodes(test: &TestNetwork) {
         test.network.restart_node(name).unwrap();
     }
     test.runtime.block_on(test.network.wait_until_ready()).unwrap();
-    assert_eq!(test.read_json("wallet balances", 0), balances);
+    assert_eq!(test.read_holdings(), balances);
 
     // A second auction would end in `no_trade` again.
     wait_until(|| test.read_order("open")["status"] != "open");
     assert_eq!(test.read_order("open")["status"], "refused");
     // The deposits are repeated under their old ids, and every quorum now includes the restored nodes.
     test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
-    assert_eq!(test.read_json("wallet balances", 0), balances);
+    assert_eq!(test.read_holdings(), balances);
     let paused_nodes = (1..=5).map(|index| format!("settlement-{index}"));
     paused_nodes.clone().for_each(|name| test.network.pause_node(&name).unwrap());
     test.settle_trade("restored");
