@@ -73,7 +73,7 @@ certified `state_root` and `set_digest`. Applying blocks costs about 50 µs a tr
 about 20 s of CPU and a year well over an hour. A snapshot's cost grows only with notes and nullifiers, but the node then
 never holds the earlier receipts, and five such nodes would weaken the promise that an acknowledged receipt survives five
 more crashes. Replay is therefore the default, and `start_from_snapshot` is the operator's choice for a new node.
-Backfilling old blocks behind a snapshot would give both, and is not built. The import was not timed.
+The node has since learned to backfill old blocks behind a snapshot (`history.md`). The import was not timed.
 
 ## Wall time
 

@@ -47,14 +47,8 @@ A submission must stay on every node until its block is certified, and afterward
 | --- | --- |
 | One log; copy the 6/16 share to an archive on certification | 37% more bytes written |
 | One log; punch holes | a file-system-specific call, and no gain for a submission below 4 KiB |
-| Two logs, chosen by the digest at the first write (chosen) | up to two syncs a round instead of one |
+| Two logs, chosen by the digest at the first write (chosen at first) | up to two syncs a round instead of one |
 
-`pending` is pruned as blocks are certified. `archive` is pruned, oldest first, to `archive_byte_budget`, and also holds
-the finalized blocks, which tie the digests to the certified headers. Both are pruned in 16 MiB segments. A submission
-that no block includes expires after 150 blocks, so it cannot pin `pending`.
+A submission that no block includes expires after 150 blocks, so it cannot pin `pending`.
 
-After 12,000 trades and their deposits, one node held 18 MB in `archive`, 13 MB in `pending` (the active segment) and
-11 MB of ledger.
-
-Limits: a node that catches up from certified blocks does not backfill its share of the archive, so that period has
-fewer than 6 copies. Proofs beyond the budget are deleted, and nothing exports the archive yet.
+The two logs could lose proofs in three ways, and the first option has since replaced them: see `history.md`.
