@@ -179,8 +179,12 @@ fn replace_a_settlement_node_under_load() {
     // A member and an auditor that have not heard of the change follow it by themselves.
     fs::remove_file(fixture.directory.path().join("net/changes.json")).unwrap();
     let last_order = fixture.select_last_settled_order();
-    let member = &last_order[last_order.find("--member").unwrap()..];
-    fixture.run_vireo(&format!("receipt export {last_order} --output receipt.json"));
+    let balances = fixture.read_file("output/balances.csv");
+    let mut holders =
+        balances.lines().filter(|row| !row.ends_with(",0.00")).filter_map(|row| row.split_once(",USD,"));
+    let (member, payee) = (format!("--member {}", holders.next().unwrap().0), holders.next().unwrap().0);
+    fixture.run_vireo(&format!("wallet transfer {member} --id T1 --to {payee} --asset USD --amount 0.01"));
+    fixture.run_vireo(&format!("receipt export {member} --payment T1 --output receipt.json"));
     fixture.run_vireo("receipt verify receipt.json --genesis genesis.json");
     fixture.run_vireo(&format!("trade disclose {last_order} --output trade.json"));
     fixture.run_vireo("trade verify trade.json --genesis genesis.json --market net/market.json");
@@ -192,10 +196,11 @@ fn replace_a_settlement_node_under_load() {
     fixture.run_vireo("check output --network net");
 
     let mut receipt: Value = serde_json::from_str(&fixture.read_file("receipt.json")).unwrap();
-    if receipt.as_object_mut().unwrap().remove("changes").is_some() {
-        fs::write(fixture.directory.path().join("bare.json"), receipt.to_string()).unwrap();
-        fixture.check_error("receipt verify bare.json --genesis genesis.json", 1, "epoch 1 begins with");
-    }
+    receipt.as_object_mut().unwrap().remove("changes").unwrap();
+    fs::write(fixture.directory.path().join("bare.json"), receipt.to_string()).unwrap();
+    fixture.check_error("receipt verify bare.json --genesis genesis.json", 1, "epoch 1 begins with");
+    fixture.run_vireo("change list");
+    fixture.run_vireo("receipt verify bare.json --genesis net/genesis.json");
 }
 
 #[test]

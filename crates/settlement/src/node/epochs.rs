@@ -1,8 +1,8 @@
 //! The life of a settlement node across epochs.
 //!
-//! When its epoch ends, a node releases every thread, socket and file, and starts again from its disk with the next
-//! committee. A handover therefore takes the same path as the recovery from a crash, and a crash during it is no
-//! special case. `journal/reconfiguration.md` has the safety argument.
+//! When its epoch ends, a node releases every thread and socket, and starts again from its disk with the next
+//! committee. Only the store stays open. A handover therefore takes the same path as the recovery from a crash, and
+//! a crash during it is no special case. `journal/reconfiguration.md` has the safety argument.
 
 use std::{fs, io, path::PathBuf, sync::Arc, thread};
 
@@ -17,7 +17,9 @@ use vireo_protocol::{
 use vireo_runtime::{Monitor, NodeConfig, WallClock, wait_for_termination};
 use vireo_store::Store;
 
-use super::{LEDGER_DIRECTORY, Node, changes::stand_by, consensus, snapshot_sync::import_snapshot};
+use super::{Node, changes::stand_by, consensus, snapshot_sync::import_snapshot, store_writer::OpenStore};
+
+const LEDGER_DIRECTORY: &str = "ledger";
 
 /// Runs a settlement node until SIGTERM or SIGINT, or until it is replaced. `wall_clock` stamps and checks blocks.
 pub fn run_settlement_node(config: &NodeConfig, wall_clock: Arc<dyn WallClock>) -> anyhow::Result<()> {
@@ -46,94 +48,110 @@ pub fn run_settlement_node_until(
     };
     thread::scope(|scope| {
         let shutdown_thread = scope.spawn(move || shutdown_runtime.block_on(wait_for_shutdown));
-        let result = run_epochs(config, &wall_clock, stop);
+        let result = Process::new(config, wall_clock, stop).and_then(Process::run_epochs);
         result.and(shutdown_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     })
 }
 
-/// Returns when `stop` closes, or when a quorum of the committee knows that this node is replaced.
-fn run_epochs(
-    config: &NodeConfig,
-    wall_clock: &Arc<dyn WallClock>,
+/// What outlasts an epoch.
+struct Process<'a> {
+    config: &'a NodeConfig,
+    signing_key: SigningKey,
+    wall_clock: Arc<dyn WallClock>,
+    monitor: Monitor,
+    /// Closes when the node must stop.
     stop: watch::Receiver<()>,
-) -> anyhow::Result<()> {
-    let monitor = Monitor::start(config)?;
-    let signing_key = SigningKey::from_secret(&config.load_secret()?);
-    let key = signing_key.get_public_key();
-    let has_been_member = |configuration: &Configuration| {
-        configuration.list_epochs().iter().any(|epoch| epoch.settlement_nodes.contains(&key))
-    };
-    let ledger_directory = config.data_directory.join(LEDGER_DIRECTORY);
-    let (mut was_serving, mut has_fetched_changes) = (false, false);
-    while stop.has_changed().is_ok() {
-        let configuration = config.load_genesis()?;
-        let stand_by_until = |is_done: &dyn Fn(&Configuration, usize) -> bool| {
-            stand_by(config, &signing_key, configuration.clone(), stop.clone(), is_done)
-        };
-        if !has_been_member(&configuration) {
-            tracing::warn!(%key, "this key is not a settlement node's; waiting for a change that admits it");
-            stand_by_until(&|configuration, _| has_been_member(configuration))?;
-        } else if !configuration.settlement_nodes.contains(&key) {
-            // This node may hold the only certificate of its own replacement.
-            tracing::info!(%key, "this node is replaced; stopping once the new committee knows");
-            return stand_by_until(&|_, informed_count| informed_count >= SETTLEMENT_QUORUM);
-        } else if !config.start_from_snapshot || Store::exists(&ledger_directory) {
-            was_serving = run_epoch(
-                config,
-                configuration,
-                &signing_key,
-                wall_clock,
-                &monitor,
-                was_serving,
-                stop.clone(),
-            )?;
-        } else if std::mem::replace(&mut has_fetched_changes, true) {
-            import_snapshot(
-                &ledger_directory,
-                &configuration,
-                &signing_key,
-                config.load_addresses()?.rpc,
-                stop.clone(),
-            )?;
-        } else {
-            stand_by_until(&|_, informed_count| informed_count > SETTLEMENT_FAULT_BOUND)?;
-        }
-    }
-    Ok(())
-}
-
-/// Runs the current epoch of `configuration` until it ends or `stop` closes. Returns whether the node was serving.
-fn run_epoch(
-    config: &NodeConfig,
-    configuration: Arc<Configuration>,
-    signing_key: &SigningKey,
-    wall_clock: &Arc<dyn WallClock>,
-    monitor: &Monitor,
+    /// Opening a store replays its log since the last checkpoint, which would be most of a handover's time.
+    store: Option<OpenStore>,
     was_serving: bool,
-    mut stop: watch::Receiver<()>,
-) -> anyhow::Result<bool> {
-    let epoch = configuration.get_current_epoch();
-    tracing::info!(epoch = epoch.number, base_height = epoch.get_base_height(), "starting an epoch");
-    for number in 0..epoch.number {
-        let directory = get_journal_directory(config, number);
-        if let Err(error) = fs::remove_dir_all(&directory)
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            return Err(error).with_context(|| format!("cannot delete {}", directory.display()));
-        }
-    }
-    let runner = Runner::new(consensus::create_runtime_config(&get_journal_directory(config, epoch.number)));
-    let node = Node::open(config, configuration, signing_key.clone())?;
-    thread::scope(|scope| {
-        runner.start(|context| async move {
-            tokio::select! {
-                _ = stop.changed() => Ok(false),
-                result = node.run(context, scope, wall_clock.clone(), monitor, was_serving) => result,
-            }
-        })
-    })
 }
 
-fn get_journal_directory(config: &NodeConfig, epoch: u32) -> PathBuf {
-    config.data_directory.join("consensus").join(epoch.to_string())
+impl<'a> Process<'a> {
+    fn new(
+        config: &'a NodeConfig,
+        wall_clock: Arc<dyn WallClock>,
+        stop: watch::Receiver<()>,
+    ) -> anyhow::Result<Self> {
+        let (signing_key, monitor) =
+            (SigningKey::from_secret(&config.load_secret()?), Monitor::start(config)?);
+        Ok(Self { config, signing_key, wall_clock, monitor, stop, store: None, was_serving: false })
+    }
+
+    /// Returns when `stop` closes, or when a quorum of the committee knows that this node is replaced.
+    fn run_epochs(mut self) -> anyhow::Result<()> {
+        let (config, key) = (self.config, self.signing_key.get_public_key());
+        let has_been_member = |configuration: &Configuration| {
+            configuration.list_epochs().iter().any(|epoch| epoch.settlement_nodes.contains(&key))
+        };
+        let ledger_directory = config.data_directory.join(LEDGER_DIRECTORY);
+        let mut has_fetched_changes = false;
+        while self.stop.has_changed().is_ok() {
+            let (configuration, stop) = (config.load_genesis()?, self.stop.clone());
+            let signing_key = &self.signing_key;
+            if !has_been_member(&configuration) {
+                tracing::warn!(%key, "this key is not a settlement node's; waiting for a change that admits it");
+                stand_by(config, signing_key, configuration, stop, |latest, _| has_been_member(latest))?;
+            } else if !configuration.settlement_nodes.contains(&key) {
+                // This node may hold the only certificate of its own replacement.
+                tracing::info!(%key, "this node is replaced; stopping once the new committee knows");
+                return stand_by(config, signing_key, configuration, stop, |_, count| {
+                    count >= SETTLEMENT_QUORUM
+                });
+            } else if !config.start_from_snapshot || Store::exists(&ledger_directory) {
+                self.run_epoch(configuration)?;
+            } else if std::mem::replace(&mut has_fetched_changes, true) {
+                import_snapshot(
+                    &ledger_directory,
+                    &configuration,
+                    signing_key,
+                    config.load_addresses()?.rpc,
+                    stop,
+                )?;
+            } else {
+                stand_by(config, signing_key, configuration, stop, |_, count| {
+                    count > SETTLEMENT_FAULT_BOUND
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the current epoch of `configuration` until it ends or `stop` closes.
+    fn run_epoch(&mut self, configuration: Arc<Configuration>) -> anyhow::Result<()> {
+        let epoch = configuration.get_current_epoch();
+        tracing::info!(epoch = epoch.number, base_height = epoch.get_base_height(), "starting an epoch");
+        (0..epoch.number).try_for_each(|number| self.delete_journal(number))?;
+        let runner = Runner::new(consensus::create_runtime_config(&self.get_journal_directory(epoch.number)));
+        let store = match self.store.take().filter(|store| store.is_reusable) {
+            Some(store) => store,
+            None => {
+                OpenStore::open(&self.config.data_directory.join(LEDGER_DIRECTORY), configuration.clone())?
+            }
+        };
+        let node =
+            Node::open(self.config, configuration, self.signing_key.clone(), self.store.insert(store))?;
+        let (stop, monitor) = (&mut self.stop, &self.monitor);
+        let (wall_clock, was_serving) = (self.wall_clock.clone(), self.was_serving);
+        self.was_serving = thread::scope(|scope| {
+            runner.start(|context| async move {
+                tokio::select! {
+                    _ = stop.changed() => Ok(false),
+                    result = node.run(context, scope, wall_clock, monitor, was_serving) => result,
+                }
+            })
+        })?;
+        Ok(())
+    }
+
+    fn get_journal_directory(&self, epoch: u32) -> PathBuf {
+        self.config.data_directory.join("consensus").join(epoch.to_string())
+    }
+
+    fn delete_journal(&self, epoch: u32) -> anyhow::Result<()> {
+        let directory = self.get_journal_directory(epoch);
+        match fs::remove_dir_all(&directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("cannot delete {}", directory.display())),
+        }
+    }
 }

@@ -33,7 +33,7 @@ use tokio::sync::mpsc;
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::Genesis;
 use vireo_runtime::{Addresses, Monitor, NodeConfig, WallClock};
-use vireo_store::{Store, StoreReader};
+use vireo_store::StoreReader;
 use vireo_transport::{Endpoint, EndpointConfig};
 
 pub use self::epochs::{run_settlement_node, run_settlement_node_until};
@@ -48,6 +48,7 @@ use self::{
     reads::ReadServices,
     router::Router,
     snapshot_sync::SnapshotServer,
+    store_writer::OpenStore,
     submission_log::SubmissionLog,
     vote_registry::VoteRegistry,
 };
@@ -60,7 +61,6 @@ use crate::{
 const NETWORK_INPUT_CAPACITY: usize = 256;
 const VOTE_REPORT_CAPACITY: usize = 64;
 const CHANGE_RESPONSE_CAPACITY: usize = 16;
-const LEDGER_DIRECTORY: &str = "ledger";
 
 /// What the tasks and threads of a running node share.
 struct Shared {
@@ -99,7 +99,7 @@ impl Shared {
 }
 
 /// A node that has recovered its disk and has not opened a socket yet.
-struct Node {
+struct Node<'a> {
     genesis: Arc<Genesis>,
     signing_key: SigningKey,
     own_index: NodeIndex,
@@ -110,29 +110,31 @@ struct Node {
     consensus_listen_address: SocketAddr,
     worker_thread_count: usize,
     replica: Replica,
-    store: Store,
-    store_reader: StoreReader,
+    store: &'a mut OpenStore,
     block_log: BlockLog,
     submission_log: SubmissionLog,
     proofs: Arc<ProofStore>,
     vote_registry: VoteRegistry,
 }
 
-impl Node {
-    fn open(config: &NodeConfig, genesis: Arc<Genesis>, signing_key: SigningKey) -> anyhow::Result<Self> {
+impl<'a> Node<'a> {
+    fn open(
+        config: &NodeConfig,
+        genesis: Arc<Genesis>,
+        signing_key: SigningKey,
+        store: &'a mut OpenStore,
+    ) -> anyhow::Result<Self> {
         let own_key = signing_key.get_public_key();
         let own_index = (genesis.settlement_nodes.iter().position(|key| *key == own_key))
             .with_context(|| format!("key {own_key} is not among the settlement nodes"))?;
         let committee = Arc::new(Committee::new(&genesis, &signing_key)?);
 
-        let directory = &config.data_directory;
-        let (ledger_directory, addresses) = (directory.join(LEDGER_DIRECTORY), config.load_addresses()?);
-        let (mut store, store_reader) = Store::open(ledger_directory, genesis.clone())?;
-        changes::certify_epoch_end(&mut store, &genesis)?;
+        let (directory, addresses) = (&config.data_directory, config.load_addresses()?);
+        changes::certify_epoch_end(&mut store.store, &genesis)?;
         let (block_log, blocks, peer_votes) = BlockLog::open(&directory.join("blocks"))?;
         let recovered = RecoveredState {
-            certified_header: store_reader.get_certificate().map(|certificate| certificate.header),
-            uncertified_headers: store.list_uncertified_headers(),
+            certified_header: store.reader.get_certificate().map(|certificate| certificate.header),
+            uncertified_headers: store.store.list_uncertified_headers(),
             blocks: blocks.clone(),
         };
         let replica_config = ReplicaConfig {
@@ -165,7 +167,6 @@ impl Node {
             worker_thread_count: config.worker_thread_count,
             replica: recovery.finish(),
             store,
-            store_reader,
             block_log,
             submission_log,
         })
@@ -174,13 +175,16 @@ impl Node {
     /// Runs until the epoch ends, and returns whether the node was serving. `was_serving` is that result for the
     /// previous epoch.
     async fn run<'scope>(
-        mut self,
+        self,
         context: consensus::Context,
         scope: &'scope Scope<'scope, '_>,
         wall_clock: Arc<dyn WallClock>,
         monitor: &Monitor,
         was_serving: bool,
-    ) -> anyhow::Result<bool> {
+    ) -> anyhow::Result<bool>
+    where
+        'a: 'scope,
+    {
         let journal = startup::read_journal(&context, &self.committee, &self.vote_registry).await?;
         let network = ConsensusNetwork::start(
             context.child("network"),
@@ -212,7 +216,7 @@ impl Node {
             genesis: self.genesis,
             own_index: self.own_index,
             endpoint,
-            store_reader: self.store_reader,
+            store_reader: self.store.reader.clone(),
             vote_registry: self.vote_registry,
             serving: OnceLock::new(),
             voting: OnceLock::new(),

@@ -1,17 +1,40 @@
 //! The thread that executes blocks and logs certificates.
 
+use std::{path::Path, sync::Arc};
+
 use vireo_ledger::BlockInput;
-use vireo_store::Store;
+use vireo_protocol::Genesis;
+use vireo_store::{Backfill, Store, StoreReader};
 
 use super::reads::ReadServices;
 use crate::{Input, StoreCommand, history::HistoryService};
 
+/// A store that the threads of one epoch borrow.
+pub(super) struct OpenStore {
+    pub store: Store,
+    pub reader: StoreReader,
+    /// False once a write has failed or the backfill is given away. The next epoch then opens the store again.
+    pub is_reusable: bool,
+}
+
+impl OpenStore {
+    pub fn open(directory: &Path, genesis: Arc<Genesis>) -> anyhow::Result<Self> {
+        let (store, reader) = Store::open(directory, genesis)?;
+        Ok(Self { store, reader, is_reusable: true })
+    }
+
+    pub fn take_backfill(&mut self) -> Option<Backfill> {
+        self.store.take_backfill().inspect(|_| self.is_reusable = false)
+    }
+}
+
 pub(super) fn create_handler(
-    mut store: Store,
+    OpenStore { store, is_reusable, .. }: &mut OpenStore,
     reads: ReadServices,
     history: HistoryService,
 ) -> impl FnMut(Vec<StoreCommand>) -> anyhow::Result<Option<Input>> {
     move |commands| {
+        let was_reusable = std::mem::replace(is_reusable, false);
         let (mut executed, mut certified) = (Vec::new(), Vec::new());
         let previous_height = store.get_certified_height();
         for command in commands {
@@ -34,6 +57,7 @@ pub(super) fn create_handler(
             }
         }
         store.sync()?;
+        *is_reusable = was_reusable;
         if !certified.is_empty() {
             reads.notify_certified();
             history.notify_certified(previous_height, store.get_certified_height());

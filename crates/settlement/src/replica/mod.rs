@@ -55,6 +55,8 @@ pub struct Replica {
     /// The last height that the store has been told to execute or apply.
     scheduled_height: u64,
     barrier: Barrier,
+    /// The previous epoch's last header, until the replica first runs. Clients see its claims only from then on.
+    unseen_base: Option<Header>,
     /// The last heights of the two latest catch-up responses. The next request waits until the older is synced.
     catch_up_heights: [u64; 2],
     block_request_at_ms: Option<u64>,
@@ -118,6 +120,14 @@ impl Replica {
     /// Runs at start, after each burst of inputs, and when [`Replica::get_next_deadline_ms`] passes.
     pub fn advance(&mut self, now: Now, effects: &mut Effects) {
         let now_ms = now.monotonic_ms;
+        if let Some(base) = self.unseen_base.take() {
+            self.claim_windows.record_header(&base);
+            self.claim_windows.add_block(
+                now.wall_time_ms,
+                &base,
+                self.genesis.parameters.challenge_window_ms,
+            );
+        }
         self.advance_duty(now, effects);
         self.apply_chain_changes(now_ms, effects);
         while let Some(certificate) = self.certifier.take_certificate(&mut self.rng) {

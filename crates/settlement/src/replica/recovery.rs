@@ -72,6 +72,7 @@ impl ReplicaRecovery {
             }
         }
         let replica = Replica {
+            unseen_base: genesis.get_current_epoch().base.filter(|base| base.height == certified_height),
             genesis,
             own_index,
             rng: ChaCha12Rng::from_seed(*seed.expose_bytes()),
