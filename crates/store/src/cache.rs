@@ -1,8 +1,9 @@
 //! The write-back cache that execution uses as its [`Storage`].
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
-    sync::Arc,
+    collections::{HashMap, HashSet, hash_map::Entry},
+    sync::{Arc, LazyLock},
+    thread,
 };
 
 use parking_lot::RwLock;
@@ -71,17 +72,48 @@ impl Changes {
     }
 }
 
+/// Fewer lookups than this cost less than a thread.
+const MIN_PREFETCH_COUNT: usize = 64;
+
+/// The nullifiers that a thread has found absent from the tables. The first access waits for that thread.
+type Prefetch = LazyLock<HashSet<Nullifier>, Box<dyn FnOnce() -> HashSet<Nullifier> + Send>>;
+
 /// A lookup tries the active changes, then those of the latest checkpoint, then the tables.
 pub(crate) struct Cache {
     active: Changes,
     frozen: Arc<Changes>,
     tables: Tables,
     claims: OpenClaims,
+    prefetch: Option<Prefetch>,
 }
 
 impl Cache {
     pub fn new(tables: Tables, claims: OpenClaims) -> Self {
-        Self { active: Changes::default(), frozen: Arc::default(), tables, claims }
+        Self { active: Changes::default(), frozen: Arc::default(), tables, claims, prefetch: None }
+    }
+
+    /// Looks up the next block's `nullifiers` on another thread, while this one finalizes the due claims. Among a
+    /// year's nullifiers, each lookup misses the CPU's caches many times, and a few read the disk.
+    ///
+    /// The results hold until [`Self::finish_prefetch`], since the tables gain only rows of `frozen` meanwhile.
+    pub fn start_prefetch(&mut self, mut nullifiers: Vec<Nullifier>) {
+        if nullifiers.len() < MIN_PREFETCH_COUNT {
+            return;
+        }
+        let tables = self.tables.clone();
+        let thread = thread::spawn(move || {
+            // Neighbours share files and filter partitions. Execution repeats a failed lookup, and reports the error.
+            nullifiers.sort_unstable();
+            nullifiers.retain(|id| matches!(tables.contains_id(Table::Nullifiers, id), Ok(false)));
+            HashSet::from_iter(nullifiers)
+        });
+        self.prefetch = Some(LazyLock::new(Box::new(|| thread.join().unwrap_or_default())));
+    }
+
+    pub fn finish_prefetch(&mut self) {
+        if let Some(prefetch) = self.prefetch.take() {
+            LazyLock::force(&prefetch);
+        }
     }
 
     pub fn count_changed_rows(&self) -> usize {
@@ -94,16 +126,13 @@ impl Cache {
         self.frozen.clone()
     }
 
-    fn contains_id(
+    /// Returns whether the row `id` is present, or `None` if only the tables know.
+    fn get_presence(
         &self,
-        table: Table,
         select_changes: impl Fn(&Changes) -> &TableChanges<()>,
         id: &Nullifier,
-    ) -> lsm_tree::Result<bool> {
-        let presence = [&self.active, &self.frozen]
-            .into_iter()
-            .find_map(|changes| select_changes(changes).get_presence(id));
-        presence.map_or_else(|| self.tables.contains_id(table, id), Ok)
+    ) -> Option<bool> {
+        [&self.active, &self.frozen].into_iter().find_map(|changes| select_changes(changes).get_presence(id))
     }
 }
 
@@ -111,7 +140,8 @@ impl Storage for Cache {
     type Error = lsm_tree::Error;
 
     fn has_note(&self, id: &Nullifier) -> lsm_tree::Result<bool> {
-        self.contains_id(Table::Notes, |changes| &changes.notes, id)
+        self.get_presence(|changes| &changes.notes, id)
+            .map_or_else(|| self.tables.contains_id(Table::Notes, id), Ok)
     }
 
     fn insert_note(&mut self, id: Nullifier) {
@@ -123,7 +153,11 @@ impl Storage for Cache {
     }
 
     fn has_nullifier(&self, nullifier: &Nullifier) -> lsm_tree::Result<bool> {
-        self.contains_id(Table::Nullifiers, |changes| &changes.nullifiers, nullifier)
+        match self.get_presence(|changes| &changes.nullifiers, nullifier) {
+            Some(is_present) => Ok(is_present),
+            None if self.prefetch.as_ref().is_some_and(|absent| absent.contains(nullifier)) => Ok(false),
+            None => self.tables.contains_id(Table::Nullifiers, nullifier),
+        }
     }
 
     fn insert_nullifier(&mut self, nullifier: Nullifier) {

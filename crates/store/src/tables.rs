@@ -11,7 +11,8 @@ use std::{ops::RangeInclusive, path::Path, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, CompressionType, Config, Guard, SeqNo, SequenceNumberCounter, Slice,
+    AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, Guard, SeqNo,
+    SequenceNumberCounter, Slice,
     compaction::Leveled,
     config::{
         BlockSizePolicy, BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry,
@@ -26,6 +27,10 @@ use crate::error::{Result, StoreError, decode};
 
 const DATA_BLOCK_BYTES: u32 = 4 << 10;
 const FILE_BYTES: u64 = 16 << 20;
+/// The number of checkpoints that accumulate before they are merged into the first level.
+const MAX_UNMERGED_RUNS: u8 = 8;
+/// Enough for 64 GiB of tables.
+const MAX_OPEN_FILES: usize = 4096;
 
 /// The key of a table that has one row.
 pub(crate) const ONLY_KEY: u8 = 0;
@@ -34,28 +39,14 @@ struct TreeSettings {
     directory_name: &'static str,
     cache_bytes: u64,
     filter_bits_per_key: f32,
-    /// The number of checkpoints that accumulate before they are merged into the first level.
-    max_unmerged_runs: u8,
-    /// The size of a level relative to the one above it.
-    level_ratio: f32,
 }
 
-const LIVE_SETTINGS: TreeSettings = TreeSettings {
-    directory_name: "live",
-    cache_bytes: 32 << 20,
-    filter_bits_per_key: 10.0,
-    max_unmerged_runs: 8,
-    level_ratio: 10.0,
-};
+const LIVE_SETTINGS: TreeSettings =
+    TreeSettings { directory_name: "live", cache_bytes: 32 << 20, filter_bits_per_key: 10.0 };
 
 /// Almost every lookup is of an absent key, and a false positive reads the disk.
-const PERMANENT_SETTINGS: TreeSettings = TreeSettings {
-    directory_name: "permanent",
-    cache_bytes: 16 << 20,
-    filter_bits_per_key: 14.0,
-    max_unmerged_runs: 8,
-    level_ratio: 10.0,
-};
+const PERMANENT_SETTINGS: TreeSettings =
+    TreeSettings { directory_name: "permanent", cache_bytes: 16 << 20, filter_bits_per_key: 14.0 };
 
 /// The numbers are part of the disk format. [`Table::Nullifiers`] and the later tables are in the permanent tree.
 #[derive(Clone, Copy, Debug)]
@@ -139,6 +130,7 @@ impl Tree {
         // fit the cache. Deeper filters stay in memory, so that a new nullifier rarely reads the disk.
         let tree = Config::new(directory, sequence_counter.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(settings.cache_bytes)))
+            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))))
             .data_block_size_policy(BlockSizePolicy::all(DATA_BLOCK_BYTES))
             .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
             .filter_policy(FilterPolicy::all(filter))
@@ -147,9 +139,8 @@ impl Tree {
             .index_block_partitioning_policy(PartitioningPolicy::all(true))
             .open()?;
         sequence_counter.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        let strategy = (Leveled::default().with_table_target_size(FILE_BYTES))
-            .with_l0_threshold(settings.max_unmerged_runs)
-            .with_level_ratio_policy(vec![settings.level_ratio]);
+        let strategy =
+            Leveled::default().with_l0_threshold(MAX_UNMERGED_RUNS).with_table_target_size(FILE_BYTES);
         Ok(Self { tree, sequence_counter, strategy: Arc::new(strategy) })
     }
 

@@ -59,6 +59,13 @@ pub(crate) struct VerifiedEvidence {
 }
 
 impl VerifiedSubmission {
+    /// Returns the nullifier of each order, which execution will look up.
+    pub fn list_order_nullifiers(&self) -> impl Iterator<Item = Nullifier> {
+        let instructions =
+            if let Action::Instructions(batch) = &self.0 { &batch.instructions[..] } else { &[] };
+        instructions.iter().map(|instruction| instruction.effects.reference.nullifier)
+    }
+
     pub fn get_class(&self) -> SubmissionClass {
         match self.0 {
             Action::Evidence(_) => SubmissionClass::Evidence,

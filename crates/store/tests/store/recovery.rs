@@ -181,6 +181,17 @@ fn recover_from_a_crash_between_the_two_trees_and_stop_if_the_nullifiers_are_old
 }
 
 #[test]
+fn refuse_old_and_repeated_nullifiers_in_blocks_that_are_large_enough_to_prefetch() {
+    let options = vireo_ledger::testing::TrafficOptions { trades_per_block: 80, ..Default::default() };
+    let (model, directory) = (Model::with_traffic(1, 12, options), tempdir().unwrap());
+    // After a restart, only the tables hold the nullifiers of the previous block, some of which the next repeats.
+    for height in 1..=12 {
+        model.advance_store(&mut model.open_store(&directory).0, height);
+    }
+    model.check_hints(&model.open_store(&directory).1);
+}
+
+#[test]
 fn refuse_a_second_writer_and_another_network() {
     let other_genesis = Arc::new(create_genesis_spec(Parameters::default()).try_into().unwrap());
     for block_count in [0, 30] {
