@@ -206,7 +206,7 @@ impl<'a> Node<'a> {
             self.genesis.clone(),
             self.own_index,
             endpoint.clone(),
-            self.store_reader.clone(),
+            self.store.reader.clone(),
             self.submission_log.get_pending_proofs(),
             self.proofs.clone(),
         );

@@ -124,6 +124,7 @@ impl Replica {
             self.claim_windows.record_header(&base);
             self.claim_windows.add_block(
                 now.wall_time_ms,
+                now.wall_time_ms.saturating_sub(base.wall_time_ms),
                 &base,
                 self.genesis.parameters.challenge_window_ms,
             );
