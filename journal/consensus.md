@@ -77,7 +77,8 @@ The node has since learned to backfill old blocks behind a snapshot (`history.md
 
 ## Wall time
 
-A voter refuses a block whose wall time is more than 500 ms from its own clock. It refuses at once instead of waiting
+A voter refuses a block whose wall time is more than 500 ms ahead of its own clock, or 1,350 ms behind it
+([claim windows](claim-windows.md) says why that is no longer 500 ms too). It refuses at once instead of waiting
 out the skew, so a skewed leader costs one block interval and no timeout. The tolerance plus the idle interval equals
 the cap on a ledger time step, so one skewed leader's accepted block loses no ledger time. Pacing uses the monotonic
 clock.

@@ -47,6 +47,29 @@ The chosen design on steady flow, and with one part removed:
 - Dust merging gains no time, and costs 0.7 inputs a trade. It stays because each trade adds two notes of proceeds, so
   without it a wallet and the ledger's note set grow with every trade.
 
+## Counts that hide amounts
+
+Settlement nodes count outputs, so the square-root rule told them each deposit's amount to within 2/count: 0.4% for 500
+notes. A pool split leaked too, since it made as many spare notes as the remainder could afford. Now a deposit's count depends
+only on role and asset class, and a split is padded with zeros to a count that follows from its waiters. The model, with padding:
+
+| notes: client bond, client cash, dealer bond, dealer cash | 2,500/s, 60 s: wait ms p99 / p99.9 | inputs a trade | split outputs | hot dealer: p99 / p99.9 |
+| --- | --- | --- | --- | --- |
+| square root, no padding (leaks) | 15 / 206 | 2.84 | 2,113 | 15 / 142 |
+| 1, 4, 4, 128 | 60 / 374 | 3.07 | 33,860 | 80 / 401 |
+| 2, 4, 2, 256 | 54 / 285 | 3.29 | 44,258 | 71 / 286 |
+| 2, 8, 8, 256 | 15 / 214 | 3.54 | 23,481 | 15 / 224 |
+| 2, 4, 4, 256 | 15 / 233 | 3.30 | 38,769 | 28 / 235 |
+| 2, 4, 4, 128 | 15 / 233 | 3.21 | 33,304 | 36 / 235 |
+| **2, 4, 4, 64** (chosen) | 15 / 231 | 3.15 | 33,795 | 50 / 241 |
+
+More notes for a dealer's cash gained nothing, because a hot pool grows by demand within its first second. With 64, one request
+can also spend a whole deposit without a merge. The generator's 150,000 holdings are mostly bonds (71,200 of clients, 68,362 of
+dealers), so they make 479,200 notes, and 8 for a dealer's bond would make 750,000.
+
+Notes of unequal size would need fewer inputs, but an input names its output index, so best fit would publish the amount's rank.
+Input counts still show a ratio between a trade and its account's notes. Hiding that needs dummy inputs on every trade.
+
 ## Sharing instead of declining
 
 A dealer whose funds exist but are tied up in other quotes' notes could decline, which gives the order to a worse quote.

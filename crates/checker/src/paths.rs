@@ -63,7 +63,7 @@ impl PathAudit {
         );
         if order_count > 0 {
             let remark = format!(
-                "of the former, {equal_count} with the same notes, {different_count} with different notes of both \
+                "through two venues: {equal_count} with the same notes, {different_count} with different notes of both \
                  parties, {partitioned_count} sent during a partition"
             );
             context.findings.add_remark(Promise::S3, remark);

@@ -1,4 +1,4 @@
-//! A seeded simulation of the whole system under faults and lies. `docs/simulation.md` says what is real in it.
+//! A seeded simulation of the whole system under faults and lies. `docs/promises.md` says what is real in it.
 //!
 //! A seed determines a [`Plan`] and a workload. The production cores of 16 settlement nodes, two venues, four
 //! gateways and the issuer then run on one thread and on virtual time, while an oracle checks each promise.
