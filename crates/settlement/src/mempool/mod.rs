@@ -10,6 +10,7 @@ mod fetcher;
 mod lane;
 mod metrics;
 mod queue;
+mod reserves;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,7 @@ use vireo_ledger::VerifiedSubmission;
 use vireo_protocol::{EncodedSubmission, Submission, limits::SETTLEMENT_QUORUM, rpc::SubmitStatus};
 
 pub(crate) use self::fetcher::Requirement;
-use self::{fetcher::Fetcher, lane::BlockUsage, queue::Queue, roster::Roster};
+use self::{fetcher::Fetcher, lane::BlockUsage, queue::Queue, reserves::DisputeReserves, roster::Roster};
 pub use self::{
     lane::{DisputeSubject, Lane},
     queue::{Round, RoundItem},
@@ -125,6 +126,8 @@ struct Entry {
     rank: Rank,
     subjects: Vec<DisputeSubject>,
     stage: Stage,
+    /// The known client whose [`DisputeReserves`] share the submission occupies.
+    reserve_holder: Option<PublicKey>,
     holders: NodeSet,
     waiters: Vec<PublicKey>,
     admission_height: u64,
@@ -155,6 +158,7 @@ pub(crate) struct Mempool {
     /// The height of the finalized block that names each submission, for the blocks that the chain retains.
     finalized_heights: HashMap<Digest, u64>,
     lane_bytes: [usize; Lane::ALL.len()],
+    reserves: DisputeReserves,
     queue: Queue,
     roster: Roster,
     fetcher: Fetcher,
@@ -173,6 +177,7 @@ impl Mempool {
             proposable: BTreeMap::new(),
             finalized_heights: HashMap::new(),
             lane_bytes: Default::default(),
+            reserves: DisputeReserves::default(),
             queue: Queue::new(worker_count),
             roster: Roster::new(own_index),
             fetcher: Fetcher::new(own_index),
@@ -202,7 +207,17 @@ impl Mempool {
         let (subjects, waiters) = (Vec::new(), Vec::new());
         self.insert(
             digest,
-            Entry { encoded, rank, subjects, stage, holders, waiters, admission_height, named_height },
+            Entry {
+                encoded,
+                rank,
+                subjects,
+                stage,
+                reserve_holder: None,
+                holders,
+                waiters,
+                admission_height,
+                named_height,
+            },
         );
         Ok(())
     }
@@ -217,6 +232,9 @@ impl Mempool {
 
     fn insert(&mut self, digest: Digest, entry: Entry) {
         self.lane_bytes[entry.rank.lane as usize] += get_charged_bytes(&entry.encoded);
+        if let Some(client) = entry.reserve_holder {
+            self.reserves.charge_bytes(client, get_charged_bytes(&entry.encoded));
+        }
         self.digests_by_sequence.insert(entry.rank.sequence, digest);
         self.entries.insert(digest, entry);
     }
@@ -225,6 +243,9 @@ impl Mempool {
     fn remove(&mut self, digest: &Digest, status: &SubmitStatus) -> Option<Entry> {
         let entry = self.entries.remove(digest)?;
         self.lane_bytes[entry.rank.lane as usize] -= get_charged_bytes(&entry.encoded);
+        if let Some(client) = entry.reserve_holder {
+            self.reserves.release_bytes(client, get_charged_bytes(&entry.encoded));
+        }
         self.digests_by_sequence.remove(&entry.rank.sequence);
         self.proposable.remove(&entry.rank);
         self.queue.remove(entry.rank);
@@ -269,12 +290,14 @@ impl Mempool {
             (None, Source::Client(_)) => Admission::UnknownClient,
         };
         let lane = candidate.lane;
-        self.queue.get_lane_bytes(lane) < lane.get_queue_limit() * admission as usize
-            && self.lane_bytes[lane as usize] < lane.get_memory_limit() * admission as usize
+        let has_room = self.queue.get_lane_bytes(lane) < lane.get_queue_limit() * admission as usize
+            && self.lane_bytes[lane as usize] < lane.get_memory_limit() * admission as usize;
+        (has_room || self.reserves.find_holder(source, candidate).is_some())
             && !self.queue.is_source_throttled(now_ms, &source.get_key())
     }
 
     fn enqueue(&mut self, now_ms: u64, source: Source, candidate: Candidate) {
+        let reserve_holder = self.reserves.find_holder(source, &candidate);
         let Candidate { digest, encoded, submission, lane, deadline_ms, subjects, .. } = candidate;
         let rank = Rank { lane, deadline_ms, sequence: self.next_sequence };
         self.next_sequence += 1;
@@ -286,6 +309,7 @@ impl Mempool {
             rank,
             subjects,
             stage: Stage::Unverified { source: source.get_key() },
+            reserve_holder,
             holders: missing.as_ref().map(|missing| missing.holders).unwrap_or_default(),
             waiters: source.get_waiter().into_iter().collect(),
             admission_height: self.certified_height,
@@ -392,7 +416,7 @@ impl Mempool {
             let ranked =
                 self.proposable.range(Rank::get_lowest(lane)..).take_while(|(rank, _)| rank.lane == lane);
             let mut seen_subjects = HashSet::new();
-            let (distinct, redundant): (Vec<Digest>, Vec<Digest>) = (ranked
+            let (mut distinct, redundant): (Vec<Digest>, Vec<Digest>) = (ranked
                 .map(|(_, digest)| *digest)
                 .filter(|digest| !ancestors.contains(digest)))
             .partition(|digest| {
@@ -400,6 +424,10 @@ impl Mempool {
                 seen_subjects.extend(self.entries[digest].subjects.iter().copied());
                 seen_subjects.len() > seen_count
             });
+            if lane == Lane::Challenges {
+                // Four batches of the largest size fill the lane, so four bond accounts could displace all others.
+                distinct.sort_by_key(|digest| self.entries[digest].encoded.0.len());
+            }
             selected.extend(
                 (distinct.into_iter().chain(redundant))
                     .take_while(|digest| usage.try_add(lane, self.entries[digest].encoded.0.len())),

@@ -299,3 +299,32 @@ fn verify_what_ten_nodes_announce_and_propose_however_often() {
         assert_eq!(mempool.check_availability(&[digest]), Availability::Pending);
     }
 }
+
+#[test]
+fn admit_and_propose_a_watchers_challenge_while_others_flood_its_lane() {
+    let mut mempool = create_mempool();
+    let mut create_challenge = {
+        let mut indexes = 0..;
+        move |account: u8, deadline_ms, byte_count| Candidate {
+            subjects: vec![DisputeSubject::Challenger(PublicKey([account; 32]))],
+            ..create_ranked(indexes.next().unwrap(), Lane::Challenges, deadline_ms, byte_count)
+        }
+    };
+    // Eight accounts fill the lane's memory with the largest batches, whose deadlines are earlier.
+    while mempool.lane_bytes[Lane::Challenges as usize] < 2 * Lane::Challenges.get_memory_limit() {
+        let account = (mempool.next_sequence % 8) as u8;
+        store_candidate(&mut mempool, create_challenge(account, 1, MIB / 8), 10);
+    }
+    list_statuses(&mut mempool);
+    mempool.admit(60_000, CLIENT, create_challenge(0, 1, MIB / 8));
+    assert_eq!(list_statuses(&mut mempool), [BUSY]);
+
+    let (watcher, challenge) = (Source::KnownClient(PublicKey([9; 32])), create_challenge(9, 2, 200));
+    let digest = challenge.digest;
+    mempool.admit(60_000, watcher, challenge);
+    let verified = run_rounds(&mut mempool, 60_000);
+    mempool.mark_synced(60_000, verified);
+    (1..=10).for_each(|peer| mempool.add_holder(60_000, digest, peer));
+
+    assert!(mempool.select_submissions(&HashSet::new()).contains(&digest));
+}
