@@ -83,6 +83,9 @@ fn decode_every_message_without_a_panic_or_a_second_encoding() {
     fuzz_decoder::<vireo_issuer::api::IssuerRequest>();
     fuzz_decoder::<vireo_issuer::api::IssuerResponse>();
     fuzz_decoder::<vireo_harness::challenger::ChallengerRequest>();
+    fuzz_decoder::<vireo_harness::challenger::ChallengerResponse>();
+    fuzz_decoder::<vireo_instruction::KeyGenerationMessage>();
+    fuzz_decoder::<vireo_follower::MarketMessage>();
     fuzz_decoder::<vireo_runtime::Status>();
 }
 
