@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use vireo_crypto::SigningKey;
-use vireo_instruction::{KeyGenerationConfig, run_key_generation};
+use vireo_instruction::{KeyGenerationConfig, KeyShare, run_key_generation};
 use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
 use vireo_runtime::{NodeConfig, Role};
 
 use crate::{
     GroupKeyAttestation, NodeDescriptor, Signed,
+    descriptor::split_address,
     error::{CeremonyError, Result},
 };
 
@@ -44,4 +45,30 @@ pub async fn generate_key_share(
     let attestation =
         GroupKeyAttestation { node_key: signing_key.get_public_key(), quorum: members, group_key };
     Ok(Signed::new(attestation, &signing_key))
+}
+
+/// Like [`generate_key_share`], while the members' nodes run: each listens on its entry of `ports` instead, and an
+/// existing share is kept. The node switches to the new share once a change names its group key.
+///
+/// The key is a fresh one, so no number of shares of the previous key can sign for it.
+pub async fn renew_key_share(
+    config: &NodeConfig,
+    mut quorum: [NodeDescriptor; VENUE_COMMITTEE_SIZE],
+    ports: [u16; VENUE_COMMITTEE_SIZE],
+    timeout: Duration,
+) -> Result<Signed<GroupKeyAttestation>> {
+    let mut config = config.clone();
+    for (member, port) in quorum.iter_mut().zip(ports) {
+        let (host, _) = split_address("address", &member.address)
+            .map_err(|reason| CeremonyError::from_option("quorum", reason))?;
+        member.address = format!("{host}:{port}");
+        if member.name == config.name {
+            config.listen_address.set_port(port);
+        }
+    }
+    if let Some(first_path) = config.key_share_file.clone().filter(|path| path.exists()) {
+        let mut paths = (1..).map(|label| KeyShare::get_renewal_path(&first_path, label));
+        config.key_share_file = paths.find(|path| !path.exists());
+    }
+    generate_key_share(&config, &quorum, timeout).await
 }

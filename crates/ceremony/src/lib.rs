@@ -25,7 +25,7 @@ pub use descriptor::{
 };
 pub use error::CeremonyError;
 pub use genesis::{Roster, assemble_venue};
-pub use key_share::generate_key_share;
+pub use key_share::{generate_key_share, renew_key_share};
 pub use layout::Layout;
 pub use market::{MARKET_PLAN_VERSION, MarketPlan, compute_file_digest};
 pub use members::{AddedMember, NewMember, add_members};

@@ -27,7 +27,7 @@ use anyhow::{Context as _, Result, ensure};
 use vireo_harness::{history::HISTORY_FILE_NAME, network::Layout};
 use vireo_market::Market;
 use vireo_protocol::Genesis;
-use vireo_runtime::{CHANGES_FILE, read_changes, read_configuration, read_json};
+use vireo_runtime::{CHANGES_FILE, read_changes, read_configuration};
 
 use self::{logs::Logs, observations::Observations, report::Findings};
 pub use self::{
@@ -60,7 +60,7 @@ pub fn check_run(output_directory: &Path, network_directory: &Path) -> Result<Re
     for name in (0..logs::count_settlement_nodes(&layout)).map(logs::get_settlement_node_name) {
         read_changes(&layout.get_data_directory(&name).join(CHANGES_FILE), &mut genesis)?;
     }
-    let market: Market = read_json(network_directory.join("market.json"))?;
+    let market = vireo_follower::read_market(&layout.get_market_file())?;
     let findings = Findings::default();
     let context = Context { genesis: &genesis, market: &market, findings: &findings };
 

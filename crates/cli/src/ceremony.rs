@@ -1,23 +1,26 @@
 //! `vireo ceremony`: one firm's steps in the creation of a network.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::{Deserialize, de::DeserializeOwned, de::value::StrDeserializer};
 use vireo_ceremony::{
-    KeyPurpose, Layout, MarketPlan, NewMember, NodeAddresses, NodeDescriptor, NodeOptions, Roster,
-    add_members, compute_file_digest, create_key, create_node, generate_key_share, move_node,
-    read_descriptor,
+    CeremonyError, GroupKeyAttestation, KeyPurpose, Layout, MarketPlan, NewMember, NodeAddresses,
+    NodeDescriptor, NodeOptions, Roster, Signed, add_members, compute_file_digest, create_key, create_node,
+    generate_key_share, move_node, read_descriptor, renew_key_share,
 };
 use vireo_harness::network::{Endpoints, Profile};
 use vireo_market::{Currency, Date, MemberId, MemberRole};
 use vireo_protocol::{Parameters, limits::VENUE_COMMITTEE_SIZE};
-use vireo_runtime::{NodeConfig, Role, write_json, write_toml};
+use vireo_runtime::{Role, write_json, write_toml};
 
 use crate::{
     node::NodeArguments,
-    output::{InvalidArgument, print_text},
+    output::{InvalidArgument, check_absent, print_text},
 };
 
 #[derive(clap::Args)]
@@ -86,6 +89,23 @@ enum CeremonyCommand {
         #[arg(long, value_name = "SECONDS", default_value_t = 3_600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
         timeout: u64,
     },
+    /// Generate a share of a running venue's next group key, which a change must then name. The node keeps running
+    RenewKeyShare {
+        #[command(flatten)]
+        node: NodeArguments,
+        /// The names of the next quorum's seven nodes, in the venue's order
+        #[arg(long, value_name = "NAMES", value_delimiter = ',', required = true)]
+        quorum: Vec<String>,
+        /// For each of those nodes, a free port on its host, on which this command listens there
+        #[arg(long, value_name = "PORTS", value_delimiter = ',', required = true)]
+        ports: Vec<u16>,
+        /// The file to create for this member's attestation of the group key
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// Fail if the other members have not finished after this long
+        #[arg(long, value_name = "SECONDS", default_value_t = 3_600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+        timeout: u64,
+    },
     /// Build genesis.json and addresses.json from the plan and the descriptors, and print what to compare
     BuildGenesis,
     /// Build market.json from market.toml, the members' descriptors and the instruments, and print its digest
@@ -149,6 +169,7 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
         CeremonyCommand::AddMember { gateway, id, role, may_challenge } => {
             let member = NewMember { id, role, may_challenge, api_keys: Vec::new() };
             let member = add_members(&layout, &gateway, &[member])?.remove(0);
+            Endpoints::add_member(&layout, &gateway, member.descriptor.to_member())?;
             format!(
                 "Account: {}\nToken (not stored): {}\nSend {} to the firms that hold the market file",
                 member.descriptor.address.account,
@@ -157,7 +178,18 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
             )
         }
         CeremonyCommand::GenerateKeyShare { node, quorum, timeout } => {
-            run_key_generation(&layout, &node.initialize_process()?, &quorum, Duration::from_secs(timeout))?
+            let (config, quorum) = (node.initialize_process()?, read_quorum(&layout, &quorum)?);
+            let generation = generate_key_share(&config, &quorum, Duration::from_secs(timeout));
+            run_key_generation(generation, &layout.get_attestation_file(&config.name))?
+        }
+        CeremonyCommand::RenewKeyShare { node, quorum, ports, output, timeout } => {
+            check_absent(&output)?;
+            let (config, quorum) = (node.initialize_process()?, read_quorum(&layout, &quorum)?);
+            let ports = check_quorum_size("--ports", ports)?;
+            run_key_generation(
+                renew_key_share(&config, quorum, ports, Duration::from_secs(timeout)),
+                &output,
+            )?
         }
         CeremonyCommand::BuildGenesis => {
             let roster = Roster::load(&layout)?;
@@ -176,21 +208,24 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
     print_text(&text)
 }
 
+fn check_quorum_size<T>(
+    option: &'static str,
+    items: Vec<T>,
+) -> Result<[T; VENUE_COMMITTEE_SIZE], InvalidArgument> {
+    let reason = format!("expected {VENUE_COMMITTEE_SIZE} values, got {}", items.len());
+    items.try_into().map_err(|_| InvalidArgument::new(option, reason))
+}
+
+fn read_quorum(layout: &Layout, names: &[String]) -> Result<[NodeDescriptor; VENUE_COMMITTEE_SIZE]> {
+    let descriptors = names.iter().map(|name| read_descriptor(&layout.get_descriptor_file(name)));
+    Ok(check_quorum_size("--quorum", descriptors.collect::<Result<_, _>>()?)?)
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn run_key_generation(
-    layout: &Layout,
-    config: &NodeConfig,
-    names: &[String],
-    timeout: Duration,
+    generation: impl Future<Output = Result<Signed<GroupKeyAttestation>, CeremonyError>>,
+    attestation_file: &Path,
 ) -> Result<String> {
-    let descriptors = names.iter().map(|name| read_descriptor(&layout.get_descriptor_file(name)));
-    let quorum = descriptors.collect::<Result<Vec<NodeDescriptor>, _>>()?.try_into().map_err(|_| {
-        InvalidArgument::new(
-            "--quorum",
-            format!("expected {VENUE_COMMITTEE_SIZE} names, got {}", names.len()),
-        )
-    })?;
-    let path = layout.get_attestation_file(&config.name);
-    write_json(&path, &generate_key_share(config, &quorum, timeout).await?)?;
-    Ok(format!("Publish {}", path.display()))
+    write_json(attestation_file, &generation.await?)?;
+    Ok(format!("Publish {}", attestation_file.display()))
 }

@@ -13,7 +13,7 @@ use vireo_harness::network::{Endpoints, Layout, MemberEndpoint, NodeEndpoint};
 use vireo_market::{Market, MemberId};
 use vireo_protocol::Genesis;
 use vireo_reports::Viewer;
-use vireo_runtime::{NodeConfig, read_json, read_key_file, read_secret_json};
+use vireo_runtime::{NodeConfig, read_key_file, read_secret_json};
 
 use crate::{ledger::LedgerReader, output::InvalidArgument};
 
@@ -79,7 +79,7 @@ pub struct NetworkFiles {
 
 impl NetworkFiles {
     pub fn load_market(&self) -> Result<Market> {
-        Ok(read_json(self.layout.get_market_file())?)
+        self.endpoints.load_market(&self.layout)
     }
 
     pub fn get_member(&self, id: &MemberId) -> Result<&MemberEndpoint> {

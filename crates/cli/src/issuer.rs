@@ -36,13 +36,15 @@ pub enum IssuerCommand {
     Deposit(DepositArguments),
     /// Add collateral to a bond account, and wait until the top-up is final
     TopUpBond(TopUpArguments),
+    /// As a bond account's owner, such as a retired venue, take back collateral, and wait until that is final
+    WithdrawBond(WithdrawBondArguments),
     /// Show what is outstanding of each asset, and reconcile it with the issuer's own records
     Supply(SupplyArguments),
 }
 
 #[derive(clap::Args)]
 pub struct OperationArguments {
-    /// Unique for the issuer. One id takes effect once
+    /// Unique for the signer. One id takes effect once
     #[arg(long, value_parser = parse_id)]
     id: String,
     #[command(flatten)]
@@ -67,6 +69,18 @@ pub struct TopUpArguments {
     /// The name of a gateway or a challenger, venue-N, or the key of a bond account
     #[arg(long)]
     account: String,
+    /// In the units of the genesis file's claim_bond
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    amount: u64,
+    #[command(flatten)]
+    operation: OperationArguments,
+}
+
+#[derive(clap::Args)]
+pub struct WithdrawBondArguments {
+    /// The bond account's key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
     /// In the units of the genesis file's claim_bond
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     amount: u64,
@@ -108,6 +122,11 @@ pub async fn run_command(command: IssuerCommand) -> Result<ExitCode> {
                 client.top_up_bond(&operation.id, account, amount).await
             })
             .await?;
+            (operation, height)
+        }
+        IssuerCommand::WithdrawBond(WithdrawBondArguments { key, amount, operation }) => {
+            let ledger = operation.network.load_network()?.connect_to_ledger().await?;
+            let height = ledger.withdraw_bond(&read_signing_key(&key)?, &operation.id, amount).await?;
             (operation, height)
         }
         IssuerCommand::Supply(arguments) => return reconcile_supply(arguments).await,

@@ -15,10 +15,10 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
-use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_crypto::{PublicKey, Secret, SigningKey, hash};
 use vireo_protocol::{
-    CertifiedBlock, EncodedSubmission, Genesis, Header, Receipt, SignedChange, StateKey, StateValue, Stream,
-    Submission,
+    BondChange, BondOperation, CertifiedBlock, EncodedSubmission, Event, Genesis, Header, Receipt, Signed,
+    SignedChange, StateKey, StateValue, Stream, Submission,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
     wire::{Envelope, Outbox},
@@ -72,6 +72,7 @@ impl LedgerReader {
         let submission = EncodedSubmission::new(&Submission::Change(Box::new(signed.clone())));
         let (number, deadline) = (signed.change.number, Instant::now() + self.timeout);
         let mut resend_at = Instant::now();
+        self.client.subscribe_to_changes();
         while self.get_configuration().get_change_count() < number {
             ensure!(
                 Instant::now() < deadline,
@@ -88,6 +89,42 @@ impl LedgerReader {
             self.receive_update(deadline.min(resend_at)).await;
         }
         Ok(self.get_configuration().clone())
+    }
+
+    /// Withdraws from the bond account of `signing_key`, once for each `operation_id`. Returns the receipt's height.
+    pub async fn withdraw_bond(
+        mut self,
+        signing_key: &SigningKey,
+        operation_id: &str,
+        amount: u64,
+    ) -> Result<u64> {
+        let (account, header) = (signing_key.get_public_key(), self.read_latest_header().await?);
+        let body = BondOperation {
+            account,
+            change: BondChange::Withdrawal(amount),
+            operation_tag: hash("vireo/bond-withdrawal", operation_id),
+            expiry_ms: header.ledger_time_ms + self.timeout.as_millis() as u64,
+        };
+        let network_id = *self.get_configuration().get_network_id();
+        let (own_nullifier, own_digest) =
+            (body.compute_nullifier(&network_id), body.compute_digest(&network_id));
+        let submission = Submission::Bond(Signed { body, signature: signing_key.sign(&own_digest) });
+        let (mut outbox, deadline) = (Outbox::default(), Instant::now() + self.timeout);
+        self.client.subscribe(Cursor { stream: Stream::Account(account), sequence: 0 });
+        self.client.submit(self.get_time_ms(), EncodedSubmission::new(&submission), &mut outbox);
+        self.send_messages(outbox);
+        while let Some(update) = self.receive_update(deadline).await {
+            let LedgerUpdate::Receipt { receipt, .. } = update else { continue };
+            match *receipt.get_event() {
+                Event::BondChanged { nullifier, change, .. } if nullifier == own_nullifier => {
+                    ensure!(change == body.change, "operation {operation_id:?} has withdrawn another amount");
+                    return Ok(receipt.get_header().height);
+                }
+                Event::OperationRefused { digest, refusal, .. } if digest == own_digest => bail!(refusal),
+                _ => {}
+            }
+        }
+        bail!("the withdrawal has no receipt after {:?}; repeating the same command is safe", self.timeout)
     }
 
     /// Returns the highest certified header among at least 11 nodes, so that no minority can pass off an old one.

@@ -12,6 +12,7 @@ mod console;
 mod demo;
 mod issuer;
 mod ledger;
+mod market;
 mod member;
 mod network;
 mod node;
@@ -67,6 +68,9 @@ enum Command {
     /// Create workload directories
     #[command(subcommand)]
     Workload(workload::WorkloadCommand),
+    /// Show or fetch the market's members, instruments and business date
+    #[command(subcommand)]
+    Market(market::MarketCommand),
     /// Submit and follow a member's orders
     #[command(subcommand)]
     Order(member::orders::OrderCommand),
@@ -114,6 +118,7 @@ fn main() -> ExitCode {
         Command::BenchApi(options) => api_bench::compare_apis(&options).map(|()| ExitCode::SUCCESS),
         Command::Bench(arguments) => bench::run_bench(arguments),
         Command::Workload(command) => workload::run_command(command).map(|()| ExitCode::SUCCESS),
+        Command::Market(command) => market::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Order(command) => member::orders::run_command(command),
         Command::Trade(command) => member::trades::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Wallet(command) => member::wallet::run_command(command).map(|()| ExitCode::SUCCESS),

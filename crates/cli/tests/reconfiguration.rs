@@ -1,5 +1,10 @@
 //! A settlement node is replaced, and every node restarts, while a replay trades on real processes.
 
+#[path = "reconfiguration/market.rs"]
+mod market;
+#[path = "reconfiguration/venues.rs"]
+mod venues;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -71,6 +76,17 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
     }
 }
 
+/// Returns `count` free ports, with a socket that keeps other tests from choosing them.
+fn reserve_ports(count: u16) -> (TcpListener, std::ops::Range<u16>) {
+    const BLOCK_PORT_COUNT: usize = 50;
+    let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+    let reserve_block = |first_port: u16| {
+        let (reservation, ports) = (bind_port(first_port).ok()?, first_port + 1..first_port + 1 + count);
+        ports.clone().all(|port| bind_port(port).is_ok()).then_some((reservation, ports))
+    };
+    SPARE_PORTS.step_by(BLOCK_PORT_COUNT).find_map(reserve_block).unwrap()
+}
+
 impl Fixture {
     fn start(seconds: u32) -> Self {
         let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
@@ -102,6 +118,39 @@ impl Fixture {
         fs::read_to_string(self.directory.path().join(relative_path)).unwrap_or_default()
     }
 
+    /// Proposes, signs and submits a change, and returns what the operators were shown.
+    fn make_change(&self, proposal: &str) -> String {
+        drop(fs::remove_file(self.directory.path().join("change.json")));
+        self.run_vireo(&format!("change propose --output change.json {proposal}"));
+        let sign = |index| {
+            format!(
+                "change sign change.json --key net/keys/operator-{index}.key --genesis net/genesis.json --yes"
+            )
+        };
+        let [description, ..] = [0, 1, 2].map(|index| self.run_vireo(&sign(index)));
+        let started_at = Instant::now();
+        let outcome = self.run_vireo("change submit change.json");
+        eprintln!("{proposal:.40}: {:?}\n{outcome}", started_at.elapsed());
+        description
+    }
+
+    fn create_node(&self, name: &str, role: &str, port: u16) {
+        self.run_vireo(&format!(
+            "ceremony create-node --name {name} --role {role} --address 127.0.0.1:{port}"
+        ));
+    }
+
+    /// Runs `arguments` in the background, with its output in the file `<name>.log`.
+    fn spawn_vireo(&self, name: &str, arguments: &str) -> Background {
+        let log_file = fs::File::create(self.directory.path().join(format!("{name}.log"))).unwrap();
+        let mut command = create_command(self.directory.path(), arguments);
+        Background(command.stdout(log_file.try_clone().unwrap()).stderr(log_file).spawn().unwrap())
+    }
+
+    fn spawn_node(&self, name: &str) -> Background {
+        self.spawn_vireo(name, &format!("node --config net/nodes/{name}/config.toml"))
+    }
+
     /// Runs `disturb` once the replay trades, and then checks that every tradable order has settled.
     fn replay_during(&self, disturb: impl FnOnce()) {
         let mut command =
@@ -129,7 +178,7 @@ impl Fixture {
 #[test]
 fn replace_a_settlement_node_under_load() {
     let fixture = Fixture::start(12);
-    let mut free_ports = SPARE_PORTS.filter(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok());
+    let (_reservation, mut free_ports) = reserve_ports(2);
     let [port, consensus_port] = [(); 2].map(|()| free_ports.next().unwrap());
     fixture.run_vireo(&format!(
         "ceremony create-node --directory net --name settlement-16 --role settlement --address 127.0.0.1:{port} \

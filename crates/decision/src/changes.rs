@@ -39,7 +39,7 @@ impl DecisionCore {
     /// A member that has caught up once keeps voting while it fetches a later update, so that trading goes on.
     pub(crate) fn check_catch_up(&mut self) {
         self.has_caught_up = self.has_caught_up
-            || (self.disputes.has_ledger_time() && !self.committee.market.is_behind(&self.committee.genesis));
+            || (self.disputes.is_complete && !self.committee.market.is_behind(&self.committee.genesis));
     }
 }
 

@@ -41,6 +41,8 @@ const PRUNE_INTERVAL_MS: u64 = 5_000;
 
 pub(crate) struct Disputes {
     ledger: LedgerClient,
+    /// Whether the ledger has been read up to a header that a quorum has shown to be recent.
+    pub is_complete: bool,
     defender: Defender,
     /// (local time at which to ask for the certificate, root)
     fetch_timers: BTreeSet<(u64, Digest)>,
@@ -62,6 +64,7 @@ impl Disputes {
             ledger: LedgerClient::new(genesis.clone(), seed, ClientOptions::for_venue()),
             defender: Defender::new(genesis.clone(), committee.venue, &own_key, seed)
                 .expect("a committee holds its member's key"),
+            is_complete: false,
             fetch_timers: BTreeSet::new(),
             next_sequence: 0,
             checkpoints: VecDeque::new(),
@@ -77,10 +80,6 @@ impl Disputes {
 
     pub fn get_defender(&self) -> &Defender {
         &self.defender
-    }
-
-    pub fn has_ledger_time(&self) -> bool {
-        self.ledger.get_header().is_some()
     }
 
     /// Returns the latest certified ledger time, which is a lower bound on the real one.
@@ -315,6 +314,7 @@ impl DecisionCore {
                     self.disputes.defender.handle_receipt(now_ms, &receipt);
                 }
                 LedgerUpdate::Complete(header) => {
+                    self.disputes.is_complete = true;
                     let response_window_ms = self.committee.genesis.parameters.response_window_ms;
                     self.store.remove_expired(header.ledger_time_ms);
                     self.disputes.defender.prune_witnesses(header.ledger_time_ms);

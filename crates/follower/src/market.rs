@@ -169,7 +169,7 @@ impl<C: MarketCore> MarketFollower<C> {
         if self.fetch_count.is_multiple_of(FETCHES_PER_WARNING) {
             tracing::warn!(
                 sequence = first_index + 1,
-                "no decision node supplies a market update; an operator must run `vireo market submit` again"
+                "no decision node supplies a market update; an operator must repeat `vireo change submit`"
             );
         }
     }

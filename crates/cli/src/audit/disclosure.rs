@@ -17,7 +17,6 @@ use vireo_reports::{
         Table,
     },
 };
-use vireo_runtime::read_json;
 
 use super::{GenesisArgument, receipt::Subject};
 use crate::{
@@ -107,7 +106,7 @@ fn add_auction(
 }
 
 pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: VerifyArguments) -> Result<()> {
-    let (mut genesis, market): (_, Market) = (genesis.load_genesis()?, read_json(&market)?);
+    let (mut genesis, market) = (genesis.load_genesis()?, vireo_follower::read_market(&market)?);
     let trade = (read_disclosure_file(&file, &mut genesis)?.verify(&genesis, &market))
         .with_context(|| format!("{} is NOT a valid disclosure", file.display()))?;
     let (trades, order_ids) = ([create_client_trade(&trade)], OrderIds::new());

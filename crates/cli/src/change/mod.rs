@@ -1,6 +1,7 @@
 //! `vireo change`: propose, sign, submit and list the changes of a running network.
 
 mod description;
+mod market;
 mod proposal;
 
 use std::{
@@ -11,15 +12,17 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use vireo_protocol::{Change, Configuration, OperatorSignature, SignedChange};
+use vireo_market::MarketUpdate;
+use vireo_protocol::{Change, ChangeAction, Configuration, OperatorSignature, SignedChange};
 use vireo_reports::{
     format_time,
     table::{Column, Table},
 };
-use vireo_runtime::{CHANGES_FILE, read_json, write_changes, write_json};
+use vireo_runtime::{CHANGES_FILE, read_json, write_changes, write_json, write_secret_json};
 
 use self::{
     description::{describe_change, summarize_action},
+    market::{MarketProposal, check_update, describe_update, publish_update},
     proposal::Proposal,
 };
 use crate::{
@@ -50,7 +53,15 @@ pub struct ProposeArguments {
     #[command(flatten)]
     network: NetworkArguments,
     #[command(subcommand)]
-    proposal: Proposal,
+    kind: ProposalKind,
+}
+
+#[derive(clap::Subcommand)]
+enum ProposalKind {
+    #[command(flatten)]
+    Ledger(Proposal),
+    #[command(flatten)]
+    Market(MarketProposal),
 }
 
 #[derive(clap::Args)]
@@ -91,20 +102,39 @@ struct ChangeFile {
     version: u32,
     change: Change,
     signatures: Vec<OperatorSignature>,
+    /// The plaintext behind a [`ChangeAction::ChangeMarket`], which must be withheld from settlement firms.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    market_update: Option<MarketUpdate>,
 }
 
-fn read_change_file(path: &Path) -> Result<SignedChange> {
-    let ChangeFile { version, change, signatures } = read_json(path)?;
+fn read_change_file(path: &Path) -> Result<(SignedChange, Option<MarketUpdate>)> {
+    let ChangeFile { version, change, signatures, market_update } = read_json(path)?;
     ensure!(
         version == CHANGE_FILE_VERSION,
         "{} has version {version}, expected {CHANGE_FILE_VERSION}",
         path.display()
     );
-    Ok(SignedChange { change, signatures })
+    let digest = if let ChangeAction::ChangeMarket { digest } = change.action { Some(digest) } else { None };
+    ensure!(
+        digest == market_update.as_ref().map(MarketUpdate::compute_digest),
+        "the market_update in {} is not the one that its change commits to",
+        path.display()
+    );
+    Ok((SignedChange { change, signatures }, market_update))
 }
 
-fn write_change_file(path: &Path, SignedChange { change, signatures }: SignedChange) -> Result<()> {
-    Ok(write_json(path, &ChangeFile { version: CHANGE_FILE_VERSION, change, signatures })?)
+fn write_change_file(path: &Path, signed: SignedChange, market_update: Option<MarketUpdate>) -> Result<()> {
+    let SignedChange { change, signatures } = signed;
+    let write_file = if market_update.is_some() { write_secret_json } else { write_json };
+    Ok(write_file(path, &ChangeFile { version: CHANGE_FILE_VERSION, change, signatures, market_update })?)
+}
+
+fn describe_file(
+    configuration: &Configuration,
+    change: &Change,
+    market_update: Option<&MarketUpdate>,
+) -> String {
+    describe_change(configuration, change) + &market_update.map(describe_update).unwrap_or_default()
 }
 
 fn save_changes(network: &NetworkFiles) -> Result<()> {
@@ -121,22 +151,28 @@ pub async fn run_command(command: ChangeCommand) -> Result<()> {
     }
 }
 
-async fn propose_change(ProposeArguments { output, network, proposal }: ProposeArguments) -> Result<()> {
+async fn propose_change(ProposeArguments { output, network, kind }: ProposeArguments) -> Result<()> {
     check_absent(&output)?;
     let mut network = network.load_network()?;
     network.update_configuration().await?;
     save_changes(&network)?;
-    let (action, addresses) = proposal.create_action(&network)?;
+    let ((action, addresses), update) = match kind {
+        ProposalKind::Ledger(proposal) => (proposal.create_action(&network)?, None),
+        ProposalKind::Market(proposal) => {
+            let update = proposal.create_update(&network)?;
+            ((ChangeAction::ChangeMarket { digest: update.compute_digest() }, Vec::new()), Some(update))
+        }
+    };
     let change = (network.genesis.create_change(action, addresses))
         .map_err(|error| InvalidArgument::new("change", error))?;
     let (description, threshold) =
-        (describe_change(&network.genesis, &change), network.genesis.operators.threshold);
-    write_change_file(&output, SignedChange::new(change))?;
+        (describe_file(&network.genesis, &change, update.as_ref()), network.genesis.operators.threshold);
+    write_change_file(&output, SignedChange::new(change), update)?;
     print_text(&format!("{description}\nWrote {}, which {threshold} operators must sign", output.display()))
 }
 
 fn sign_change(SignArguments { file, key, genesis, yes }: SignArguments) -> Result<()> {
-    let (configuration, mut signed) = (genesis.load_genesis()?, read_change_file(&file)?);
+    let (configuration, (mut signed, update)) = (genesis.load_genesis()?, read_change_file(&file)?);
     let (number, change_count) = (signed.change.number, configuration.get_change_count());
     ensure!(
         signed.change.network_id != *configuration.get_network_id() || number <= change_count + 1,
@@ -150,7 +186,7 @@ fn sign_change(SignArguments { file, key, genesis, yes }: SignArguments) -> Resu
     if !configuration.operators.keys.contains(&operator) {
         return Err(InvalidArgument::new("--key", format!("{operator} is not an operator's key")).into());
     }
-    print_text(&describe_change(&configuration, &signed.change))?;
+    print_text(&describe_file(&configuration, &signed.change, update.as_ref()))?;
     if !yes {
         eprint!("Type yes to sign: ");
         let mut answer = String::new();
@@ -159,14 +195,14 @@ fn sign_change(SignArguments { file, key, genesis, yes }: SignArguments) -> Resu
     }
     signed.add_signature(&signing_key);
     let signature_count = signed.signatures.len();
-    write_change_file(&file, signed)?;
+    write_change_file(&file, signed, update)?;
     print_text(&format!("Signed. {} has {signature_count} of {threshold} signatures", file.display()))
 }
 
-fn merge_change_files(files: &[PathBuf]) -> Result<SignedChange> {
-    let mut merged = read_change_file(&files[0])?;
+fn merge_change_files(files: &[PathBuf]) -> Result<(SignedChange, Option<MarketUpdate>)> {
+    let (mut merged, update) = read_change_file(&files[0])?;
     for file in &files[1..] {
-        let signed = read_change_file(file)?;
+        let (signed, _) = read_change_file(file)?;
         ensure!(
             signed.change == merged.change,
             "{} and {} hold different changes",
@@ -177,15 +213,16 @@ fn merge_change_files(files: &[PathBuf]) -> Result<SignedChange> {
     }
     merged.signatures.sort_by_key(|signature| signature.operator);
     merged.signatures.dedup();
-    Ok(merged)
+    Ok((merged, update))
 }
 
 /// Succeeds again for a change that the ledger already has, so that a retry is safe.
 async fn submit_change(SubmitArguments { files, network, format }: SubmitArguments) -> Result<()> {
-    let (mut network, signed) = (network.load_network()?, merge_change_files(&files)?);
+    let (mut network, (signed, update)) = (network.load_network()?, merge_change_files(&files)?);
     let (number, mut ledger) = (signed.change.number, network.update_configuration().await?);
     (network.genesis.check_signed_change(&signed))
         .with_context(|| format!("{} is invalid", files[0].display()))?;
+    update.iter().try_for_each(|update| check_update(&network, number, update))?;
     network.genesis = ledger.submit_change(&signed).await?;
     save_changes(&network)?;
     let certified = &network.genesis.list_changes()[number as usize - 1];
@@ -194,6 +231,10 @@ async fn submit_change(SubmitArguments { files, network, format }: SubmitArgumen
         "another change has taken number {number}: {}; propose this one again",
         summarize_action(&certified.get_change().action)
     );
+    if let Some(update) = update {
+        let (stored_count, holder_count) = publish_update(&network, number, update).await?;
+        eprintln!("{stored_count} of the {holder_count} nodes that hold the market have stored the update");
+    }
     let height = certified.get_header().height;
     format.print_result(
         &json!({ "number": number, "height": height, "digest": signed.change.compute_digest() }),

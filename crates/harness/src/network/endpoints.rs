@@ -7,10 +7,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use vireo_ceremony::{NodeDescriptor, Roster};
+use vireo_ceremony::{NodeDescriptor, Roster, read_descriptor};
 use vireo_crypto::{PublicKey, SigningKey};
+use vireo_follower::{UpdatesFile, read_market};
 use vireo_gateway::api::Token;
-use vireo_market::{MemberId, MemberRole};
+use vireo_market::{Market, Member, MemberId, MemberRole};
 use vireo_runtime::{NodeConfig, Role, read_json, read_key_file, write_secret_json};
 use vireo_transport::AddressBook;
 
@@ -32,7 +33,8 @@ pub struct Endpoints {
     pub console_url: Option<String>,
     pub nodes: Vec<NodeEndpoint>,
     pub members: Vec<MemberEndpoint>,
-    /// In the order of `members`. Only a test network lists them, since a firm's tokens are not stored.
+    /// In the order of `members`. Only a test network lists them, and only for the members that it began with,
+    /// since no other token is stored.
     pub gateways: Vec<GatewayEndpoint>,
 }
 
@@ -95,40 +97,53 @@ fn format_url(node_address: &str, listener: SocketAddr, path: &str) -> String {
     }
 }
 
+fn to_relative_path(layout: &Layout, path: PathBuf) -> PathBuf {
+    path.strip_prefix(layout.get_directory()).unwrap_or(&path).to_owned()
+}
+
+/// Returns the node's entry, and the URL of the console if it serves one from this directory.
+fn describe_node(layout: &Layout, descriptor: &NodeDescriptor) -> Result<(NodeEndpoint, Option<String>)> {
+    let NodeDescriptor { name, role, key, address, .. } = descriptor.clone();
+    let config =
+        layout.has_node(&name).then(|| NodeConfig::load(layout.get_config_file(&name))).transpose()?;
+    let (metrics_address, console_address) =
+        config.map_or((None, None), |config| (config.metrics_listen_address, config.console_listen_address));
+    let console_url = console_address.map(|listener| format_url(&address, listener, "/"));
+    let command_key_file = Some(layout.get_command_key_file(&name)).filter(|path| path.exists());
+    let node = NodeEndpoint {
+        name,
+        role,
+        committee: role,
+        metrics_url: metrics_address.map(|listener| format_url(&address, listener, "/metrics")),
+        key,
+        address,
+        operator_key_file: command_key_file.map(|path| to_relative_path(layout, path)),
+    };
+    Ok((node, console_url))
+}
+
+fn describe_member(layout: &Layout, gateway: &str, member: Member) -> MemberEndpoint {
+    MemberEndpoint {
+        api_key_file: to_relative_path(layout, layout.get_api_key_file(&member.address.account)),
+        id: member.id,
+        role: member.role,
+        gateway: gateway.to_owned(),
+    }
+}
+
 impl Endpoints {
     /// Lists every node of `roster`, and the members and command keys that the directory of `layout` holds.
     pub(super) fn describe_directory(layout: &Layout, roster: &Roster) -> Result<Self> {
-        let to_relative_path =
-            |path: PathBuf| path.strip_prefix(layout.get_directory()).unwrap_or(&path).to_owned();
         let (mut nodes, mut console_url) = (Vec::new(), None);
-        for NodeDescriptor { name, role, key, address, .. } in roster.nodes.iter().cloned() {
-            let config = layout
-                .has_node(&name)
-                .then(|| NodeConfig::load(layout.get_config_file(&name)))
-                .transpose()?;
-            let (metrics_address, console_address) = config.map_or((None, None), |config| {
-                (config.metrics_listen_address, config.console_listen_address)
-            });
-            console_url = console_url.or(console_address.map(|listener| format_url(&address, listener, "/")));
-            let command_key_file = Some(layout.get_command_key_file(&name)).filter(|path| path.exists());
-            nodes.push(NodeEndpoint {
-                name,
-                role,
-                committee: role,
-                metrics_url: metrics_address.map(|listener| format_url(&address, listener, "/metrics")),
-                key,
-                address,
-                operator_key_file: command_key_file.map(to_relative_path),
-            });
+        for descriptor in &roster.nodes {
+            let (node, node_console_url) = describe_node(layout, descriptor)?;
+            console_url = console_url.or(node_console_url);
+            nodes.push(node);
         }
         let mut members = Vec::new();
         for gateway in roster.plan.gateways.iter().filter(|gateway| layout.has_node(gateway)) {
-            members.extend(roster.list_members(gateway)?.into_iter().map(|member| MemberEndpoint {
-                api_key_file: to_relative_path(layout.get_api_key_file(&member.address.account)),
-                id: member.id,
-                role: member.role,
-                gateway: gateway.clone(),
-            }));
+            let listed_members = roster.list_members(gateway)?.into_iter();
+            members.extend(listed_members.map(|member| describe_member(layout, gateway, member)));
         }
         let issuer = roster.plan.issuers.iter().find(|issuer| layout.has_node(issuer));
         Ok(Self {
@@ -152,8 +167,30 @@ impl Endpoints {
         Self::describe_directory(layout, roster)?.write(layout)
     }
 
+    /// Lets the commands of `vireo` act for a new `member` of `gateway`, if the directory already has a network.
+    pub fn add_member(layout: &Layout, gateway: &str, member: Member) -> Result<()> {
+        if !Layout::has_network(layout.get_directory()) {
+            return Ok(());
+        }
+        let mut endpoints: Self = read_json(layout.get_endpoints_file())?;
+        if endpoints.get_node(gateway).is_err() {
+            let (node, _) = describe_node(layout, &read_descriptor(&layout.get_descriptor_file(gateway))?)?;
+            endpoints.nodes.push(node);
+        }
+        endpoints.members.push(describe_member(layout, gateway, member));
+        endpoints.write(layout)
+    }
+
     pub(super) fn write(&self, layout: &Layout) -> Result<()> {
         Ok(write_secret_json(layout.get_endpoints_file(), self)?)
+    }
+
+    /// Reads the market with every update that the directory, or a gateway or an issuer in it, has saved.
+    pub fn load_market(&self, layout: &Layout) -> Result<Market> {
+        let mut holders = self.nodes.iter().filter(|node| matches!(node.role, Role::Gateway | Role::Issuer));
+        holders.try_fold(read_market(&layout.get_market_file())?, |market, node| {
+            UpdatesFile::in_directory(&layout.get_data_directory(&node.name)).update_market(market)
+        })
     }
 
     /// Reads the endpoints of the network in `directory`, and makes their paths absolute.

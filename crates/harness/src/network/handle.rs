@@ -204,7 +204,7 @@ impl Network {
     }
 
     pub fn load_market(&self) -> Result<Arc<Market>> {
-        Ok(Arc::new(read_json(self.layout.get_market_file())?))
+        self.endpoints.load_market(&self.layout).map(Arc::new)
     }
 
     /// Fails if this network lacks a member, an instrument or a currency of `spec`, or has other settings.

@@ -76,7 +76,7 @@ impl Session<'_> {
         let accounts: BTreeSet<PublicKey> = nodes
             .filter(|node| matches!(node.role, Role::Gateway | Role::Challenger))
             .map(|node| node.key)
-            .chain(self.genesis.venues.iter().map(|venue| venue.bond_account))
+            .chain(self.network.load_genesis()?.venues.iter().map(|venue| venue.bond_account))
             .chain(self.genesis.opening_bonds.iter().map(|bond| bond.account))
             .collect();
         let reads =
