@@ -17,7 +17,7 @@ All numbers are CPU time on a 32-thread AMD EPYC with AVX-512 and ext4, which ot
   readers may see, and a restart needs no undo.
 - The stream index has one row for each stream and checkpoint, of up to 256 positions at 8 bytes. A row for each position would
   add four rows a trade, with 42-byte keys.
-- LZ4 over a block's records removes repeated keys, asset ids and zeros. An optimistic trade with four inputs encodes to about
+- At first, LZ4 over a block's records removes repeated keys, asset ids and zeros. An optimistic trade with four inputs encodes to about
   940 bytes and takes 790 in the log, certificates included. The rest is hashes, commitments and ciphertext.
 
 ## The engine
@@ -40,13 +40,13 @@ a whole filter of a 64 MiB file is larger than one shard of a small cache, and i
 avoid that, so the row is a warning about defaults and not a verdict.
 
 **lsm-tree** is the tree inside fjall. Using it directly drops a second journal, a memtable and a pool of threads that we have
-no use for, and makes a compaction error an ordinary return value. All tables share one tree, so one ingestion is an atomic
+no use for, and makes a compaction error an ordinary return value. At first all tables shared one tree, so one ingestion is an atomic
 checkpoint and one iterator is a consistent snapshot. Ingested files cannot be pinned, so their filters are partitioned.
 Deeper filters are pinned, which costs 1.25 bytes a nullifier: the only memory that grows with history.
 
 ## Execution and storage together
 
-`cargo bench -p vireo-store -- --trade-count 4000000 --report-interval 500000`: blocks of 500 optimistic trades, Zipf over 3,000
+`cargo bench -p vireo-store --bench execution -- --trade-count 4000000 --report-interval 500000`: blocks of 500 optimistic trades, Zipf over 3,000
 clients and 40 dealers, 100,000 claims pending, and wallets that spend their oldest notes first. Each row covers 500,000
 trades. This run predates the last two changes below. Memory includes the load generator.
 
@@ -77,6 +77,59 @@ Five variants ran side by side to 1.5 million trades. The numbers cover the seco
 previous version, and so every replaced file, until the next merge: 348 bytes of tables a trade at 1.5 million trades, against
 174 with no watermark.
 
-**Not tried.** A separate tree for notes and claims should stop most of the growth in checkpoint time, but gives up the atomic
+**Not tried at first.** A separate tree for notes and claims should stop most of the growth in checkpoint time, but gives up the atomic
 checkpoint and the single-iterator snapshot. Rebuilding open claims from the log would remove the largest rows, at the price
 of replaying 50 s of blocks at each start.
+
+## A year of nullifiers
+
+A real run consumed 18,389 nullifiers for 16,000 trades, funding included. Spent notes leave the tables and add none. At 5
+trades a second a trade is often alone in its batch and so consumes two, and the benchmark loads 200 million:
+`cargo bench -p vireo-store --bench year`. It loads them in random runs, so every level is filled. It loads no block or stream
+index rows, of which a year has about as many again.
+
+The load average was 90 to 220 throughout. Times are µs a trade, for the empty store and then the loaded one. The first two
+designs ran 1,000,000 trades a measurement, and the last 500,000.
+
+| design | wall | writer thread | background | loaded peak | loaded restart |
+| --- | --- | --- | --- | --- | --- |
+| one tree | 54.0, 67.8 | 41.4, 48.4 | 7.6, 29.2 | 638 MiB | 0.8 s |
+| | 49.6, 71.7 | 40.2, 51.4 | 7.3, 24.1 | 616 MiB | 1.5 s |
+| two trees, 14 filter bits for nullifiers | 54.0, 70.4 | 42.8, 53.7 | 7.3, 19.1 | 726 MiB | 1.2 s |
+| and lookups on a second thread (chosen) | 50.8, 53.9 | 40.3, 43.5 | 11.4, 26.7 | 746 MiB | 1.8 s |
+| | 46.7, 65.6 | 38.6, 44.8 | 11.4, 28.3 | 747 MiB | 1.6 s |
+| | 42.5, 51.3 | 38.9, 44.1 | 11.4, 25.8 | 759 MiB | 1.6 s |
+
+**Two trees** keep spent notes and settled claims out of the nullifiers' merges. In its one run that saved 5 to 10 µs of
+background time. The atomic checkpoint turned out not to be needed: the permanent tree is
+written first, and replay only repeats its rows.
+
+**A wrong guess** was that this, with fewer false positives, would speed up the writer too. It did not. The difference of two
+profiles showed cache misses instead: filter probes, the search among 450 files, and the block cache. They are serial, but
+they need not be on the writer's thread, since a block's nullifiers are known before its due claims are finalized. A second
+thread now looks them up meanwhile, in sorted order. The same change raised the limit of open files from 256. It moves work
+more than it removes any: the empty store's writer saves 2 to 4 µs and its background gains 4.
+
+**The target of 20% is met only in part.** The writer's CPU time is 8, 16 and 13% higher on the loaded store. Wall time, which
+includes syncs on a shared disk, is 6, 40 and 21% higher, and needs an idle machine to settle. All threads together use 36 to 46%
+more CPU, mostly for merges. Smaller level ratios should cut those, and were not tried.
+
+## Shrinking the log
+
+Sixteen logs of 4 million trades did not fit in 50 GB. A trade's hashes, commitments and memos cannot shrink, but keys, asset
+ids and the 64 bytes that name a claim again when it settles repeat earlier blocks, far outside any compressor's window. Blocks
+now copy them from a dictionary entry and from the block that accepted the claim. Compressing whole segments with a long window
+would find the same matches, but gives up reading one block, and was not built.
+
+| | LZ4 | copies and zstd |
+| --- | --- | --- |
+| log in the `execution` benchmark, a trade | 795 B | 624 B |
+| one node's ledger after `vireo bench --rate 400 --seconds 40 --clients 600`, funding included | 17.8 MB | 14.8 MB |
+| a page of old records | 95 ms | 85 ms |
+
+In that real run a trade took about 630 bytes after funding, without certificates: 590 of hashes, commitments and memos, and 34
+of structure and offsets. What remains can only come from the protocol, where the two memos are 248 bytes. With 88 to 133 bytes
+of tables, 16 nodes and 4 million trades come to 46 to 49 GB, by arithmetic. The price is that damage to one entry also makes the
+blocks that copy from it unreadable on that node.
+
+At 4 million trades the benchmark peaked at 397 MB, 15 MB more than at 2 million, and restarted in 0.3 s.
