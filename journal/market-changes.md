@@ -74,3 +74,8 @@ with a load average of 110 to 180, so the latencies are noisy. The runs alternat
 | none | 5,000 | 100% | 100% | 392 / 567 / 898 | 246 |
 
 No claim was forfeited, and `vireo check` found no violation. `vireo change submit` returned in 227 to 432 ms.
+
+Three further runs with changes, at a load average of 75 to 95, were 100%, 100% and 99.98% on time. Second by second, only
+the coordinator's replacement shows: the slowest order of that second took 0.97 to 1.08 s instead of about 0.6 s, which fits
+the 400 ms after which a gateway escalates an open auction. The run at 96.78% had no such breakdown and did not recur,
+so its cause is not known.

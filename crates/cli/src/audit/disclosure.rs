@@ -46,7 +46,7 @@ pub struct VerifyArguments {
     file: PathBuf,
     #[command(flatten)]
     genesis: GenesisArgument,
-    /// The market.json of the trade's day, from a source that you trust. It names the assets and the accounts
+    /// The market.json, with any market-updates.json beside it, from a source that you trust. It names assets and accounts
     #[arg(long, value_name = "FILE")]
     market: PathBuf,
     #[command(flatten)]
