@@ -68,7 +68,8 @@ pub fn check_run(output_directory: &Path, network_directory: &Path) -> Result<Re
         || Observations::read(context, &history_path),
         || Logs::read(context, &layout),
     );
-    let observations = observations.with_context(|| format!("cannot read {}", history_path.display()))?;
+    let mut observations = observations.with_context(|| format!("cannot read {}", history_path.display()))?;
+    observations.add_external_faults(&output_directory.join(observations::EXTERNAL_FAULTS_FILE_NAME))?;
     clocks::check_chain_times(context, &logs, &observations);
     clocks::check_partitions(context, &logs, &observations);
 

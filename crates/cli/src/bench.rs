@@ -35,6 +35,9 @@ pub struct BenchArguments {
     /// The range proofs of the network
     #[arg(long, value_name = "SCHEME", default_value_t)]
     proof_scheme: ProofScheme,
+    /// Measure --rate on this running network, created from a workload with the same options and not yet used
+    #[arg(long, value_name = "DIR", requires = "rate", conflicts_with_all = ["profile", "proof_scheme", "scenario"])]
+    network: Option<PathBuf>,
     /// Take windows, timeout, bond size, faults and attacks from this scenario.toml
     #[arg(long, value_name = "FILE", conflicts_with_all = ["challenge_window_ms", "response_window_ms", "quote_timeout_ms"])]
     scenario: Option<PathBuf>,
@@ -90,6 +93,7 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
         output_directory: arguments.output,
         profile: arguments.profile,
         proof_scheme: arguments.proof_scheme,
+        network_directory: arguments.network,
         generator: arguments.workload.generator,
         search: (!arguments.workload.has_rate).then_some(arguments.search),
         scenario_file: arguments.scenario,

@@ -66,6 +66,9 @@ pub struct CreateArguments {
     /// The genesis parameter that caps the evidence weight of all undefended claims
     #[arg(long, value_name = "WEIGHT", default_value_t = Parameters::default().max_evidence_weight)]
     max_evidence_weight: u64,
+    /// Delete proofs soon after their block is certified. It bounds the disks, but `vireo check` cannot verify them
+    #[arg(long)]
+    discard_proofs: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -87,6 +90,7 @@ async fn create_for_hosts(arguments: &CreateArguments) -> Result<()> {
     let directory = &arguments.location.directory;
     let mut spec = NetworkSpec::from_workload(arguments.profile, &Workload::load(&arguments.workload)?);
     spec.parameters.max_evidence_weight = arguments.max_evidence_weight;
+    spec.discard_proofs_above_bytes = arguments.discard_proofs.then_some(0);
     let placement = Placement::load(&arguments.hosts, &spec)?;
     create_distributed_network(directory, &spec, &placement, &std::env::current_exe()?).await?;
     println!(

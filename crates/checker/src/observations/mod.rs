@@ -1,5 +1,6 @@
 //! What the members sent and saw. Checks that need only the history run here; the rest is kept for the chain.
 
+mod external_faults;
 mod parse;
 
 use std::{
@@ -17,6 +18,7 @@ use vireo_harness::history::HistoryRecord;
 use vireo_protocol::{CertifiedHeader, Nullifier, Party};
 use vireo_workload::FaultAction;
 
+pub(crate) use self::external_faults::EXTERNAL_FAULTS_FILE_NAME;
 pub(crate) use self::parse::{
     Fingerprint, ReportedTrade, SentOrder, compute_acceptance, compute_deposit_fingerprint,
     compute_fingerprint, get_final_outcome,

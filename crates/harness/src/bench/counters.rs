@@ -47,7 +47,7 @@ impl Counters {
             read_cpu_time(&process).unwrap_or_default(),
             read_peak_memory_bytes(&process).unwrap_or(0),
         );
-        let nodes = network.measure_usage().into_iter();
+        let nodes = network.measure_usage().into_iter().filter(|node| !network.is_remote(&node.name));
         let usages = nodes.map(|node| (node.role.to_string(), node.cpu_time, node.peak_memory_bytes));
         let mut roles = BTreeMap::<String, RoleCounters>::new();
         for (role, cpu_time, peak_memory_bytes) in usages.chain([replay_usage]) {

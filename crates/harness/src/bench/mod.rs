@@ -32,7 +32,7 @@ use self::{
 };
 use crate::{
     faults::check_gateway_indexes,
-    network::Profile,
+    network::{Network, NetworkSpec, Profile},
     replay::{NetworkChoice, OverloadPolicy, Progress, ReplayOptions, ReplayPlan},
 };
 
@@ -49,6 +49,8 @@ pub struct BenchOptions {
     pub output_directory: PathBuf,
     pub profile: Profile,
     pub proof_scheme: ProofScheme,
+    /// A running network, which supplies `profile` and `proof_scheme`. It serves one run, so it excludes `search`.
+    pub network_directory: Option<PathBuf>,
     /// `seconds` is the full duration, and `rate` applies only without `search`.
     pub generator: GeneratorOptions,
     /// `None` for one run at the generator's rate.
@@ -71,6 +73,10 @@ pub enum InvalidBench {
     Scenario { path: PathBuf, message: String },
     #[error("{0}")]
     Search(String),
+    #[error("a running network serves one run, so it requires a rate")]
+    SearchOnRunningNetwork,
+    #[error(transparent)]
+    Network(anyhow::Error),
     #[error("the output directory {} is not a directory", .0.display())]
     OutputNotDirectory(PathBuf),
     #[error("{} exists already; remove it or choose another output directory", .0.display())]
@@ -93,6 +99,15 @@ pub struct BenchPlan {
 impl BenchPlan {
     /// Checks `options` and reads the scenario. It starts and writes nothing.
     pub fn load(mut options: BenchOptions) -> Result<Self, InvalidBench> {
+        if let Some(directory) = &options.network_directory {
+            if options.search.is_some() {
+                return Err(InvalidBench::SearchOnRunningNetwork);
+            }
+            let network = Network::attach(directory).map_err(InvalidBench::Network)?;
+            options.profile = network.get_endpoints().profile;
+            options.proof_scheme =
+                network.load_genesis().map_err(InvalidBench::Network)?.parameters.proof_scheme;
+        }
         let mut scenario = None;
         if let Some(path) = &options.scenario_file {
             let loaded = scenario.insert(Scenario::load(path, options.profile.get_venue_count())?);
@@ -166,9 +181,16 @@ impl BenchPlan {
         if keeps_run_data {
             workload.write(&directory.path.join(WORKLOAD_DIRECTORY_NAME))?;
         }
+        let network = match &self.options.network_directory {
+            Some(directory) => {
+                Network::attach(directory)?.check_spec(&NetworkSpec::from_workload(profile, &workload))?;
+                NetworkChoice::Running(directory.clone())
+            }
+            None => NetworkChoice::New { profile, proof_scheme },
+        };
         let options = ReplayOptions {
             output_directory: directory.path.clone(),
-            network: NetworkChoice::New { profile, proof_scheme },
+            network,
             speed: 1.0,
             overload_policy,
             has_history: keeps_run_data,
