@@ -17,8 +17,11 @@ const STALL_TIMEOUT_MS: u64 = 3_000;
 const MIN_WINDOW: usize = 32;
 const INITIAL_WINDOW: usize = 512;
 const MAX_WINDOW: usize = 8_192;
-/// The latency at which the window neither grows nor shrinks, unless twice the lowest latency is more.
+/// The latency at which the window neither grows nor shrinks, unless twice the base latency is more.
 const MIN_TARGET_LATENCY_MS: u64 = 700;
+/// The base latency is the lowest mean of this many consecutive trades. One trade says little: it can take a nearby
+/// venue and just make a block, or have a match notice that arrives with its receipt.
+const BASE_LATENCY_SAMPLE_COUNT: u64 = 64;
 /// An auction has several hops like the one to `Opened`, which the dealers' think time hides from measurement.
 const OPEN_LATENCY_WEIGHT: u64 = 3;
 const MIN_DECREASE_INTERVAL_MS: u64 = 250;
@@ -31,7 +34,10 @@ pub(super) struct Admission {
     /// When the queue was last empty or the ledger last stalled.
     queued_since_ms: u64,
     window: f64,
-    min_latency_ms: u64,
+    /// `None` until there are enough samples.
+    base_latency_ms: Option<u64>,
+    /// The sum and the count of the latest latencies.
+    samples: (u64, u64),
     next_decrease_ms: u64,
     height: u64,
     /// When the ledger counts as stalled, unless a new block arrives.
@@ -44,7 +50,8 @@ impl Default for Admission {
             queue: VecDeque::new(),
             queued_since_ms: 0,
             window: INITIAL_WINDOW as f64,
-            min_latency_ms: u64::MAX,
+            base_latency_ms: None,
+            samples: (0, 0),
             next_decrease_ms: 0,
             height: 0,
             stall_time_ms: 0,
@@ -106,8 +113,8 @@ impl Admission {
         attempt_count: usize,
     ) {
         let latency_ms = ledger_latency_ms + OPEN_LATENCY_WEIGHT * open_latency_ms;
-        self.min_latency_ms = self.min_latency_ms.min(latency_ms);
-        let ratio = latency_ms as f64 / MIN_TARGET_LATENCY_MS.max(2 * self.min_latency_ms) as f64;
+        let base_latency_ms = self.update_base_latency(latency_ms);
+        let ratio = latency_ms as f64 / MIN_TARGET_LATENCY_MS.max(2 * base_latency_ms) as f64;
         // One window of trades thus doubles the window at low latency, and otherwise corrects half of the error.
         let step = if ratio <= 0.5 { 1.0 } else { (1.0 - ratio.min(2.0)) / 2.0 };
         if step < 0.0 || (2 * attempt_count >= self.get_window() && now_ms >= self.next_decrease_ms) {
@@ -120,6 +127,17 @@ impl Admission {
             self.set_window(self.window * 0.75);
             self.next_decrease_ms = now_ms + MIN_DECREASE_INTERVAL_MS;
         }
+    }
+
+    fn update_base_latency(&mut self, latency_ms: u64) -> u64 {
+        let (sum_ms, count) = (self.samples.0 + latency_ms, self.samples.1 + 1);
+        let mean_ms = sum_ms / count;
+        self.samples = (sum_ms, count);
+        if count == BASE_LATENCY_SAMPLE_COUNT {
+            self.base_latency_ms = Some(self.base_latency_ms.map_or(mean_ms, |base_ms| base_ms.min(mean_ms)));
+            self.samples = (0, 0);
+        }
+        self.base_latency_ms.unwrap_or(mean_ms)
     }
 
     fn record_arrival(&mut self, now_ms: u64) {
@@ -178,7 +196,7 @@ mod tests {
             [(100, 200, 700), (5_000, 200, 700), (200, 3_000, 6_000)]
         {
             let mut admission = create_admission();
-            admission.record_trade(0, base_ms, 0, 1);
+            (0..BASE_LATENCY_SAMPLE_COUNT).for_each(|_| admission.record_trade(0, base_ms, 0, 1));
             let mut latency_ms = 0;
             for _ in 0..40 {
                 let attempt_count = admission.get_window();
@@ -187,6 +205,18 @@ mod tests {
             }
             assert!(latency_ms.abs_diff(expected_ms) <= expected_ms / 20, "latency_ms {latency_ms}");
         }
+    }
+
+    #[test]
+    fn keep_the_window_open_on_a_slow_network_with_a_few_fast_trades() {
+        let mut admission = create_admission();
+
+        for index in 0..10_000 {
+            let latency_ms = if index % 50 == 0 { 100 } else { 900 };
+            admission.record_trade(0, latency_ms, 0, INITIAL_WINDOW);
+        }
+
+        assert!(admission.get_window() >= 2 * INITIAL_WINDOW, "window {}", admission.get_window());
     }
 
     #[test]
