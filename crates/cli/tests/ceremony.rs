@@ -271,7 +271,7 @@ fn settle_a_trade(client: &Firm, dealer: &Firm, custodian: &Firm) {
 }
 
 #[test]
-fn replay_and_check_a_test_network_on_several_hosts() {
+fn measure_and_check_a_test_network_on_several_hosts() {
     let root = TempDir::new().unwrap();
     let driver = Firm::new(root.path().to_owned());
     let hosts = [(); 3].map(|()| generate_loopback_host());
@@ -285,10 +285,8 @@ fn replay_and_check_a_test_network_on_several_hosts() {
         &hosts[2..],
     );
     fs::write(root.path().join("hosts.toml"), hosts_file).unwrap();
-    driver.run_command(
-        "workload generate workload --rate 10 --seconds 2 --dealers 3 --clients 4 --instruments 5 \
-         --challenge-window-ms 1000",
-    );
+    let options = "--rate 10 --seconds 2 --dealers 3 --clients 4 --instruments 5 --challenge-window-ms 1000";
+    driver.run_command(&format!("workload generate workload {options}"));
     driver
         .run_command("network create --directory net --hosts hosts.toml --workload workload --profile 1x1x1");
     let machines = hosts.map(|host| Firm::new(root.path().join("net/hosts").join(host)));
@@ -298,12 +296,12 @@ fn replay_and_check_a_test_network_on_several_hosts() {
     );
 
     run_concurrently(&machines, |_| "network up --directory .".into());
-    driver.run_command("replay workload --network net --output output");
+    driver.run_command(&format!("bench --network net --output bench --keep-run-data {options}"));
     run_concurrently(&machines, |_| "network down --directory .".into());
     for entry in
         machines.iter().flat_map(|host| fs::read_dir(host.directory.join("nodes")).unwrap()).flatten()
     {
         fs::rename(entry.path(), root.path().join("net/nodes").join(entry.file_name())).unwrap();
     }
-    driver.run_command("check output --network net");
+    driver.run_command("check bench/run --network net");
 }

@@ -166,6 +166,22 @@ fn catch_certificates_that_cross_a_partition() {
 }
 
 #[test]
+fn check_a_partition_that_only_the_external_faults_file_names() {
+    let output = create_output();
+    let HistoryRecord::Start { unix_time_ms, .. } = output.history[0].record else {
+        panic!("no start record")
+    };
+    let faults = serde_json::json!([{
+        "action": "partition",
+        "nodes": ["settlement-0", "settlement-1"],
+        "start_unix_ms": unix_time_ms + 1_200,
+        "end_unix_ms": unix_time_ms + 5_800,
+    }]);
+    fs::write(output.directory.path().join("external-faults.json"), faults.to_string()).unwrap();
+    assert_violation(&output.check_files(), P7, "both sides of partition 0 signed height 2");
+}
+
+#[test]
 fn catch_plaintext_in_the_files_of_a_settlement_node() {
     for (bytes, expected_message) in [
         (format!("INFO settled {BOND_ID}\n").into_bytes(), "the name of a member, an instrument or an order"),
