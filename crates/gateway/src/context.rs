@@ -17,6 +17,7 @@ use crate::{
         MemberEvent, Reply,
     },
     auctions::AuctionRecorder,
+    dealers::{SignedQuote, VerifiedAsks},
     event_buffer::EventBuffer,
     failures::FailureLog,
     finished::FinishedIndex,
@@ -51,6 +52,8 @@ pub(crate) enum SyncAction {
 pub(crate) enum Completed {
     Synced(Vec<SyncAction>),
     Signed(Vec<SignedAttempt>),
+    VerifiedAsks(VerifiedAsks),
+    SignedQuotes(Vec<SignedQuote>),
     /// The attempt of operation `nullifier` that expires at `expiry_ms` is proved.
     Proved {
         nullifier: Nullifier,

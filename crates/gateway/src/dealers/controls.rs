@@ -94,7 +94,7 @@ pub(crate) fn set_limits(
 }
 
 impl Dealers {
-    /// Turning the switch on also declines each open request for which no quote is signed yet.
+    /// Turning the switch on also declines each open request for which no quote is funded yet.
     pub fn set_kill_switch(
         &mut self,
         context: &mut Context,

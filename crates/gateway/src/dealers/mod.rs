@@ -12,7 +12,9 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 
 pub(crate) use controls::{get_controls, set_limits};
 use exposure::Exposures;
-pub(crate) use quotes::QuoteCall;
+use quotes::UnsignedQuote;
+pub(crate) use quotes::{QuoteCall, SignedQuote};
+pub(crate) use requests::VerifiedAsks;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Request, Response, messages::ToVenue};
 use vireo_protocol::{Nullifier, VenueId};
@@ -44,6 +46,7 @@ struct Answer {
     expiry_ms: u64,
     /// What the quote holds or waits for.
     needs: Vec<Need>,
+    /// `None` also while a quote in state `Sent` is being signed.
     response: Option<Response>,
     /// Whether the ledger has this dealer's trade of the order, whose events supersede those of the quote.
     has_traded: bool,
@@ -72,6 +75,10 @@ struct Ask {
 pub(crate) struct Dealers {
     /// The requests of the current burst of inputs, which are verified together.
     unverified_asks: Vec<Ask>,
+    /// The number of requests in jobs that have not completed.
+    verifying_ask_count: usize,
+    /// The funded quotes of the current burst of inputs.
+    unsigned_quotes: Vec<UnsignedQuote>,
     /// The requests that may be valid only under a market update that this gateway lacks.
     deferred_asks: VecDeque<Ask>,
     /// The quote calls of the current burst of inputs.

@@ -3,7 +3,8 @@
 use vireo_crypto::Digest;
 use vireo_market::Response;
 use vireo_protocol::Party;
-use vireo_prover::{create_decline, create_quote};
+use vireo_prover::{AccountKeys, Funding, create_decline, create_quote};
+use vireo_runtime::Priority;
 use vireo_wallet::{GroupId, Need, Shortfall};
 
 use super::{
@@ -13,11 +14,27 @@ use super::{
 use crate::{
     accounts::{AccountIndex, Holder},
     api::{ApiError, DeclineReason, ErrorCode, QuoteState, Reply},
-    context::{CallResult, Caller, Context, create_argument_error},
+    context::{CallResult, Caller, Completed, Completion, Context, create_argument_error},
 };
 
 /// The share of the quote timeout, from the arrival of its request, for which a quote waits for notes of its own.
 const MAX_WAIT_PERCENT: u64 = 40;
+const MAX_QUOTES_PER_JOB: usize = 32;
+
+pub(super) struct UnsignedQuote {
+    digest: Digest,
+    dealer: AccountIndex,
+    keys: AccountKeys,
+    prices: Vec<u64>,
+    funding: Funding,
+    expiry_ms: u64,
+}
+
+pub(crate) struct SignedQuote {
+    digest: Digest,
+    dealer: AccountIndex,
+    response: Response,
+}
 
 pub(crate) struct QuoteCall {
     pub prices: Vec<u64>,
@@ -142,7 +159,7 @@ impl Dealers {
         }
     }
 
-    /// Signs and sends the waiting quote, which spends `inputs`.
+    /// Commits the waiting quote, which spends `inputs`. It leaves as soon as a job has signed it.
     pub fn send_quote(
         &mut self,
         context: &mut Context,
@@ -153,15 +170,35 @@ impl Dealers {
         let Some(answer) = self.find_answer(digest, dealer) else { return };
         let (prices, expiry_ms) = (answer.prices.clone(), answer.expiry_ms);
         let account = &context.accounts[dealer];
-        let quote = create_quote(
-            &account.keys,
-            digest,
+        let (keys, funding) = (account.keys.clone(), account.create_funding(inputs));
+        self.unsigned_quotes.push(UnsignedQuote {
+            digest: *digest,
+            dealer,
+            keys,
             prices,
-            account.create_funding(inputs),
+            funding,
             expiry_ms,
-            &mut context.rng,
-        );
-        self.send_answer(context, digest, dealer, Response::Quote(quote), QuoteState::Sent);
+        });
+        self.finish_waiting(context, digest, dealer, QuoteState::Sent);
+    }
+
+    pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
+        let mut quotes = self.unsigned_quotes.drain(..).peekable();
+        while quotes.peek().is_some() {
+            let (batch, mut rng): (Vec<_>, _) =
+                (quotes.by_ref().take(MAX_QUOTES_PER_JOB).collect(), context.fork_rng());
+            let sign_quote = move |UnsignedQuote { digest, dealer, keys, prices, funding, expiry_ms }| {
+                let quote = create_quote(&keys, &digest, prices, funding, expiry_ms, &mut rng);
+                SignedQuote { digest, dealer, response: Response::Quote(quote) }
+            };
+            context.effects.spawn_job(Priority::Urgent, move || {
+                Completion(Completed::SignedQuotes(batch.into_iter().map(sign_quote).collect()))
+            });
+        }
+    }
+
+    pub fn handle_signed_quote(&mut self, context: &mut Context, quote: SignedQuote) {
+        self.publish_response(context, &quote.digest, quote.dealer, quote.response);
     }
 
     pub fn handle_shortfall(
@@ -194,22 +231,32 @@ impl Dealers {
         reason: DeclineReason,
     ) {
         let response = create_decline(&context.accounts[dealer].keys, digest);
-        self.send_answer(context, digest, dealer, response, QuoteState::Declined(reason));
+        self.publish_response(context, digest, dealer, response);
+        self.finish_waiting(context, digest, dealer, QuoteState::Declined(reason));
     }
 
-    fn send_answer(
+    fn publish_response(
         &mut self,
         context: &mut Context,
         digest: &Digest,
         dealer: AccountIndex,
         response: Response,
+    ) {
+        let Some(answer) = self.find_answer(digest, dealer) else { return };
+        answer.response = Some(response);
+        answer.send_response(context, *digest, &answer.askers);
+    }
+
+    fn finish_waiting(
+        &mut self,
+        context: &mut Context,
+        digest: &Digest,
+        dealer: AccountIndex,
         state: QuoteState,
     ) {
         let Some(open) = self.requests.get(digest) else { return };
         self.share_times.remove(&(get_share_time_ms(context, open.received_ms), *digest, dealer));
         let Some(answer) = self.find_answer(digest, dealer) else { return };
-        answer.response = Some(response);
-        answer.send_response(context, *digest, &answer.askers);
         if answer.is_wait_reported {
             self.report_state(context, digest, dealer, state);
         } else {

@@ -1,14 +1,18 @@
 //! Verifies incoming requests in batches, and passes each to its dealer once.
 
+use std::sync::Arc;
+
+use rand::rngs::ChaCha12Rng;
 use vireo_crypto::PublicKey;
-use vireo_market::{Request, VerificationError, Verifier, check_request};
-use vireo_protocol::VenueId;
+use vireo_market::{Market, Request, VerificationError, Verifier, check_request};
+use vireo_protocol::{Genesis, VenueId};
+use vireo_runtime::Priority;
 
 use super::{Answer, Ask, Dealers, OpenRequest};
 use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, EventKind, QuoteRequest, RequestedLine},
-    context::Context,
+    context::{Completed, Completion, Context},
 };
 
 /// Past this count, requests are dropped and their auctions close without the dealer.
@@ -17,9 +21,23 @@ const MAX_OPEN_REQUESTS: usize = 1 << 17;
 const MAX_DEFERRED_ASKS: usize = 1_024;
 /// How much longer than this gateway's own orders a quote may live, since estimates of ledger time differ.
 const EXPIRY_TOLERANCE_MS: u64 = 3_000;
+/// The requests of one job, which share a batch of signatures and openings.
+const MAX_ASKS_PER_JOB: usize = 64;
 
-fn verify_asks(context: &mut Context, asks: &[Ask]) -> Result<(), VerificationError> {
-    let mut verifier = Verifier::new(&context.genesis, &context.market);
+/// The valid ones of the `ask_count` asks of one job.
+pub(crate) struct VerifiedAsks {
+    ask_count: usize,
+    valid_asks: Vec<Ask>,
+}
+
+struct VerificationInputs {
+    genesis: Arc<Genesis>,
+    market: Arc<Market>,
+    rng: ChaCha12Rng,
+}
+
+fn verify_asks(inputs: &mut VerificationInputs, asks: &[Ask]) -> Result<(), VerificationError> {
+    let mut verifier = Verifier::new(&inputs.genesis, &inputs.market);
     for (index, ask) in asks.iter().enumerate() {
         let is_repeated =
             index > 0 && asks[index - 1].venue == ask.venue && asks[index - 1].request == ask.request;
@@ -27,12 +45,12 @@ fn verify_asks(context: &mut Context, asks: &[Ask]) -> Result<(), VerificationEr
             verifier.add_request(&ask.request, ask.venue)?;
         }
     }
-    verifier.verify(&mut context.rng)
+    verifier.verify(&mut inputs.rng)
 }
 
 /// Returns the valid ones of `asks`, which it finds by bisection.
-fn select_valid_asks(context: &mut Context, mut asks: Vec<Ask>) -> Vec<Ask> {
-    match verify_asks(context, &asks) {
+fn select_valid_asks(inputs: &mut VerificationInputs, mut asks: Vec<Ask>) -> Vec<Ask> {
+    match verify_asks(inputs, &asks) {
         Ok(()) => asks,
         Err(error) if asks.len() == 1 => {
             tracing::debug!(sender = %asks[0].sender, %error, "dropping an invalid request");
@@ -40,8 +58,8 @@ fn select_valid_asks(context: &mut Context, mut asks: Vec<Ask>) -> Vec<Ask> {
         }
         Err(_) => {
             let later_asks = asks.split_off(asks.len() / 2);
-            let mut valid_asks = select_valid_asks(context, asks);
-            valid_asks.append(&mut select_valid_asks(context, later_asks));
+            let mut valid_asks = select_valid_asks(inputs, asks);
+            valid_asks.append(&mut select_valid_asks(inputs, later_asks));
             valid_asks
         }
     }
@@ -96,7 +114,9 @@ impl Dealers {
                 self.deferred_asks.pop_front();
             }
             self.deferred_asks.push_back(ask);
-        } else if self.requests.len() + self.unverified_asks.len() < MAX_OPEN_REQUESTS {
+        } else if self.requests.len() + self.unverified_asks.len() + self.verifying_ask_count
+            < MAX_OPEN_REQUESTS
+        {
             self.unverified_asks.push(ask);
         }
     }
@@ -108,12 +128,27 @@ impl Dealers {
         }
     }
 
-    pub fn verify_requests(&mut self, context: &mut Context) {
-        if !self.unverified_asks.is_empty() {
-            let mut asks = std::mem::take(&mut self.unverified_asks);
-            asks.sort_by_key(|ask| (ask.digest, ask.venue));
-            select_valid_asks(context, asks).into_iter().for_each(|ask| self.add_ask(context, ask));
+    pub fn spawn_verification_jobs(&mut self, context: &mut Context) {
+        self.unverified_asks.sort_by_key(|ask| (ask.digest, ask.venue));
+        self.verifying_ask_count += self.unverified_asks.len();
+        let mut asks = self.unverified_asks.drain(..).peekable();
+        while asks.peek().is_some() {
+            let batch: Vec<_> = asks.by_ref().take(MAX_ASKS_PER_JOB).collect();
+            let mut inputs = VerificationInputs {
+                genesis: context.genesis.clone(),
+                market: context.market.clone(),
+                rng: context.fork_rng(),
+            };
+            context.effects.spawn_job(Priority::Urgent, move || {
+                let (ask_count, valid_asks) = (batch.len(), select_valid_asks(&mut inputs, batch));
+                Completion(Completed::VerifiedAsks(VerifiedAsks { ask_count, valid_asks }))
+            });
         }
+    }
+
+    pub fn handle_verified_asks(&mut self, context: &mut Context, asks: VerifiedAsks) {
+        self.verifying_ask_count -= asks.ask_count;
+        asks.valid_asks.into_iter().for_each(|ask| self.add_ask(context, ask));
     }
 
     /// Adds an ask whose request is verified, or whose digest names one that is.

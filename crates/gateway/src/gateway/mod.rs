@@ -163,7 +163,7 @@ impl GatewayCore {
     }
 
     fn handle_completion(&mut self, completed: Completed) {
-        let Self { context, orders, payments, watcher, .. } = self;
+        let Self { context, orders, dealers, payments, watcher, .. } = self;
         match completed {
             Completed::Synced(actions) => actions.into_iter().for_each(|action| match action {
                 SyncAction::Reply(caller, reply) => context.send_reply(caller, Ok(reply)),
@@ -176,6 +176,10 @@ impl GatewayCore {
             }),
             Completed::Signed(attempts) => {
                 attempts.into_iter().for_each(|attempt| orders.handle_signed(context, attempt))
+            }
+            Completed::VerifiedAsks(asks) => dealers.handle_verified_asks(context, asks),
+            Completed::SignedQuotes(quotes) => {
+                quotes.into_iter().for_each(|quote| dealers.handle_signed_quote(context, quote))
             }
             Completed::Proved { nullifier, expiry_ms, result } => {
                 payments.handle_proof(context, &nullifier, expiry_ms, result)
@@ -214,12 +218,13 @@ impl GatewayCore {
             let updates = self.context.ledger.advance(self.context.now_ms, &mut self.context.effects.outbox);
             self.handle_ledger_updates(updates);
         }
-        self.dealers.verify_requests(&mut self.context);
+        self.dealers.spawn_verification_jobs(&mut self.context);
         self.orders.advance(&mut self.context);
         self.serve_allocations();
         let Self { context, orders, dealers, watcher, .. } = self;
         orders.spawn_signing_jobs(context);
         dealers.share_overdue_notes(context);
+        dealers.spawn_signing_jobs(context);
         dealers.reply_to_callers(context);
         watcher.advance(context);
         flush_log(context, orders, watcher);
