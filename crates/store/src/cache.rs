@@ -1,16 +1,18 @@
 //! The write-back cache that execution uses as its [`Storage`].
 
 use std::{
-    collections::{HashMap, HashSet, hash_map::Entry},
-    sync::{Arc, LazyLock},
-    thread,
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
 };
 
 use parking_lot::RwLock;
-use vireo_ledger::{Claim, Storage};
+use vireo_ledger::{Claim, Storage, VerifiedSubmission};
 use vireo_protocol::Nullifier;
 
-use crate::tables::{Table, Tables, WriteBatch};
+use crate::{
+    prefetch::Prefetch,
+    tables::{Table, Tables, WriteBatch},
+};
 
 /// Every open claim. Readers share it for admission hints.
 pub(crate) type OpenClaims = Arc<RwLock<HashMap<Nullifier, Arc<Claim>>>>;
@@ -72,48 +74,37 @@ impl Changes {
     }
 }
 
-/// Fewer lookups than this cost less than a thread.
-const MIN_PREFETCH_COUNT: usize = 64;
-
-/// The nullifiers that a thread has found absent from the tables. The first access waits for that thread.
-type Prefetch = LazyLock<HashSet<Nullifier>, Box<dyn FnOnce() -> HashSet<Nullifier> + Send>>;
-
 /// A lookup tries the active changes, then those of the latest checkpoint, then the tables.
 pub(crate) struct Cache {
     active: Changes,
     frozen: Arc<Changes>,
     tables: Tables,
     claims: OpenClaims,
-    prefetch: Option<Prefetch>,
+    prefetched_notes: Prefetch,
+    prefetched_nullifiers: Prefetch,
 }
 
 impl Cache {
     pub fn new(tables: Tables, claims: OpenClaims) -> Self {
-        Self { active: Changes::default(), frozen: Arc::default(), tables, claims, prefetch: None }
+        let (active, frozen, prefetched_notes, prefetched_nullifiers) = Default::default();
+        Self { active, frozen, tables, claims, prefetched_notes, prefetched_nullifiers }
     }
 
-    /// Looks up the next block's `nullifiers` on another thread, while this one finalizes the due claims. Among a
-    /// year's nullifiers, each lookup misses the CPU's caches many times, and a few read the disk.
+    /// Looks up the orders and input notes of the next block on other threads, while this one finalizes the due claims.
     ///
-    /// The results hold until [`Self::finish_prefetch`], since the tables gain only rows of `frozen` meanwhile.
-    pub fn start_prefetch(&mut self, mut nullifiers: Vec<Nullifier>) {
-        if nullifiers.len() < MIN_PREFETCH_COUNT {
-            return;
-        }
-        let tables = self.tables.clone();
-        let thread = thread::spawn(move || {
-            // Neighbours share files and filter partitions. Execution repeats a failed lookup, and reports the error.
-            nullifiers.sort_unstable();
-            nullifiers.retain(|id| matches!(tables.contains_id(Table::Nullifiers, id), Ok(false)));
-            HashSet::from_iter(nullifiers)
-        });
-        self.prefetch = Some(LazyLock::new(Box::new(|| thread.join().unwrap_or_default())));
+    /// The results hold until [`Self::finish_prefetch`], since the tables change only in rows of `frozen` meanwhile.
+    pub fn start_prefetch(&mut self, submissions: &[Arc<VerifiedSubmission>]) {
+        let trades = || submissions.iter().flat_map(|submission| submission.list_trades());
+        let nullifiers = trades().map(|trade| trade.reference.nullifier).collect();
+        self.prefetched_nullifiers = Prefetch::start(&self.tables, Table::Nullifiers, nullifiers);
+        let notes =
+            trades().flat_map(|trade| trade.client.spent_notes.iter().chain(&trade.dealer.spent_notes));
+        let stored_notes = notes.filter(|id| self.get_presence(|changes| &changes.notes, id).is_none());
+        self.prefetched_notes = Prefetch::start(&self.tables, Table::Notes, stored_notes.copied().collect());
     }
 
     pub fn finish_prefetch(&mut self) {
-        if let Some(prefetch) = self.prefetch.take() {
-            LazyLock::force(&prefetch);
-        }
+        (self.prefetched_notes, self.prefetched_nullifiers) = Default::default();
     }
 
     pub fn count_changed_rows(&self) -> usize {
@@ -141,6 +132,7 @@ impl Storage for Cache {
 
     fn has_note(&self, id: &Nullifier) -> lsm_tree::Result<bool> {
         self.get_presence(|changes| &changes.notes, id)
+            .or_else(|| self.prefetched_notes.get_presence(id))
             .map_or_else(|| self.tables.contains_id(Table::Notes, id), Ok)
     }
 
@@ -153,11 +145,9 @@ impl Storage for Cache {
     }
 
     fn has_nullifier(&self, nullifier: &Nullifier) -> lsm_tree::Result<bool> {
-        match self.get_presence(|changes| &changes.nullifiers, nullifier) {
-            Some(is_present) => Ok(is_present),
-            None if self.prefetch.as_ref().is_some_and(|absent| absent.contains(nullifier)) => Ok(false),
-            None => self.tables.contains_id(Table::Nullifiers, nullifier),
-        }
+        self.get_presence(|changes| &changes.nullifiers, nullifier)
+            .or_else(|| self.prefetched_nullifiers.get_presence(nullifier))
+            .map_or_else(|| self.tables.contains_id(Table::Nullifiers, nullifier), Ok)
     }
 
     fn insert_nullifier(&mut self, nullifier: Nullifier) {

@@ -142,8 +142,7 @@ impl Store {
     /// Executes the next block. The node may sign the returned header only after [`Self::sync`].
     pub fn execute_block(&mut self, input: BlockInput<'_>) -> Result<Header> {
         let ledger = &mut self.writer.ledger;
-        let nullifiers = input.submissions.iter().flat_map(|submission| submission.list_order_nullifiers());
-        ledger.get_storage_mut().start_prefetch(nullifiers.collect());
+        ledger.get_storage_mut().start_prefetch(input.submissions);
         let executed = ledger.execute_block(input);
         ledger.get_storage_mut().finish_prefetch();
         self.append_block(executed?)?;

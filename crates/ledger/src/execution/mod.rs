@@ -8,9 +8,7 @@ mod venues;
 use std::{collections::BTreeSet, sync::Arc};
 
 use vireo_crypto::{Digest, MerkleTree};
-use vireo_protocol::{
-    BondBalance, CertifiedBlock, Genesis, Header, Nullifier, Record, StateKey, StateValue, build_record_tree,
-};
+use vireo_protocol::{BondBalance, CertifiedBlock, Genesis, Header, Nullifier, Record, StateKey, StateValue};
 
 use self::{rules::Executor, transition::Transition, venues::VenueTable};
 use crate::{SetHash, StateTree, Storage, VerifiedSubmission};
@@ -138,8 +136,8 @@ impl<S: Storage> Ledger<S> {
         let mut executor = Executor::new(Transition::begin(self, input.block_digest, input.wall_time_ms));
         executor.execute_submissions(input.submissions)?;
         let (transition, records) = executor.finish();
-        let record_tree = build_record_tree(&records);
-        Ok(ExecutedBlock { header: transition.commit(record_tree.get_root()), records, record_tree })
+        let (header, record_tree) = transition.commit(&records);
+        Ok(ExecutedBlock { header, records, record_tree })
     }
 
     /// Applies the next block from its records alone. The caller must have verified its certificate.
@@ -163,8 +161,8 @@ impl<S: Storage> Ledger<S> {
                 return Err(LedgerError::Diverged { height, cause: "the sequences of a record differ" });
             }
         }
-        let record_tree = build_record_tree(records);
-        if transition.commit(record_tree.get_root()) != *header {
+        let (actual_header, record_tree) = transition.commit(records);
+        if actual_header != *header {
             return Err(LedgerError::Diverged { height, cause: "the resulting header differs" });
         }
         Ok(record_tree)

@@ -2,15 +2,17 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use vireo_crypto::{Digest, PublicKey};
+use vireo_crypto::{Digest, MerkleTree, PublicKey};
 use vireo_protocol::{
-    BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, StateKey,
-    StateValue, Stream, TradeEffects, TradeReference, VenueId, VenueStatus, list_leg_notes,
+    BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, Record, StateKey,
+    StateValue, Stream, TradeEffects, TradeReference, VenueId, VenueStatus, build_record_tree,
+    list_leg_notes,
 };
 
-use super::{Ledger, LedgerError};
+use super::{Ledger, LedgerError, LedgerState};
 use crate::{
-    Claim, Dispute, SetElement, Storage,
+    Claim, Dispute, Storage,
+    set_hash::SetUpdate,
     state_tree::{read_bond, read_record_count, read_venue_status},
 };
 
@@ -28,6 +30,8 @@ pub(super) struct Transition<'a, S> {
     pub header: Header,
     /// Changes to the state tree, which is rehashed once for the whole block.
     changes: HashMap<StateKey, StateValue>,
+    /// Changes to the set hash, which nothing reads before the commit.
+    set_updates: Vec<SetUpdate>,
 }
 
 impl<'a, S: Storage> Transition<'a, S> {
@@ -46,15 +50,19 @@ impl<'a, S: Storage> Transition<'a, S> {
             ledger_time_ms: previous.ledger_time_ms + step_ms,
             ..Header::default()
         };
-        Self { ledger, header, changes: HashMap::new() }
+        Self { ledger, header, changes: HashMap::new(), set_updates: Vec::new() }
     }
 
-    pub fn commit(self, record_root: Digest) -> Header {
-        let state = &mut self.ledger.state;
-        state.tree = state.tree.update(self.changes);
-        let (state_root, set_digest) = (state.tree.get_root(), state.set_hash.compute_digest());
-        state.header = Header { state_root, set_digest, record_root, ..self.header };
-        state.header
+    /// Ends the block, whose events are those of `records`.
+    pub fn commit(self, records: &[Record]) -> (Header, MerkleTree) {
+        let LedgerState { header, tree, set_hash } = &mut self.ledger.state;
+        let record_tree = set_hash.apply_updates(&self.set_updates, || {
+            *tree = tree.update(self.changes);
+            build_record_tree(records)
+        });
+        let (state_root, record_root) = (tree.get_root(), record_tree.get_root());
+        *header = Header { state_root, set_digest: set_hash.compute_digest(), record_root, ..self.header };
+        (*header, record_tree)
     }
 
     pub fn get_value(&self, key: StateKey) -> Option<StateValue> {
@@ -149,8 +157,9 @@ impl<'a, S: Storage> Transition<'a, S> {
         let venue = claim.reference.venue;
         self.lock_bond(self.get_bond_account(venue)?, self.ledger.genesis.parameters.claim_bond)?;
         self.adjust_weight(venue, claim.evidence_weight.into())?;
+        let claim = Arc::new(claim);
         self.index_claim(&claim);
-        self.ledger.storage.insert_claim(Arc::new(claim));
+        self.ledger.storage.insert_claim(claim);
         Ok(())
     }
 
@@ -202,20 +211,20 @@ impl<'a, S: Storage> Transition<'a, S> {
     }
 
     fn consume_nullifier(&mut self, nullifier: Nullifier) {
-        self.ledger.state.set_hash.insert(SetElement::ConsumedNullifier(&nullifier));
+        self.set_updates.push(SetUpdate::InsertNullifier(nullifier));
         self.ledger.storage.insert_nullifier(nullifier);
     }
 
     fn spend_notes(&mut self, ids: &[Nullifier]) {
         for id in ids {
-            self.ledger.state.set_hash.remove(SetElement::UnspentNote(id));
+            self.set_updates.push(SetUpdate::RemoveNote(*id));
             self.ledger.storage.remove_note(id);
         }
     }
 
     fn create_notes(&mut self, notes: impl Iterator<Item = Note>) {
         for id in notes.map(|note| note.compute_nullifier()) {
-            self.ledger.state.set_hash.insert(SetElement::UnspentNote(&id));
+            self.set_updates.push(SetUpdate::InsertNote(id));
             self.ledger.storage.insert_note(id);
         }
     }
@@ -239,13 +248,13 @@ impl<'a, S: Storage> Transition<'a, S> {
         Ok(claim)
     }
 
-    fn index_claim(&mut self, claim: &Claim) {
-        self.ledger.state.set_hash.insert(SetElement::OpenClaim(claim));
+    fn index_claim(&mut self, claim: &Arc<Claim>) {
+        self.set_updates.push(SetUpdate::InsertClaim(claim.clone()));
         self.ledger.deadlines.insert((claim.get_deadline_ms(), claim.reference.nullifier));
     }
 
-    fn unindex_claim(&mut self, claim: &Claim) {
-        self.ledger.state.set_hash.remove(SetElement::OpenClaim(claim));
+    fn unindex_claim(&mut self, claim: &Arc<Claim>) {
+        self.set_updates.push(SetUpdate::RemoveClaim(claim.clone()));
         self.ledger.deadlines.remove(&(claim.get_deadline_ms(), claim.reference.nullifier));
     }
 

@@ -59,11 +59,11 @@ pub(crate) struct VerifiedEvidence {
 }
 
 impl VerifiedSubmission {
-    /// Returns the nullifier of each order, which execution will look up.
-    pub fn list_order_nullifiers(&self) -> impl Iterator<Item = Nullifier> {
+    /// Returns the effects of each instruction, whose nullifier and input notes execution will look up.
+    pub fn list_trades(&self) -> impl Iterator<Item = &TradeEffects> {
         let instructions =
             if let Action::Instructions(batch) = &self.0 { &batch.instructions[..] } else { &[] };
-        instructions.iter().map(|instruction| instruction.effects.reference.nullifier)
+        instructions.iter().map(|instruction| &instruction.effects)
     }
 
     pub fn get_class(&self) -> SubmissionClass {
