@@ -19,7 +19,7 @@ use vireo_protocol::{
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
 use crate::{
-    Core, Effects, Input, Log, MetricsSource, Monitor, NodeConfig, Probe, RecoveredEntries, Status,
+    Core, Effects, Input, Log, MetricsSource, Monitor, NodeConfig, Probe, RecoveredEntries, Role, Status,
     StatusRequest,
     linger::Linger,
     log_thread::{CommandSender, start_log_thread},
@@ -66,6 +66,7 @@ pub fn run_node_with_services<C: Core + 'static>(
 ) -> anyhow::Result<()> {
     let secret = config.load_secret()?;
     let signing_key = SigningKey::from_secret(&secret);
+    let own_key = signing_key.get_public_key();
     let endpoint_config = EndpointConfig {
         listen_address: Some(config.listen_address),
         addresses: config.load_addresses()?.rpc,
@@ -109,6 +110,7 @@ pub fn run_node_with_services<C: Core + 'static>(
             workers,
             log_sender,
             linger,
+            undialed_peers: list_trading_peers(&genesis, config.role, own_key),
         };
         // As a task, the driver queues behind the sockets that are already readable, which lengthens its bursts.
         let mut driver_task = spawn_local(driver.run());
@@ -128,6 +130,26 @@ pub fn run_node_with_services<C: Core + 'static>(
     })
 }
 
+/// Returns the peers on an order's path from the node with `own_key`, to which it connects before the first order.
+///
+/// A dial takes three round trips, which between distant sites outlasts the timeouts that escalate an order.
+fn list_trading_peers(genesis: &Genesis, role: Role, own_key: PublicKey) -> Vec<PublicKey> {
+    let mut peers = Vec::new();
+    for (venue, _) in genesis.venues.iter().zip(0..).filter(|(_, id)| genesis.is_venue_active(*id)) {
+        let nodes = [venue.decision_nodes, venue.instruction_nodes].concat();
+        if role == Role::Gateway {
+            peers.extend(venue.decision_nodes);
+        } else if let Some(index) = nodes.iter().position(|key| *key == own_key) {
+            // A connection serves both directions.
+            peers.extend(&nodes[..index]);
+        }
+    }
+    if role == Role::Instruction {
+        peers.extend(genesis.settlement_nodes);
+    }
+    peers
+}
+
 struct Driver<C: Core> {
     core: C,
     effects: Effects<C::Completion>,
@@ -140,6 +162,8 @@ struct Driver<C: Core> {
     workers: Workers<C::Completion>,
     log_sender: CommandSender<C::Completion>,
     linger: Arc<Mutex<Linger>>,
+    /// Dialed once the core is ready, since by then the rest of the network is usually listening.
+    undialed_peers: Vec<PublicKey>,
 }
 
 impl<C: Core> Driver<C> {
@@ -148,6 +172,11 @@ impl<C: Core> Driver<C> {
         loop {
             self.core.advance(self.get_time_ms(Instant::now()), &mut self.effects);
             self.dispatch_effects();
+            if !self.undialed_peers.is_empty() && self.core.is_ready() {
+                self.undialed_peers
+                    .drain(..)
+                    .for_each(|key| self.endpoint.send(Envelope::new(key, &StatusRequest)));
+            }
             yield_to_ready_tasks().await;
 
             let deadline_ms = self.core.get_next_deadline_ms().unwrap_or(u64::MAX).min(MAX_DEADLINE_MS);
