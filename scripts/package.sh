@@ -5,8 +5,9 @@ cd "$(dirname "$0")/.."
 umask 022
 
 cargo build --locked --release -p vireo-cli
-output_directory=$(realpath "${CARGO_TARGET_DIR:-target}")/package
-executable=$output_directory/../release/vireo
+target_directory=$(realpath "${CARGO_TARGET_DIR:-target}")
+output_directory=$target_directory/package
+executable=$target_directory/release/vireo
 version=$("$executable" --version | cut -d ' ' -f 2)
 architecture=$(dpkg --print-architecture)
 name=vireo_${version}_$architecture
