@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Checks formatting and lints, and runs every test. Arguments go to nextest, for example `-p vireo-ledger`, and
-# leave out the Python and browser checks. Requires Rust from rustup, and Debian 12 or later as root or with sudo. It installs the rest.
+# leave out the Python and browser checks.
+# Requires Rust from rustup, and Debian 12 or later as root or with sudo. It installs the rest.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

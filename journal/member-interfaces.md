@@ -1,0 +1,91 @@
+# The speed of the member interfaces
+
+**Targets.** One gateway takes 2,500 orders/s through REST and through FIX, each adding under 5 ms at p99 to the native
+client. A statement of 400,000 trades takes under 10 s. An audit verifies 20,000 trades/s on 32 cores.
+
+All figures are from the development profile (optimized, with debug assertions), on a 32-core virtual machine whose
+CPUs and disk were shared with compilers. The measured processes had priority on the CPUs, but not on the disk. No
+release build and no idle machine was measured.
+
+## Order latency
+
+`vireo bench-api --rounds 1 --seconds 7` starts a sandbox for each API, and offers 2,500 orders/s open loop, with Poisson
+arrivals. Latency runs from the time at which an order is due to its durable acknowledgement.
+
+**Wrong guess: compare one run of each API.** The first three runs had a p99 of 70 (native), 45 (REST) and 145 ms (FIX),
+so the noise between runs was ten times the target. Each run now has a probe: a second member of the same gateway sends
+250 more orders a second through the native API. "Added" is the API's percentile minus the probe's.
+
+| API | Load average | Settled of 17,649 | p50 ms | p99 ms | Added p50 | Added p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| native | 193 | all | 17.6 | 142.1 | 0.1 | -0.6 |
+| REST | 16 | all | 15.2 | 66.5 | -1.2 | -1.7 |
+| REST | 17 | all | 14.5 | 62.1 | -1.1 | 3.1 |
+| REST | 135 | all | 16.3 | 99.5 | -0.8 | 8.9 |
+| REST | 233 | all | 16.3 | 115.4 | -1.1 | -0.9 |
+| FIX | 16 | all | 18.1 | 82.3 | 1.8 | 14.4 |
+| FIX | 17 | all | 16.7 | 65.8 | 1.0 | 8.5 |
+| FIX | 135 | all | 22.0 | 86.6 | 5.6 | 5.7 |
+| FIX | 193 | all | 24.3 | 89.2 | 8.0 | -2.9 |
+| FIX | 233 | 13,918 | 274.8 | 1,598.5 | 189.8 | 970.7 |
+
+REST meets the target in three runs of four. **FIX misses it** in four of five. The probe's p99 rests on its slowest 17
+orders, so a difference of a few milliseconds is within its error. The benchmark does not tell a refused order from a
+failed one; the FIX run that lost orders had a trade latency of 2 s, which is where a gateway refuses them as overloaded.
+
+- **The median is two sleeps.** A busy core sleeps up to 8 ms between bursts, once before it reads an order and once
+  before it sees the sync.
+- **FIX adds two syncs of its own log,** one before the gateway sees the order and one before the acknowledgement leaves.
+  Under load, `fdatasync` took 1.8 ms at the median and 10 ms at p99. The first sync could run beside the gateway's. That
+  was not built: after a crash and a sequence reset, the session would not know such an order, and could not report
+  its failure without also following the gateway's log of failures.
+- **The tail of about 60 ms is common to all APIs.** The gateway's checkpoints, which share a thread and a log with the
+  orders, are the likely cause. That was not confirmed.
+- **A cold gateway refuses orders.** Going from 0 to 2,750 orders/s at once, about 4% of the first 9 s did not settle.
+  None is lost once 4 s of warm-up are left out, so the admission window's growth is the likely cause.
+
+### Signing on worker threads
+
+The client gateway's core thread was at 100% of a CPU, and about half of its samples were the curve arithmetic of an
+attempt's commitments and signature. These now run on workers, beside the sync that the attempt waits for anyway.
+
+| Signing | Load average | Native p50 ms | REST p50 ms | Probe p50 ms beside REST |
+| --- | --- | --- | --- | --- |
+| on the core's thread | 65 | 26.0 | 22.7 | 36.8 |
+| on workers | 62 | 17.4 | 17.4 | 17.9 |
+
+That is one run of each, eight minutes apart, with other changes between the two builds.
+
+## Statements
+
+**Wrong guess: time the builder on receipts in memory.** That left out the largest cost. A day has 288,000 blocks, so
+almost every trade brings its own certificate of 11 signatures, which are over half of the command's 73 s of CPU.
+
+A real network needs that day to produce those blocks. `scripts/bench-statement.sh` therefore generates 400,000 claims
+in 288,228 blocks into one production store, serves it from 16 TLS endpoints, and times the real `vireo statement`:
+download, verification, opening, reconciliation and 450 MB of files.
+
+| Version | Load average | Seconds |
+| --- | --- | --- |
+| One subscription, verified on one thread | | not run |
+| 32 readers, each with every 32nd page of 2,048 receipts | 74 | 11.2, 10.9, 12.3 |
+| Also opening the next chunk while one is applied, and freeing receipts on another thread | 68 | 8.9, 9.2, 9.1 |
+| The same | 26 | 8.5, 9.1, 9.3 |
+
+What remains is sequential: applying events to the wallet's maps, and then writing each file on one thread. On a real
+network (`scripts/bench-audit.sh 16`), a dealer's 36,046 trades in about 200 blocks took 1.0 to 1.1 s in six runs.
+
+A statement used to read the account's whole history, so the second day would have taken twice as long. It can now start
+from a checkpoint of the previous one. Reading and writing a checkpoint of this size was not timed.
+
+## Audits
+
+`scripts/bench-audit.sh 16` trades 40,000 orders at 2,500/s on 49 processes, exports the history and audits it.
+
+| History | Trades/s |
+| --- | --- |
+| 188 MB, with 746 payments | 34,669, 29,891, 29,160 |
+| 214 MB, with 1,571 payments, on a later build | 27,924, 26,684, 28,181 |
+
+Proofs and certificates are shared by the trades of a batch and a block. The history of a quiet day has more of both
+for each trade, so it audits fewer trades a second. That case was not measured.
