@@ -57,7 +57,7 @@ constraint twice. It was not built.
 
 ## Compressing the response
 
-The branch `compressed-proof` replaces `z` by rounds of the Bulletproofs++ weighted norm argument, each of which halves it.
+Commit `47edb1f` replaces `z` by rounds of the Bulletproofs++ weighted norm argument, each of which halves it.
 It is built on eight-lane curve arithmetic that is faster than the library's, and so is the first row below. The five
 binaries ran alternately five times on an overloaded machine; cells give the best and the worst minimum.
 
