@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use vireo_crypto::{
-    Blinding, Digest, MerkleTree, Opening, OpeningBatch, PRICE_SCALE, Product, ProofBatch, ProofScheme,
-    Relation, Secret, SignatureBatch, SigningKey, get_backend_name, hash, prove,
+    Blinding, Commitment, Digest, MerkleTree, Opening, OpeningBatch, PRICE_SCALE, Product, ProofBatch,
+    ProofScheme, Relation, Secret, SignatureBatch, SigningKey, get_backend_name, hash, prove,
 };
 
 const MIN_DURATION: Duration = Duration::from_millis(400);
@@ -104,6 +104,9 @@ fn measure_commitments(rng: &mut ChaCha20Rng) {
     measure("commitment: commit", openings.len(), commit_all);
     measure("commitment: decompress", commitments.len(), || {
         commitments.iter().map(|commitment| commitment.decompress()).collect::<Vec<_>>()
+    });
+    measure("commitment: decompress_batch, each", commitments.len(), || {
+        Commitment::decompress_batch(commitments.iter().copied())
     });
     for size in [1, 2, 4, 8, 32, 256] {
         measure(&format!("commitment: batch of {size} openings, each"), size, || {

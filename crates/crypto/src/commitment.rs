@@ -5,15 +5,14 @@ use std::iter::Sum;
 use std::ops::{Add, AddAssign, Sub, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::ristretto::CompressedRistretto;
-use curve25519_dalek::traits::VartimeMultiscalarMul;
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 use rand::{CryptoRng, RngExt};
-use subtle::{Choice, ConditionallyNegatable};
 use zeroize::DefaultIsZeroes;
 
 use crate::bytes::impl_redacted_debug;
-use crate::generators::{VALUE_GENERATOR, multiply_value_generator};
+use crate::curve::{CurvePoint, Encoding, combine_public_scalars, decode_points, encode_points};
+use crate::generators::combine_generators;
+use crate::scalar_field::FieldElement;
 
 crate::define_bytes!(
     /// The encoding of a commitment. Each group element has exactly one; the default is the identity.
@@ -32,22 +31,48 @@ pub struct InvalidCommitment;
 pub struct InvalidOpening;
 
 impl Commitment {
-    /// Decodes the group element. This costs about 40 additions of points.
+    /// Decodes the group element. Prefer [`Self::decompress_batch`] for several.
     pub fn decompress(&self) -> Result<Point, InvalidCommitment> {
-        CompressedRistretto(self.0).decompress().map(Point).ok_or(InvalidCommitment)
+        Ok(Self::decompress_batch([*self])?[0])
+    }
+
+    /// Decodes `commitments`. With AVX-512, eight cost about as much as one.
+    pub fn decompress_batch(
+        commitments: impl IntoIterator<Item = Self>,
+    ) -> Result<Vec<Point>, InvalidCommitment> {
+        let elements: Vec<_> = commitments.into_iter().map(|commitment| commitment.0).collect();
+        Ok(decode_points(Encoding::Ristretto, &elements)
+            .ok_or(InvalidCommitment)?
+            .into_iter()
+            .map(Point)
+            .collect())
     }
 }
 
 /// A decoded commitment. Adding points adds their values and blindings.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Point(pub(crate) RistrettoPoint);
+#[derive(Clone, Copy, Default)]
+pub struct Point(pub(crate) CurvePoint);
 
 impl Point {
-    /// Encodes the group element. This costs about 40 additions of points.
+    /// Encodes the group element. Prefer [`Self::compress_batch`] for several.
     pub fn compress(&self) -> Commitment {
-        Commitment(self.0.compress().0)
+        Self::compress_batch([*self])[0]
+    }
+
+    /// Encodes `points`. With AVX-512, eight cost about as much as one.
+    pub fn compress_batch(points: impl IntoIterator<Item = Self>) -> Vec<Commitment> {
+        let points: Vec<_> = points.into_iter().map(|point| point.0).collect();
+        encode_points(Encoding::Ristretto, &points).into_iter().map(Commitment).collect()
     }
 }
+
+impl PartialEq for Point {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.is_same_ristretto_element(&other.0)
+    }
+}
+
+impl Eq for Point {}
 
 impl std::fmt::Debug for Point {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -100,33 +125,14 @@ impl Opening {
         self.value.try_into().ok()
     }
 
-    /// Computes the commitment. The time taken reveals only whether `|value| < 2^64`.
+    /// Computes the commitment in constant time.
     pub fn commit(&self) -> Commitment {
         self.compute_point().compress()
     }
 
     /// Computes the commitment without encoding it.
     pub fn compute_point(&self) -> Point {
-        let (magnitude, is_negative) = self.split_sign();
-        let mut value_term = match u64::try_from(magnitude) {
-            Ok(magnitude) => multiply_value_generator(magnitude),
-            Err(_) => *VALUE_GENERATOR * Scalar::from(magnitude),
-        };
-        value_term.conditional_negate(is_negative);
-        Point(value_term + RistrettoPoint::mul_base(&self.blinding.0))
-    }
-
-    /// Returns the value modulo the group order.
-    pub(crate) fn get_value_scalar(&self) -> Scalar {
-        let (magnitude, is_negative) = self.split_sign();
-        let mut scalar = Scalar::from(magnitude);
-        scalar.conditional_negate(is_negative);
-        scalar
-    }
-
-    fn split_sign(&self) -> (u128, Choice) {
-        let mask = self.value >> 127;
-        ((self.value ^ mask).wrapping_sub(mask) as u128, Choice::from(mask as u8 & 1))
+        Point(combine_generators(&self.value.to_le_bytes(), self.blinding.0.as_bytes()))
     }
 }
 
@@ -193,12 +199,16 @@ impl_additive_group!(Opening { value, blinding });
 /// Checks many openings with one random linear combination, in constant time in the openings.
 #[derive(Default)]
 pub struct OpeningBatch {
-    /// `None` stands for a commitment that does not decompress.
-    points: Vec<Option<RistrettoPoint>>,
-    openings: zeroize::Zeroizing<Vec<Opening>>,
+    commitments: Vec<[u8; 32]>,
+    commitment_openings: zeroize::Zeroizing<Vec<Opening>>,
+    points: Vec<CurvePoint>,
+    point_openings: zeroize::Zeroizing<Vec<Opening>>,
 }
 
 impl OpeningBatch {
+    /// Fewer openings are cheaper to check one by one.
+    const MIN_COMBINED_COUNT: usize = 8;
+
     /// Creates an empty batch, which is valid.
     pub fn new() -> Self {
         Self::default()
@@ -206,31 +216,34 @@ impl OpeningBatch {
 
     /// Queues the claim that `opening` opens `commitment`.
     pub fn add(&mut self, commitment: &Commitment, opening: &Opening) {
-        self.points.push(CompressedRistretto(commitment.0).decompress());
-        self.openings.push(*opening);
+        self.commitments.push(commitment.0);
+        self.commitment_openings.push(*opening);
     }
 
     /// Queues the claim that `opening` opens `point`.
     pub fn add_point(&mut self, point: Point, opening: &Opening) {
-        self.points.push(Some(point.0));
-        self.openings.push(*opening);
+        self.points.push(point.0);
+        self.point_openings.push(*opening);
     }
 
     /// Succeeds if every opening matches. The authors of the openings must not be able to predict `rng`.
     pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), InvalidOpening> {
-        // The combination has a fixed cost of about two commitments.
-        if self.openings.len() <= 2 {
-            let expected = self.openings.iter().map(|opening| Some(opening.compute_point().0));
-            return expected.eq(self.points).then_some(()).ok_or(InvalidOpening);
+        let mut points = decode_points(Encoding::Ristretto, &self.commitments).ok_or(InvalidOpening)?;
+        points.extend(self.points);
+        let openings = self.commitment_openings.iter().chain(self.point_openings.iter());
+        if points.len() < Self::MIN_COMBINED_COUNT {
+            let expected = openings.map(Opening::compute_point);
+            return expected.eq(points.into_iter().map(Point)).then_some(()).ok_or(InvalidOpening);
         }
-        let weights: Vec<Scalar> = self.openings.iter().map(|_| rng.random::<u128>().into()).collect();
-        let (mut value, mut blinding) = (Scalar::ZERO, Scalar::ZERO);
-        for (weight, opening) in weights.iter().zip(self.openings.iter()) {
-            value += weight * opening.get_value_scalar();
-            blinding += weight * opening.blinding.0;
+        let mut weights = Vec::with_capacity(points.len());
+        let (mut value, mut blinding) = (FieldElement::ZERO, FieldElement::ZERO);
+        for opening in openings {
+            let weight = FieldElement::from_u128(rng.random());
+            value += weight * FieldElement::from_i128(opening.value);
+            blinding += weight * opening.blinding.0.into();
+            weights.push(weight.to_integer_bytes());
         }
-        let expected = *VALUE_GENERATOR * value + RistrettoPoint::mul_base(&blinding);
-        let is_valid = RistrettoPoint::optional_multiscalar_mul(&weights, self.points) == Some(expected);
-        is_valid.then_some(()).ok_or(InvalidOpening)
+        let expected = Point(combine_generators(&value.to_integer_bytes(), &blinding.to_integer_bytes()));
+        (Point(combine_public_scalars(&weights, &points)) == expected).then_some(()).ok_or(InvalidOpening)
     }
 }

@@ -3,63 +3,47 @@
 use std::sync::LazyLock;
 
 use curve25519_dalek::RistrettoPoint;
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
-use subtle::{ConditionallySelectable, ConstantTimeEq};
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 
-/// `H`, which multiplies blindings. It is the base point, because the library has a table for that.
-pub(crate) const BLINDING_GENERATOR: RistrettoPoint = RISTRETTO_BASEPOINT_POINT;
+use crate::curve::{CurvePoint, Encoding, MultipleTable, combine_byte_tables, decode_points};
+
+/// `H`, which multiplies blindings. It is the Ed25519 base point, so signatures share its tables.
+pub(crate) static BASE_POINT: LazyLock<CurvePoint> = LazyLock::new(|| {
+    decode_points(Encoding::Edwards, &[ED25519_BASEPOINT_COMPRESSED.0]).expect("the base point is valid")[0]
+});
 
 /// `G`, which multiplies values.
-pub(crate) static VALUE_GENERATOR: LazyLock<RistrettoPoint> = LazyLock::new(|| derive_generator("value", 0));
+pub(crate) static VALUE_GENERATOR: LazyLock<CurvePoint> = LazyLock::new(|| derive_generators("value", 1)[0]);
 
-/// Hashes `family` and `index` to the group.
-pub(crate) fn derive_generator(family: &str, index: usize) -> RistrettoPoint {
-    let mut bytes = [0; 64];
-    blake3::Hasher::new_derive_key("vireo/generator/v1")
-        .update(&(index as u64).to_le_bytes())
-        .update(family.as_bytes())
-        .finalize_xof()
-        .fill(&mut bytes);
-    RistrettoPoint::from_uniform_bytes(&bytes)
+static TABLES: LazyLock<Vec<MultipleTable>> = LazyLock::new(|| {
+    [*BASE_POINT, *VALUE_GENERATOR]
+        .into_iter()
+        .flat_map(|point| MultipleTable::create_for_each_byte(point, 32))
+        .collect()
+});
+
+/// Hashes `family` and each index below `count` to the group.
+pub(crate) fn derive_generators(family: &str, count: usize) -> Vec<CurvePoint> {
+    let derive = |index: u64| {
+        let mut bytes = [0; 64];
+        blake3::Hasher::new_derive_key("vireo/generator/v1")
+            .update(&index.to_le_bytes())
+            .update(family.as_bytes())
+            .finalize_xof()
+            .fill(&mut bytes);
+        RistrettoPoint::from_uniform_bytes(&bytes).compress().0
+    };
+    decode_points(Encoding::Ristretto, &(0..count as u64).map(derive).collect::<Vec<_>>())
+        .expect("encodings are valid")
 }
 
-/// The first multiples of a point, for constant-time multiplication by short scalars.
-pub(crate) struct WindowTable([RistrettoPoint; 1 << Self::BITS]);
-
-impl WindowTable {
-    /// Scalar bits that one lookup consumes.
-    pub const BITS: u32 = 4;
-
-    pub fn new(point: RistrettoPoint) -> Self {
-        let mut multiples = [RistrettoPoint::default(); _];
-        for index in 1..multiples.len() {
-            multiples[index] = multiples[index - 1] + point;
-        }
-        Self(multiples)
-    }
-
-    /// Multiplies the point by the digit of `scalar` at index `window`, reading every entry.
-    pub fn multiply_digit(&self, scalar: u64, window: u32) -> RistrettoPoint {
-        let digit = (scalar >> (Self::BITS * window)) as usize % self.0.len();
-        let mut product = self.0[0];
-        for (index, multiple) in self.0.iter().enumerate().skip(1) {
-            product.conditional_assign(multiple, digit.ct_eq(&index));
-        }
-        product
-    }
-
-    /// Multiplies `point` by the radix, `2^BITS`.
-    pub fn shift_point(point: RistrettoPoint) -> RistrettoPoint {
-        (0..Self::BITS).fold(point, |point, _| point + point)
-    }
+/// Computes `value·G + blinding·H` in constant time. `blinding` is a reduced scalar, and `value` is a
+/// little-endian two's complement integer of at most 32 bytes.
+pub(crate) fn combine_generators(value: &[u8], blinding: &[u8; 32]) -> CurvePoint {
+    combine_byte_tables(&TABLES, &[blinding, value])
 }
 
-/// Computes `value·G` in constant time, with one addition for each window.
-pub(crate) fn multiply_value_generator(value: u64) -> RistrettoPoint {
-    static TABLES: LazyLock<Vec<WindowTable>> = LazyLock::new(|| {
-        let bases =
-            std::iter::successors(Some(*VALUE_GENERATOR), |&base| Some(WindowTable::shift_point(base)));
-        bases.take((u64::BITS / WindowTable::BITS) as usize).map(WindowTable::new).collect()
-    });
-    TABLES.iter().zip(0..).map(|(table, window)| table.multiply_digit(value, window)).sum()
+/// Computes `scalar·H` in constant time.
+pub(crate) fn multiply_base_point(scalar: &[u8; 32]) -> CurvePoint {
+    combine_generators(&[], scalar)
 }

@@ -1,19 +1,20 @@
 //! Hashes, signatures, Merkle trees, commitments and zero-knowledge proofs.
 
-mod backend;
 #[doc(hidden)]
 pub mod bytes;
 mod commitment;
+mod curve;
 mod generators;
 mod hash;
 mod merkle;
 mod proof;
+mod scalar_field;
 mod secret;
 mod signature;
 
-pub use backend::get_backend_name;
 pub use bytes::ParseHexError;
 pub use commitment::{Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, OpeningBatch, Point};
+pub use curve::get_backend_name;
 pub use hash::{Digest, hash};
 pub use merkle::{MerklePath, MerkleTree};
 pub use proof::{

@@ -17,8 +17,11 @@ fn create_openings() -> Vec<Opening> {
 
 fn verify_openings(items: &[(Commitment, Opening)]) -> Result<(), InvalidOpening> {
     let mut batch = OpeningBatch::new();
-    for (commitment, opening) in items {
-        batch.add(commitment, opening);
+    for (index, (commitment, opening)) in items.iter().enumerate() {
+        match commitment.decompress() {
+            Ok(point) if index % 3 == 1 => batch.add_point(point, opening),
+            _ => batch.add(commitment, opening),
+        }
     }
     batch.verify(&mut ChaCha20Rng::seed_from_u64(2))
 }
@@ -27,7 +30,7 @@ fn verify_openings(items: &[(Commitment, Opening)]) -> Result<(), InvalidOpening
 fn commit_matches_generic_scalar_multiplication() {
     let generator =
         CompressedRistretto(Opening::new(1, Blinding::default()).commit().0).decompress().unwrap();
-    for Opening { value, .. } in create_openings() {
+    for value in create_openings().iter().map(|opening| opening.value).chain([i128::MIN, i128::MAX]) {
         let magnitude = generator * Scalar::from(value.unsigned_abs());
         let expected = if value < 0 { -magnitude } else { magnitude };
         assert_eq!(Opening { value, blinding: Blinding::default() }.commit().0, expected.compress().0);
@@ -68,7 +71,7 @@ fn decoding_refuses_non_canonical_input() {
 fn opening_batch_refuses_any_mismatch_at_any_size() {
     let items: Vec<_> = create_openings().into_iter().map(|opening| (opening.commit(), opening)).collect();
     let errors = [Opening::new(1, Blinding::default()), Opening { value: 0, ..items[0].1 }];
-    for size in [0, 1, 2, 3, 4, items.len()] {
+    for size in [0, 1, 2, 7, 8, 9, items.len()] {
         let items = &items[..size];
         assert_eq!(verify_openings(items), Ok(()));
         for index in 0..size {

@@ -66,7 +66,7 @@ fn refuses_errors_that_cancel() {
         *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
         item
     });
-    assert!(!is_batch_valid(&items));
+    assert!(!is_batch_valid(&[items[0], items[1], create_item(1), create_item(2)]));
 }
 
 #[test]
@@ -98,6 +98,17 @@ fn accepts_torsion_components_as_zip_215_requires() {
                 encode_signature(nonce_point, nonce + challenge * secret)
             )));
         }
+    }
+}
+
+#[test]
+fn signing_matches_the_zebra_library() {
+    for index in 0..200u8 {
+        let (seed, digest) = (hash("seed", &index).0, hash("message", &index));
+        let (key, expected) =
+            (SigningKey::from_secret(&Secret::from_bytes(seed)), ed25519_zebra::SigningKey::from(seed));
+        assert_eq!(key.get_public_key().0, <[u8; 32]>::from(expected.verification_key()));
+        assert_eq!(key.sign(&digest).0, expected.sign(&digest.0).to_bytes());
     }
 }
 

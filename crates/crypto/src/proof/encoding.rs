@@ -44,6 +44,10 @@ impl<'a> ProofReader<'a> {
         CompressedRistretto(self.read_element()?).decompress().ok_or(ProofError::InvalidEncoding)
     }
 
+    pub fn read_elements(&mut self, count: usize) -> Result<&'a [[u8; ELEMENT_SIZE]], ProofError> {
+        Ok(self.read_bytes(count * ELEMENT_SIZE)?.as_chunks().0)
+    }
+
     pub fn read_scalar(&mut self) -> Result<Scalar, ProofError> {
         Scalar::from_canonical_bytes(self.read_element()?).into_option().ok_or(ProofError::InvalidEncoding)
     }

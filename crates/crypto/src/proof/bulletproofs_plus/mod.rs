@@ -16,6 +16,8 @@ pub(super) mod forgery;
 use std::ops::Range;
 use std::sync::LazyLock;
 
+use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT as BLINDING_GENERATOR;
+use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::rngs::ChaCha20Rng;
@@ -34,8 +36,8 @@ use zeroize::Zeroizing;
 
 use super::encoding::{ELEMENT_SIZE, ProofReader};
 use super::{PRICE_SCALE, Proof, ProofError, Relation};
-use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR, multiply_value_generator};
-use crate::{Blinding, Digest, Opening, Point};
+use crate::scalar_field::FieldElement;
+use crate::{Blinding, Commitment, Digest, Opening, Point};
 
 const VALUE_BITS: usize = 64;
 
@@ -48,6 +50,9 @@ const PRODUCT_POINTS_SIZE: usize = 3 * ELEMENT_SIZE;
 /// Size of the points and the three responses.
 const PRODUCT_PROOF_SIZE: usize = PRODUCT_POINTS_SIZE + 3 * ELEMENT_SIZE;
 
+static VALUE_GENERATOR: LazyLock<RistrettoPoint> =
+    LazyLock::new(|| convert_points(&[Point(*crate::generators::VALUE_GENERATOR)])[0]);
+
 static PARAMETERS: LazyLock<RangeParameters<RistrettoPoint>> = LazyLock::new(|| {
     // The library calls the value generator `h` and the blinding generator `g`.
     let generators = PedersenGens {
@@ -59,6 +64,17 @@ static PARAMETERS: LazyLock<RangeParameters<RistrettoPoint>> = LazyLock::new(|| 
     };
     RangeParameters::init(VALUE_BITS, MAX_CHUNK_VALUES, generators).expect("both sizes are powers of two")
 });
+
+/// Converts `points` to the type of the library.
+fn convert_points(points: &[Point]) -> Vec<RistrettoPoint> {
+    let convert =
+        |commitment: Commitment| CompressedRistretto(commitment.0).decompress().expect("encodings are valid");
+    Point::compress_batch(points.iter().copied()).into_iter().map(convert).collect()
+}
+
+fn commit_opening(opening: &Opening) -> RistrettoPoint {
+    convert_points(&[opening.compute_point()])[0]
+}
 
 /// Splits `0..value_count` into ranges whose lengths are powers of two, as the library requires.
 fn split_chunks(value_count: usize) -> Vec<Range<usize>> {
@@ -125,14 +141,14 @@ fn prove_product(
     rng: &mut impl CryptoRng,
 ) -> Vec<u8> {
     let [quantity, price, cash, accrued] = relation.products[index].get_indexes().map(|i| relation.values[i]);
-    let quantity_value = quantity.get_value_scalar();
+    let quantity_value = Scalar::from(FieldElement::from_i128(quantity.value));
     let product_blinding = Scalar::from(PRICE_SCALE) * (cash - accrued).blinding.0 + remainder.blinding.0;
     let secrets = [quantity_value, quantity.blinding.0, product_blinding - quantity_value * price.blinding.0];
     let nonces = Zeroizing::new(secrets.map(|_| Scalar::random(rng)));
     let points = [
-        remainder.compute_point().0,
+        commit_opening(remainder),
         *VALUE_GENERATOR * nonces[0] + RistrettoPoint::mul_base(&nonces[1]),
-        price.compute_point().0 * nonces[0] + RistrettoPoint::mul_base(&nonces[2]),
+        commit_opening(&price) * nonces[0] + RistrettoPoint::mul_base(&nonces[2]),
     ];
     let mut bytes: Vec<u8> = points.iter().flat_map(|point| point.compress().0).collect();
     let challenge = derive_product_challenge(statement, index, &bytes);
@@ -152,8 +168,7 @@ fn prove_ranges(
     let proofs = jobs.into_par_iter().map(|(chunk, mut rng)| {
         let mut transcript = create_transcript(statement, b"range", chunk.start);
         let openings = &openings[chunk];
-        let statement =
-            create_range_statement(openings.iter().map(|opening| opening.compute_point().0).collect());
+        let statement = create_range_statement(openings.iter().map(commit_opening).collect());
         let witness =
             openings.iter().map(|item| CommitmentOpening::new(item.value as u64, vec![item.blinding.0]));
         RangeWitness::init(witness.collect())
@@ -203,9 +218,9 @@ impl Verifier {
             product_count * PRODUCT_PROOF_SIZE + chunks.iter().map(get_range_proof_size).sum::<usize>();
         let mut reader = ProofReader::new(proof, size)?;
         let statement = relation.hash_statement(context);
-        let max_remainder = multiply_value_generator(PRICE_SCALE - 1);
+        let max_remainder = *VALUE_GENERATOR * Scalar::from(PRICE_SCALE - 1);
 
-        let mut points: Vec<_> = relation.values.iter().map(|point| point.0).collect();
+        let mut points = convert_points(&relation.values);
         let mut products = Vec::with_capacity(product_count);
         for (index, product) in relation.products.iter().enumerate() {
             let [quantity, price, cash, accrued] = product.get_indexes().map(|index| points[index]);

@@ -1,8 +1,8 @@
 //! The constraint polynomial `F`, which the prover and the verifier both evaluate.
 
-use super::field::FieldElement;
 use super::layout::Layout;
 use crate::proof::{PRICE_SCALE, Product};
+use crate::scalar_field::FieldElement;
 
 /// The degree of `F` in `x`.
 pub const DEGREE: usize = 8;

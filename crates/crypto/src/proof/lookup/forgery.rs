@@ -1,18 +1,13 @@
 //! A cheating prover, and the forgeries that are particular to this scheme.
 
-use curve25519_dalek::traits::VartimeMultiscalarMul;
-
 use super::layout::Layout;
 use super::prover::Prover;
 use super::*;
+use crate::Opening;
+use crate::curve::combine_public_scalars;
 use crate::proof::encoding::ELEMENT_SIZE;
 use crate::proof::tests::{CONTEXT, SCALE, create_relation, create_rng, create_trades, verify_batch};
 use crate::proof::{MAX_RELATION_VALUES, Proof, ProofError, ProofScheme, Relation};
-use crate::{Blinding, Opening};
-
-fn to_field(value: i128) -> FieldElement {
-    Opening { value, blinding: Blinding::default() }.get_value_scalar().into()
-}
 
 /// Computes digits that sum to the right numbers. The lowest digit absorbs whatever is out of range.
 fn split_digits(relation: &Relation<Opening>, remainders: &[i128]) -> Vec<i128> {
@@ -47,24 +42,23 @@ enum Strategy {
     LateMultiplicity,
 }
 
-/// Runs the protocol on arbitrary `digits`, with plain multiscalar multiplications for the commitments.
+/// Runs the protocol on arbitrary `digits`, with variable-time multiscalar multiplications for the commitments.
 fn forge_from_digits(relation: &Relation<Opening>, digits: &[i128], strategy: Strategy) -> Proof {
     let rng = &mut create_rng();
     let mut prover = Prover::new(&CONTEXT, relation);
     let layout = prover.layout;
     let combine_rows = |vector: &[FieldElement]| {
         let combine = |row: &[FieldElement]| {
-            RistrettoPoint::vartime_multiscalar_mul(
-                row.iter().map(|&e| Scalar::from(e)),
-                &ROW_GENERATORS[..row.len()],
-            )
+            let scalars: Vec<_> = row.iter().map(|element| element.to_integer_bytes()).collect();
+            combine_public_scalars(&scalars, &ROW_GENERATORS[..row.len()])
         };
         vector.chunks(layout.get_row_length()).map(combine).collect()
     };
     let table = 0..layout.get_base() as i128;
-    let count_digit = |digit| to_field(digits.iter().filter(|&&other| other == digit).count() as i128);
+    let count_digit =
+        |digit| FieldElement::from_i128(digits.iter().filter(|&&other| other == digit).count() as i128);
     let mut multiplicities: Vec<_> = table.clone().map(count_digit).collect();
-    let elements: Vec<_> = digits.iter().copied().map(to_field).collect();
+    let elements: Vec<_> = digits.iter().copied().map(FieldElement::from_i128).collect();
     prover.send_commitments(Vector::Digits, combine_rows(&elements), rng);
     prover.send_commitments(Vector::Multiplicities, combine_rows(&multiplicities), rng);
     let [shift] = prover.derive_challenges();

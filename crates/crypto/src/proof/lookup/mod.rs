@@ -5,28 +5,27 @@
 //! a polynomial in `x`, whose `x²` coefficient combines the committed values exactly if every constraint holds.
 
 mod constraints;
-mod field;
 #[cfg(test)]
 pub(super) mod forgery;
-mod histogram;
 mod layout;
 mod prover;
 mod verifier;
 
 use std::sync::LazyLock;
 
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 
-use self::field::FieldElement;
 use self::layout::MAX_ROW_LENGTH;
 pub(super) use self::prover::prove;
 pub(super) use self::verifier::Verifier;
 use crate::Digest;
-use crate::generators::derive_generator;
+use crate::curve::CurvePoint;
+use crate::generators::derive_generators;
+use crate::scalar_field::FieldElement;
 
 /// `g`, under which every row of a vector is committed.
-static ROW_GENERATORS: LazyLock<Vec<RistrettoPoint>> =
-    LazyLock::new(|| (0..MAX_ROW_LENGTH).map(|index| derive_generator("lookup", index)).collect());
+static ROW_GENERATORS: LazyLock<Vec<CurvePoint>> =
+    LazyLock::new(|| derive_generators("lookup", MAX_ROW_LENGTH));
 
 /// The committed vectors. The discriminant is the power of `x` that multiplies the vector in the response.
 #[derive(Clone, Copy)]

@@ -2,24 +2,30 @@
 
 use std::sync::LazyLock;
 
-use curve25519_dalek::traits::MultiscalarMul;
-use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::CryptoRng;
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::constraints::{COMMITTED_DEGREES, CONSTRAINT_DEGREE, Constraints, DEGREE};
-use super::field::FieldElement;
-use super::histogram::CumulativeHistogram;
-use super::layout::{Layout, MAX_BASE};
+use super::layout::Layout;
 use super::{ROW_GENERATORS, VECTOR_COUNT, Vector, derive_challenges};
-use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR, WindowTable};
-use crate::proof::{Proof, Relation};
+use crate::curve::{CurvePoint, Encoding, MultipleTable, combine_fixed_bases, encode_points};
+use crate::generators::{combine_generators, multiply_base_point};
+use crate::proof::{MAX_RELATION_PRODUCTS, MAX_RELATION_VALUES, Proof, Relation};
+use crate::scalar_field::FieldElement;
 use crate::{Digest, Opening};
 
-/// Points in one constant-time multiscalar multiplication: enough to share the doublings, and few enough to
-/// spread one row over several threads.
-const MASK_CHUNK_LENGTH: usize = 128;
+static ROW_TABLES: LazyLock<Vec<MultipleTable>> =
+    LazyLock::new(|| ROW_GENERATORS.iter().copied().map(MultipleTable::new).collect());
+
+/// Bytes that hold a digit, a multiplicity and a field element as signed integers. The cost of a commitment is
+/// proportional to them.
+const DIGIT_SIZE: usize = 2;
+const MULTIPLICITY_SIZE: usize = 3;
+const SCALAR_SIZE: usize = 32;
+
+// A value has 8 digits in base 256, and a remainder 6.
+const _: () = assert!(8 * (MAX_RELATION_VALUES + MAX_RELATION_PRODUCTS) < 1 << (8 * MULTIPLICITY_SIZE - 1));
 
 type SecretVector = Zeroizing<Vec<FieldElement>>;
 
@@ -39,59 +45,43 @@ pub fn prove(
     }
     let mut prover = Prover::new(context, relation);
     let layout = prover.layout;
-    let base = layout.get_base();
     let mut digits = Zeroizing::new(Vec::with_capacity(layout.get_digit_count()));
     digits.extend(relation.values.iter().flat_map(|opening| layout.split_value(opening.value as u64)));
     digits.extend(remainders.iter().flat_map(|&remainder| layout.split_remainder(remainder)));
 
-    let rows = digits.par_chunks(layout.get_row_length());
-    let histograms: Vec<_> = rows.map(|row| CumulativeHistogram::new(row, &ROW_GENERATORS, base)).collect();
-    let count_digit =
-        |digit| histograms.iter().map(|histogram| u64::from(histogram.count_digit(digit))).sum();
-    let counts = Zeroizing::new((0..base).map(count_digit).collect::<Vec<u64>>());
+    let multiplicities =
+        collect_secrets((0..=layout.get_max_digit() as u8).map(|digit| count_digit(&digits, digit)));
+    let digits = collect_secrets(digits.iter().map(|&digit| FieldElement::from_u64(digit.into())));
+    prover.send_commitments(Vector::Digits, combine_rows(layout, &digits, DIGIT_SIZE), rng);
     prover.send_commitments(
-        Vector::Digits,
-        histograms.par_iter().map(|row| row.combine_digits()).collect(),
+        Vector::Multiplicities,
+        combine_rows(layout, &multiplicities, MULTIPLICITY_SIZE),
         rng,
     );
-    prover.send_commitments(Vector::Multiplicities, vec![combine_counts(&counts, digits.len())], rng);
     let [shift] = prover.derive_challenges();
 
-    let digits = collect_secrets(digits.iter().map(|&digit| FieldElement::from_u64(digit.into())));
-    let table_digits = (0..base as u64).map(FieldElement::from_u64);
-    let mut inverses = collect_secrets(table_digits.chain(digits.iter().copied()).map(|digit| shift + digit));
-    FieldElement::invert_batch(&mut inverses);
-    let (table, reciprocals) = inverses.split_at(base);
-    prover.send_commitments(
-        Vector::Reciprocals,
-        histograms.par_iter().map(|row| row.combine_table(table)).collect(),
-        rng,
-    );
-
-    let multiplicities = collect_secrets(counts.iter().map(|&count| FieldElement::from_u64(count)));
-    prover.finish_proof(shift, [&digits, reciprocals, &multiplicities], rng)
+    let mut reciprocals = collect_secrets(digits.iter().map(|&digit| shift + digit));
+    FieldElement::invert_batch(&mut reciprocals);
+    prover.send_commitments(Vector::Reciprocals, combine_rows(layout, &reciprocals, SCALAR_SIZE), rng);
+    prover.finish_proof(shift, [&digits, &reciprocals, &multiplicities], rng)
 }
 
-/// Computes `Σ counts[t]·g[t]`, where no count exceeds the public `max_count`.
-fn combine_counts(counts: &[u64], max_count: usize) -> RistrettoPoint {
-    static TABLES: LazyLock<Vec<WindowTable>> =
-        LazyLock::new(|| ROW_GENERATORS[..MAX_BASE].iter().copied().map(WindowTable::new).collect());
-    (0..=max_count.ilog2() / WindowTable::BITS).rev().fold(RistrettoPoint::default(), |sum, window| {
-        let terms = TABLES.iter().zip(counts).map(|(table, &count)| table.multiply_digit(count, window));
-        terms.fold(WindowTable::shift_point(sum), |sum, term| sum + term)
-    })
+/// Counts the occurrences of `digit` without comparing.
+fn count_digit(digits: &[u8], digit: u8) -> FieldElement {
+    let is_equal = |other: &u8| u32::from(other ^ digit).wrapping_sub(1) >> 31;
+    FieldElement::from_u64(digits.iter().map(is_equal).fold(0, u32::wrapping_add).into())
 }
 
-/// Computes `Σ masks[i]·g[i]`.
-fn combine_masks(masks: &[FieldElement]) -> RistrettoPoint {
-    let chunks = masks.par_chunks(MASK_CHUNK_LENGTH).zip(ROW_GENERATORS.par_chunks(MASK_CHUNK_LENGTH));
-    let combine = |(masks, generators): (&[FieldElement], &[RistrettoPoint])| {
-        RistrettoPoint::multiscalar_mul(
-            masks.iter().map(|&mask| Scalar::from(mask)),
-            &generators[..masks.len()],
-        )
+/// Computes `<row, g>` for each row of `vector`, whose elements fit in `scalar_size` bytes.
+fn combine_rows(layout: Layout, vector: &[FieldElement], scalar_size: usize) -> Vec<CurvePoint> {
+    let combine = |row: &[FieldElement]| {
+        let mut bytes = Zeroizing::new(Vec::with_capacity(row.len() * scalar_size));
+        for element in row {
+            bytes.extend_from_slice(&element.to_integer_bytes()[..scalar_size]);
+        }
+        combine_fixed_bases(&ROW_TABLES, &bytes, scalar_size)
     };
-    chunks.map(combine).sum()
+    vector.par_chunks(layout.get_row_length()).map(combine).collect()
 }
 
 /// The messages sent so far, and their blindings.
@@ -121,12 +111,17 @@ impl<'a> Prover<'a> {
     }
 
     /// Blinds and sends one point for each row of `vector`.
-    pub fn send_commitments(&mut self, vector: Vector, rows: Vec<RistrettoPoint>, rng: &mut impl CryptoRng) {
-        for (point, blindings) in Zeroizing::new(rows).iter().zip(self.blindings.iter_mut()) {
-            let blinding = FieldElement::generate(rng);
-            blindings[vector as usize] = blinding;
-            self.bytes.extend((point + RistrettoPoint::mul_base(&blinding.into())).compress().0);
-        }
+    pub fn send_commitments(&mut self, vector: Vector, rows: Vec<CurvePoint>, rng: &mut impl CryptoRng) {
+        let blind = |(point, blindings): (CurvePoint, &mut [FieldElement; VECTOR_COUNT])| {
+            blindings[vector as usize] = FieldElement::generate(rng);
+            point + multiply_base_point(&blindings[vector as usize].to_integer_bytes())
+        };
+        let points: Vec<_> = rows.into_iter().zip(self.blindings.iter_mut()).map(blind).collect();
+        self.send_points(&points);
+    }
+
+    fn send_points(&mut self, points: &[CurvePoint]) {
+        self.bytes.extend(encode_points(Encoding::Ristretto, points).as_flattened());
     }
 
     /// Sends everything that follows the commitments to the digits, reciprocals and multiplicities.
@@ -149,7 +144,7 @@ impl<'a> Prover<'a> {
             ]
         };
         let (mask_rows, coefficients) = rayon::join(
-            || masks.par_chunks(layout.get_row_length()).map(combine_masks).collect(),
+            || combine_rows(layout, &masks, SCALAR_SIZE),
             || expand_constraints(&constraints, (0..digits.len()).map(get_coefficients)),
         );
         self.send_commitments(Vector::Masks, mask_rows, rng);
@@ -159,12 +154,13 @@ impl<'a> Prover<'a> {
             relation.values.iter().zip(constraints.iterate_value_weights(FieldElement::ONE));
         coefficient_blindings[CONSTRAINT_DEGREE] =
             value_blindings.map(|(opening, weight)| weight * opening.blinding.0.into()).sum();
-        for degree in COMMITTED_DEGREES {
+        self.send_points(&COMMITTED_DEGREES.map(|degree| {
             coefficient_blindings[degree] = FieldElement::generate(rng);
-            let scalars = [coefficients[degree], coefficient_blindings[degree]].map(Scalar::from);
-            let commitment = RistrettoPoint::multiscalar_mul(scalars, [*VALUE_GENERATOR, BLINDING_GENERATOR]);
-            self.bytes.extend(commitment.compress().0);
-        }
+            combine_generators(
+                &coefficients[degree].to_integer_bytes(),
+                &coefficient_blindings[degree].to_integer_bytes(),
+            )
+        }));
         let [x] = self.derive_challenges();
 
         let polynomials = (0..digits.len()).map(get_coefficients).chain(self.blindings.iter().copied());

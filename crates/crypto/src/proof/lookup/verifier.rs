@@ -1,22 +1,21 @@
 //! The verifier, which folds all equations of all proofs into one multiscalar multiplication.
 
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::CryptoRng;
 
 use super::constraints::{COMMITTED_DEGREES, CONSTRAINT_DEGREE, Constraints, DEGREE};
-use super::field::FieldElement;
 use super::layout::Layout;
 use super::{ROW_GENERATORS, Vector, derive_challenges};
-use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR};
+use crate::curve::{CurvePoint, Encoding, combine_public_scalars, decode_points};
+use crate::generators::{BASE_POINT, VALUE_GENERATOR};
 use crate::proof::encoding::ProofReader;
 use crate::proof::{Proof, ProofError, Relation};
+use crate::scalar_field::FieldElement;
 use crate::{Digest, Point};
 
 /// States `Σ terms = <row, g> + value·G + blinding·H`.
 #[derive(Default)]
 struct Equation {
-    terms: Vec<(FieldElement, RistrettoPoint)>,
+    terms: Vec<(FieldElement, CurvePoint)>,
     row: Vec<FieldElement>,
     value: FieldElement,
     blinding: FieldElement,
@@ -25,10 +24,6 @@ struct Equation {
 #[derive(Default)]
 pub struct Verifier {
     equations: Vec<Equation>,
-}
-
-fn read_points(reader: &mut ProofReader, count: usize) -> Result<Vec<RistrettoPoint>, ProofError> {
-    (0..count).map(|_| reader.read_point()).collect()
 }
 
 fn read_response(reader: &mut ProofReader) -> Result<FieldElement, ProofError> {
@@ -50,14 +45,19 @@ impl Verifier {
         let statement = &relation.hash_statement(context);
         let row_count = layout.get_row_count();
 
-        let digits = read_points(reader, row_count)?;
-        let multiplicities = read_points(reader, 1)?;
+        reader.read_elements(row_count + 1)?;
         let [shift] = derive_challenges(statement, reader.get_consumed_bytes());
-        let reciprocals = read_points(reader, row_count)?;
+        reader.read_elements(row_count)?;
         let combiners = derive_challenges(statement, reader.get_consumed_bytes());
-        let masks = read_points(reader, row_count)?;
-        let coefficients = read_points(reader, COMMITTED_DEGREES.len())?;
+        reader.read_elements(row_count + COMMITTED_DEGREES.len())?;
         let [x] = derive_challenges(statement, reader.get_consumed_bytes());
+
+        let points = decode_points(Encoding::Ristretto, reader.get_consumed_bytes().as_chunks().0)
+            .ok_or(ProofError::InvalidEncoding)?;
+        let (digits, rest) = points.split_at(row_count);
+        let (multiplicities, rest) = rest.split_at(1);
+        let (reciprocals, rest) = rest.split_at(row_count);
+        let (masks, coefficients) = rest.split_at(row_count);
         let mut z = Vec::with_capacity(layout.get_digit_count());
         for _ in 0..layout.get_digit_count() {
             z.push(read_response(reader)?);
@@ -87,7 +87,8 @@ impl Verifier {
         let constraints = Constraints { layout, products: &relation.products, shift, combiners };
         let value_weights = constraints.iterate_value_weights(powers[CONSTRAINT_DEGREE]);
         let mut terms = Vec::with_capacity(coefficients.len() + relation.values.len());
-        terms.extend(COMMITTED_DEGREES.iter().map(|&degree| powers[degree]).zip(coefficients));
+        terms
+            .extend(COMMITTED_DEGREES.iter().map(|&degree| powers[degree]).zip(coefficients.iter().copied()));
         terms.extend(value_weights.zip(relation.values.iter().map(|point| point.0)));
         let blinding = read_response(reader)?;
         equations.push(Equation {
@@ -102,9 +103,11 @@ impl Verifier {
 
     pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), ProofError> {
         let row_length = self.equations.iter().map(|equation| equation.row.len()).max().unwrap_or(0);
+        let term_count =
+            self.equations.iter().map(|equation| equation.terms.len()).sum::<usize>() + row_length + 2;
         let mut row = vec![FieldElement::ZERO; row_length];
         let (mut value, mut blinding) = (FieldElement::ZERO, FieldElement::ZERO);
-        let (mut scalars, mut points) = (Vec::<Scalar>::new(), Vec::<&RistrettoPoint>::new());
+        let (mut scalars, mut points) = (Vec::with_capacity(term_count), Vec::with_capacity(term_count));
         for equation in &self.equations {
             let weight = FieldElement::generate(rng);
             for (sum, &element) in row.iter_mut().zip(&equation.row) {
@@ -113,12 +116,14 @@ impl Verifier {
             value += weight * equation.value;
             blinding += weight * equation.blinding;
             let negated_weight = -weight;
-            scalars.extend(equation.terms.iter().map(|&(scalar, _)| Scalar::from(negated_weight * scalar)));
-            points.extend(equation.terms.iter().map(|(_, point)| point));
+            scalars.extend(
+                equation.terms.iter().map(|&(scalar, _)| (negated_weight * scalar).to_integer_bytes()),
+            );
+            points.extend(equation.terms.iter().map(|&(_, point)| point));
         }
-        scalars.extend(row.into_iter().chain([value, blinding]).map(Scalar::from));
-        points.extend(ROW_GENERATORS[..row_length].iter().chain([&*VALUE_GENERATOR, &BLINDING_GENERATOR]));
-        let is_valid = RistrettoPoint::vartime_multiscalar_mul(scalars, points).is_identity();
+        scalars.extend(row.into_iter().chain([value, blinding]).map(FieldElement::to_integer_bytes));
+        points.extend(ROW_GENERATORS[..row_length].iter().chain([&*VALUE_GENERATOR, &*BASE_POINT]));
+        let is_valid = Point(combine_public_scalars(&scalars, &points)) == Point::default();
         is_valid.then_some(()).ok_or(ProofError::VerificationFailed)
     }
 }

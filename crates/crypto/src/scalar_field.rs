@@ -33,6 +33,16 @@ impl FieldElement {
         Self::from_integer([value, 0, 0, 0])
     }
 
+    pub fn from_u128(value: u128) -> Self {
+        Self::from_integer([value as u64, (value >> 64) as u64, 0, 0])
+    }
+
+    /// Reduces `value` in constant time.
+    pub fn from_i128(value: i128) -> Self {
+        const OFFSET: FieldElement = FieldElement::from_integer([0, 1 << 63, 0, 0]);
+        Self::from_u128((value ^ i128::MIN) as u128) - OFFSET
+    }
+
     const fn from_integer(limbs: [u64; 4]) -> Self {
         let mut result = Montgomery([0; 4]);
         fiat::fiat_25519_scalar_to_montgomery(&mut result, &Integer(limbs));
@@ -63,6 +73,13 @@ impl FieldElement {
     /// Encodes the Montgomery form itself, which saves the verifier one multiplication for each element.
     pub fn encode(self) -> [u8; 32] {
         write_limbs(&self.0)
+    }
+
+    /// Returns the reduced value as a little-endian integer, as point multiplication takes it.
+    pub fn to_integer_bytes(self) -> [u8; 32] {
+        let mut integer = Integer([0; 4]);
+        fiat::fiat_25519_scalar_from_montgomery(&mut integer, &Montgomery(self.0));
+        write_limbs(&integer.0)
     }
 
     #[inline]
@@ -116,9 +133,7 @@ impl From<Scalar> for FieldElement {
 
 impl From<FieldElement> for Scalar {
     fn from(element: FieldElement) -> Self {
-        let mut integer = Integer([0; 4]);
-        fiat::fiat_25519_scalar_from_montgomery(&mut integer, &Montgomery(element.0));
-        Scalar::from_bytes_mod_order(write_limbs(&integer.0))
+        Scalar::from_bytes_mod_order(element.to_integer_bytes())
     }
 }
 
@@ -164,12 +179,13 @@ impl Sum for FieldElement {
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+
     use super::*;
-    use crate::proof::tests::create_rng;
 
     #[test]
     fn arithmetic_matches_the_curve_library() {
-        let rng = &mut create_rng();
+        let rng = &mut rand::rngs::ChaCha20Rng::seed_from_u64(1);
         let mut scalars = vec![Scalar::ONE, -Scalar::ONE, Scalar::from(u64::MAX)];
         scalars.extend((0..20).map(|_| Scalar::random(rng)));
         let mut inverses: Vec<FieldElement> = scalars.iter().map(|&scalar| scalar.into()).collect();
