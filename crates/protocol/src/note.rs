@@ -99,9 +99,13 @@ pub fn list_input_assets(inputs: &[InputNote]) -> Vec<AssetId> {
 
 /// Returns the sum of the commitments of `inputs` for each asset, in the order of [`list_input_assets`].
 pub fn sum_inputs(inputs: &[InputNote]) -> Result<Vec<Point>, InvalidCommitment> {
+    Ok(sum_input_points(inputs, &Commitment::decompress_batch(inputs.iter().map(|input| input.commitment))?))
+}
+
+/// Returns [`sum_inputs`], given the decompressed commitment of each input.
+pub(crate) fn sum_input_points(inputs: &[InputNote], points: &[Point]) -> Vec<Point> {
     let sum_asset = |asset| {
-        let mut notes = inputs.iter().filter(|input| input.asset == asset);
-        notes.try_fold(Point::default(), |total, input| Ok(total + input.commitment.decompress()?))
+        inputs.iter().zip(points).filter(|(input, _)| input.asset == asset).map(|(_, point)| *point).sum()
     };
     list_input_assets(inputs).into_iter().map(sum_asset).collect()
 }

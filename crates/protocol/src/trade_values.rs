@@ -2,9 +2,9 @@
 
 use std::ops::{Add, Sub};
 
-use vireo_crypto::{InvalidCommitment, Point, Product, Relation};
+use vireo_crypto::{Commitment, InvalidCommitment, Point, Product, Relation};
 
-use crate::{AssetId, InputNote, LineAssets, Party, Side, Trade, list_input_assets, sum_inputs};
+use crate::{AssetId, InputNote, LineAssets, Party, Side, Trade, list_input_assets, sum_input_points};
 
 /// A commitment or its opening.
 pub trait Committed: Copy + Default + Add<Output = Self> + Sub<Output = Self> {}
@@ -112,23 +112,30 @@ impl Trade {
                 cash_count: self.cash.len(),
             });
         }
-        let mut lines = Vec::with_capacity(order_lines.len());
-        for ((line, price), cash) in order_lines.iter().zip(prices).zip(&self.cash) {
-            lines.push(LineValues {
+        // One call decompresses up to eight commitments for the cost of one.
+        let [client_inputs, dealer_inputs] =
+            [Party::Client, Party::Dealer].map(|party| self.get_inputs(party));
+        let input_commitments = client_inputs.iter().chain(dealer_inputs).map(|input| input.commitment);
+        let line_commitments = (order_lines.iter().zip(prices).zip(&self.cash))
+            .flat_map(|((line, &price), &cash)| [line.quantity, line.accrued, line.limit, price, cash]);
+        let points = Commitment::decompress_batch(input_commitments.chain(line_commitments))?;
+        let (client_points, points) = points.split_at(client_inputs.len());
+        let (dealer_points, line_points) = points.split_at(dealer_inputs.len());
+
+        let lines: Vec<_> = (order_lines.iter().zip(line_points.as_chunks().0))
+            .map(|(line, &[quantity, accrued, limit, price, cash])| LineValues {
                 assets: line.assets,
-                quantity: line.quantity.decompress()?,
-                accrued: line.accrued.decompress()?,
-                limit: line.limit.decompress()?,
-                price: price.decompress()?,
-                cash: cash.decompress()?,
-            });
-        }
-        let compute_party_change = |party| {
-            let inputs = self.get_inputs(party);
-            compute_change(party, inputs, &sum_inputs(inputs)?, &lines)
-        };
-        let client_change = compute_party_change(Party::Client)?;
-        let dealer_change = compute_party_change(Party::Dealer)?;
+                quantity,
+                accrued,
+                limit,
+                price,
+                cash,
+            })
+            .collect();
+        let compute_party_change =
+            |party, inputs, points| compute_change(party, inputs, &sum_input_points(inputs, points), &lines);
+        let client_change = compute_party_change(Party::Client, client_inputs, client_points)?;
+        let dealer_change = compute_party_change(Party::Dealer, dealer_inputs, dealer_points)?;
         Ok(TradeValues { lines, client_change, dealer_change })
     }
 }
