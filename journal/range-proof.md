@@ -78,7 +78,7 @@ not run in a whole network.
 With dalek, a constant-time multiplication costs about 7.5 µs a point and a variable-time one 2.6. A trade has 62
 masks, so proving cannot go below 470 µs. A batch of 300 trades has about 10 points a trade, generators included, so
 verifying cannot go below 26 µs. The total of 1.7 ms is within a factor of two of that 0.9 ms. Going further takes
-faster curve arithmetic than the library has.
+faster curve arithmetic than the library has: see `curve-arithmetic.md`. Everything above was measured before that.
 
 ## Checks
 
