@@ -103,6 +103,13 @@ impl FieldElement {
         }
     }
 
+    /// Raises to the public power `exponent`.
+    pub fn raise_to_power(self, exponent: usize) -> Self {
+        (0..usize::BITS - exponent.leading_zeros()).rev().fold(Self::ONE, |power, bit| {
+            if exponent >> bit & 1 == 1 { power.square() * self } else { power.square() }
+        })
+    }
+
     /// Yields `first`, `first·self`, `first·self²` and so on.
     pub fn iterate_powers(self, first: Self) -> impl Iterator<Item = Self> {
         std::iter::successors(Some(first), move |&power| Some(power * self))

@@ -19,7 +19,7 @@ pub struct Constraints<'a> {
     pub products: &'a [Product],
     /// `α`, drawn after the digits and multiplicities are committed.
     pub shift: FieldElement,
-    /// `u`, `λ` and `y`, drawn after the reciprocals are committed.
+    /// `u`, `λ` and `√y`, drawn after the reciprocals are committed.
     pub combiners: [FieldElement; 3],
 }
 
@@ -27,6 +27,11 @@ impl Constraints<'_> {
     /// Yields the weight of each value in the coefficient of `x²`, multiplied by `factor`.
     pub fn iterate_value_weights(&self, factor: FieldElement) -> impl Iterator<Item = FieldElement> + use<> {
         self.combiners[0].iterate_powers(factor * self.combiners[0])
+    }
+
+    /// Returns `y`.
+    pub fn get_norm_weight(&self) -> FieldElement {
+        self.combiners[2].square()
     }
 
     /// Evaluates `F` at `x`, given the response `z` at `x`.
@@ -62,7 +67,7 @@ impl Constraints<'_> {
 
     /// The coefficient of `x` is the weighted sum of `2·(r·(α + d) − 1)`.
     fn combine_reciprocals(&self, x: FieldElement, z: &[FieldElement]) -> FieldElement {
-        let (y, double_x) = (self.combiners[2], x + x);
+        let (y, double_x) = (self.get_norm_weight(), x + x);
         y * y.evaluate_polynomial(z.iter().map(|&element| (element + self.shift).square() - double_x))
     }
 

@@ -161,7 +161,8 @@ fn refuses_blinding_errors_that_cancel_between_equations() {
     assert_eq!(Layout::new(&relation).get_row_count(), 2);
     for [first, second] in [[0, 1], [0, 2], [1, 2]] {
         let mut forged = proof.clone();
-        let blindings = forged.0.as_chunks_mut::<ELEMENT_SIZE>().0.last_chunk_mut::<3>().unwrap();
+        // The blinding responses follow the 15 commitments.
+        let blindings = forged.0.as_chunks_mut::<ELEMENT_SIZE>().0[15..].first_chunk_mut::<3>().unwrap();
         for (index, error) in [(first, FieldElement::ONE), (second, -FieldElement::ONE)] {
             blindings[index] = (FieldElement::decode(&blindings[index]).unwrap() + error).encode();
         }

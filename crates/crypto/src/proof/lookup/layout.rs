@@ -1,5 +1,6 @@
 //! How a relation maps to digits, rows and proof bytes. Everything here follows from the relation's shape.
 
+use super::compression::{BLOCK_LENGTH, ROUND_COUNT};
 use super::constraints::COMMITTED_DEGREES;
 use crate::proof::encoding::ELEMENT_SIZE;
 use crate::proof::{PRICE_SCALE, Relation};
@@ -74,7 +75,7 @@ impl Layout {
 
     /// Returns the length of every row but the last, which may be shorter. The relation must not be empty.
     pub fn get_row_length(self) -> usize {
-        self.get_digit_count().div_ceil(self.get_row_count())
+        self.get_digit_count().div_ceil(self.get_row_count()).next_multiple_of(BLOCK_LENGTH)
     }
 
     /// Returns the size of a proof in bytes. An empty relation has an empty proof.
@@ -82,8 +83,9 @@ impl Layout {
         if self.value_count == 0 {
             return 0;
         }
-        let point_count = 3 * self.get_row_count() + 1 + COMMITTED_DEGREES.len();
-        let scalar_count = self.get_digit_count() + self.get_row_count() + 1;
+        let point_count = (3 + 2 * ROUND_COUNT) * self.get_row_count() + 1 + COMMITTED_DEGREES.len();
+        let scalar_count =
+            self.get_digit_count().div_ceil(BLOCK_LENGTH) + self.product_count + 2 * self.get_row_count() + 1;
         ELEMENT_SIZE * (point_count + scalar_count)
     }
 

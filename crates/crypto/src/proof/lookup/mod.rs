@@ -4,6 +4,7 @@
 //! `r = 1/(α + d)` and a mask `s`, and reveals only `z = d + x·r + x²·m + x³·s`. From `z` the verifier evaluates
 //! a polynomial in `x`, whose `x²` coefficient combines the committed values exactly if every constraint holds.
 
+mod compression;
 mod constraints;
 #[cfg(test)]
 pub(super) mod forgery;

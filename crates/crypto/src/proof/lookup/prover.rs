@@ -6,6 +6,7 @@ use rand::CryptoRng;
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
+use super::compression::{Folding, NormForm, compute_norm};
 use super::constraints::{COMMITTED_DEGREES, CONSTRAINT_DEGREE, Constraints, DEGREE};
 use super::layout::Layout;
 use super::{ROW_GENERATORS, VECTOR_COUNT, Vector, derive_challenges};
@@ -163,11 +164,29 @@ impl<'a> Prover<'a> {
         }));
         let [x] = self.derive_challenges();
 
-        let polynomials = (0..digits.len()).map(get_coefficients).chain(self.blindings.iter().copied());
-        self.bytes.extend(
-            polynomials.flat_map(|polynomial| x.evaluate_polynomial(polynomial.into_iter()).encode()),
-        );
+        let evaluate =
+            |polynomial: [FieldElement; VECTOR_COUNT]| x.evaluate_polynomial(polynomial.into_iter());
+        self.bytes.extend(self.blindings.iter().flat_map(|&polynomial| evaluate(polynomial).encode()));
         self.bytes.extend(x.evaluate_polynomial(coefficient_blindings.iter().copied()).encode());
+        let z: Vec<_> = (0..digits.len()).map(get_coefficients).map(evaluate).collect();
+        let (base, width) = (FieldElement::from_u64(layout.get_base() as u64), layout.get_value_width());
+        let join_digits =
+            |index: usize| base.evaluate_polynomial(z[index * width..][..width].iter().copied());
+        let quantities: Vec<_> =
+            relation.products.iter().map(|product| join_digits(product.quantity)).collect();
+        self.bytes.extend(quantities.iter().flat_map(|quantity| quantity.encode()));
+        let [eta] = self.derive_challenges();
+
+        let offsets = NormForm::new(&constraints, x, &quantities, eta).offsets;
+        let shifted: Vec<_> = z.iter().zip(offsets).map(|(&element, offset)| element + offset).collect();
+        let y = constraints.get_norm_weight();
+        self.bytes
+            .extend(shifted.chunks(layout.get_row_length()).flat_map(|row| compute_norm(y, row).encode()));
+        let prove_row = |(index, row)| {
+            Folding::new(&self.statement, &self.bytes, index, constraints.combiners[2]).prove_row(row)
+        };
+        let rows: Vec<_> = shifted.par_chunks(layout.get_row_length()).enumerate().map(prove_row).collect();
+        self.bytes.extend(rows.concat().as_flattened());
         Proof(self.bytes)
     }
 }

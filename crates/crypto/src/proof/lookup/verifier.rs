@@ -2,6 +2,7 @@
 
 use rand::CryptoRng;
 
+use super::compression::{BLOCK_LENGTH, FoldedRow, Folding, NormForm, ROUND_COUNT};
 use super::constraints::{COMMITTED_DEGREES, CONSTRAINT_DEGREE, Constraints, DEGREE};
 use super::layout::Layout;
 use super::{ROW_GENERATORS, Vector, derive_challenges};
@@ -13,7 +14,6 @@ use crate::scalar_field::FieldElement;
 use crate::{Digest, Point};
 
 /// States `Σ terms = <row, g> + value·G + blinding·H`.
-#[derive(Default)]
 struct Equation {
     terms: Vec<(FieldElement, CurvePoint)>,
     row: Vec<FieldElement>,
@@ -26,8 +26,13 @@ pub struct Verifier {
     equations: Vec<Equation>,
 }
 
-fn read_response(reader: &mut ProofReader) -> Result<FieldElement, ProofError> {
-    FieldElement::decode(&reader.read_element()?).ok_or(ProofError::InvalidEncoding)
+fn read_responses(reader: &mut ProofReader, count: usize) -> Result<Vec<FieldElement>, ProofError> {
+    reader
+        .read_elements(count)?
+        .iter()
+        .map(FieldElement::decode)
+        .collect::<Option<_>>()
+        .ok_or(ProofError::InvalidEncoding)
 }
 
 impl Verifier {
@@ -58,10 +63,13 @@ impl Verifier {
         let (multiplicities, rest) = rest.split_at(1);
         let (reciprocals, rest) = rest.split_at(row_count);
         let (masks, coefficients) = rest.split_at(row_count);
-        let mut z = Vec::with_capacity(layout.get_digit_count());
-        for _ in 0..layout.get_digit_count() {
-            z.push(read_response(reader)?);
-        }
+        let blindings = read_responses(reader, row_count + 1)?;
+        let quantities = read_responses(reader, relation.products.len())?;
+        let [eta] = derive_challenges(statement, reader.get_consumed_bytes());
+        let norms = read_responses(reader, row_count)?;
+        let sent_bytes = reader.get_consumed_bytes();
+        let constraints = Constraints { layout, products: &relation.products, shift, combiners };
+        let form = NormForm::new(&constraints, x, &quantities, eta);
 
         let powers: Vec<_> = x.iterate_powers(FieldElement::ONE).take(DEGREE + 1).collect();
         let vectors = [
@@ -71,32 +79,30 @@ impl Verifier {
             (Vector::Masks, masks),
         ];
         let mut equations = Vec::with_capacity(row_count + 1);
-        for (index, row) in z.chunks(layout.get_row_length()).enumerate() {
-            let terms = vectors
-                .iter()
-                .filter_map(|(vector, rows)| Some((powers[*vector as usize], *rows.get(index)?)));
-            let blinding = read_response(reader)?;
-            equations.push(Equation {
-                terms: terms.collect(),
-                row: row.to_vec(),
-                blinding,
-                ..Equation::default()
-            });
+        for (index, offsets) in form.offsets.chunks(layout.get_row_length()).enumerate() {
+            let elements = reader.read_elements(2 * ROUND_COUNT + offsets.len().div_ceil(BLOCK_LENGTH))?;
+            let FoldedRow { mut terms, row, value } =
+                Folding::new(statement, sent_bytes, index, combiners[2]).unfold_row(
+                    elements,
+                    offsets,
+                    norms[index],
+                )?;
+            terms.extend(
+                vectors
+                    .iter()
+                    .filter_map(|(vector, rows)| Some((powers[*vector as usize], *rows.get(index)?))),
+            );
+            equations.push(Equation { terms, row, value, blinding: blindings[index] });
         }
 
-        let constraints = Constraints { layout, products: &relation.products, shift, combiners };
         let value_weights = constraints.iterate_value_weights(powers[CONSTRAINT_DEGREE]);
         let mut terms = Vec::with_capacity(coefficients.len() + relation.values.len());
         terms
             .extend(COMMITTED_DEGREES.iter().map(|&degree| powers[degree]).zip(coefficients.iter().copied()));
         terms.extend(value_weights.zip(relation.values.iter().map(|point| point.0)));
-        let blinding = read_response(reader)?;
-        equations.push(Equation {
-            terms,
-            value: constraints.evaluate(x, &z),
-            blinding,
-            ..Equation::default()
-        });
+        let row_weight = constraints.get_norm_weight().raise_to_power(layout.get_row_length());
+        let value = x * row_weight.evaluate_polynomial(norms.into_iter()) + form.constant;
+        equations.push(Equation { terms, value, blinding: blindings[row_count], row: Vec::new() });
         self.equations.append(&mut equations);
         Ok(())
     }
