@@ -5,6 +5,7 @@
 
 mod accounts;
 mod connection_thread;
+mod dealers;
 mod funding;
 mod observer;
 mod outcome;

@@ -3,6 +3,7 @@
 use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use vireo_crypto::ProofScheme;
@@ -72,7 +73,7 @@ pub enum InvalidReplay {
 
 /// A workload and options that are known to fit each other.
 pub struct ReplayPlan {
-    pub(super) workload: Workload,
+    pub(super) workload: Arc<Workload>,
     pub(super) options: ReplayOptions,
 }
 
@@ -110,7 +111,7 @@ impl ReplayPlan {
         }
         check_gateway_indexes(&workload.scenario.faults, profile).map_err(InvalidReplay::Scenario)?;
         check_output_unused(&options)?;
-        Ok(Self { workload, options })
+        Ok(Self { workload: Arc::new(workload), options })
     }
 
     pub fn get_workload(&self) -> &Workload {

@@ -3,13 +3,18 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use tokio::runtime::Handle;
 use vireo_gateway::api::{ApiError, ClientConfig, ErrorCode, EventStream, GatewayClient};
-use vireo_market::{Market, MemberId, MemberRole};
+use vireo_market::{Market, MemberRole};
 use vireo_protocol::Genesis;
 use vireo_runtime::{SystemClock, WallClock};
 use vireo_workload::Workload;
 
-use super::{Observer, ReplayPlan, connection_thread::ConnectionThread};
+use super::{
+    Observer, ReplayPlan,
+    connection_thread::ConnectionThread,
+    dealers::{Dealers, OrderIndex},
+};
 use crate::{
     history::{HISTORY_FILE_NAME, HISTORY_VERSION, HistoryRecord, HistoryWriter},
     network::Network,
@@ -18,8 +23,8 @@ use crate::{
 /// Each retry of a call waits twice as long as the last, up to this power of two times the gateway's hint.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
-/// One thread could carry the peak rate, but would fall behind on a saturated machine.
-const CONNECTION_THREAD_COUNT: usize = 2;
+/// Each is busy for about 25 microseconds a trade, the dealers' quotes included.
+const CONNECTION_THREAD_COUNT: usize = 4;
 
 /// What every phase of a replay shares.
 pub(crate) struct Session<'a> {
@@ -29,16 +34,22 @@ pub(crate) struct Session<'a> {
     pub genesis: Arc<Genesis>,
     pub addresses: vireo_transport::AddressBook,
     pub market: Arc<Market>,
-    pub history: HistoryWriter,
+    pub history: Arc<HistoryWriter>,
     pub observer: &'a dyn Observer,
     /// The client of each member's gateway, by member index. Members of one gateway share a connection.
     pub gateways: Vec<GatewayClient>,
-    pub member_indexes: HashMap<MemberId, u32>,
+    pub(super) dealers: Arc<Dealers>,
     _connection_threads: Vec<ConnectionThread>,
 }
 
-/// A gateway's name and its events.
-pub(super) type NamedEventStream = (String, EventStream);
+/// The events of one gateway.
+pub(crate) struct GatewayEvents {
+    pub(super) name: String,
+    pub(super) events: EventStream,
+    pub(super) has_clients: bool,
+    /// That of the thread which carries the connection.
+    pub(super) runtime: Handle,
+}
 
 impl<'a> Session<'a> {
     /// Connects to each gateway that hosts a member of the workload, and starts the history.
@@ -46,7 +57,7 @@ impl<'a> Session<'a> {
         plan: &'a ReplayPlan,
         network: &'a Arc<Network>,
         observer: &'a dyn Observer,
-    ) -> anyhow::Result<(Self, Vec<NamedEventStream>)> {
+    ) -> anyhow::Result<(Self, Vec<GatewayEvents>)> {
         let (workload, genesis, market) = (&plan.workload, network.load_genesis()?, network.load_market()?);
         let listed_members = (workload.members.iter())
             .map(|member| {
@@ -63,14 +74,16 @@ impl<'a> Session<'a> {
                 let config = ClientConfig::new(node.read_operator_key()?, node.key, node.address.clone());
                 let runtime = &connection_threads[clients.len() % CONNECTION_THREAD_COUNT].runtime;
                 let client = runtime.spawn(GatewayClient::start(config)).await??;
-                // A dealer's receipts are those of its clients, so one copy is enough.
-                let with_receipts = hosted_members.any(|member| member.role == MemberRole::Client);
+                let has_clients = hosted_members.any(|member| member.role == MemberRole::Client);
                 let _runtime_guard = runtime.enter();
-                event_streams.push((node.name.clone(), client.subscribe_events(with_receipts)));
+                // A dealer's receipts are those of its clients, so one copy is enough.
+                let events = client.subscribe_events(has_clients);
+                let (name, runtime) = (node.name.clone(), runtime.clone());
+                event_streams.push(GatewayEvents { name, events, has_clients, runtime });
                 clients.insert(node.key, client);
             }
         }
-        let gateways = (listed_members.iter())
+        let gateways: Vec<_> = (listed_members.iter())
             .map(|member| {
                 let client = clients.get(&member.gateway).cloned();
                 client.with_context(|| format!("the gateway of member {} has no endpoint", member.id))
@@ -93,7 +106,13 @@ impl<'a> Session<'a> {
                 .map(|member| (member.id.clone(), member.address.account))
                 .collect(),
         })?;
-        let member_indexes = workload.members.iter().map(|member| member.id.clone()).zip(0..).collect();
+        let history = Arc::new(history);
+        let member_ids = workload.members.iter().map(|member| member.id.clone());
+        let dealers = Arc::new(Dealers {
+            orders: OrderIndex::new(workload.clone()),
+            history: history.clone(),
+            members: member_ids.zip((0..).zip(gateways.iter().cloned())).collect(),
+        });
         let session = Self {
             plan,
             workload,
@@ -104,7 +123,7 @@ impl<'a> Session<'a> {
             history,
             observer,
             gateways,
-            member_indexes,
+            dealers,
             _connection_threads: connection_threads,
         };
         Ok((session, event_streams))
@@ -114,13 +133,6 @@ impl<'a> Session<'a> {
     pub fn start_clock(&self) -> anyhow::Result<ReplayClock> {
         let speed = self.plan.options.speed;
         Ok(ReplayClock { zero_us: self.history.append_record(HistoryRecord::TimeZero { speed })?, speed })
-    }
-
-    /// Returns once the history's clock has reached `time_us`.
-    pub async fn wait_until(&self, time_us: u64) {
-        if time_us > self.history.get_time_us() {
-            tokio::time::sleep_until(self.history.get_instant(time_us).into()).await;
-        }
     }
 }
 

@@ -1,20 +1,19 @@
-//! The trading phase: sends each order at its time, quotes for the dealers, and follows orders until they are final.
+//! The trading phase: sends each order at its time, and follows it until it is final.
 //!
-//! One task owns all the state, and works in steps between which its thread sleeps, so that nothing needs to wake it.
+//! One task owns the clients' state, and works in steps between which its thread sleeps, so that nothing needs to wake it.
 //! Calls are futures in one set, and those that start in one step share a message.
 
 use std::{
-    collections::HashMap,
-    sync::Arc,
+    collections::BTreeMap,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail};
 use futures_util::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
-use tokio::task::{unconstrained, yield_now};
+use tokio::task::{JoinSet, unconstrained, yield_now};
 use vireo_gateway::api::{
     ApiError, ErrorCode, EventKind, EventStream, Failure, MemberEvent, NewOrder, NewOrderLine, OrderReport,
-    OrderState, QuoteRequest, StreamItem, TradeStatus,
+    OrderState, StreamItem, TradeStatus,
 };
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
@@ -25,7 +24,7 @@ use super::{
     connection_thread::finish_step,
     outcome::{Outcome, Timeline},
     receipts::{ReceiptVerifier, check_final_receipt},
-    session::{NamedEventStream, ReplayClock, Session, compute_retry_delay, retry_call},
+    session::{GatewayEvents, ReplayClock, Session, compute_retry_delay},
     statistics::Statistics,
     trades_file::TradesFile,
 };
@@ -34,23 +33,15 @@ use crate::history::HistoryRecord;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// The replay fails if no open order changes for this long beyond the faults, the windows and the quote timeout.
 const STALL_MARGIN_MS: u64 = 180_000;
-/// Later retries would arrive after a typical auction has closed.
-const MAX_QUOTE_RETRIES: u32 = 2;
 /// Orders that are due at once are sent in groups of this size, between which responses are handled.
 const MAX_ORDERS_PER_STEP: usize = 256;
 /// Of one gateway, so that the receipts of a large block do not delay orders and quotes.
 const MAX_ITEMS_PER_STEP: usize = 64;
 
-/// An order that has been sent and is not final.
-struct OpenOrder {
-    order_index: usize,
-    timeline: Timeline,
-}
-
 enum Completion {
     Submitted { order_index: usize, retry_count: u32, result: Result<OrderReport, ApiError> },
     RetryDue { order_index: usize, retry_count: u32 },
-    Quoted(HistoryRecord),
+    Quoted(anyhow::Result<()>),
 }
 
 pub(super) struct Trader<'a> {
@@ -59,7 +50,8 @@ pub(super) struct Trader<'a> {
     clock: ReplayClock,
     /// The number of orders sent, which is also the index of the next one.
     sent_count: usize,
-    open_orders: HashMap<Arc<str>, OpenOrder>,
+    /// The orders that have been sent and are not final, by index. A hash map would stall the thread whenever it grows.
+    open_orders: BTreeMap<usize, Timeline>,
     calls: FuturesUnordered<LocalBoxFuture<'a, Completion>>,
     verifier: ReceiptVerifier,
     trades_file: TradesFile<'a>,
@@ -75,7 +67,7 @@ impl<'a> Trader<'a> {
             workload: session.workload,
             clock,
             sent_count: 0,
-            open_orders: HashMap::new(),
+            open_orders: BTreeMap::new(),
             calls: FuturesUnordered::new(),
             verifier: ReceiptVerifier::new(session.genesis.clone(), session.addresses.clone()),
             trades_file: TradesFile::create(
@@ -88,7 +80,7 @@ impl<'a> Trader<'a> {
     }
 
     /// Trades until every order is final, and returns the statistics and the height of the latest receipt.
-    pub async fn run(mut self, event_streams: Vec<NamedEventStream>) -> anyhow::Result<(Statistics, u64)> {
+    pub async fn run(mut self, event_streams: Vec<GatewayEvents>) -> anyhow::Result<(Statistics, u64)> {
         let (session, clock) = (self.session, self.clock);
         let result = tokio::select! {
             result = unconstrained(self.follow_orders(event_streams)) => result,
@@ -98,17 +90,24 @@ impl<'a> Trader<'a> {
         Ok((self.statistics, self.verifier.get_max_height()))
     }
 
-    async fn follow_orders(&mut self, mut event_streams: Vec<NamedEventStream>) -> anyhow::Result<()> {
+    async fn follow_orders(&mut self, mut event_streams: Vec<GatewayEvents>) -> anyhow::Result<()> {
+        let mut dealer_tasks = JoinSet::new();
+        for GatewayEvents { name, events, runtime, .. } in
+            event_streams.extract_if(.., |gateway| !gateway.has_clients)
+        {
+            dealer_tasks.spawn_on(self.session.dealers.clone().follow_gateway(name, events), &runtime);
+        }
         let mut next_progress_time = Instant::now();
         while self.get_next_due_us().is_some() || !self.open_orders.is_empty() {
             let step_start = Instant::now();
             if step_start >= next_progress_time {
                 next_progress_time = step_start + PROGRESS_INTERVAL;
+                dealer_tasks.try_join_next().transpose()?.transpose()?;
                 self.check_progress()?;
             }
             let mut has_backlog = self.send_due_orders()?;
-            for (gateway_name, events) in &mut event_streams {
-                has_backlog |= self.handle_ready_items(gateway_name, events)?;
+            for GatewayEvents { name, events, .. } in &mut event_streams {
+                has_backlog |= self.handle_ready_items(name, events)?;
             }
             while let Some(Some(completion)) = self.calls.next().now_or_never() {
                 self.handle_completion(completion)?;
@@ -146,8 +145,9 @@ impl<'a> Trader<'a> {
             + scenario.response_window_ms
             + STALL_MARGIN_MS;
         if self.session.history.get_time_us() - self.last_activity_us > timeout_ms * 1000
-            && let Some(order_id) = self.open_orders.keys().min()
+            && let Some(&order_index) = self.open_orders.keys().next()
         {
+            let order_id = &self.workload.orders[order_index].id;
             bail!(
                 "{open_count} orders, such as {order_id:?}, are not final, and none has changed for {timeout_ms} ms"
             );
@@ -166,12 +166,12 @@ impl<'a> Trader<'a> {
             let (due_ms, sent_ms) =
                 (self.clock.compute_replay_ms(due_us), self.clock.compute_replay_ms(now_us));
             let timeline = Timeline { due_ms, sent_ms, ..Timeline::default() };
-            self.open_orders.insert(order.id.clone(), OpenOrder { order_index, timeline });
+            self.open_orders.insert(order_index, timeline);
             self.sent_count += 1;
             self.last_activity_us = now_us;
             if order.iter_quotes().len() == 0 {
                 // A request for quote must name a dealer, so there is nothing to send.
-                self.finish_order(&order.id, None, Err(Failure::NoTrade))?;
+                self.finish_order(order_index, None, Err(Failure::NoTrade))?;
             } else {
                 self.submit_order(order_index, 0)?;
             }
@@ -202,7 +202,7 @@ impl<'a> Trader<'a> {
                 self.handle_submit_error(order_index, retry_count, error)
             }
             Completion::RetryDue { order_index, retry_count } => self.submit_order(order_index, retry_count),
-            Completion::Quoted(record) => Ok(self.session.history.append_record(record).map(drop)?),
+            Completion::Quoted(result) => result,
         }
     }
 
@@ -222,71 +222,36 @@ impl<'a> Trader<'a> {
             self.statistics.overloaded_reply_count += 1;
             if self.session.plan.options.overload_policy == OverloadPolicy::Drop {
                 self.statistics.dropped_count += 1;
-                return self.finish_order(&order.id, None, Err(Failure::Refused));
+                return self.finish_order(order_index, None, Err(Failure::Refused));
             }
             let completion = Completion::RetryDue { order_index, retry_count: retry_count + 1 };
             self.calls.push(tokio::time::sleep(delay).map(|()| completion).boxed_local());
             return Ok(());
         }
         match error.code {
-            ErrorCode::InsufficientFunds => self.finish_order(&order.id, None, Err(Failure::Unfunded)),
+            ErrorCode::InsufficientFunds => self.finish_order(order_index, None, Err(Failure::Unfunded)),
             ErrorCode::InvalidArgument | ErrorCode::Refused => {
                 tracing::warn!(order_id = ?order.id, %error, "the gateway refused an order");
-                self.finish_order(&order.id, None, Err(Failure::Refused))
+                self.finish_order(order_index, None, Err(Failure::Refused))
             }
             _ => Err(error).with_context(|| format!("cannot submit order {:?}", order.id)),
         }
     }
 
     fn handle_item(&mut self, gateway: &str, item: Result<StreamItem, ApiError>) -> anyhow::Result<()> {
-        let record = match item.with_context(|| format!("cannot read the events of {gateway}"))? {
-            StreamItem::Reset => HistoryRecord::StreamReset { gateway: gateway.to_owned() },
-            StreamItem::Event(MemberEvent { member, kind, receipt }) => match kind {
-                EventKind::Order(status) => {
-                    return self.handle_report(member, OrderReport { status, receipt }, false);
+        match item.with_context(|| format!("cannot read the events of {gateway}"))? {
+            StreamItem::Event(MemberEvent { member, kind: EventKind::Order(status), receipt }) => {
+                self.handle_report(member, OrderReport { status, receipt }, false)
+            }
+            item => {
+                let dealers = &self.session.dealers;
+                if let Some((member, request)) = dealers.handle_item(gateway, item)? {
+                    self.calls
+                        .push(dealers.answer_request(member, request).map(Completion::Quoted).boxed_local());
                 }
-                EventKind::Request(request) => {
-                    self.answer_request(member, request);
-                    return Ok(());
-                }
-                EventKind::Trade(status) if status.is_final() => HistoryRecord::Trade { member, status },
-                EventKind::Trade(_) | EventKind::Quote { .. } | EventKind::Payment { .. } => return Ok(()),
-            },
-        };
-        Ok(self.session.history.append_record(record).map(drop)?)
-    }
-
-    /// Quotes after the dealer's think time, or declines at once if the workload has no quote for the request.
-    fn answer_request(&mut self, member: MemberId, request: QuoteRequest) {
-        let session = self.session;
-        let Some(&dealer_index) = session.member_indexes.get(&member) else { return };
-        let QuoteRequest { request_id, nullifier, client, reference: order_id, .. } = request;
-        let quote = (self.find_open_order(&client, &order_id))
-            .and_then(|open_order| session.workload.orders[open_order.order_index].find_quote(dealer_index));
-        let requested_us = session.history.get_time_us();
-        let answer = async move {
-            session.wait_until(requested_us + quote.map_or(0, |quote| quote.get_delay_ms() * 1000)).await;
-            let (gateway, sent_us) =
-                (&session.gateways[dealer_index as usize], session.history.get_time_us());
-            let prices: Option<Vec<u64>> = quote.map(|quote| quote.iter_prices().collect());
-            let result = match &prices {
-                Some(prices) => {
-                    let submit_quote = || gateway.submit_quote(member.clone(), request_id, prices.clone());
-                    retry_call(MAX_QUOTE_RETRIES, submit_quote).await
-                }
-                None => gateway.decline_request(member.clone(), request_id).await,
-            };
-            HistoryRecord::Quote { requested_us, sent_us, member, nullifier, order_id, prices, result }
-        };
-        self.calls.push(answer.map(Completion::Quoted).boxed_local());
-    }
-
-    /// Order ids are unique only for one client, and a running network may have other clients.
-    fn find_open_order(&mut self, client: &MemberId, order_id: &str) -> Option<&mut OpenOrder> {
-        let workload = self.workload;
-        (self.open_orders.get_mut(order_id)).filter(|open_order| {
-            workload.get_member(workload.orders[open_order.order_index].client_index).id == *client
-        })
+                Ok(())
+            }
+        }
     }
 
     /// Records a status before it checks anything, so that the history holds the evidence of a failed check.
@@ -306,11 +271,13 @@ impl<'a> Trader<'a> {
             self.verifier.verify_receipt(receipt).with_context(describe_failure)?;
         }
         let now_ms = self.clock.compute_replay_ms(now_us);
-        let Some(open_order) = self.find_open_order(&member, &status.order_id) else { return Ok(()) };
-        let was_accepted = open_order.timeline.accepted_ms.is_some();
+        let Some(order_index) = self.session.dealers.orders.find_order(&member, &status.order_id) else {
+            return Ok(());
+        };
+        let Some(timeline) = self.open_orders.get_mut(&order_index) else { return Ok(()) };
+        let was_accepted = timeline.accepted_ms.is_some();
         let receipt_ledger_ms = receipt.map(|receipt| receipt.get_header().ledger_time_ms);
-        open_order.timeline.record_state(&status.state, receipt_ledger_ms, now_ms);
-        let order_index = open_order.order_index;
+        timeline.record_state(&status.state, receipt_ledger_ms, now_ms);
         if !was_accepted && let OrderState::Traded(trade) = &status.state {
             self.session.observer.record_acceptance(order_index, trade, now_ms);
         }
@@ -328,16 +295,16 @@ impl<'a> Trader<'a> {
             }
             _ => return Ok(()),
         };
-        self.finish_order(&status.order_id, Some(status.nullifier), result)
+        self.finish_order(order_index, Some(status.nullifier), result)
     }
 
     fn finish_order(
         &mut self,
-        order_id: &str,
+        order_index: usize,
         nullifier: Option<Nullifier>,
         result: Result<Box<TradeStatus>, Failure>,
     ) -> anyhow::Result<()> {
-        let Some(OpenOrder { order_index, timeline }) = self.open_orders.remove(order_id) else {
+        let Some(timeline) = self.open_orders.remove(&order_index) else {
             return Ok(());
         };
         let final_ms = self.clock.compute_replay_ms(self.session.history.get_time_us());

@@ -1,0 +1,115 @@
+//! Acts as every dealer's pricing engine.
+//!
+//! It shares no mutable state with the clients' side, so a dealer's gateway is served by the thread of its own
+//! connection, and no burst of receipts delays a quote.
+
+use std::{collections::HashMap, sync::Arc};
+
+use anyhow::Context;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use vireo_gateway::api::{EventKind, EventStream, GatewayClient, MemberEvent, QuoteRequest, StreamItem};
+use vireo_market::MemberId;
+use vireo_workload::Workload;
+
+use super::session::retry_call;
+use crate::history::{HistoryRecord, HistoryWriter};
+
+/// Later retries would arrive after a typical auction has closed.
+const MAX_QUOTE_RETRIES: u32 = 2;
+
+/// Finds a workload's orders by their ids. It is built before the clock starts, since growing it would stall a thread.
+pub(super) struct OrderIndex {
+    workload: Arc<Workload>,
+    indexes: HashMap<Arc<str>, usize>,
+}
+
+impl OrderIndex {
+    pub fn new(workload: Arc<Workload>) -> Self {
+        let indexes = workload.orders.iter().map(|order| order.id.clone()).zip(0..).collect();
+        Self { workload, indexes }
+    }
+
+    /// Order ids are unique only for one client, and a running network may have other clients.
+    pub fn find_order(&self, client: &MemberId, order_id: &str) -> Option<usize> {
+        let get_client =
+            |index: usize| &self.workload.get_member(self.workload.orders[index].client_index).id;
+        self.indexes.get(order_id).copied().filter(|&index| get_client(index) == client)
+    }
+}
+
+pub(super) struct Dealers {
+    pub orders: OrderIndex,
+    pub history: Arc<HistoryWriter>,
+    /// The index and the gateway of each member.
+    pub members: HashMap<MemberId, (u32, GatewayClient)>,
+}
+
+impl Dealers {
+    /// Serves a gateway that hosts no client. It returns only with an error.
+    pub async fn follow_gateway(
+        self: Arc<Self>,
+        gateway: String,
+        mut events: EventStream,
+    ) -> anyhow::Result<()> {
+        let mut answers = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = answers.next() => result?,
+                item = events.receive_item() => {
+                    let item = item.with_context(|| format!("cannot read the events of {gateway}"))?;
+                    let request = self.handle_item(&gateway, item)?;
+                    answers.extend(request.map(|(member, request)| self.answer_request(member, request)));
+                }
+            }
+        }
+    }
+
+    /// Records `item` unless it is a client's status. Returns it if it is a request, which the caller must answer.
+    pub fn handle_item(
+        &self,
+        gateway: &str,
+        item: StreamItem,
+    ) -> anyhow::Result<Option<(MemberId, QuoteRequest)>> {
+        let record = match item {
+            StreamItem::Reset => HistoryRecord::StreamReset { gateway: gateway.to_owned() },
+            StreamItem::Event(MemberEvent { member, kind, .. }) => match kind {
+                EventKind::Request(request) => return Ok(Some((member, request))),
+                EventKind::Trade(status) if status.is_final() => HistoryRecord::Trade { member, status },
+                EventKind::Order(_)
+                | EventKind::Trade(_)
+                | EventKind::Quote { .. }
+                | EventKind::Payment { .. } => {
+                    return Ok(None);
+                }
+            },
+        };
+        self.history.append_record(record)?;
+        Ok(None)
+    }
+
+    /// Quotes after the dealer's think time, or declines at once if the workload has no quote for the request.
+    pub async fn answer_request(&self, member: MemberId, request: QuoteRequest) -> anyhow::Result<()> {
+        let Some((dealer_index, gateway)) = self.members.get(&member) else { return Ok(()) };
+        let QuoteRequest { request_id, nullifier, client, reference: order_id, .. } = request;
+        let quote = (self.orders.find_order(&client, &order_id))
+            .and_then(|index| self.orders.workload.orders[index].find_quote(*dealer_index));
+        let requested_us = self.history.get_time_us();
+        let delay_us = quote.map_or(0, |quote| quote.get_delay_ms() * 1000);
+        let prices: Option<Vec<u64>> = quote.map(|quote| quote.iter_prices().collect());
+        if delay_us > 0 {
+            tokio::time::sleep_until(self.history.get_instant(requested_us + delay_us).into()).await;
+        }
+        let sent_us = self.history.get_time_us();
+        let result = match &prices {
+            Some(prices) => {
+                let submit_quote = || gateway.submit_quote(member.clone(), request_id, prices.clone());
+                retry_call(MAX_QUOTE_RETRIES, submit_quote).await
+            }
+            None => gateway.decline_request(member.clone(), request_id).await,
+        };
+        let record =
+            HistoryRecord::Quote { requested_us, sent_us, member, nullifier, order_id, prices, result };
+        Ok(self.history.append_record(record).map(drop)?)
+    }
+}
