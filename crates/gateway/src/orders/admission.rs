@@ -16,6 +16,8 @@ const QUEUE_DIVISOR: usize = 4;
 const STALL_TIMEOUT_MS: u64 = 3_000;
 const MIN_WINDOW: usize = 32;
 const INITIAL_WINDOW: usize = 512;
+/// The most that matches alone open the window, before the first trade.
+const MAX_INITIAL_WINDOW: usize = 2_048;
 const MAX_WINDOW: usize = 8_192;
 /// The latency at which the window neither grows nor shrinks, unless twice the base latency is more.
 const MIN_TARGET_LATENCY_MS: u64 = 700;
@@ -101,6 +103,14 @@ impl Admission {
                 self.queued_since_ms = now_ms;
             }
             (self.height, self.stall_time_ms) = (height, now_ms + STALL_TIMEOUT_MS);
+        }
+    }
+
+    /// Until the first trade each match admits another attempt, so that a high rate does not start with a queue.
+    pub fn record_match(&mut self) {
+        let has_traded = self.base_latency_ms.is_some() || self.samples.1 > 0;
+        if !has_traded && self.get_window() < MAX_INITIAL_WINDOW {
+            self.set_window(self.window + 1.0);
         }
     }
 
@@ -217,6 +227,17 @@ mod tests {
         }
 
         assert!(admission.get_window() >= 2 * INITIAL_WINDOW, "window {}", admission.get_window());
+    }
+
+    #[test]
+    fn open_the_window_on_matches_only_before_the_first_trade() {
+        let mut admission = create_admission();
+
+        (0..100).for_each(|_| admission.record_match());
+        admission.record_trade(0, 500, 0, 1);
+        admission.record_match();
+
+        assert_eq!(admission.get_window(), INITIAL_WINDOW + 100);
     }
 
     #[test]

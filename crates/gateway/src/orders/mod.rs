@@ -233,6 +233,7 @@ impl Orders {
         let Some(&nullifier) = self.attempts.get(&notice.order_digest).filter(|_| is_first_report) else {
             return;
         };
+        self.admission.record_match();
         let order = self.orders.get_mut(&nullifier).expect("an attempt belongs to an open order");
         self.last_prices.record_prices(&order.stored.order, &notice.quotes[0].prices);
         context.accounts.update_allocator(order.account).record_win(Holder::Order(nullifier));
