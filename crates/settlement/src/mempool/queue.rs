@@ -9,6 +9,10 @@ use super::{Lane, Rank};
 
 /// The least time between two rounds. A longer interval shares a proof batch's fixed cost among more proofs.
 pub(super) const ROUND_INTERVAL_MS: u64 = 70;
+/// A node with this many workers has cores to spare, and spends them on shorter rounds, which start and end sooner.
+/// See `journal/separate-machines.md`.
+const MIN_WORKERS_FOR_SHORT_ROUNDS: usize = 6;
+const SHORT_ROUND_INTERVAL_MS: u64 = 25;
 /// The bytes at which a lane's share of a round is closed. It bounds how long one round occupies a worker.
 const MAX_ROUND_BYTES: usize = 1 << 20;
 const MAX_QUEUED_BYTES_PER_SOURCE: usize = MAX_SUBMISSION_BYTES;
@@ -43,6 +47,7 @@ struct Queued {
 /// The workers of either the dispute lanes or the other lanes.
 struct WorkerGroup {
     idle_count: usize,
+    round_interval_ms: u64,
     next_round_at_ms: u64,
     queued: BTreeMap<Rank, Queued>,
     /// Submissions that a block names or a quorum has announced. They skip the queue and the round interval.
@@ -51,8 +56,10 @@ struct WorkerGroup {
 
 impl WorkerGroup {
     fn new(worker_count: usize) -> Self {
+        let has_spare_cores = worker_count >= MIN_WORKERS_FOR_SHORT_ROUNDS;
         Self {
             idle_count: worker_count,
+            round_interval_ms: if has_spare_cores { SHORT_ROUND_INTERVAL_MS } else { ROUND_INTERVAL_MS },
             next_round_at_ms: 0,
             queued: BTreeMap::new(),
             urgent: BTreeMap::new(),
@@ -177,7 +184,7 @@ impl Queue {
             }
             // A backlog gains nothing from waiting.
             group.next_round_at_ms =
-                if group.queued.is_empty() { now_ms + ROUND_INTERVAL_MS } else { now_ms };
+                if group.queued.is_empty() { now_ms + group.round_interval_ms } else { now_ms };
         }
         group.idle_count -= 1;
         let mut items = Vec::new();
