@@ -40,6 +40,8 @@ pub(super) struct Admission {
     base_latency_ms: Option<u64>,
     /// The sum and the count of the latest latencies.
     samples: (u64, u64),
+    /// Whether the window has ever been too large. Until then it doubles at any latency below the target.
+    has_decreased: bool,
     next_decrease_ms: u64,
     height: u64,
     /// When the ledger counts as stalled, unless a new block arrives.
@@ -54,6 +56,7 @@ impl Default for Admission {
             window: INITIAL_WINDOW as f64,
             base_latency_ms: None,
             samples: (0, 0),
+            has_decreased: false,
             next_decrease_ms: 0,
             height: 0,
             stall_time_ms: 0,
@@ -126,7 +129,8 @@ impl Admission {
         let base_latency_ms = self.update_base_latency(latency_ms);
         let ratio = latency_ms as f64 / MIN_TARGET_LATENCY_MS.max(2 * base_latency_ms) as f64;
         // One window of trades thus doubles the window at low latency, and otherwise corrects half of the error.
-        let step = if ratio <= 0.5 { 1.0 } else { (1.0 - ratio.min(2.0)) / 2.0 };
+        let max_doubling_ratio = if self.has_decreased { 0.5 } else { 1.0 };
+        let step = if ratio <= max_doubling_ratio { 1.0 } else { (1.0 - ratio.min(2.0)) / 2.0 };
         if step < 0.0 || (2 * attempt_count >= self.get_window() && now_ms >= self.next_decrease_ms) {
             self.set_window(self.window + step);
         }
@@ -161,6 +165,7 @@ impl Admission {
     }
 
     fn set_window(&mut self, window: f64) {
+        self.has_decreased |= window < self.window;
         self.window = window.clamp(MIN_WINDOW as f64, MAX_WINDOW as f64);
     }
 }
