@@ -123,6 +123,16 @@ fn batch_submissions_into_paced_rounds() {
 }
 
 #[test]
+fn start_rounds_sooner_with_many_workers() {
+    let mut mempool = Mempool::new(0, 8, 0);
+    mempool.admit(0, CLIENT, create_candidate(0));
+    assert_eq!(run_rounds(&mut mempool, 0).len(), 1);
+    mempool.admit(1, CLIENT, create_candidate(1));
+    assert!(mempool.take_round(1).is_none());
+    assert!(mempool.take_round(ROUND_INTERVAL_MS / 2).is_some());
+}
+
+#[test]
 fn verify_disputes_while_every_general_worker_is_busy() {
     let mut mempool = create_mempool();
     (0..3).for_each(|index| mempool.admit(0, CLIENT, create_ranked(index, Lane::Instructions, 0, MIB)));
