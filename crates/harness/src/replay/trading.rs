@@ -95,7 +95,9 @@ impl<'a> Trader<'a> {
         for GatewayEvents { name, events, runtime, .. } in
             event_streams.extract_if(.., |gateway| !gateway.has_clients)
         {
-            dealer_tasks.spawn_on(self.session.dealers.clone().follow_gateway(name, events), &runtime);
+            // A connection thread polls a task about twice a step, so the scheduler's budget would cap the quote rate.
+            let task = unconstrained(self.session.dealers.clone().follow_gateway(name, events));
+            dealer_tasks.spawn_on(task, &runtime);
         }
         let mut next_progress_time = Instant::now();
         while self.get_next_due_us().is_some() || !self.open_orders.is_empty() {
