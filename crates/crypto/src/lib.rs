@@ -23,7 +23,7 @@ pub use proof::{
 };
 pub use secret::Secret;
 pub use signature::{
-    InvalidSignature, PublicKey, Signature, SignatureBatch, SigningKey, encode_signed_message,
-    with_signature_cache,
+    InvalidSignature, PublicKey, Signature, SignatureBackend, SignatureBatch, SigningKey,
+    encode_signed_message, with_signature_cache,
 };
 pub use small_order::is_small_order_x25519;

@@ -32,8 +32,6 @@ pub struct InvalidSignature;
 
 /// Separates these signatures from those that the same node key makes for TLS and for consensus.
 const NAMESPACE: &[u8] = b"vireo";
-/// Fewer signatures than this are faster to verify one by one.
-const MIN_BATCH_SIZE: usize = 5;
 
 /// Returns the RFC 8032 message of a signature of `digest`: the byte 5, `vireo`, and the digest.
 pub fn encode_signed_message(digest: &Digest) -> Vec<u8> {
@@ -45,6 +43,82 @@ fn decode_bytes<T: DecodeExt<()>>(bytes: &[u8]) -> T {
 }
 
 type SignedDigest = (PublicKey, Digest, Signature);
+
+/// The library that verifies signatures. Both accept the same signatures; `journal/signatures.md` has their costs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SignatureBackend {
+    /// Faster with AVX-512 IFMA.
+    Commonware,
+    /// Faster without it.
+    Zebra,
+}
+
+impl Default for SignatureBackend {
+    /// Selects the backend for this CPU.
+    fn default() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl") {
+            return Self::Commonware;
+        }
+        Self::Zebra
+    }
+}
+
+impl SignatureBackend {
+    /// Fewer signatures than this are faster to verify one by one.
+    fn get_min_batch_size(self) -> usize {
+        match self {
+            Self::Commonware => 5,
+            Self::Zebra => 2,
+        }
+    }
+
+    fn verify_single(self, (public_key, digest, signature): &SignedDigest) -> bool {
+        match self {
+            Self::Commonware => {
+                let key: ed25519::VerifyingKey = decode_bytes(&public_key.0);
+                key.verify(NAMESPACE, &digest.0, &decode_bytes(&signature.0))
+            }
+            Self::Zebra => ed25519_zebra::VerificationKey::try_from(public_key.0)
+                .and_then(|key| key.verify(&signature.0.into(), &encode_signed_message(digest)))
+                .is_ok(),
+        }
+    }
+
+    fn verify_batch(self, entries: &[SignedDigest], rng: &mut impl CryptoRng) -> bool {
+        if entries.len() < self.get_min_batch_size() {
+            return entries.iter().all(|entry| self.verify_single(entry));
+        }
+        match self {
+            Self::Commonware => {
+                let decoded_entries: Vec<(ed25519::VerifyingKey, _, ed25519::Signature)> = entries
+                    .iter()
+                    .map(|(key, digest, signature)| {
+                        (decode_bytes(&key.0), *digest, decode_bytes(&signature.0))
+                    })
+                    .collect();
+                ed25519::VerifyingKey::verify_batch(
+                    rng,
+                    &decoded_entries,
+                    |_, (public_key, digest, signature)| BatchEntry {
+                        namespace: NAMESPACE,
+                        message: &digest.0,
+                        public_key,
+                        signature,
+                    },
+                    &Sequential,
+                )
+            }
+            Self::Zebra => {
+                let mut verifier = ed25519_zebra::batch::Verifier::new();
+                for (key, digest, signature) in entries {
+                    verifier.queue((key.0.into(), signature.0.into(), &encode_signed_message(digest)));
+                }
+                verifier.verify(rng).is_ok()
+            }
+        }
+    }
+}
 
 thread_local! {
     /// The signatures that this thread has created or verified, while [`with_signature_cache`] runs.
@@ -105,12 +179,12 @@ impl PublicKey {
         if self.is_small_order() {
             return Err(InvalidSignature);
         }
-        if is_cached(&(*self, *digest, *signature)) {
+        let signed = (*self, *digest, *signature);
+        if is_cached(&signed) {
             return Ok(());
         }
-        let key: ed25519::VerifyingKey = decode_bytes(&self.0);
-        let is_valid = key.verify(NAMESPACE, &digest.0, &decode_bytes(&signature.0));
-        is_valid.then(|| cache_signature((*self, *digest, *signature))).ok_or(InvalidSignature)
+        let is_valid = SignatureBackend::default().verify_single(&signed);
+        is_valid.then(|| cache_signature(signed)).ok_or(InvalidSignature)
     }
 
     /// Returns whether any signature can verify under this key.
@@ -127,7 +201,8 @@ impl PublicKey {
 /// Verifies many signatures with one multiscalar multiplication. Signatures under one key share a term.
 #[derive(Default)]
 pub struct SignatureBatch {
-    entries: Vec<(ed25519::VerifyingKey, Digest, ed25519::Signature)>,
+    backend: SignatureBackend,
+    entries: Vec<SignedDigest>,
     has_small_order_key: bool,
 }
 
@@ -137,34 +212,24 @@ impl SignatureBatch {
         Self::default()
     }
 
+    /// Creates an empty batch that uses `backend` on any CPU, in order to compare the backends.
+    pub fn with_backend(backend: SignatureBackend) -> Self {
+        Self { backend, ..Self::default() }
+    }
+
     /// Queues one signature.
     pub fn add(&mut self, public_key: &PublicKey, digest: &Digest, signature: &Signature) {
         self.has_small_order_key |= public_key.is_small_order();
-        if !is_cached(&(*public_key, *digest, *signature)) {
-            self.entries.push((decode_bytes(&public_key.0), *digest, decode_bytes(&signature.0)));
+        let signed = (*public_key, *digest, *signature);
+        if !is_cached(&signed) {
+            self.entries.push(signed);
         }
     }
 
     /// Succeeds exactly when [`PublicKey::verify`] accepts every queued signature. Signers must not be able
     /// to predict `rng`.
     pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), InvalidSignature> {
-        let is_valid = if self.has_small_order_key {
-            false
-        } else if self.entries.len() < MIN_BATCH_SIZE {
-            self.entries.iter().all(|(key, digest, signature)| key.verify(NAMESPACE, &digest.0, signature))
-        } else {
-            ed25519::VerifyingKey::verify_batch(
-                rng,
-                &self.entries,
-                |_, (public_key, digest, signature)| BatchEntry {
-                    namespace: NAMESPACE,
-                    message: &digest.0,
-                    public_key,
-                    signature,
-                },
-                &Sequential,
-            )
-        };
+        let is_valid = !self.has_small_order_key && self.backend.verify_batch(&self.entries, rng);
         is_valid.then_some(()).ok_or(InvalidSignature)
     }
 }

@@ -7,7 +7,8 @@ use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use sha2::{Digest as _, Sha512};
 use vireo_crypto::{
-    Digest, PublicKey, Secret, Signature, SignatureBatch, SigningKey, encode_signed_message, hash,
+    Digest, PublicKey, Secret, Signature, SignatureBackend, SignatureBatch, SigningKey,
+    encode_signed_message, hash,
 };
 
 type Item = (PublicKey, Digest, Signature);
@@ -18,12 +19,18 @@ fn create_item(index: u8) -> Item {
     (key.get_public_key(), digest, key.sign(&digest))
 }
 
+/// Returns whether `items` are valid as a batch, and asserts that both backends agree.
 fn is_batch_valid(items: &[Item]) -> bool {
-    let mut batch = SignatureBatch::new();
-    for (public_key, digest, signature) in items {
-        batch.add(public_key, digest, signature);
-    }
-    batch.verify(&mut ChaCha20Rng::seed_from_u64(1)).is_ok()
+    let [commonware_result, zebra_result] =
+        [SignatureBackend::Commonware, SignatureBackend::Zebra].map(|backend| {
+            let mut batch = SignatureBatch::with_backend(backend);
+            for (public_key, digest, signature) in items {
+                batch.add(public_key, digest, signature);
+            }
+            batch.verify(&mut ChaCha20Rng::seed_from_u64(1))
+        });
+    assert_eq!(commonware_result, zebra_result, "{items:?}");
+    zebra_result.is_ok()
 }
 
 /// Returns whether `item` is valid, and asserts that batch verification agrees.
@@ -110,7 +117,7 @@ fn compute_challenge(nonce: &[u8; 32], public_key: &PublicKey, digest: &Digest) 
     Scalar::from_hash(Sha512::new_with_prefix(input.concat()))
 }
 
-/// Applies ZIP-215 and the rule on small orders with curve25519-dalek, which shares no code with the verifier.
+/// Applies ZIP-215 and the rule on small orders directly, with the group operations of curve25519-dalek.
 fn verify_with_reference((public_key, digest, signature): Item) -> Option<()> {
     let [nonce, response] = signature.0.as_chunks().0 else { unreachable!() };
     let key_point = CompressedEdwardsY(public_key.0).decompress().filter(|point| !point.is_small_order())?;
@@ -149,7 +156,7 @@ fn agrees_with_the_reference_on_unusual_encodings_at_any_index_of_a_batch() {
             let expected = verify_with_reference(item).is_some();
             verdict_counts[usize::from(expected)] += 1;
             assert_eq!(is_valid(item), expected, "{item:?}");
-            for other_count in [3, 4, 7, 8, 16, rng.random_range(17..=valid_items.len())] {
+            for other_count in [1, 3, 4, 7, 8, 16, rng.random_range(17..=valid_items.len())] {
                 let mut items = valid_items[..other_count].to_vec();
                 items.insert(rng.random_range(0..=other_count), item);
                 assert_eq!(is_batch_valid(&items), expected, "{item:?} among {other_count}");
