@@ -16,6 +16,8 @@ use vireo_protocol::Parameters;
 use vireo_runtime::{lock_directory, wait_for_termination};
 use vireo_workload::{GeneratorOptions, Workload, generate_workload};
 
+use crate::output::print_text;
+
 #[derive(clap::Subcommand)]
 pub enum NetworkCommand {
     /// Create a test network for several machines, with one directory to copy to each
@@ -93,12 +95,12 @@ async fn create_for_hosts(arguments: &CreateArguments) -> Result<()> {
     spec.discard_proofs_above_bytes = arguments.discard_proofs.then_some(0);
     let placement = Placement::load(&arguments.hosts, &spec)?;
     create_distributed_network(directory, &spec, &placement, &std::env::current_exe()?).await?;
-    println!(
+    print_text(&format!(
         "Created the {} network for {} hosts. Copy each directory in {} to its host, and run `vireo network up` on it",
         spec.profile,
         placement.count_hosts(),
         directory.join(Placement::HOSTS_DIRECTORY).display()
-    );
+    ))?;
     Ok(())
 }
 
@@ -122,17 +124,20 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
     if is_sandbox(endpoints) {
         fund_sandbox(&network).await?;
     }
-    println!(
+    print_text(&format!(
         "{} the {} network: {} processes ready in {:.1} s\nEndpoints: {}",
         if is_stored { "Resumed" } else { "Created" },
         endpoints.profile,
         endpoints.nodes.iter().filter(|node| !network.is_remote(&node.name)).count(),
         started_at.elapsed().as_secs_f64(),
         network.get_layout().get_endpoints_file().display(),
-    );
-    endpoints.console_url.iter().for_each(|url| println!("Console: {url}"));
+    ))?;
+    endpoints.console_url.iter().try_for_each(|url| print_text(&format!("Console: {url}")))?;
     if is_sandbox(endpoints) {
-        println!("\nBuy a bond, and wait for its receipt:\n\n{}", create_first_order_command(&network)?);
+        print_text(&format!(
+            "\nBuy a bond, and wait for its receipt:\n\n{}",
+            create_first_order_command(&network)?
+        ))?;
     }
     Ok(())
 }
@@ -205,6 +210,6 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
 fn stop_network(directory: &Path) -> Result<()> {
     ensure!(Layout::has_network(directory), "{} holds no network", directory.display());
     let _lock = lock_directory(directory)?;
-    println!("Stopped {} processes", Network::attach(directory)?.stop()?);
+    print_text(&format!("Stopped {} processes", Network::attach(directory)?.stop()?))?;
     Ok(())
 }
