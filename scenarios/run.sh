@@ -4,7 +4,8 @@
 #   scenarios/run.sh scenarios/kill-all.toml ...     (default: every scenario)
 #
 # A scenario's "# workload:" line holds its options for `vireo workload generate`. The files of a failed run are kept.
-# VIREO names the executable (default: a release build), and PROFILE the network's size (default: small).
+# VIREO names the executable (default: a release build), and PROFILE the network's size (default: small). A scenario
+# with a "# profile: full" line always runs on that profile, with the generator's default members and instruments.
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
 reference_checker=$repository/../shared/tools/check_replay.py
@@ -16,13 +17,17 @@ fi
 
 run_scenario() {
     local scenario=$1 workload=$2/workload output=$2/output options status=0
+    local profile=${PROFILE:-small} market_options=(--dealers 10 --clients 200 --instruments 300)
+    if grep -qx '# profile: full' "$scenario"; then
+        profile=full market_options=()
+    fi
     if ! read -ra options < <(sed -n 's/^# workload: //p' "$scenario"); then
         echo "error: $scenario has no \"# workload:\" line" >&2
         return 1
     fi
-    "$VIREO" workload generate "$workload" --dealers 10 --clients 200 --instruments 300 "${options[@]}" || return
+    "$VIREO" workload generate "$workload" "${market_options[@]}" "${options[@]}" || return
     cp "$scenario" "$workload/scenario.toml"
-    "$VIREO" replay "$workload" --output "$output" --profile "${PROFILE:-small}" || return
+    "$VIREO" replay "$workload" --output "$output" --profile "$profile" || return
     grep -q '"recovery_error": null' "$output/summary.json" || status=1
     "$VIREO" check "$output" || status=1
     # The reference checker counts every forfeit as a violation.
