@@ -72,3 +72,82 @@ loss against the time that a challenge has to reach the ledger.
 
 30,000 holdings are 61,418 notes, and took 55 s of CPU and 580 MB of disk over all processes. At that rate the 479,200 notes of 150,000
 holdings take 430 s of CPU, or 13 s on 32 idle cores, and 4.5 GB. That size was not run.
+
+## Independent review
+
+The reviewer is a model that wrote none of the code. It listed the promises (P1 to P11, S1 to S3, trading within the fault bounds,
+and the best quote), wrote `scenarios/overlapping-faults.toml` with a new seed, and ran a release build of `a2d1d0b` on one
+32-core machine:
+
+```console
+$ vireo workload generate w --rate 2500 --seconds 40 --seed 730219 --proven-fraction 0.1 --dual-path-fraction 0.05
+$ cp scenarios/overlapping-faults.toml w/scenario.toml
+$ timeout -s INT SECONDS vireo replay w --output out --profile full
+$ vireo check out
+```
+
+**The schedule has not passed.** It was run twice, unchanged, and both runs were interrupted to stay within the review's 5 minutes on the
+machine. `vireo check` found no violation in either partial record. The independent script needs a finished replay, so it was not run, and
+closing balances were not compared.
+
+| | run 1 | run 2 |
+| --- | --- | --- |
+| other work on the machine | the whole test suite | 26% of the CPU at the start |
+| load average at the end | 741 | 679 |
+| time from the first order to the interruption | about 120 s | 85 s |
+| longest time without a certified block | over 96 s | 13.6 s |
+| orders with a trade on the ledger, of 100,000 | 3,249 | 34,556 |
+| receipts that clients held, each in at least 13 logs | 3,251 | 53,658 |
+| settled claims; most claims pending | 0; 2,939 | 19,938; 15,740 |
+| orders with executed instructions of two venues, each settled at most once | 138 | 10,897, of which 2,927 with different notes |
+| challenges on the ledger | 0 | 0 |
+
+So the runs support P1 to P4, P6, P7, P9 to P11, S3, and P8 for files, under faults and overload together. They say nothing of P5, S1 or S2.
+The first flood landed no challenge, which was not traced, and no claim reached the second flood's age on ledger time while it lasted.
+
+### Failures
+
+- **Trading did not go on.** In both runs the last block before the stall came within 4 s of the first order, before the first fault;
+  the faults may have prolonged it. The machine could not carry the rate: minutes later, a profiled benchmark without faults sustained
+  1,467/s of 2,500/s offered. ([Separate machines](separate-machines.md) do carry it, under other faults.) But the stall is worse than the shortfall. Views
+  took 1.2 to 3 s against a fixed timeout of 1.1 s that never grows, and voters refused proposals that they read over 1,350 ms late.
+  Meanwhile gateways repeated attempts, which adds load: in run 2, 11,323 of 36,993 quoted orders were quoted again by the same
+  dealer, and 27,599 had a second instruction refused. In run 1 the two wiped nodes abstained for 85 s, since nothing was finalized,
+  which put the second half of the schedule beyond the bound.
+  Run 2 was making about 2 blocks a second at its end. Whether either would have drained is unknown.
+- **1,361 of the 34,055 trades that clients saw in run 2 missed the best quote,** 432 of them among the 4,973 orders of the first 2 s. A
+  script compared the history with the workload, using the independent checker's arithmetic. Every price and cash amount was that of the winner's
+  quote, and within the limit.
+
+  | count | the better dealer's quote |
+  | --- | --- |
+  | 1,265 | was acknowledged by its gateway over 1 s after the order's acceptance or first request; mostly the busiest dealer's |
+  | 73 | was on time in one attempt of several; the winning attempt was not identified |
+  | 21 | was the busiest dealer's, acknowledged after 0.70 to 0.88 s. A gateway reports `sent` before it signs, so it probably arrived late; the venue logs no arrival times |
+  | 2 | waited for a free note |
+
+- **47 tradable orders ended as `no_trade`.** In the five that were read, only the busiest dealer was within the limit, and its gateway lagged
+  by up to several seconds. A gateway gives up after the third disrupted auction.
+- **Dealers declined 12 requests as `insufficient`** in a workload that funds every order. Each was a repeated attempt, and each order settled.
+
+No client observed a short window: the least of 19,708 was 21.1 s.
+
+### Test changes
+
+| change | as strict? | reason |
+| --- | --- | --- |
+| `recover_from_a_checkpoint` finds the checkpoint anywhere (`b69a99c`) | nearly; accepted | The old assertion depended on the simulated disk's random pruning. Recovery stops at the last checkpoint, so the same code runs. The test no longer proves that the checkpoint suffices without the entries before it, or that the gateway prunes. |
+| The oracle counts certificates served to watchers (`f832b0e`) | yes | Only production decision cores send them, and the decision's path is checked. As with those sent to instruction nodes, the signatures are not. |
+| The oracle excuses a watcher's loss on a forged claim (`3292d58`) | no; accepted | A forged claim needs three corrupt signers. One that is defended without a certificate still fails when it settles. `is_forged && is_certified` would be the exact condition. |
+| The timestamp test follows `MAX_TIMESTAMP_AGE_MS` (`b48971c`, `fd85639`) | the test is; the rule is not | Both sides of the boundary are still tested to the millisecond, but no test pins the value, which went from 500 to 1,350 ms. See below. |
+| The checker excuses lost bonds beyond a venue's bound (`fb98db0`) | no; too broad | It has done so since its first commit, and S2 promises nothing there. But the excuse covers the whole run, covers the venue's bonds too, and is triggered by instruction faults, although watchers ask only decision members. So `kill-all` and `lose-witnesses` cannot fail S2 in `vireo check`. The independent script still catches a venue's loss, but not a watcher's, such as the 3,620 untraced ones on separate machines. |
+| Pinned store digests changed (`befda57`, `412b17f`) | yes | The comparison is still exact. Only `befda57` kept the version, and `412b17f` then raised it to 2, so older disks are refused. |
+
+`412b17f` also lets one damaged log entry make up to 29 of 60 blocks unreadable in `replay_only_the_tail_and_report_older_damage_when_it_is_read`,
+where it was exactly one. That follows from the format, but the test does not compare the readable blocks with their originals.
+
+**Five lying leaders can shorten a window in real time.** This is reasoning; it was not run. They hold timestamps back until one can stamp the accepting
+block 1,350 ms in the past, and a later one stamps the settling block 500 ms ahead. Between the votes on those blocks, a 20 s window then lasts
+18.15 s, where it was 19 s. The gain does not accumulate, since ledger time never advances faster than timestamps. Apart from that allowance, five
+consecutive leaders can keep a block from being finalized, and so hide its claims, for about 5.5 s, of which correct leaders make up 850 ms.
+A watcher needs about 5 s, so the default window has room and P4 holds as worded. A window of a few seconds has none, and the genesis accepts any from 1 ms.
