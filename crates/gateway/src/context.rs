@@ -51,6 +51,7 @@ pub(crate) enum SyncAction {
 
 pub(crate) enum Completed {
     Synced(Vec<SyncAction>),
+    CheckpointPartSynced,
     Signed(Vec<SignedAttempt>),
     VerifiedAsks(VerifiedAsks),
     SignedQuotes(Vec<SignedQuote>),

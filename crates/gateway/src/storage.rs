@@ -1,7 +1,10 @@
 //! The gateway's log: a checkpoint of its whole state, followed by the changes that the ledger does not record.
 //!
-//! Recovery loads the last checkpoint, applies the later changes, and reads each account's later events from the
-//! ledger. An empty log is the state before any event, so the same path restores a gateway from its seeds.
+//! Recovery loads the last complete checkpoint, applies the later changes, and reads each account's later events
+//! from the ledger. An empty log is the state before any event, so the same path restores a gateway from its seeds.
+//!
+//! A checkpoint is encoded at one instant and appended in parts, between the changes that follow that instant, so no
+//! order's sync waits for more than one part. See `journal/member-interfaces.md`.
 
 use std::{collections::BTreeMap, path::Path};
 
@@ -22,11 +25,12 @@ use crate::{
     watcher::{Claim, Watcher},
 };
 
-const LOG_VERSION: u32 = 2;
+const LOG_VERSION: u32 = 3;
 /// A checkpoint is written after this many changes and events, or after one for each
 /// [`CHECKPOINT_BYTES_PER_CHANGE`] of the previous checkpoint if that is more.
 const MIN_CHECKPOINT_CHANGES: usize = 20_000;
 const CHECKPOINT_BYTES_PER_CHANGE: usize = 200;
+const CHECKPOINT_PART_BYTES: usize = 256 << 10;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredOrder {
@@ -52,14 +56,23 @@ pub(crate) enum Change {
     Restored,
 }
 
-/// Precedes the body of each log entry: a [`Checkpoint`], or a list of [`Change`].
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum EntryKind {
+    /// A list of [`Change`].
+    Changes,
+    /// The parts of one generation concatenate to a [`Checkpoint`], which precedes all changes of that generation.
+    CheckpointPart,
+    LastCheckpointPart,
+}
+
+/// Precedes the body of each log entry.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct EntryHeader {
     version: u32,
     network_id: NetworkId,
-    /// The number of checkpoints so far, which is also the entry's retention key.
+    /// The number of checkpoints started so far, which is also the entry's retention key.
     generation: u64,
-    is_checkpoint: bool,
+    kind: EntryKind,
 }
 
 /// The parameters are owned values when it is read, and references when it is written.
@@ -85,7 +98,11 @@ pub(crate) struct LogWriter {
     actions: Vec<SyncAction>,
     generation: u64,
     change_count: usize,
-    checkpoint_byte_count: usize,
+    /// The encoding of the latest checkpoint. The next one reuses its memory.
+    checkpoint: Vec<u8>,
+    /// How many bytes at the end of `checkpoint` the log lacks.
+    unwritten_byte_count: usize,
+    is_part_unsynced: bool,
 }
 
 impl LogWriter {
@@ -102,30 +119,40 @@ impl LogWriter {
     pub fn run_after_sync(&mut self, action: SyncAction) {
         self.actions.push(action);
     }
+
+    pub fn confirm_checkpoint_part(&mut self) {
+        self.is_part_unsynced = false;
+    }
 }
 
-fn create_header(context: &Context, is_checkpoint: bool) -> EntryHeader {
+fn create_header(context: &Context, kind: EntryKind) -> EntryHeader {
     let network_id = *context.genesis.get_network_id();
-    EntryHeader { version: LOG_VERSION, network_id, generation: context.log.generation, is_checkpoint }
+    EntryHeader { version: LOG_VERSION, network_id, generation: context.log.generation, kind }
 }
 
-/// Appends the collected changes, and a checkpoint if one is due.
+/// Appends the collected changes, and the next part of a checkpoint if one is due.
 pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watcher) {
     let (changes, actions) =
         (std::mem::take(&mut context.log.changes), std::mem::take(&mut context.log.actions));
     if !changes.is_empty() || !actions.is_empty() {
-        let entry = encode(&(create_header(context, false), changes));
+        let entry = encode(&(create_header(context, EntryKind::Changes), changes));
         let on_synced = (!actions.is_empty()).then_some(Completion(Completed::Synced(actions)));
         context.effects.append_entry(entry, context.log.generation, on_synced);
     }
+    if context.log.is_part_unsynced {
+        return;
+    }
     let max_change_count =
-        MIN_CHECKPOINT_CHANGES.max(context.log.checkpoint_byte_count / CHECKPOINT_BYTES_PER_CHANGE);
-    if context.log.change_count >= max_change_count {
-        write_checkpoint(context, orders, watcher);
+        MIN_CHECKPOINT_CHANGES.max(context.log.checkpoint.len() / CHECKPOINT_BYTES_PER_CHANGE);
+    if context.log.unwritten_byte_count == 0 && context.log.change_count >= max_change_count {
+        start_checkpoint(context, orders, watcher);
+    }
+    if context.log.unwritten_byte_count > 0 {
+        write_checkpoint_part(context);
     }
 }
 
-pub(crate) fn write_checkpoint(context: &mut Context, orders: &Orders, watcher: &Watcher) {
+fn start_checkpoint(context: &mut Context, orders: &Orders, watcher: &Watcher) {
     context.log.generation += 1;
     let checkpoint = Checkpoint {
         accounts: (context.accounts.iter())
@@ -143,10 +170,28 @@ pub(crate) fn write_checkpoint(context: &mut Context, orders: &Orders, watcher: 
         orders: orders.list_stored_orders(),
         claims: watcher.list_claims(),
     };
-    let entry = encode(&(create_header(context, true), checkpoint));
-    (context.log.change_count, context.log.checkpoint_byte_count) = (0, entry.len());
-    context.effects.append_entry(entry, context.log.generation, None);
-    context.effects.prune_log(context.log.generation);
+    let log = &mut context.log;
+    log.checkpoint.clear();
+    checkpoint.serialize(&mut log.checkpoint).expect("encoding into memory cannot fail");
+    (log.change_count, log.unwritten_byte_count) = (0, log.checkpoint.len());
+}
+
+fn write_checkpoint_part(context: &mut Context) {
+    let is_last = context.log.unwritten_byte_count <= CHECKPOINT_PART_BYTES;
+    let kind = if is_last { EntryKind::LastCheckpointPart } else { EntryKind::CheckpointPart };
+    let mut entry = encode(&create_header(context, kind));
+    let log = &mut context.log;
+    let (offset, byte_count) = (
+        log.checkpoint.len() - log.unwritten_byte_count,
+        log.unwritten_byte_count.min(CHECKPOINT_PART_BYTES),
+    );
+    entry.extend_from_slice(&log.checkpoint[offset..][..byte_count]);
+    log.unwritten_byte_count -= byte_count;
+    log.is_part_unsynced = true;
+    context.effects.append_entry(entry, log.generation, Some(Completion(Completed::CheckpointPartSynced)));
+    if is_last {
+        context.effects.prune_log(log.generation);
+    }
 }
 
 /// Marks the log in `data_directory` as a backup's, so that its open orders get no further attempt.
@@ -157,7 +202,7 @@ pub fn abandon_open_orders(data_directory: &Path, network_id: NetworkId) -> anyh
     let Some(last_entry) = entries.next_back() else { return Ok(()) };
     let EntryHeader { generation, .. } =
         EntryHeader::deserialize(&mut &last_entry[..]).context("a log entry has no header")?;
-    let header = EntryHeader { version: LOG_VERSION, network_id, generation, is_checkpoint: false };
+    let header = EntryHeader { version: LOG_VERSION, network_id, generation, kind: EntryKind::Changes };
     log.append(&encode(&(header, vec![Change::Restored])), generation)?;
     Ok(log.sync()?)
 }
@@ -169,7 +214,7 @@ pub(crate) fn recover_state(
     orders: &mut Orders,
     watcher: &mut Watcher,
 ) -> anyhow::Result<()> {
-    let mut change_lists = Vec::new();
+    let (mut change_lists, mut parts, mut checkpoint_generation) = (Vec::new(), Vec::new(), None);
     for entry in entries.iter().rev() {
         let mut body = &entry[..];
         let header = EntryHeader::deserialize(&mut body).context("a log entry has no header")?;
@@ -185,12 +230,23 @@ pub(crate) fn recover_state(
             header.network_id
         );
         context.log.generation = context.log.generation.max(header.generation);
-        if header.is_checkpoint {
-            context.log.checkpoint_byte_count = entry.len();
-            restore_checkpoint(decode_body(body)?, context, orders, watcher);
+        if checkpoint_generation.is_some_and(|generation| header.generation < generation) {
             break;
         }
-        change_lists.push(decode_body::<Vec<Change>>(body)?);
+        if header.kind == EntryKind::LastCheckpointPart {
+            checkpoint_generation = Some(header.generation);
+        }
+        // A part that follows the last complete checkpoint belongs to one that a crash has interrupted.
+        if header.kind == EntryKind::Changes {
+            change_lists.push(decode_body::<Vec<Change>>(body)?);
+        } else if checkpoint_generation.is_some() {
+            parts.push(body);
+        }
+    }
+    if checkpoint_generation.is_some() {
+        parts.reverse();
+        context.log.checkpoint = parts.concat();
+        restore_checkpoint(decode_body(&context.log.checkpoint)?, context, orders, watcher);
     }
     for change in change_lists.into_iter().rev().flatten() {
         context.log.change_count += 1;

@@ -174,6 +174,7 @@ impl GatewayCore {
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
             }),
+            Completed::CheckpointPartSynced => context.log.confirm_checkpoint_part(),
             Completed::Signed(attempts) => {
                 attempts.into_iter().for_each(|attempt| orders.handle_signed(context, attempt))
             }

@@ -3,6 +3,7 @@
 use vireo_gateway::api::*;
 use vireo_protocol::{Event, Mode};
 use vireo_prover::testing::{BOND_ID, VENUE_COUNT};
+use vireo_runtime::simulation::Simulation;
 
 use crate::fixture::*;
 
@@ -128,27 +129,41 @@ fn restore_balances_and_pending_claims_from_an_empty_disk() {
     assert_eq!(fixture.count_trades(), 2);
 }
 
-#[test]
-fn recover_from_a_checkpoint() {
+/// Values of the byte after a log entry's version, network id and generation.
+const CHECKPOINT_PART: u8 = 1;
+const LAST_CHECKPOINT_PART: u8 = 2;
+
+fn has_log_entry(simulation: &Simulation, kind: u8) -> bool {
+    simulation.list_synced_entries(get_gateway(CLIENT)).any(|entry| entry[44] == kind)
+}
+
+fn create_unfunded_order(index: usize) -> NewOrder {
+    let mut order = create_order(&index.to_string(), MILLION * 100, Mode::Proven);
+    order.lines[0].side = vireo_protocol::Side::Sell;
+    order
+}
+
+/// Returns once order "a" has a pending trade, and the client's gateway has synced part of its first checkpoint.
+fn run_until_checkpoint_starts() -> Fixture {
     // Each unfunded order logs two changes, so these force a checkpoint.
     const UNFUNDED_ORDER_COUNT: usize = 10_100;
     let mut fixture = Fixture::new_funded(7);
-    let create_unfunded_order = |index: usize| {
-        let mut order = create_order(&index.to_string(), MILLION * 100, Mode::Proven);
-        order.lines[0].side = vireo_protocol::Side::Sell;
-        order
-    };
     fixture.run_for(10_000);
     fixture.submit_order(&create_order("a", MILLION, Mode::Optimistic)).unwrap();
     fixture.wait_for_state("a", |status| matches!(status.state, OrderState::Traded(_)));
     fixture.simulation.conditions.message_delay_ms = 1..=1;
+    // Longer than a step of the fixture, which then observes each part.
+    fixture.simulation.conditions.sync_delay_ms = 10..=10;
     (0..UNFUNDED_ORDER_COUNT).for_each(|index| _ = fixture.start_order(&create_unfunded_order(index)));
+    fixture.run_until(|fixture| has_log_entry(&fixture.simulation, CHECKPOINT_PART));
+    assert!(!has_log_entry(&fixture.simulation, LAST_CHECKPOINT_PART));
+    fixture
+}
+
+fn check_recovery_from_checkpoint(mut fixture: Fixture) {
     fixture.run_for(1_500);
     let expected_assets = fixture.get_balances(CLIENT).assets;
-    // The byte after an entry's version, network id and generation marks a checkpoint.
-    let has_checkpoint =
-        fixture.simulation.list_synced_entries(get_gateway(CLIENT)).any(|entry| entry[44] == 1);
-    assert!(has_checkpoint, "the log has no checkpoint");
+    assert!(has_log_entry(&fixture.simulation, LAST_CHECKPOINT_PART), "the log has no complete checkpoint");
 
     fixture.simulation.restart_node(get_gateway(CLIENT));
 
@@ -156,6 +171,41 @@ fn recover_from_a_checkpoint() {
     let state = fixture.submit_order(&create_unfunded_order(0)).unwrap().status.state;
     assert_eq!(state, OrderState::Failed { failure: Failure::Unfunded, is_final: true });
     assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
+}
+
+#[test]
+fn recover_from_a_checkpoint() {
+    check_recovery_from_checkpoint(run_until_checkpoint_starts());
+}
+
+#[test]
+fn ignore_the_parts_of_an_interrupted_checkpoint() {
+    let mut fixture = run_until_checkpoint_starts();
+    let gateway = get_gateway(CLIENT);
+    let synced_entry_count = fixture.simulation.list_synced_entries(gateway).len();
+
+    fixture.simulation.roll_back_node(gateway, synced_entry_count);
+    fixture.simulation.restart_node(gateway);
+
+    check_recovery_from_checkpoint(fixture);
+}
+
+#[test]
+fn recover_a_change_between_the_parts_of_a_checkpoint() {
+    let mut fixture = run_until_checkpoint_starts();
+    let (gateway, order) = (get_gateway(CLIENT), create_unfunded_order(usize::MAX));
+    fixture.submit_order(&order).unwrap();
+    fixture.run_until(|fixture| has_log_entry(&fixture.simulation, LAST_CHECKPOINT_PART));
+    let has_order =
+        |entry: &[u8]| entry.windows(order.order_id.len()).any(|bytes| bytes == order.order_id.as_bytes());
+    let first_entry = (fixture.simulation.list_synced_entries(gateway))
+        .find(|entry| has_order(entry) || entry[44] == LAST_CHECKPOINT_PART);
+    assert_eq!(first_entry.map(|entry| entry[44]), Some(0), "the order must precede the last part");
+
+    fixture.simulation.restart_node(gateway);
+
+    let call = Call::GetOrder { member: parse_member(CLIENT), order_id: order.order_id };
+    assert!(matches!(fixture.send_call(CLIENT, call), Ok(Reply::Order(_))));
 }
 
 #[test]
