@@ -1,12 +1,12 @@
 //! The acceptor's core, which routes each input to its member and commits their output in groups.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     sync::Arc,
 };
 
 use vireo_gateway::{
-    api::{ApiError, Call, EventCursor, EventPoll, Reply},
+    api::{ApiError, Call, EventCursor, EventPoll, MemberEvent, Reply},
     front_end::{Credentials, Directory},
 };
 use vireo_market::{Market, MemberId};
@@ -30,6 +30,8 @@ pub struct AcceptorConfig {
     pub credentials: Arc<Credentials>,
     /// The log keeps eight generations of this size, and with them the confirmed reports that it can resend.
     pub generation_bytes: usize,
+    /// One [`Acceptor::advance`] reports at most this many events, so no order waits for the fills of a whole block.
+    pub max_events_per_burst: usize,
 }
 
 pub enum Input {
@@ -59,6 +61,9 @@ enum Timer {
 struct EventReader {
     cursor: EventCursor,
     certificates: BTreeMap<u64, Arc<CertifiedHeader>>,
+    /// The unhandled rest of one batch. The next poll waits until it is empty.
+    queue: VecDeque<MemberEvent>,
+    max_events_per_burst: usize,
     call_id: Option<u64>,
     retry_ms: Option<u64>,
     active_members: BTreeSet<usize>,
@@ -79,7 +84,8 @@ pub struct Acceptor {
 impl Acceptor {
     /// Recovers the sessions in `entries`, the content of the acceptor's log.
     pub fn new(config: AcceptorConfig, entries: &[Vec<u8>]) -> anyhow::Result<Self> {
-        let AcceptorConfig { network_id, market, credentials, generation_bytes } = config;
+        let AcceptorConfig { network_id, market, credentials, generation_bytes, max_events_per_burst } =
+            config;
         let identities = credentials.list_identities();
         let mut members: Vec<_> = identities
             .iter()
@@ -111,6 +117,8 @@ impl Acceptor {
         let events = EventReader {
             cursor: EventCursor::END,
             certificates: BTreeMap::new(),
+            queue: VecDeque::new(),
+            max_events_per_burst,
             call_id: None,
             retry_ms: None,
             active_members: BTreeSet::new(),
@@ -181,6 +189,7 @@ impl Acceptor {
                 Timer::Member(index) => self.changed_members.extend([index]),
             }
         }
+        self.handle_queued_events();
         for index in std::mem::take(&mut self.changed_members) {
             self.advance_member(index);
         }
@@ -201,6 +210,9 @@ impl Acceptor {
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        if !self.events.queue.is_empty() {
+            return Some(self.context.time.monotonic_ms);
+        }
         self.timers.first().map(|(due_ms, _)| *due_ms).into_iter().chain(self.events.retry_ms).min()
     }
 
@@ -313,7 +325,7 @@ impl Acceptor {
     fn poll_events(&mut self) {
         let events = &mut self.events;
         events.retry_ms.take_if(|retry_ms| *retry_ms <= self.context.time.monotonic_ms);
-        if events.call_id.is_some() || events.retry_ms.is_some() {
+        if events.call_id.is_some() || events.retry_ms.is_some() || !events.queue.is_empty() {
             return;
         }
         if events.active_members.is_empty() {
@@ -338,7 +350,12 @@ impl Acceptor {
             self.members.iter_mut().for_each(Member::handle_event_gap);
             self.changed_members.extend(&self.events.active_members);
         }
-        for event in batch.unpack_events(&mut self.events.certificates) {
+        self.events.queue = batch.unpack_events(&mut self.events.certificates).into();
+    }
+
+    fn handle_queued_events(&mut self) {
+        let event_count = self.events.queue.len().min(self.events.max_events_per_burst);
+        for event in self.events.queue.drain(..event_count) {
             if let Some(&index) = self.member_indexes.get(&event.member) {
                 self.changed_members.insert(index);
                 self.members[index].handle_event(&mut self.context, event);

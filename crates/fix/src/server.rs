@@ -6,6 +6,7 @@ use anyhow::{Context, anyhow};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
+    task::yield_now,
     time::{Instant, sleep_until, timeout},
 };
 use vireo_gateway::{
@@ -19,6 +20,8 @@ use crate::{Acceptor, AcceptorConfig, Action, ConnectionId, Input, Time, codec::
 const GENERATION_BYTES: usize = 16 << 20;
 /// Sockets are not read while this many inputs wait. It is also the length of the longest burst.
 const MAX_QUEUED_INPUTS: usize = 1024;
+/// Few enough that their reports delay an order by less than a sync does.
+const MAX_EVENTS_PER_BURST: usize = 32;
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A connection is dropped if its socket does not accept one group of messages within this time.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -32,6 +35,7 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         market,
         credentials,
         generation_bytes: GENERATION_BYTES,
+        max_events_per_burst: MAX_EVENTS_PER_BURST,
     };
     let recover_state = move || {
         let (log, entries) = Log::open(data_directory.join("fix"))?;
@@ -62,6 +66,7 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
             timer.as_mut().reset(deadline);
         }
+        let is_due = deadline.is_some_and(|deadline| deadline <= Instant::now());
         tokio::select! {
             biased;
             result = &mut log_exit => {
@@ -81,7 +86,9 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
                 let time = get_time();
                 inputs.drain(..).for_each(|input| acceptor.handle_input(time, input));
             }
-            () = &mut timer, if deadline.is_some() => {}
+            // Yielding lets the connections and the calls that this burst has woken run before the next one.
+            () = yield_now(), if is_due => {}
+            () = &mut timer, if deadline.is_some() && !is_due => {}
         }
     }
 }

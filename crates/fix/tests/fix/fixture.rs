@@ -24,6 +24,8 @@ pub const DEALER: &str = "dealer-0";
 pub const BOND_ORDER: &str = "35=D|55=[N/A]|48=US91282CLF67|22=4|54=1|38=100|40=1";
 pub const SETTLED: TradeStage = TradeStage::Settled(LedgerPosition { height: 9, ledger_time_ms: 900 });
 pub const REJECTED: TradeStage = TradeStage::Rejected(LedgerPosition { height: 9, ledger_time_ms: 900 });
+/// Small, so that other inputs arrive between the events of one batch.
+pub const MAX_EVENTS_PER_BURST: usize = 2;
 /// 2027-01-28 at 12:00.
 const START_TIME_MS: u64 = 1_801_137_600_000;
 
@@ -72,7 +74,13 @@ impl Fixture {
         let (network_id, market) = (*network.genesis.get_network_id(), network.market.clone());
         let certificate = network.certify_header(Header { wall_time_ms: START_TIME_MS, ..Header::default() });
         let gateway = ModelGateway::new(network_id, market.clone(), credentials.clone(), certificate);
-        let config = AcceptorConfig { network_id, market, credentials, generation_bytes };
+        let config = AcceptorConfig {
+            network_id,
+            market,
+            credentials,
+            generation_bytes,
+            max_events_per_burst: MAX_EVENTS_PER_BURST,
+        };
         let (calls, unsynced_commands, log, output, open_connections) = Default::default();
         Self {
             gateway,
@@ -143,7 +151,9 @@ impl Fixture {
 
     pub fn run_until_idle(&mut self) {
         loop {
-            if let Some(actions) = self.sync_command() {
+            if self.acceptor.get_next_deadline_ms() == Some(self.time.monotonic_ms) {
+                self.advance_acceptor();
+            } else if let Some(actions) = self.sync_command() {
                 self.perform_actions(actions);
             } else if !(0..self.calls.len()).any(|index| self.answer_call(index)) {
                 return;

@@ -264,3 +264,26 @@ fn retry_accepted_orders_and_refuse_new_ones_under_overload() {
     fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2"));
     fixture.expect_messages(&client, &["150=8|11=A2|103=99|58=not accepted"]);
 }
+
+#[test]
+fn acknowledge_an_order_between_the_fills_of_one_batch() {
+    const FILL_COUNT: usize = 10 * MAX_EVENTS_PER_BURST;
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let order_ids: Vec<_> = (0..FILL_COUNT).map(|index| format!("A{index}")).collect();
+    order_ids.iter().for_each(|order_id| fixture.submit_order(&mut client, order_id));
+    order_ids.iter().for_each(|order_id| fixture.gateway.start_trade(order_id, "99.5"));
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=B"));
+    let actions = fixture.sync_command().unwrap();
+    fixture.perform_actions(actions);
+
+    // The poll for events is answered before the order.
+    assert!(fixture.answer_call(0) && fixture.answer_call(0));
+    fixture.run_until_idle();
+
+    let mut reports = fixture.take_messages(&client);
+    let index = reports.iter().position(|report| report.matches_pattern("11=B|150=0")).unwrap();
+    assert!((1..=MAX_EVENTS_PER_BURST).contains(&index), "the acknowledgement follows {index} fills");
+    reports.remove(index);
+    assert_eq!(reports.iter().map(|report| report.get_value(11)).collect::<Vec<_>>(), order_ids);
+}
