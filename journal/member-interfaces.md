@@ -3,9 +3,9 @@
 **Targets.** One gateway takes 2,500 orders/s through REST and through FIX, each adding under 5 ms at p99 to the native
 client. A statement of 400,000 trades takes under 10 s. An audit verifies 20,000 trades/s on 32 cores.
 
-All figures are from the development profile (optimized, with debug assertions), on a 32-core virtual machine whose
-CPUs and disk were shared with compilers. The measured processes had priority on the CPUs, but not on the disk. No
-release build and no idle machine was measured.
+Unless marked as release, figures are from the development profile (optimized, with debug assertions), on a 32-core
+virtual machine whose CPUs and disk were shared with compilers. The measured processes had priority on the CPUs, but not
+on the disk. No idle machine was measured.
 
 ## Order latency
 
@@ -39,10 +39,68 @@ failed one; the FIX run that lost orders had a trade latency of 2 s, which is wh
   Under load, `fdatasync` took 1.8 ms at the median and 10 ms at p99. The first sync could run beside the gateway's. That
   was not built: after a crash and a sequence reset, the session would not know such an order, and could not report
   its failure without also following the gateway's log of failures.
-- **The tail of about 60 ms is common to all APIs.** The gateway's checkpoints, which share a thread and a log with the
-  orders, are the likely cause. That was not confirmed.
+- **The tail of about 60 ms is common to all APIs.** The next section has its causes.
 - **A cold gateway refuses orders.** Going from 0 to 2,750 orders/s at once, about 4% of the first 9 s did not settle.
   None is lost once 4 s of warm-up are left out, so the admission window's growth is the likely cause.
+
+### The tail, and a second attempt at FIX
+
+**FIX still misses the target.** Each row is one run of `vireo bench-api --rounds 1 --seconds 6 --api API`, in the order
+of running; the four release rows in sequence are one command with `--rounds 2`. The first three ran for 7 s, without CPU
+priority. "Idle" is the machine's idle CPU during the run, of which the hypervisor took another 2 to 8%. Other
+compilers ran throughout, except in the two runs with 28% idle. "Before" also has timing probes, and lacks a few
+unrelated commits.
+
+| Build | API | Idle % | Settled | p50 ms | p99 ms | Added p50 | Added p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | FIX | | 17,055 of 17,649 | 44.5 | 327.8 | 18.5 | 156.6 |
+| before, release | REST | 16 | all | 23.9 | 135.1 | 0.3 | -42.0 |
+| before, release | FIX | | all | 37.9 | 171.1 | 14.1 | 7.9 |
+| before, release | FIX | 19 | all | 31.3 | 135.1 | 11.6 | 26.9 |
+| before, release | REST | | all | 19.5 | 71.3 | 0.2 | -30.3 |
+| before, release | FIX | | all | 31.9 | 121.6 | 11.9 | 37.4 |
+| before, release | REST | | all | 23.3 | 94.8 | -0.2 | -1.5 |
+| before | FIX | 26 | all | 39.9 | 207.8 | 14.2 | 17.1 |
+| after | FIX | 13 | all | 32.1 | 103.2 | 10.6 | 12.5 |
+| before | FIX | 16 | all | 32.6 | 135.5 | 11.9 | 31.0 |
+| after | FIX | 16 | all | 35.3 | 178.8 | 12.3 | 70.9 |
+| before | FIX | 28 | all | 29.3 | 115.7 | 10.2 | 0.8 |
+| after | FIX | 28 | all | 29.0 | 98.0 | 8.6 | -4.4 |
+| before, release | FIX | 2 | 12,724 of 15,149 | 44.4 | 411.0 | 14.2 | 254.9 |
+| before, release | REST | 2 | 11,921 of 15,149 | 24.6 | 136.8 | -0.1 | -34.1 |
+| after, with the first sync overlapped | FIX | 14 | all | 35.4 | 138.0 | 8.7 | 5.8 |
+
+REST's "added p99" of -42 to -1.5 ms shows the error of that column, so FIX's two values under 5 ms prove nothing. The
+median is the reliable figure: REST adds nothing, and FIX adds 9 to 12 ms. No release build of the changes below was
+measured.
+
+**Wrong guess: checkpoints are the tail.** They are its smaller part. The probes timed 7 s of each of the three
+alternating "before" runs:
+
+| Step | Thread | Count | Duration, ms |
+| --- | --- | --- | --- |
+| Handling a ledger response with a block's receipts | core | 57 to 59 | median 19 to 22, longest 53 to 81 |
+| Encoding a checkpoint of 8 to 12 MB | core | 2 | 26 to 49 |
+| Writing and syncing it | gateway log | 2 | 47 to 96 |
+| Handling a burst of FIX inputs, where that took over 1 ms | acceptor | 97 to 110 | median 3 to 4, longest 16 to 25 |
+| Writing and syncing a group of FIX entries | FIX log | 2,400 to 3,250 | median 0.8 to 1.0, p99 8 to 14 |
+
+The FIX log's thread is busy about two thirds of the time, so each of an order's two syncs usually also waits for the
+previous one. "After" has two changes:
+
+- **A checkpoint is appended in parts** of 256 KiB, each after the sync of the previous one, between the later changes.
+- **The acceptor reports 32 events in a burst,** and reads orders and replies between bursts.
+
+Each bounds a measured stall, but their end-to-end gain is within the noise: p99 fell in two pairs of runs and rose in
+one. They were not measured apart.
+
+**Tried and dropped: submitting an order before the FIX log's sync** (`is_order` set to false in `Context::start_call`).
+In one run FIX still added 8.7 ms at the median. It also gives up the final report of an order that fails after a crash
+and a sequence reset.
+
+**Not tried.** Ledger responses hold the core for about a fifth of the time, so verifying and opening receipts on
+workers should shorten the tail most. One log for the gateway and its FIX sessions could commit an order and its
+acknowledgement in a single sync, which is the only design seen that removes both of FIX's.
 
 ### Signing on worker threads
 
