@@ -49,7 +49,7 @@ pub(crate) enum Change {
         expiry_ms: u64,
     },
     Finished(Nullifier, Finished),
-    /// A certified decision backs these claims. Losing this change costs only a fetch.
+    /// A certified decision backs these claims. It is synced, since their venue may be down after a power loss.
     ClaimsBacked(Vec<Nullifier>),
     ControlsSet(PublicKey, Controls),
     /// The earlier entries come from a backup: see [`abandon_open_orders`].
@@ -96,6 +96,7 @@ struct Checkpoint<
 pub(crate) struct LogWriter {
     changes: Vec<Change>,
     actions: Vec<SyncAction>,
+    is_sync_requested: bool,
     generation: u64,
     change_count: usize,
     /// The encoding of the latest checkpoint. The next one reuses its memory.
@@ -118,6 +119,11 @@ impl LogWriter {
 
     pub fn run_after_sync(&mut self, action: SyncAction) {
         self.actions.push(action);
+        self.request_sync();
+    }
+
+    pub fn request_sync(&mut self) {
+        self.is_sync_requested = true;
     }
 
     pub fn confirm_checkpoint_part(&mut self) {
@@ -134,9 +140,10 @@ fn create_header(context: &Context, kind: EntryKind) -> EntryHeader {
 pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watcher) {
     let (changes, actions) =
         (std::mem::take(&mut context.log.changes), std::mem::take(&mut context.log.actions));
-    if !changes.is_empty() || !actions.is_empty() {
+    let is_sync_requested = std::mem::take(&mut context.log.is_sync_requested);
+    if !changes.is_empty() || is_sync_requested {
         let entry = encode(&(create_header(context, EntryKind::Changes), changes));
-        let on_synced = (!actions.is_empty()).then_some(Completion(Completed::Synced(actions)));
+        let on_synced = is_sync_requested.then_some(Completion(Completed::Synced(actions)));
         context.effects.append_entry(entry, context.log.generation, on_synced);
     }
     if context.log.is_part_unsynced {

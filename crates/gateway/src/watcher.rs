@@ -2,6 +2,9 @@
 //!
 //! Match notices are kept unverified until a claim needs one, and are then verified together at an interval, so a
 //! proven trade costs nothing here and a certificate is checked once for all its claims.
+//!
+//! A venue that does not answer may only be restarting, and a failed challenge costs a bond. So a decision is fetched
+//! in every check, and its claim is challenged only when the remaining ledger time requires it.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
@@ -31,10 +34,13 @@ use crate::{
 const MAX_CHECK_INTERVAL_MS: u64 = 500;
 /// A short challenge window shortens the interval, so that it still has this many checks.
 const MIN_CHECKS_PER_WINDOW: u64 = 20;
-/// A claim is challenged after the venue was asked in this many checks without result.
-const MAX_FETCH_COUNT: u32 = 8;
-/// The same for a claim of which half the window has passed.
-const MAX_URGENT_FETCH_COUNT: u32 = 2;
+/// The ledger time that a challenge may need to be executed: 5.5 s for the views of five faulty leaders, 1.85 s for
+/// their timestamps, one check interval, and about 1 s for storage and a correct leader's block.
+const INCLUSION_MARGIN_MS: u64 = 9_000;
+/// In the first half of its window, a claim is challenged only after this many fetches without result.
+const MIN_FETCH_COUNT: u32 = 8;
+/// The same in the second half.
+const MIN_URGENT_FETCH_COUNT: u32 = 2;
 const MAX_FETCHES_PER_CHECK: usize = 16_384;
 const MAX_CLAIMS_PER_FETCH: usize = 1_024;
 /// A challenge that is not on the ledger is repeated after this many checks.
@@ -60,6 +66,18 @@ struct WatchedClaim {
     fetch_count: u32,
     /// The number of checks since the first challenge.
     challenge_age: u32,
+}
+
+impl WatchedClaim {
+    /// The second half of a long window is kept as a reserve against an outage of this gateway.
+    fn is_challenge_due(&self, ledger_time_ms: u64, window_ms: u64) -> bool {
+        let remaining_ms = self.claim.challenge_deadline_ms.saturating_sub(ledger_time_ms);
+        if remaining_ms <= window_ms / 2 {
+            self.fetch_count >= MIN_URGENT_FETCH_COUNT
+        } else {
+            remaining_ms <= INCLUSION_MARGIN_MS && self.fetch_count >= MIN_FETCH_COUNT
+        }
+    }
 }
 
 /// One decision node's unverified word on a trade.
@@ -218,32 +236,32 @@ impl Watcher {
         self.next_check_ms
     }
 
-    /// Ends a check: each claim that is still unbacked is fetched from its venue, or challenged.
+    /// Ends a check: each claim that is still unbacked is fetched from its venue, and challenged if that is due.
     pub fn finish_check(&mut self, context: &mut Context, mut backed_claims: Vec<Nullifier>) {
         self.is_verifying = false;
         backed_claims.retain(|nullifier| self.claims.remove(nullifier).is_some());
         if !backed_claims.is_empty() {
             context.log.append_change(Change::ClaimsBacked(backed_claims));
+            context.log.request_sync();
         }
-        let urgent_deadline_ms =
-            context.estimate_ledger_time_ms() + context.genesis.parameters.challenge_window_ms / 2;
-        let (mut fetches, mut fetch_count, mut challenges) = (BTreeMap::<_, Vec<_>>::new(), 0, Vec::new());
-        for (&nullifier, watched) in &mut self.claims {
-            let Claim { trade_digest, venue, challenge_deadline_ms } = watched.claim;
-            let is_urgent = challenge_deadline_ms <= urgent_deadline_ms;
-            if !watched.is_checked {
-                continue;
-            }
-            if watched.fetch_count >= if is_urgent { MAX_URGENT_FETCH_COUNT } else { MAX_FETCH_COUNT } {
+        let (ledger_time_ms, window_ms) =
+            (context.estimate_ledger_time_ms(), context.genesis.parameters.challenge_window_ms);
+        let mut unbacked: Vec<_> = self.claims.iter_mut().filter(|(_, watched)| watched.is_checked).collect();
+        let mut challenges = Vec::new();
+        for (nullifier, watched) in &mut unbacked {
+            if watched.is_challenge_due(ledger_time_ms, window_ms) {
                 challenges.extend(
-                    watched.challenge_age.is_multiple_of(CHALLENGE_REPEAT_CHECKS).then_some(nullifier),
+                    watched.challenge_age.is_multiple_of(CHALLENGE_REPEAT_CHECKS).then_some(**nullifier),
                 );
                 watched.challenge_age += 1;
-            } else if fetch_count < MAX_FETCHES_PER_CHECK {
-                fetches.entry(venue).or_default().push((nullifier, trade_digest));
-                watched.fetch_count += 1;
-                fetch_count += 1;
             }
+        }
+        // A challenge requires fetches, so the claims with the fewest have priority.
+        unbacked.sort_by_key(|(_, watched)| watched.fetch_count);
+        let mut fetches = BTreeMap::<_, Vec<_>>::new();
+        for (&nullifier, watched) in unbacked.into_iter().take(MAX_FETCHES_PER_CHECK) {
+            fetches.entry(watched.claim.venue).or_default().push((nullifier, watched.claim.trade_digest));
+            watched.fetch_count += 1;
         }
         for (venue, claims) in fetches {
             for claims in claims.chunks(MAX_CLAIMS_PER_FETCH) {

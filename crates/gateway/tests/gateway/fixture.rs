@@ -104,8 +104,12 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(seed: u64) -> Self {
+        Self::with_challenge_window(seed, CHALLENGE_WINDOW_MS)
+    }
+
+    pub fn with_challenge_window(seed: u64, challenge_window_ms: u64) -> Self {
         let spec = create_genesis_spec(Parameters {
-            challenge_window_ms: CHALLENGE_WINDOW_MS,
+            challenge_window_ms,
             response_window_ms: 2_000,
             ..Parameters::default()
         });
@@ -185,10 +189,13 @@ impl Fixture {
 
     /// Returns a network in which the client can buy ten million of the bond from either dealer.
     pub fn new_funded(seed: u64) -> Self {
-        let mut fixture = Self::new(seed);
-        fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION]);
-        DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &[10 * MILLION]));
-        fixture
+        Self::new(seed).fund_members()
+    }
+
+    pub fn fund_members(mut self) -> Self {
+        self.deposit_notes(CLIENT, "USD", &[11 * MILLION]);
+        DEALERS.into_iter().for_each(|dealer| self.deposit_notes(dealer, BOND_ID, &[10 * MILLION]));
+        self
     }
 
     /// Returns once the member's gateway has the notes.

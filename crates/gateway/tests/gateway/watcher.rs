@@ -1,7 +1,8 @@
 //! False claims and challenges.
 
+use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
-use vireo_protocol::{BondBalance, Mode, Parameters};
+use vireo_protocol::{BondBalance, Event, Mode, Parameters};
 use vireo_prover::{
     BatchDraft,
     testing::{BOND_ID, OPENING_BOND, derive_test_key},
@@ -43,6 +44,68 @@ fn challenge_a_false_claim_after_a_restart_and_collect_its_bond() {
     let expected_balance =
         BondBalance { available: OPENING_BOND + Parameters::default().claim_bond, locked: 0 };
     assert!(matches!(reply, Ok(Reply::Bond(report)) if report.balance == expected_balance), "{reply:?}");
+}
+
+/// Returns a network with the default challenge window in which one honest claim has just been accepted.
+fn create_pending_claim(seed: u64) -> Fixture {
+    let window_ms = Parameters::default().challenge_window_ms;
+    let mut fixture = Fixture::with_challenge_window(seed, window_ms).fund_members();
+    fixture.submit_order(&create_order("a", MILLION, Mode::Optimistic)).unwrap();
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+    fixture
+}
+
+/// Crashes the decision nodes, which it returns, and restarts the winner's gateway from its synced entries.
+fn simulate_power_loss(fixture: &mut Fixture) -> Vec<PublicKey> {
+    let nodes: Vec<_> =
+        fixture.network.genesis.venues.iter().flat_map(|venue| venue.decision_nodes).collect();
+    nodes.iter().for_each(|node| fixture.simulation.crash_node(*node));
+    let gateway = get_gateway(DEALERS[1]);
+    let synced_count = fixture.simulation.list_synced_entries(gateway).len();
+    fixture.simulation.roll_back_node(gateway, synced_count);
+    fixture.simulation.restart_node(gateway);
+    nodes
+}
+
+#[test]
+fn fetch_a_decision_until_its_venue_has_restarted() {
+    let mut fixture = create_pending_claim(4);
+    let nodes = simulate_power_loss(&mut fixture);
+
+    fixture.run_for(8_000);
+    nodes.into_iter().for_each(|node| fixture.simulation.restart_node(node));
+
+    assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
+}
+
+#[test]
+fn keep_a_claim_backed_across_a_power_loss_while_its_venue_is_down() {
+    let mut fixture = create_pending_claim(5);
+    fixture.run_for(2_000);
+
+    simulate_power_loss(&mut fixture);
+
+    assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
+}
+
+#[test]
+fn challenge_a_false_claim_with_the_expected_margin_in_every_window() {
+    for (window_ms, min_margin_ms) in
+        [(3_000, 1_000), (5_000, 2_000), (15_000, 8_000), (20_000, 9_000), (60_000, 29_000)]
+    {
+        let mut fixture = Fixture::with_challenge_window(6, window_ms).fund_members();
+        let claim = create_false_claim(&mut fixture);
+        fixture.submit_batch(claim);
+
+        fixture.run_until(|fixture| {
+            fixture.count_events(|event| matches!(event, Event::ClaimChallenged { .. })) == 1
+        });
+
+        let challenged_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
+        let margin_ms =
+            wait_for_rejection(&mut fixture).challenge_deadline_ledger_ms.unwrap() - challenged_ms;
+        assert!(margin_ms >= min_margin_ms, "margin_ms is {margin_ms} for window_ms {window_ms}");
+    }
 }
 
 #[test]
