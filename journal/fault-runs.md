@@ -151,3 +151,18 @@ block 1,350 ms in the past, and a later one stamps the settling block 500 ms ahe
 18.15 s, where it was 19 s. The gain does not accumulate, since ledger time never advances faster than timestamps. Apart from that allowance, five
 consecutive leaders can keep a block from being finalized, and so hide its claims, for about 5.5 s, of which correct leaders make up 850 ms.
 A watcher needs about 5 s, so the default window has room and P4 holds as worded. A window of a few seconds has none, and the genesis accepts any from 1 ms.
+
+## Honest claims challenged after a power loss
+
+Run 5 of `separate-machines.md` lost 3,620 challenge bonds. Its logs were not read again: these causes come from the code, and core tests reproduce the first two.
+
+- A gateway logged verified claims without a sync, and a dealer's gateway has almost nothing else to sync. A power loss therefore made it verify every pending claim again.
+- It challenged after 8 requests (4 s), or after 2 (1 s) for a claim in the second half of its window. Requests to a venue that was still down counted.
+- It sent no request after those, so a venue that had restarted was never asked. Decision nodes serve requests as soon as their log is loaded, and dials back off for at most 500 ms.
+
+Verified claims are now synced (at most two syncs a second by default; the cost under load was not measured), requests continue, and the challenge waits for half the window.
+The latest safe time is 9 s before the deadline, but in a long window a short outage of the gateway would then let a false claim settle.
+A certified decision with another outcome does not trigger an earlier challenge: a takeover can certify one order twice, so it proves nothing.
+A gateway with an empty disk still challenges old claims after 1 s if their venue is down then.
+
+`vireo check` now limits each excuse to the claim's own decision committee or gateways, and to the claim's own time.

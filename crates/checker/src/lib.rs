@@ -70,6 +70,7 @@ pub fn check_run(output_directory: &Path, network_directory: &Path) -> Result<Re
     );
     let mut observations = observations.with_context(|| format!("cannot read {}", history_path.display()))?;
     observations.add_external_faults(&output_directory.join(observations::EXTERNAL_FAULTS_FILE_NAME))?;
+    observations.add_gateway_accounts(context, &layout)?;
     clocks::check_chain_times(context, &logs, &observations);
     clocks::check_partitions(context, &logs, &observations);
 

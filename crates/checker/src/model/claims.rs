@@ -17,6 +17,9 @@ pub(super) struct OpenClaim {
     proposer: PublicKey,
     /// The height of the challenge, or zero.
     challenge_height: u64,
+    accepted_wall_ms: u64,
+    /// The wall time of the challenge, or zero.
+    challenged_wall_ms: u64,
 }
 
 impl LedgerModel<'_> {
@@ -103,7 +106,16 @@ impl LedgerModel<'_> {
         });
         let (lines, dispute) = (effects.lines.clone(), Dispute::Unchallenged);
         let claim = Claim { reference, lines, ranking, evidence_weight, challenge_deadline_ms, dispute };
-        self.claims.insert(nullifier, OpenClaim { claim, proposer, challenge_height: 0 });
+        self.claims.insert(
+            nullifier,
+            OpenClaim {
+                claim,
+                proposer,
+                challenge_height: 0,
+                accepted_wall_ms: self.header.wall_time_ms,
+                challenged_wall_ms: 0,
+            },
+        );
     }
 
     pub(super) fn challenge_claim(
@@ -138,6 +150,7 @@ impl LedgerModel<'_> {
         self.lock_bond(challenger, parameters.challenge_bond);
         (open.claim.dispute, open.challenge_height) =
             (Dispute::Open { challenger, response_deadline_ms }, self.header.height);
+        open.challenged_wall_ms = self.header.wall_time_ms;
         self.claims.insert(nullifier, open);
         self.situations.record_challenge();
     }
@@ -159,7 +172,12 @@ impl LedgerModel<'_> {
                 self.pay_locked_bond(challenger, open.proposer, parameters.challenge_bond);
                 self.release_weight(&open.claim);
                 let challenged_ms = response_deadline_ms.saturating_sub(parameters.response_window_ms);
-                self.situations.record_defence(reference, challenger, now_ms.saturating_sub(challenged_ms));
+                self.situations.record_defence(
+                    reference,
+                    challenger,
+                    now_ms.saturating_sub(challenged_ms),
+                    open.accepted_wall_ms..=open.challenged_wall_ms,
+                );
                 open.claim.dispute = Dispute::Defended;
             }
             _ => violate!(
@@ -172,7 +190,9 @@ impl LedgerModel<'_> {
     }
 
     pub(super) fn settle_claim(&mut self, reference: &TradeReference, was_challenged: bool) {
-        let Some(OpenClaim { claim, proposer, .. }) = self.take_claim(reference) else { return };
+        let Some(OpenClaim { claim, proposer, accepted_wall_ms, .. }) = self.take_claim(reference) else {
+            return;
+        };
         let (context, now_ms, nullifier) = (self.context, self.header.ledger_time_ms, reference.nullifier);
         let deadline_ms = claim.challenge_deadline_ms;
         require!(
@@ -193,11 +213,15 @@ impl LedgerModel<'_> {
         }
         self.release_legs(reference, &claim.lines, true);
         self.pay_locked_bond(proposer, proposer, context.genesis.parameters.claim_bond);
-        self.situations.record_settlement(reference);
+        self.situations.record_settlement(reference, accepted_wall_ms..=self.header.wall_time_ms);
     }
 
     pub(super) fn reject_claim(&mut self, reference: &TradeReference, payee: PublicKey) {
-        let Some(OpenClaim { claim, proposer, .. }) = self.take_claim(reference) else { return };
+        let Some(OpenClaim { claim, proposer, accepted_wall_ms, challenged_wall_ms, .. }) =
+            self.take_claim(reference)
+        else {
+            return;
+        };
         let (context, now_ms, nullifier) = (self.context, self.header.ledger_time_ms, reference.nullifier);
         let parameters = &context.genesis.parameters;
         let is_due = matches!(claim.dispute, Dispute::Open { challenger, response_deadline_ms }
@@ -215,7 +239,11 @@ impl LedgerModel<'_> {
         self.release_legs(reference, &claim.lines, false);
         self.pay_locked_bond(payee, payee, parameters.challenge_bond);
         self.pay_locked_bond(proposer, payee, parameters.claim_bond);
-        self.situations.record_rejection(reference);
+        self.situations.record_rejection(
+            reference,
+            accepted_wall_ms..=challenged_wall_ms,
+            challenged_wall_ms..=self.header.wall_time_ms,
+        );
     }
 
     /// Checks, after a block's challenges and defences, that no valid move of the block was without effect.

@@ -1,12 +1,9 @@
 //! The figures of S1 to S3, and the outcomes that depend on who was honest.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, ops::RangeInclusive};
 
 use vireo_crypto::PublicKey;
-use vireo_protocol::{
-    Nullifier, Refusal, TradeReference,
-    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
-};
+use vireo_protocol::{Nullifier, Refusal, TradeReference};
 
 use crate::{Context, Promise, observations::Observations, report::require};
 
@@ -25,6 +22,7 @@ struct Counts {
     forfeited_by_honest_venues: usize,
     forfeited_by_watchers: usize,
     settled_false_claims: usize,
+    excused_losses: usize,
     max_answer_ms: u64,
 }
 
@@ -33,29 +31,16 @@ pub(super) struct Situations<'a> {
     observations: &'a Observations,
     /// The bond accounts of the members' claim watchers.
     watchers: HashSet<PublicKey>,
-    /// For each venue, whether one of its committees had more faults at a time than it tolerates.
-    is_beyond_bound: Vec<bool>,
-    /// A false claim can settle while the gateways that would challenge it are down.
-    has_gateway_fault: bool,
     duplicate_orders: HashSet<Nullifier>,
     counts: Counts,
 }
 
 impl<'a> Situations<'a> {
     pub fn new(context: Context<'a>, observations: &'a Observations) -> Self {
-        let is_beyond_bound = |venue| {
-            ["decision", "instruction"].iter().any(|committee| {
-                observations.count_concurrent_faults(&format!("{committee}-{venue}-"))
-                    > VENUE_COMMITTEE_SIZE - DECISION_QUORUM
-            })
-        };
-        let mut faulty_nodes = observations.faults.values().flat_map(|fault| &fault.nodes);
         Self {
             context,
             observations,
             watchers: context.market.members.iter().map(|member| member.gateway).collect(),
-            is_beyond_bound: (0..context.genesis.venues.len()).map(is_beyond_bound).collect(),
-            has_gateway_fault: faulty_nodes.any(|name| name.contains("gateway")),
             duplicate_orders: HashSet::new(),
             counts: Counts::default(),
         }
@@ -63,10 +48,6 @@ impl<'a> Situations<'a> {
 
     fn is_false_claim(&self, reference: &TradeReference) -> bool {
         self.observations.false_claims.contains(&reference.trade_digest)
-    }
-
-    fn is_excused(&self, reference: &TradeReference) -> bool {
-        self.is_beyond_bound.get(usize::from(reference.venue)) == Some(&true)
     }
 
     pub fn record_pending_count(&mut self, claim_count: usize) {
@@ -89,44 +70,60 @@ impl<'a> Situations<'a> {
         self.counts.challenged += 1;
     }
 
-    pub fn record_defence(&mut self, reference: &TradeReference, challenger: PublicKey, answer_ms: u64) {
+    /// `unchallenged_ms` is the wall time from the claim's acceptance to its challenge.
+    pub fn record_defence(
+        &mut self,
+        reference: &TradeReference,
+        challenger: PublicKey,
+        answer_ms: u64,
+        unchallenged_ms: RangeInclusive<u64>,
+    ) {
         self.counts.defended += 1;
         self.counts.max_answer_ms = self.counts.max_answer_ms.max(answer_ms);
         if self.watchers.contains(&challenger) {
             self.counts.forfeited_by_watchers += 1;
             let nullifier = reference.nullifier;
+            let is_excused = self.observations.has_decision_outage(reference.venue, &unchallenged_ms);
+            self.counts.excused_losses += usize::from(is_excused);
             require!(
                 self.context,
                 S2,
-                self.is_excused(reference),
+                is_excused,
                 "a watcher lost its bond on the honest claim {nullifier:.16}"
             );
         }
     }
 
-    pub fn record_settlement(&mut self, reference: &TradeReference) {
+    /// `pending_ms` is the wall time from the claim's acceptance to its settlement.
+    pub fn record_settlement(&mut self, reference: &TradeReference, pending_ms: RangeInclusive<u64>) {
         self.counts.settled += 1;
         if self.is_false_claim(reference) {
             self.counts.settled_false_claims += 1;
-            require!(
-                self.context,
-                P5,
-                self.has_gateway_fault,
-                "the false claim {:.16} settled",
-                reference.nullifier
-            );
+            let is_excused = [reference.client, reference.dealer]
+                .iter()
+                .all(|account| self.observations.has_gateway_outage(account, &pending_ms));
+            require!(self.context, P5, is_excused, "the false claim {:.16} settled", reference.nullifier);
         }
     }
 
-    pub fn record_rejection(&mut self, reference: &TradeReference) {
+    /// `unchallenged_ms` is the wall time from the claim's acceptance to its challenge, and `response_ms` the rest.
+    pub fn record_rejection(
+        &mut self,
+        reference: &TradeReference,
+        unchallenged_ms: RangeInclusive<u64>,
+        response_ms: RangeInclusive<u64>,
+    ) {
         self.counts.rejected += 1;
         if !self.is_false_claim(reference) {
             self.counts.forfeited_by_honest_venues += 1;
             let TradeReference { venue, nullifier, .. } = reference;
+            let is_excused = self.observations.has_decision_outage(*venue, &response_ms)
+                || self.observations.has_decision_data_loss(*venue, &unchallenged_ms);
+            self.counts.excused_losses += usize::from(is_excused);
             require!(
                 self.context,
                 S2,
-                self.is_excused(reference),
+                is_excused,
                 "venue {venue} lost the bond of the honest claim {nullifier:.16}"
             );
         }
@@ -167,11 +164,12 @@ impl<'a> Situations<'a> {
             );
             findings.add_remark(Promise::S2, remark);
         }
-        for venue in (0..self.is_beyond_bound.len()).filter(|&venue| self.is_beyond_bound[venue]) {
-            findings.add_remark(
-                Promise::S2,
-                format!("venue {venue} exceeded its fault bound, so its losses are no violation"),
+        if counts.excused_losses > 0 {
+            let remark = format!(
+                "{} lost bonds are no violation: their venue's decision committee exceeded its fault bound at the time",
+                counts.excused_losses
             );
+            findings.add_remark(Promise::S2, remark);
         }
         findings.add_count(
             Promise::S3,

@@ -1,6 +1,7 @@
 //! What the members sent and saw. Checks that need only the history run here; the rest is kept for the chain.
 
 mod external_faults;
+mod outages;
 mod parse;
 
 use std::{
@@ -65,6 +66,8 @@ pub(crate) struct Observations {
     pub balance_reads: Vec<(PublicKey, Balances)>,
     pub bond_reads: Vec<(PublicKey, BondReport)>,
     pub faults: BTreeMap<usize, Fault>,
+    /// The name of each account's gateway, if any fault affects it.
+    faulty_gateways: HashMap<PublicKey, String>,
     /// The trade digests of the claims that corrupt signers forged.
     pub false_claims: HashSet<Digest>,
     pub plaintext_sample: PlaintextSample,
@@ -141,17 +144,6 @@ impl Observations {
     pub fn is_partitioned(&self, time_us: u64) -> bool {
         let is_active = |fault: &Fault| (fault.started_us..fault.ended_us).contains(&time_us);
         self.faults.values().any(|fault| fault.action == FaultAction::Partition && is_active(fault))
-    }
-
-    /// Returns the most nodes whose name starts with `prefix` that were faulty at one time.
-    pub fn count_concurrent_faults(&self, prefix: &str) -> usize {
-        let count_faulty_nodes = |time_us: u64| {
-            let faults =
-                self.faults.values().filter(|fault| (fault.started_us..=fault.ended_us).contains(&time_us));
-            let nodes = faults.flat_map(|fault| &fault.nodes).filter(|name| name.starts_with(prefix));
-            nodes.collect::<BTreeSet<_>>().len()
-        };
-        self.faults.values().map(|fault| count_faulty_nodes(fault.started_us)).max().unwrap_or(0)
     }
 }
 

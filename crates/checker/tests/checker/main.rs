@@ -2,6 +2,7 @@
 
 mod doctored_history;
 mod doctored_ledger;
+mod outages;
 mod run;
 
 use std::fs;

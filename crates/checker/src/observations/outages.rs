@@ -1,0 +1,71 @@
+//! Which committees and gateways were unavailable in an interval of Unix time.
+
+use std::{collections::BTreeSet, ops::RangeInclusive};
+
+use anyhow::Result;
+use vireo_crypto::PublicKey;
+use vireo_gateway::api::MembersFile;
+use vireo_harness::network::Layout;
+use vireo_protocol::{
+    VenueId,
+    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
+};
+use vireo_runtime::read_secret_json;
+use vireo_workload::FaultAction;
+
+use super::{Fault, Observations, get_account};
+use crate::Context;
+
+/// A fault ends when its nodes are started or reconnected. They count as unavailable for this much longer.
+const RECOVERY_MS: u64 = 5_000;
+
+impl Observations {
+    /// Reads which accounts each faulty gateway hosts.
+    pub fn add_gateway_accounts(&mut self, context: Context, layout: &Layout) -> Result<()> {
+        let names: BTreeSet<_> = self.faults.values().flat_map(|fault| &fault.nodes).collect();
+        for name in names {
+            let path = layout.get_node_directory(name).join("members.json");
+            if path.exists() {
+                let file: MembersFile = read_secret_json(&path)?;
+                let accounts = file.members.iter().filter_map(|member| get_account(context, &member.id));
+                self.faulty_gateways.extend(accounts.map(|account| (account, name.clone())));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_gateway_outage(&self, account: &PublicKey, interval_ms: &RangeInclusive<u64>) -> bool {
+        let Some(name) = self.faulty_gateways.get(account) else { return false };
+        self.list_outages(interval_ms).any(|fault| fault.nodes.contains(name))
+    }
+
+    /// Returns whether the decision committee of `venue` exceeded its fault bound in `interval_ms`.
+    pub fn has_decision_outage(&self, venue: VenueId, interval_ms: &RangeInclusive<u64>) -> bool {
+        exceeds_fault_bound(venue, &self.list_outages(interval_ms).collect::<Vec<_>>())
+    }
+
+    /// Returns whether more decision members of `venue` than it tolerates lost their logs in `interval_ms`.
+    pub fn has_decision_data_loss(&self, venue: VenueId, interval_ms: &RangeInclusive<u64>) -> bool {
+        let is_data_loss = |fault: &&Fault| matches!(fault.action, FaultAction::Wipe | FaultAction::Rollback);
+        exceeds_fault_bound(venue, &self.list_outages(interval_ms).filter(is_data_loss).collect::<Vec<_>>())
+    }
+
+    fn list_outages(&self, interval_ms: &RangeInclusive<u64>) -> impl Iterator<Item = &Fault> {
+        self.faults.values().filter(move |fault| {
+            fault.action != FaultAction::ClockSkew
+                && self.compute_unix_ms(fault.started_us) <= *interval_ms.end()
+                && self.compute_unix_ms(fault.ended_us).saturating_add(RECOVERY_MS) >= *interval_ms.start()
+        })
+    }
+}
+
+/// Returns whether `faults` affect more decision members of `venue` at one time than it tolerates.
+fn exceeds_fault_bound(venue: VenueId, faults: &[&Fault]) -> bool {
+    let prefix = format!("decision-{venue}-");
+    faults.iter().any(|latest| {
+        let active =
+            faults.iter().filter(|fault| (fault.started_us..=fault.ended_us).contains(&latest.started_us));
+        let nodes = active.flat_map(|fault| &fault.nodes).filter(|name| name.starts_with(&prefix));
+        nodes.collect::<BTreeSet<_>>().len() > VENUE_COMMITTEE_SIZE - DECISION_QUORUM
+    })
+}
