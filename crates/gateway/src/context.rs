@@ -8,7 +8,7 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_market::Market;
 use vireo_protocol::{EncodedSubmission, Genesis, Nullifier, Payment, Receipt, Submission};
 use vireo_prover::PaymentError;
-use vireo_runtime::Effects;
+use vireo_runtime::{Effects, Priority};
 
 use crate::{
     accounts::{AccountIndex, Accounts},
@@ -165,4 +165,10 @@ pub(crate) fn check_id(field: &str, id: &str) -> Result<(), ApiError> {
     } else {
         Err(create_argument_error(format!("{field} must have 1 to {MAX_ID_BYTES} bytes, got {}", id.len())))
     }
+}
+
+/// Returns where to sign or verify `item_count` items. Many accumulate only when the core's thread is busy.
+pub(crate) fn select_priority(item_count: usize) -> Priority {
+    const MAX_INLINE_ITEM_COUNT: usize = 8;
+    if item_count <= MAX_INLINE_ITEM_COUNT { Priority::Inline } else { Priority::Urgent }
 }

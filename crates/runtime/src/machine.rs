@@ -56,6 +56,8 @@ pub enum Input<C> {
 pub enum Priority {
     Urgent,
     Normal,
+    /// Runs on the core's own thread, for a job that costs less than waking a worker and then the core.
+    Inline,
 }
 
 /// A deterministic computation for a worker thread. Jobs complete in any order.

@@ -54,6 +54,7 @@ impl<C: Send + 'static> Workers<C> {
         let pool = match job.priority {
             Priority::Urgent => &self.urgent_pool,
             Priority::Normal => &self.normal_pool,
+            Priority::Inline => return drop(self.completion_sender.send((job.run)())),
         };
         let completion_sender = self.completion_sender.clone();
         let run = measure_job(job.priority, job.run);
@@ -65,6 +66,14 @@ impl<C: Send + 'static> Workers<C> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn run_an_inline_job_on_the_calling_thread() {
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        let workers = Workers::start(1, sender).unwrap();
+        workers.submit_job(Job { priority: Priority::Inline, run: Box::new(|| std::thread::current().id()) });
+        assert_eq!(receiver.try_recv(), Ok(std::thread::current().id()));
+    }
 
     #[test]
     fn run_an_urgent_job_while_normal_jobs_occupy_their_nicer_pool() {

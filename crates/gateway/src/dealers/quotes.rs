@@ -4,7 +4,6 @@ use vireo_crypto::Digest;
 use vireo_market::Response;
 use vireo_protocol::Party;
 use vireo_prover::{AccountKeys, Funding, create_decline, create_quote};
-use vireo_runtime::Priority;
 use vireo_wallet::{GroupId, Need, Shortfall};
 
 use super::{
@@ -14,7 +13,7 @@ use super::{
 use crate::{
     accounts::{AccountIndex, Holder},
     api::{ApiError, DeclineReason, ErrorCode, QuoteState, Reply},
-    context::{CallResult, Caller, Completed, Completion, Context, create_argument_error},
+    context::{CallResult, Caller, Completed, Completion, Context, create_argument_error, select_priority},
 };
 
 /// The share of the quote timeout, from the arrival of its request, for which a quote waits for notes of its own.
@@ -183,6 +182,7 @@ impl Dealers {
     }
 
     pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
+        let priority = select_priority(self.unsigned_quotes.len());
         let mut quotes = self.unsigned_quotes.drain(..).peekable();
         while quotes.peek().is_some() {
             let (batch, mut rng): (Vec<_>, _) =
@@ -191,7 +191,7 @@ impl Dealers {
                 let quote = create_quote(&keys, &digest, prices, funding, expiry_ms, &mut rng);
                 SignedQuote { digest, dealer, response: Response::Quote(quote) }
             };
-            context.effects.spawn_job(Priority::Urgent, move || {
+            context.effects.spawn_job(priority, move || {
                 Completion(Completed::SignedQuotes(batch.into_iter().map(sign_quote).collect()))
             });
         }

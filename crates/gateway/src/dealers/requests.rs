@@ -6,13 +6,12 @@ use rand::rngs::ChaCha12Rng;
 use vireo_crypto::PublicKey;
 use vireo_market::{Market, Request, VerificationError, Verifier, check_request};
 use vireo_protocol::{Genesis, VenueId};
-use vireo_runtime::Priority;
 
 use super::{Answer, Ask, Dealers, OpenRequest};
 use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, EventKind, QuoteRequest, RequestedLine},
-    context::{Completed, Completion, Context},
+    context::{Completed, Completion, Context, select_priority},
 };
 
 /// Past this count, requests are dropped and their auctions close without the dealer.
@@ -131,6 +130,7 @@ impl Dealers {
     pub fn spawn_verification_jobs(&mut self, context: &mut Context) {
         self.unverified_asks.sort_by_key(|ask| (ask.digest, ask.venue));
         self.verifying_ask_count += self.unverified_asks.len();
+        let priority = select_priority(self.unverified_asks.len());
         let mut asks = self.unverified_asks.drain(..).peekable();
         while asks.peek().is_some() {
             let batch: Vec<_> = asks.by_ref().take(MAX_ASKS_PER_JOB).collect();
@@ -139,7 +139,7 @@ impl Dealers {
                 market: context.market.clone(),
                 rng: context.fork_rng(),
             };
-            context.effects.spawn_job(Priority::Urgent, move || {
+            context.effects.spawn_job(priority, move || {
                 let (ask_count, valid_asks) = (batch.len(), select_valid_asks(&mut inputs, batch));
                 Completion(Completed::VerifiedAsks(VerifiedAsks { ask_count, valid_asks }))
             });

@@ -7,13 +7,12 @@ use vireo_crypto::Digest;
 use vireo_market::Order;
 use vireo_protocol::{Mode, Nullifier};
 use vireo_prover::{AccountKeys, DraftLine, OrderDraft, create_order};
-use vireo_runtime::Priority;
 use vireo_wallet::GroupId;
 
 use super::{Attempt, OpenOrder, Orders, Phase};
 use crate::{
     api::NewOrderLine,
-    context::{Completed, Completion, Context, SyncAction},
+    context::{Completed, Completion, Context, SyncAction, select_priority},
     storage::Change,
     venues::DecisionNode,
 };
@@ -87,6 +86,7 @@ impl Orders {
 
     /// Must follow [`Self::start_attempt`] before the market changes, since the attempts were checked against it.
     pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
+        let priority = select_priority(self.unsigned_attempts.len());
         let mut attempts = std::mem::take(&mut self.unsigned_attempts).into_iter().peekable();
         while attempts.peek().is_some() {
             let batch: Vec<_> = attempts.by_ref().take(ATTEMPTS_PER_JOB).collect();
@@ -98,7 +98,7 @@ impl Orders {
                     create_order(&keys, &network_id, &market, draft, &mut rng).expect("the order is valid");
                 SignedAttempt { id, order, digest }
             };
-            context.effects.spawn_job(Priority::Urgent, move || {
+            context.effects.spawn_job(priority, move || {
                 Completion(Completed::Signed(batch.into_iter().map(sign_attempt).collect()))
             });
         }
