@@ -51,3 +51,21 @@ a target, and refuses at once when its queue has outlasted a burst. On a slower 
 1,750/s, three alternating runs at 7,000/s offered gave 1,792, 1,489 and 1,671/s before, and 835, 1,641 and 1,681/s after
 (the host starved the first of these). Median latency fell from 5.0 to 5.5 s to 4.0 and 4.5 s (10.8 s when starved), and
 throughput did not improve. Those runs include the signature change too.
+
+## A rate that was lost
+
+Commit `4f919b5` held 2,500/s for 18 s with 99.98% on time, at 8.4 ms a trade. Commit `a2d1d0b`, which adds changes, metrics,
+history and helper threads, collapsed at that rate a few hours later: 1,467 and 2,045/s sustained, at 15 to 20 ms. Decision
+nodes' own threads then use three times their usual CPU, which points to escalations.
+
+The host was busier by then (5 to 7% steal), so code and machine are confounded. At 1,800/s for 18 s, in ms a trade:
+
+| build | on time | settlement | decision | instruction | gateway | total |
+| --- | --- | --- | --- | --- | --- | --- |
+| near `4f919b5`, without link-time optimization | 99.92% | 6.02 | 2.30 | 2.85 | 2.68 | 14.3 |
+| `a2d1d0b` | 95.68% | 6.18 | 2.17 | 2.63 | 3.62 | 15.0 |
+| `a2d1d0b` | 99.33% | 6.12 | 2.11 | 2.59 | 3.51 | 14.7 |
+| small gateway jobs inline, with the commits since `a2d1d0b` | 99.36% | 6.24 | 2.13 | 2.66 | 2.81 | 14.3 |
+
+One part is certain. Moving a gateway's signing to workers was right for one busy gateway, and cost 0.7 ms a trade across 56
+quiet ones, which hand over one or two items at a time. Up to eight items now run on the core's thread.
