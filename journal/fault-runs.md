@@ -166,3 +166,6 @@ A certified decision with another outcome does not trigger an earlier challenge:
 A gateway with an empty disk still challenges old claims after 1 s if their venue is down then.
 
 `vireo check` now limits each excuse to the claim's own decision committee or gateways, and to the claim's own time.
+
+After both changes, `scenarios/run.sh` passed `kill-all` (6,000 orders), `lose-witnesses` (3,000) and `false-claims` (100 of 100
+rejected) on the `small` profile, with the three running at once. The other scenarios and the `full` profile were not repeated.

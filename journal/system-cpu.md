@@ -69,3 +69,8 @@ The host was busier by then (5 to 7% steal), so code and machine are confounded.
 
 One part is certain. Moving a gateway's signing to workers was right for one busy gateway, and cost 0.7 ms a trade across 56
 quiet ones, which hand over one or two items at a time. Up to eight items now run on the core's thread.
+
+The rest is mostly the machine. On a second, otherwise idle machine (AMD family 25, AVX2), three alternating replays at 800/s
+took 21.9, 21.7 and 21.2 ms a trade at `4f919b5`, and 23.9, 22.3 and 22.0 ms at `417b240`: 3% more at the median, from settlement
+nodes (7%) and gateways (8%). That does not explain 8.4 against 15 ms. It does not cover the AVX-512 code or a saturated machine,
+and a design that collapses on a slower host has too little headroom either way.
