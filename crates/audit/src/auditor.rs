@@ -13,7 +13,8 @@ use std::{
 
 use vireo_ledger::{BlockInput, Ledger, LedgerError, MemoryStorage, StateTree, ValidationError};
 use vireo_protocol::{
-    BondChange, ChangeError, Event, Genesis, Header, Nullifier, ReceiptError, Record, StateKey, StateValue,
+    BondChange, ChangeError, Configuration, Event, Header, Nullifier, ReceiptError, Record, StateKey,
+    StateValue,
 };
 
 use crate::{
@@ -87,7 +88,7 @@ struct Auditor {
 
 /// Verifies the next chunk on every core while it executes the previous one on the calling thread.
 pub fn audit_history(
-    genesis: &Arc<Genesis>,
+    genesis: &Arc<Configuration>,
     mut history: HistoryReader<impl Read + Send>,
 ) -> Result<AuditReport, AuditError> {
     let mut auditor = Auditor::new(genesis);
@@ -116,7 +117,7 @@ pub fn audit_history(
 }
 
 impl Auditor {
-    fn new(genesis: &Arc<Genesis>) -> Self {
+    fn new(genesis: &Arc<Configuration>) -> Self {
         let bond_total = genesis.opening_bonds.iter().map(|bond| i128::from(bond.amount)).sum();
         let mut auditor = Self {
             ledger: Ledger::new(genesis.clone(), MemoryStorage::default()),

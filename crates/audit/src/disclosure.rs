@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Opening, PublicKey, SignatureBatch, impl_redacted_debug};
 use vireo_market::{Market, compute_principal, messages::QuotedPrices};
 use vireo_protocol::{
-    DecisionCertificate, Event, Genesis, LineValues, Mode, Party, ProvedDecision, Ranking, Receipt,
+    Configuration, DecisionCertificate, Event, LineValues, Mode, Party, ProvedDecision, Ranking, Receipt,
     ReceiptError, Side, TradeEffects, TradeReference, compute_margin, compute_score,
 };
 use vireo_prover::TradeMemo;
@@ -101,7 +101,11 @@ impl Disclosure {
     }
 
     /// `market` supplies the names and terms of the assets, so the verifier must trust its own copy of it.
-    pub fn verify(&self, genesis: &Genesis, market: &Market) -> Result<DisclosedTrade, DisclosureError> {
+    pub fn verify(
+        &self,
+        genesis: &Configuration,
+        market: &Market,
+    ) -> Result<DisclosedTrade, DisclosureError> {
         for receipt in [&self.first_receipt].into_iter().chain(&self.final_receipt) {
             receipt.verify(genesis, &mut rand::rng())?;
         }
@@ -163,7 +167,7 @@ impl CertifiedAuction {
 
     fn verify_decision(
         &self,
-        genesis: &Genesis,
+        genesis: &Configuration,
         reference: &TradeReference,
         claim_ranking: Option<&Ranking>,
     ) -> Result<(), DisclosureError> {

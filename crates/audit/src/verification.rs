@@ -4,7 +4,7 @@ use std::{io::Read, sync::Arc};
 
 use rayon::prelude::*;
 use vireo_ledger::{VerifiedSubmission, verify_submissions};
-use vireo_protocol::{CertifiedBlock, Genesis, Submission};
+use vireo_protocol::{CertifiedBlock, Configuration, Submission};
 
 use crate::{AuditError, HistoryBlock, HistoryError, HistoryReader, Violation};
 
@@ -30,7 +30,7 @@ struct LocatedSubmission {
 
 /// Reads and verifies the next blocks, and applies their changes to `genesis`. The result is empty at the end.
 pub(crate) fn verify_chunk(
-    genesis: &mut Arc<Genesis>,
+    genesis: &mut Arc<Configuration>,
     history: &mut HistoryReader<impl Read>,
 ) -> Result<Vec<VerifiedBlock>, AuditError> {
     let (mut frames, mut byte_count) = (Vec::new(), 0);
@@ -85,7 +85,7 @@ pub(crate) fn verify_chunk(
 
 /// Checks the certificate and the records, and that the certified header commits to each submission.
 fn check_block(
-    genesis: &Genesis,
+    genesis: &Configuration,
     height: u64,
     block: HistoryBlock,
 ) -> Result<(VerifiedBlock, Vec<LocatedSubmission>), AuditError> {
@@ -116,7 +116,7 @@ fn check_block(
 }
 
 fn verify_group(
-    genesis: &Genesis,
+    genesis: &Configuration,
     group: Vec<LocatedSubmission>,
 ) -> Result<Vec<(u64, Arc<VerifiedSubmission>)>, AuditError> {
     let (locations, submissions): (Vec<_>, Vec<_>) =

@@ -8,7 +8,7 @@ use std::{
 
 use vireo_backup::{BackupError, StagedRestore, create_backup};
 use vireo_crypto::Secret;
-use vireo_protocol::{Genesis, Parameters};
+use vireo_protocol::{Configuration, Parameters};
 use vireo_prover::testing::create_genesis_spec;
 use vireo_runtime::{Log, LogError, LogOptions, NodeConfig, write_json, write_key_file};
 
@@ -23,7 +23,7 @@ fn create_config(directory: &Path) -> NodeConfig {
     std::fs::write(directory.join("config.toml"), text).unwrap();
     std::fs::create_dir(directory.join("data")).unwrap();
     write_key_file(directory.join("data/node.key"), &Secret::from_bytes([1; 32])).unwrap();
-    let genesis = Genesis::try_from(create_genesis_spec(Parameters::default())).unwrap();
+    let genesis = Configuration::try_from(create_genesis_spec(Parameters::default())).unwrap();
     write_json(directory.join("genesis.json"), &genesis).unwrap();
     NodeConfig::load(directory.join("config.toml")).unwrap()
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use rayon::prelude::*;
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
-    GENESIS_VERSION, Genesis, GenesisSpec, OpeningBond, Operators, Venue, limits::VENUE_COMMITTEE_SIZE,
+    Configuration, GENESIS_VERSION, GenesisSpec, OpeningBond, Operators, Venue, limits::VENUE_COMMITTEE_SIZE,
 };
 use vireo_runtime::{Addresses, Role, read_json, write_json};
 
@@ -60,7 +60,7 @@ impl Roster {
         self.keys[name]
     }
 
-    pub fn build_genesis(&self) -> Result<Genesis> {
+    pub fn build_genesis(&self) -> Result<Configuration> {
         let plan = &self.plan;
         let list_keys = |names: &[String]| names.iter().map(|name| self.get_key(name)).collect::<Vec<_>>();
         let venue_bonds = plan.venues.iter().map(|venue| (&venue.bond_account, venue.opening_bond));
@@ -80,7 +80,7 @@ impl Roster {
                 .map(|(name, amount)| OpeningBond { account: self.get_key(name), amount })
                 .collect(),
         };
-        Genesis::try_from(spec)
+        Configuration::try_from(spec)
             .map_err(|error| CeremonyError::from_content(&self.layout.get_plan_file(), error))
     }
 
@@ -94,10 +94,10 @@ impl Roster {
     }
 
     /// Writes the genesis and address files. It refuses to replace the genesis file of another network.
-    pub fn write_genesis(&self) -> Result<Genesis> {
+    pub fn write_genesis(&self) -> Result<Configuration> {
         let (genesis, path) = (self.build_genesis()?, self.layout.get_genesis_file());
         if path.exists() {
-            let stored_id = *read_json::<Genesis>(&path)?.get_network_id();
+            let stored_id = *read_json::<Configuration>(&path)?.get_network_id();
             let built_id = *genesis.get_network_id();
             if stored_id != built_id {
                 let reason = format!(

@@ -26,7 +26,7 @@ use std::path::Path;
 use anyhow::{Context as _, Result, ensure};
 use vireo_harness::{history::HISTORY_FILE_NAME, network::Layout};
 use vireo_market::Market;
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_runtime::{CHANGES_FILE, read_changes, read_configuration};
 
 use self::{logs::Logs, observations::Observations, report::Findings};
@@ -39,7 +39,7 @@ pub use self::{
 #[derive(Clone, Copy)]
 struct Context<'a> {
     /// With every change that a settlement node has saved.
-    genesis: &'a Genesis,
+    genesis: &'a Configuration,
     market: &'a Market,
     findings: &'a Findings,
 }

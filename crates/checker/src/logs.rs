@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use vireo_crypto::{Digest, SignatureBatch};
 use vireo_harness::network::Layout;
 use vireo_protocol::{
-    CertifiedHeader, EncodedSubmission, Genesis, Header, Record,
+    CertifiedHeader, Configuration, EncodedSubmission, Header, Record,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
 };
 use vireo_runtime::{LogPosition, LogReader};
@@ -33,7 +33,7 @@ pub(crate) fn count_settlement_nodes(layout: &Layout) -> usize {
 }
 
 /// Returns whether at least 11 distinct settlement nodes of its height's epoch have signed the header.
-pub(crate) fn is_certified(genesis: &Genesis, certificate: &CertifiedHeader) -> bool {
+pub(crate) fn is_certified(genesis: &Configuration, certificate: &CertifiedHeader) -> bool {
     let CertifiedHeader { header, signatures } = certificate;
     let (digest, mut batch) = (header.compute_digest(genesis.get_network_id()), SignatureBatch::new());
     let epoch = genesis.find_epoch(header.height);

@@ -11,7 +11,7 @@ use vireo_crypto::{Secret, SigningKey};
 use vireo_gateway::api::{ClientConfig, GatewayClient, MembersFile};
 use vireo_harness::network::{Endpoints, Layout, MemberEndpoint, NodeEndpoint};
 use vireo_market::{Market, MemberId};
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_reports::Viewer;
 use vireo_runtime::{NodeConfig, read_key_file, read_secret_json};
 
@@ -73,7 +73,7 @@ impl ViewerArguments {
 pub struct NetworkFiles {
     pub endpoints: Endpoints,
     pub layout: Layout,
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     pub timeout: Duration,
 }
 

@@ -17,8 +17,8 @@ use tokio::{
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_crypto::{PublicKey, Secret, SigningKey, hash};
 use vireo_protocol::{
-    BondChange, BondOperation, CertifiedBlock, EncodedSubmission, Event, Genesis, Header, Receipt, Signed,
-    SignedChange, StateKey, StateValue, Stream, Submission,
+    BondChange, BondOperation, CertifiedBlock, Configuration, EncodedSubmission, Event, Header, Receipt,
+    Signed, SignedChange, StateKey, StateValue, Stream, Submission,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
     wire::{Envelope, Outbox},
@@ -47,7 +47,11 @@ pub struct LedgerReader {
 }
 
 impl LedgerReader {
-    pub async fn start(genesis: Arc<Genesis>, addresses: AddressBook, timeout: Duration) -> Result<Self> {
+    pub async fn start(
+        genesis: Arc<Configuration>,
+        addresses: AddressBook,
+        timeout: Duration,
+    ) -> Result<Self> {
         let secret = Secret::generate(&mut rand::rng());
         let config = EndpointConfig {
             addresses: addresses.clone(),
@@ -68,7 +72,7 @@ impl LedgerReader {
     }
 
     /// Submits `signed` until the ledger has a change with its number, and returns the configuration with that change.
-    pub async fn submit_change(&mut self, signed: &SignedChange) -> Result<Arc<Genesis>> {
+    pub async fn submit_change(&mut self, signed: &SignedChange) -> Result<Arc<Configuration>> {
         let submission = EncodedSubmission::new(&Submission::Change(Box::new(signed.clone())));
         let (number, deadline) = (signed.change.number, Instant::now() + self.timeout);
         let mut resend_at = Instant::now();
@@ -181,7 +185,7 @@ impl LedgerReader {
     }
 
     /// Returns the genesis file with the changes that the reads so far have shown.
-    pub fn get_configuration(&self) -> &Arc<Genesis> {
+    pub fn get_configuration(&self) -> &Arc<Configuration> {
         self.client.get_configuration()
     }
 

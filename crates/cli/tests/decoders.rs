@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_ledger::verify_submissions;
 use vireo_market::{Auction, Market, Verifier, messages};
-use vireo_protocol::{Genesis, Memo, Mode, Receipt, Submission, rpc, wire::encode};
+use vireo_protocol::{Configuration, Memo, Mode, Receipt, Submission, rpc, wire::encode};
 use vireo_prover::{
     TradeMemo, create_evidence_batch, derive_trade, open_payout_memo,
     testing::{TestNetwork, create_market_spec, derive_test_keys},
@@ -148,7 +148,7 @@ fn load_mutated_genesis_and_market_files_without_a_panic() {
         (serde_json::to_vec(&*genesis).unwrap(), serde_json::to_vec(&create_market_spec()).unwrap());
     let mut loaded_count = 0;
     for _ in 0..5_000 {
-        if let Ok(mutant) = serde_json::from_slice::<Genesis>(&mutate_bytes(&genesis_text, &mut rng)) {
+        if let Ok(mutant) = serde_json::from_slice::<Configuration>(&mutate_bytes(&genesis_text, &mut rng)) {
             assert_eq!(mutant.get_network_id() == genesis.get_network_id(), **genesis == *mutant);
             loaded_count += 1;
         }

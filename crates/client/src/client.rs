@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
-    Configuration, EncodedSubmission, Genesis, Header, Receipt, StateKey, Stream,
+    Configuration, EncodedSubmission, Header, Receipt, StateKey, Stream,
     rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
     wire::{Envelope, Outbox},
 };
@@ -91,7 +91,7 @@ pub struct LedgerClient {
 
 impl LedgerClient {
     /// `seed` must be unpredictable to settlement nodes, and fresh for each process.
-    pub fn new(genesis: Arc<Genesis>, seed: &Secret, options: ClientOptions) -> Self {
+    pub fn new(genesis: Arc<Configuration>, seed: &Secret, options: ClientOptions) -> Self {
         let mut rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/ledger-client", &()).expose_bytes());
         let mut client = Self {
             verifier: Verifier::new(genesis, ChaCha12Rng::from_rng(&mut rng)),

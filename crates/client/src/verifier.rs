@@ -4,8 +4,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rand::rngs::ChaCha12Rng;
 use vireo_protocol::{
-    CertifiedBlock, CertifiedHeader, ChangeError, Genesis, Header, InvalidStateProof, QuorumError, Receipt,
-    ReceiptError, StateKey, StateValue, Stream,
+    CertifiedBlock, CertifiedHeader, ChangeError, Configuration, Header, InvalidStateProof, QuorumError,
+    Receipt, ReceiptError, StateKey, StateValue, Stream,
     limits::MAX_CHANGES_PER_RESPONSE,
     rpc::{BlockRecords, ProvedState},
 };
@@ -33,7 +33,7 @@ pub(crate) enum ResponseError {
 }
 
 pub(crate) struct Verifier {
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     rng: ChaCha12Rng,
     cached_certificates: VecDeque<Arc<CertifiedHeader>>,
     /// The highest verified header, and the local time at which it arrived.
@@ -41,7 +41,7 @@ pub(crate) struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(genesis: Arc<Genesis>, rng: ChaCha12Rng) -> Self {
+    pub fn new(genesis: Arc<Configuration>, rng: ChaCha12Rng) -> Self {
         Self { genesis, rng, cached_certificates: VecDeque::new(), latest: None }
     }
 

@@ -8,7 +8,7 @@ use std::{
 use serde::Serialize;
 use tokio::time::Instant;
 use vireo_crypto::PublicKey;
-use vireo_protocol::{Genesis, Header};
+use vireo_protocol::{Configuration, Header};
 use vireo_runtime::Status;
 use vireo_transport::AddressBook;
 
@@ -55,14 +55,14 @@ struct NodeReport {
 pub(crate) struct NodeReports(HashMap<PublicKey, NodeReport>);
 
 /// Returns the members of every committee that a change has not replaced.
-pub(crate) fn list_committee_keys(genesis: &Genesis) -> impl Iterator<Item = PublicKey> {
+pub(crate) fn list_committee_keys(genesis: &Configuration) -> impl Iterator<Item = PublicKey> {
     let venue_nodes =
         genesis.venues.iter().flat_map(|venue| venue.decision_nodes.iter().chain(&venue.instruction_nodes));
     genesis.settlement_nodes.iter().chain(venue_nodes).copied()
 }
 
 /// Returns the gateways, issuers and challengers: the nodes with an address that have never been in a committee.
-pub(crate) fn list_other_keys(genesis: &Genesis, addresses: &AddressBook) -> Vec<PublicKey> {
+pub(crate) fn list_other_keys(genesis: &Configuration, addresses: &AddressBook) -> Vec<PublicKey> {
     let original = genesis.get_genesis_spec();
     let original_venue_nodes =
         original.venues.iter().flat_map(|venue| venue.decision_nodes.iter().chain(&venue.instruction_nodes));
@@ -74,7 +74,7 @@ pub(crate) fn list_other_keys(genesis: &Genesis, addresses: &AddressBook) -> Vec
     keys
 }
 
-pub(crate) fn list_node_keys(genesis: &Genesis, addresses: &AddressBook) -> Vec<PublicKey> {
+pub(crate) fn list_node_keys(genesis: &Configuration, addresses: &AddressBook) -> Vec<PublicKey> {
     list_committee_keys(genesis).chain(list_other_keys(genesis, addresses)).collect()
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use serde::Serialize;
-use vireo_protocol::{CertifiedBlock, Event, Genesis, Header, Nullifier, VenueId};
+use vireo_protocol::{CertifiedBlock, Configuration, Event, Header, Nullifier, VenueId};
 
 /// Five minutes under load.
 pub(crate) const MAX_INDEXED_BLOCKS: usize = 3_000;
@@ -126,7 +126,7 @@ pub(crate) struct LedgerView {
 
 impl LedgerView {
     /// Every open claim has had an event within this much ledger time.
-    pub fn get_required_span_ms(genesis: &Genesis) -> u64 {
+    pub fn get_required_span_ms(genesis: &Configuration) -> u64 {
         genesis.parameters.challenge_window_ms.max(genesis.parameters.response_window_ms)
     }
 
@@ -191,7 +191,7 @@ impl LedgerView {
     }
 
     /// Returns whether the view reaches back far enough to hold every open claim.
-    pub fn has_every_claim(&self, genesis: &Genesis) -> bool {
+    pub fn has_every_claim(&self, genesis: &Configuration) -> bool {
         self.span.is_some_and(|(first, latest)| {
             first.height == 1
                 || first.ledger_time_ms + Self::get_required_span_ms(genesis) <= latest.ledger_time_ms

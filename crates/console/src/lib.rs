@@ -12,7 +12,7 @@ mod session;
 
 use std::{net::SocketAddr, sync::Arc};
 
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_runtime::HttpServer;
 use vireo_transport::AddressBook;
 
@@ -20,7 +20,7 @@ use vireo_transport::AddressBook;
 /// async runtime.
 pub fn start_console(
     listen_address: SocketAddr,
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     addresses: AddressBook,
 ) -> anyhow::Result<HttpServer> {
     HttpServer::start("console", listen_address, routes::create_router(genesis, addresses))

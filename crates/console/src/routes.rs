@@ -12,7 +12,7 @@ use axum::{
 };
 use serde::Deserialize;
 use tokio::sync::{Mutex, Semaphore};
-use vireo_protocol::{Genesis, Nullifier};
+use vireo_protocol::{Configuration, Nullifier};
 use vireo_transport::AddressBook;
 
 use crate::{
@@ -62,7 +62,7 @@ impl From<QueryRejection> for ApiError {
 struct Console {
     addresses: AddressBook,
     /// The session, and the latest configuration that it has verified, with which the next one starts.
-    current: Mutex<(Weak<Session>, Arc<Genesis>)>,
+    current: Mutex<(Weak<Session>, Arc<Configuration>)>,
     lookup_permits: Semaphore,
 }
 
@@ -90,7 +90,7 @@ impl Console {
     }
 }
 
-pub(crate) fn create_router(genesis: Arc<Genesis>, addresses: AddressBook) -> Router {
+pub(crate) fn create_router(genesis: Arc<Configuration>, addresses: AddressBook) -> Router {
     let lookup_permits = Semaphore::new(MAX_CONCURRENT_LOOKUPS);
     let console =
         Arc::new(Console { addresses, current: Mutex::new((Weak::new(), genesis)), lookup_permits });

@@ -10,7 +10,7 @@ use tokio::{
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_crypto::{Secret, SigningKey};
 use vireo_protocol::{
-    BondBalance, CertifiedBlock, Genesis, Header, StateKey, StateValue, VenueId, VenueStatus,
+    BondBalance, CertifiedBlock, Configuration, Header, StateKey, StateValue, VenueId, VenueStatus,
     rpc::Query,
     wire::{Channel, Outbox},
 };
@@ -39,7 +39,7 @@ pub(crate) struct LedgerUnavailable;
 type Read = (Query, oneshot::Sender<VerifiedRead>);
 
 pub(crate) struct NetworkState {
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     /// The highest verified header.
     pub head: Option<Header>,
     /// By venue id.
@@ -59,7 +59,7 @@ pub(crate) struct Session {
 
 impl Session {
     /// Starts a task that follows the network until [`Self::record_use`] has not been called for a while.
-    pub async fn start(genesis: Arc<Genesis>, addresses: AddressBook) -> anyhow::Result<Arc<Self>> {
+    pub async fn start(genesis: Arc<Configuration>, addresses: AddressBook) -> anyhow::Result<Arc<Self>> {
         let secret = Secret::generate(&mut rand::rng());
         let config = EndpointConfig::new(SigningKey::from_secret(&secret));
         let (endpoint, events) =

@@ -6,7 +6,7 @@ use rand::CryptoRng;
 use vireo_crypto::{Digest, PublicKey, Signature, SignatureBatch, SigningKey};
 use vireo_market::{Market, Order, check_order, messages::get_coordinator_index};
 use vireo_protocol::{
-    DecisionCertificate, Genesis, Revision, Venue, VenueCommittee, VenueId,
+    Configuration, DecisionCertificate, Revision, Venue, VenueCommittee, VenueId,
     limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
 };
 
@@ -46,7 +46,7 @@ pub(crate) type Signatures = BTreeMap<MemberIndex, Signature>;
 
 #[derive(Clone)]
 pub(crate) struct Committee {
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     pub market: Arc<Market>,
     pub venue: VenueId,
     pub own_index: MemberIndex,
@@ -56,7 +56,7 @@ pub(crate) struct Committee {
 
 impl Committee {
     pub fn new(
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         market: Arc<Market>,
         signing_key: SigningKey,
     ) -> Result<Self, StartError> {

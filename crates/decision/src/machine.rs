@@ -6,7 +6,7 @@ use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Commitment, Digest, Secret, SigningKey};
 use vireo_market::Market;
 use vireo_protocol::{
-    Genesis,
+    Configuration,
     wire::{Channel, Envelope},
 };
 use vireo_prover::DefenceResult;
@@ -57,7 +57,7 @@ pub struct DecisionCore {
 impl DecisionCore {
     /// `seed` must be fresh at every start, and `entries` are those of the member's log, oldest first.
     pub fn new(
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         market: Arc<Market>,
         signing_key: SigningKey,
         seed: &Secret,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vireo_follower::{Joining, MarketFollower, UpdatesFile};
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_runtime::{NodeConfig, NodeContext, run_node};
 
 use crate::DecisionCore;
@@ -16,7 +16,7 @@ pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
     run_node(config, gateways, |NodeContext { genesis, signing_key, seed, entries, .. }| {
         let own_key = signing_key.get_public_key();
         let joining_seed = seed.clone();
-        let create_core = move |genesis: &Arc<Genesis>, entries: Vec<Vec<u8>>| {
+        let create_core = move |genesis: &Arc<Configuration>, entries: Vec<Vec<u8>>| {
             let core =
                 DecisionCore::new(genesis.clone(), market.clone(), signing_key.clone(), &seed, entries)?;
             anyhow::Ok(MarketFollower::new(core, market.clone(), store.clone(), own_key, &seed))

@@ -6,7 +6,7 @@ use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_client::LedgerClient;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::Market;
-use vireo_protocol::{EncodedSubmission, Genesis, Nullifier, Payment, Receipt, Submission};
+use vireo_protocol::{Configuration, EncodedSubmission, Nullifier, Payment, Receipt, Submission};
 use vireo_prover::PaymentError;
 use vireo_runtime::{Effects, Priority};
 
@@ -72,7 +72,7 @@ pub(crate) struct Context {
     pub now_ms: u64,
     /// The driver's effects, for the duration of one call of the core.
     pub effects: Effects<Completion>,
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     pub market: Arc<Market>,
     pub rng: ChaCha12Rng,
     pub ledger: LedgerClient,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use vireo_crypto::PublicKey;
 use vireo_market::messages::get_coordinator_index;
-use vireo_protocol::{Genesis, VenueId, limits::VENUE_COMMITTEE_SIZE};
+use vireo_protocol::{Configuration, VenueId, limits::VENUE_COMMITTEE_SIZE};
 
 const FIRST_PROBE_DELAY_MS: u64 = 2_000;
 const MAX_PROBE_DELAY_MS: u64 = 16_000;
@@ -84,7 +84,7 @@ pub(crate) struct Venues {
 }
 
 impl Venues {
-    pub fn new(genesis: &Genesis, first_index: usize) -> Self {
+    pub fn new(genesis: &Configuration, first_index: usize) -> Self {
         let mut venues = Self {
             nodes: HashMap::new(),
             venues: Vec::new(),
@@ -100,7 +100,7 @@ impl Venues {
     /// A venue or a node that has only just got its seat, at `start_ms`, is avoided while it catches up.
     ///
     /// The nodes of a retired venue stay known, since they hold the decisions behind its pending claims.
-    pub fn set_configuration(&mut self, genesis: &Genesis, start_ms: Option<u64>) {
+    pub fn set_configuration(&mut self, genesis: &Configuration, start_ms: Option<u64>) {
         let previous_nodes = std::mem::take(&mut self.nodes);
         let previous_count = self.venues.len();
         self.venues.resize(genesis.venues.len(), VenueHealth::default());

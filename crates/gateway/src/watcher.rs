@@ -17,8 +17,8 @@ use vireo_client::SubmissionOutcome;
 use vireo_crypto::{Digest, SignatureBatch};
 use vireo_market::messages::ToVenue;
 use vireo_protocol::{
-    ChallengeBatch, DecisionCertificate, Genesis, Nullifier, ProvedDecision, Signed, Submission, VenueId,
-    check_count,
+    ChallengeBatch, Configuration, DecisionCertificate, Nullifier, ProvedDecision, Signed, Submission,
+    VenueId, check_count,
     limits::{DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH, MAX_QUOTES_PER_ORDER},
 };
 use vireo_runtime::Priority;
@@ -104,7 +104,7 @@ pub(crate) struct Watcher {
 
 /// Returns the valid ones of `certificates`, which it finds by bisection.
 fn select_valid_certificates<'a>(
-    genesis: &Genesis,
+    genesis: &Configuration,
     certificates: &[&'a DecisionCertificate],
     rng: &mut ChaCha12Rng,
 ) -> Vec<&'a DecisionCertificate> {
@@ -123,7 +123,7 @@ fn select_valid_certificates<'a>(
 
 /// Returns the claims among `candidates` whose notice is valid.
 fn verify_notices(
-    genesis: &Genesis,
+    genesis: &Configuration,
     candidates: &[(Nullifier, Notice)],
     rng: &mut ChaCha12Rng,
 ) -> Vec<Nullifier> {

@@ -19,7 +19,7 @@ use anyhow::Context;
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::{
-    ChallengeBatch, EncodedSubmission, Genesis, Header, Nullifier, Signed, Submission,
+    ChallengeBatch, Configuration, EncodedSubmission, Header, Nullifier, Signed, Submission,
     limits::MAX_CHALLENGES_PER_BATCH,
     rpc::{LedgerRequest, Query},
     wire::{Channel, Envelope, Outbox},
@@ -65,7 +65,11 @@ pub fn run_challenger_node(config: &NodeConfig) -> anyhow::Result<()> {
 }
 
 /// Forwards what the core sends to the relay's key to every settlement node, over connections under that key.
-async fn run_relay(node_endpoint: Endpoint, config: EndpointConfig, genesis: &Genesis) -> anyhow::Result<()> {
+async fn run_relay(
+    node_endpoint: Endpoint,
+    config: EndpointConfig,
+    genesis: &Configuration,
+) -> anyhow::Result<()> {
     let (relay_endpoint, mut replies) = Endpoint::start(config).await?;
     let core = node_endpoint.connect_local_peer(relay_endpoint.get_public_key()).await;
     loop {
@@ -101,7 +105,7 @@ struct BlockReader {
 }
 
 pub struct ChallengerCore {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     /// Also the key of the bond account.
     signing_key: SigningKey,
     operator_key: PublicKey,
@@ -119,7 +123,7 @@ pub struct ChallengerCore {
 }
 
 fn sign_challenges(
-    genesis: &Genesis,
+    genesis: &Configuration,
     signing_key: &SigningKey,
     claims: Vec<Nullifier>,
     expiry_ms: u64,
@@ -130,7 +134,7 @@ fn sign_challenges(
 
 impl ChallengerCore {
     pub fn new(
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         signing_key: SigningKey,
         operator_key: PublicKey,
         relay_key: PublicKey,

@@ -19,7 +19,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_gateway::api::{ApiError, Balances, BondReport, NewOrder, OrderStatus, QuoteState, TradeStatus};
 use vireo_market::{Asset, MemberId};
-use vireo_protocol::{CertifiedHeader, Genesis, Nullifier, ProvedRecord};
+use vireo_protocol::{CertifiedHeader, Configuration, Nullifier, ProvedRecord};
 use vireo_workload::{ChallengeFlood, FaultAction};
 
 use crate::{background_file::BackgroundFile, corrupt::FalseClaim};
@@ -44,7 +44,7 @@ pub enum HistoryRecord {
         version: u32,
         /// The system clock at this entry, which relates the history's clock to the wall times of headers.
         unix_time_ms: u64,
-        genesis: Box<Genesis>,
+        genesis: Box<Configuration>,
         accounts: BTreeMap<MemberId, PublicKey>,
     },
     /// The issuer created `notes` for `member` at `height`.

@@ -8,7 +8,7 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_market::messages::CertifiedBatch;
-use vireo_protocol::{Genesis, InstructionSummary, Revision, VenueId};
+use vireo_protocol::{Configuration, InstructionSummary, Revision, VenueId};
 use vireo_prover::DefenceBatch;
 
 use crate::{VerifiedBatch, capacity::ClaimLoad, verification::get_expiry_ms};
@@ -59,7 +59,7 @@ struct Entry {
 }
 
 pub struct Backlog {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     venue: VenueId,
     rng: ChaCha12Rng,
     entries: BTreeMap<BatchId, Entry>,
@@ -77,7 +77,7 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(genesis: Arc<Genesis>, venue: VenueId, seed: &Secret) -> Self {
+    pub fn new(genesis: Arc<Configuration>, venue: VenueId, seed: &Secret) -> Self {
         Self {
             genesis,
             venue,
@@ -95,7 +95,7 @@ impl Backlog {
         }
     }
 
-    pub fn set_configuration(&mut self, genesis: Arc<Genesis>) {
+    pub fn set_configuration(&mut self, genesis: Arc<Configuration>) {
         self.genesis = genesis;
     }
 

@@ -3,7 +3,7 @@
 //! An estimate that is too high costs one refusal, after which the trade goes proven. One that is too low costs
 //! the evidence of a few trades.
 
-use vireo_protocol::{BondBalance, Genesis, VenueStatus, limits::MAX_QUOTES_PER_ORDER};
+use vireo_protocol::{BondBalance, Configuration, VenueStatus, limits::MAX_QUOTES_PER_ORDER};
 
 /// A number of claims with their total evidence weight.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,7 +43,7 @@ impl Capacity {
     /// Returns the claims that fit besides `in_flight`, which the ledger has not executed yet.
     pub fn compute_headroom(
         &self,
-        genesis: &Genesis,
+        genesis: &Configuration,
         ledger_time_ms: u64,
         in_flight: ClaimLoad,
     ) -> ClaimLoad {
@@ -59,7 +59,7 @@ impl Capacity {
     }
 
     /// Returns whether bond or weight is nearly used up. Both come back without any event on the venue's streams.
-    pub fn is_low(&self, genesis: &Genesis) -> bool {
+    pub fn is_low(&self, genesis: &Configuration) -> bool {
         const LOW_CLAIM_COUNT: u64 = MAX_QUOTES_PER_ORDER as u64;
         let headroom = self.compute_headroom(genesis, u64::MAX, ClaimLoad::default());
         headroom.count < LOW_CLAIM_COUNT || headroom.weight < 4 * LOW_CLAIM_COUNT

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use vireo_crypto::PublicKey;
 use vireo_follower::Joining;
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_runtime::{NodeConfig, NodeContext, run_node};
 
 use crate::{InstructionCore, KeyShare};
@@ -20,7 +20,7 @@ pub fn run_instruction_node(config: &NodeConfig) -> anyhow::Result<()> {
     };
     run_node(config, [], |NodeContext { genesis, signing_key, seed, .. }| {
         let (node_key, core_seed) = (signing_key.get_public_key(), seed.clone());
-        let create_core = move |genesis: &Arc<Genesis>| {
+        let create_core = move |genesis: &Arc<Configuration>| {
             let Some(venue) = genesis.venues.iter().find(|venue| venue.instruction_nodes.contains(&node_key))
             else {
                 return Ok(None);

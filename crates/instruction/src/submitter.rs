@@ -8,7 +8,7 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, Proof, ProofError, Secret, Signature};
 use vireo_protocol::{
-    EncodedSubmission, Genesis, Mode, Submission,
+    Configuration, EncodedSubmission, Mode, Submission,
     limits::{MAX_INSTRUCTIONS_PER_BATCH, MAX_PROVED_VALUES, MAX_SUBMISSION_BYTES},
 };
 use vireo_prover::{BatchDraft, InstructionDraft};
@@ -113,14 +113,14 @@ pub enum Step {
 }
 
 pub struct Submitter {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     rng: ChaCha12Rng,
     assemblies: BTreeMap<Digest, Assembly>,
     is_proving: bool,
 }
 
 impl Submitter {
-    pub fn new(genesis: Arc<Genesis>, seed: &Secret) -> Self {
+    pub fn new(genesis: Arc<Configuration>, seed: &Secret) -> Self {
         let rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/submitter", &()).expose_bytes());
         Self { genesis, rng, assemblies: BTreeMap::new(), is_proving: false }
     }

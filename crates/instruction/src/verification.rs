@@ -5,7 +5,9 @@ use std::sync::Arc;
 use rand::CryptoRng;
 use vireo_crypto::{MerkleTree, OpeningBatch, SignatureBatch};
 use vireo_market::{Auction, Response, messages::CertifiedBatch};
-use vireo_protocol::{Decision, DecisionCertificate, Genesis, Mode, ProvedDecision, QuorumError, VenueId};
+use vireo_protocol::{
+    Configuration, Decision, DecisionCertificate, Mode, ProvedDecision, QuorumError, VenueId,
+};
 use vireo_prover::{CertifiedDecision, DefenceBatch, DerivedTrade, InstructionDraft, derive_matched_trade};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,7 +47,7 @@ fn has_signed_terms(auction: &Auction) -> bool {
 
 impl VerifiedBatch {
     pub fn new(
-        genesis: &Genesis,
+        genesis: &Configuration,
         venue: VenueId,
         batch: &CertifiedBatch,
         rng: &mut impl CryptoRng,

@@ -10,8 +10,9 @@ use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_follower::MarketCore;
 use vireo_market::{Asset, Market, MemberId};
 use vireo_protocol::{
-    AssetId, BondChange, BondOperation, EncodedSubmission, Event, Genesis, Nullifier, PaymentAuthorization,
-    PaymentKind, Payout, Signed, Stream, Submission, check_count, compute_payment_nullifier,
+    AssetId, BondChange, BondOperation, Configuration, EncodedSubmission, Event, Nullifier,
+    PaymentAuthorization, PaymentKind, Payout, Signed, Stream, Submission, check_count,
+    compute_payment_nullifier,
     limits::MAX_OUTPUTS_PER_PAYMENT,
     rpc::Cursor,
     wire::{Channel, Envelope, Outbox, encode},
@@ -52,7 +53,7 @@ struct PendingOperation {
 
 pub struct IssuerCore {
     keys: Arc<AccountKeys>,
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     market: Arc<Market>,
     operator: PublicKey,
     rng: ChaCha12Rng,
@@ -72,7 +73,7 @@ pub struct IssuerCore {
 impl IssuerCore {
     pub fn new(
         secret: &Secret,
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         market: Arc<Market>,
         operator: PublicKey,
         seed: &Secret,
@@ -355,7 +356,7 @@ impl IssuerCore {
 }
 
 impl MarketCore for IssuerCore {
-    fn get_configuration(&self) -> &Arc<Genesis> {
+    fn get_configuration(&self) -> &Arc<Configuration> {
         self.ledger.get_configuration()
     }
 

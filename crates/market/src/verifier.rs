@@ -3,7 +3,7 @@
 use rand::CryptoRng;
 use vireo_crypto::{Digest, Opening, OpeningBatch, SignatureBatch};
 use vireo_protocol::{
-    Genesis, InputNote, Party, ShapeError, Signed, VenueId, check_count, limits::MAX_QUOTES_PER_ORDER,
+    Configuration, InputNote, Party, ShapeError, Signed, VenueId, check_count, limits::MAX_QUOTES_PER_ORDER,
     list_input_assets, sum_inputs,
 };
 
@@ -45,7 +45,7 @@ pub enum VerificationError {
 
 /// Nothing that was added is valid until [`Verifier::verify`] succeeds.
 pub struct Verifier<'a> {
-    genesis: &'a Genesis,
+    genesis: &'a Configuration,
     market: &'a Market,
     signatures: SignatureBatch,
     openings: OpeningBatch,
@@ -127,7 +127,7 @@ impl Auction {
 }
 
 impl<'a> Verifier<'a> {
-    pub fn new(genesis: &'a Genesis, market: &'a Market) -> Self {
+    pub fn new(genesis: &'a Configuration, market: &'a Market) -> Self {
         Self { genesis, market, signatures: SignatureBatch::new(), openings: OpeningBatch::new() }
     }
 

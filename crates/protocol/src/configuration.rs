@@ -18,9 +18,6 @@ use crate::{
     limits::{MAX_ADDRESS_BYTES, MAX_OVERLAP_MS, SETTLEMENT_NODE_COUNT},
 };
 
-/// The configuration that a genesis file yields, to which changes can then be applied.
-pub type Genesis = Configuration;
-
 /// The heights for which one settlement committee is responsible.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Epoch {

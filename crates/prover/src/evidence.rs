@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::CryptoRng;
 use vireo_crypto::{ProofError, Relation, prove};
 use vireo_protocol::{
-    DecisionCertificate, Evidence, EvidenceBatch, Genesis, Nullifier, ProvedDecision,
+    Configuration, DecisionCertificate, Evidence, EvidenceBatch, Nullifier, ProvedDecision,
     compute_evidence_context,
 };
 
@@ -40,7 +40,7 @@ pub(crate) fn list_certificates<'a>(
 }
 
 pub fn create_evidence_batch(
-    genesis: &Genesis,
+    genesis: &Configuration,
     defences: &[Defence],
     rng: &mut impl CryptoRng,
 ) -> Result<EvidenceBatch, ProofError> {

@@ -3,8 +3,8 @@
 use rand::CryptoRng;
 use vireo_crypto::{Digest, Opening, Proof, ProofError, Relation, Signature, prove};
 use vireo_protocol::{
-    Backing, DecisionCertificate, Genesis, Instruction, InstructionBatch, InstructionSummary, Mode, VenueId,
-    VenueRevisions, compute_batch_context, compute_batch_digest, list_change,
+    Backing, Configuration, DecisionCertificate, Instruction, InstructionBatch, InstructionSummary, Mode,
+    VenueId, VenueRevisions, compute_batch_context, compute_batch_digest, list_change,
 };
 
 use crate::{CertifiedDecision, DerivedTrade, evidence::list_certificates};
@@ -27,7 +27,7 @@ pub struct BatchDraft {
 
 impl BatchDraft {
     /// Drafts a batch for the venue's latest instruction quorum in `genesis` to sign.
-    pub fn new(genesis: &Genesis, venue: VenueId, drafts: Vec<InstructionDraft>) -> Self {
+    pub fn new(genesis: &Configuration, venue: VenueId, drafts: Vec<InstructionDraft>) -> Self {
         let latest = genesis.get_revisions(venue);
         let decision = drafts.iter().map(|draft| draft.decision.certificate.revision).min();
         let revisions = VenueRevisions { decision: decision.unwrap_or(latest.decision), ..latest };
@@ -52,13 +52,17 @@ impl BatchDraft {
     }
 
     /// Returns the digest that the instruction quorum signs.
-    pub fn compute_digest(&self, genesis: &Genesis) -> Digest {
+    pub fn compute_digest(&self, genesis: &Configuration) -> Digest {
         let summaries: Vec<InstructionSummary> =
             self.instructions.iter().map(Instruction::compute_summary).collect();
         compute_batch_digest(genesis.get_network_id(), self.venue, self.revisions, &summaries)
     }
 
-    pub fn create_proof(&self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Result<Proof, ProofError> {
+    pub fn create_proof(
+        &self,
+        genesis: &Configuration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Proof, ProofError> {
         let context = compute_batch_context(&self.compute_digest(genesis), &self.instructions);
         prove(genesis.parameters.proof_scheme, &context, &self.relation, rng)
     }

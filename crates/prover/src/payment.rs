@@ -6,7 +6,7 @@ use rand::{CryptoRng, seq::SliceRandom};
 use vireo_crypto::{Blinding, Digest, Opening, ProofError, Relation, prove};
 use vireo_market::Address;
 use vireo_protocol::{
-    AssetId, Genesis, Output, Payment, PaymentAuthorization, PaymentKind, Payout, list_input_assets,
+    AssetId, Configuration, Output, Payment, PaymentAuthorization, PaymentKind, Payout, list_input_assets,
 };
 
 use crate::{AccountKeys, Funding, memo::seal_payout_memo};
@@ -66,7 +66,7 @@ fn create_output_openings(
 /// The outputs of each payout are shuffled, so that an index reveals neither the change nor the rank of an amount.
 pub fn create_payment(
     keys: &AccountKeys,
-    genesis: &Genesis,
+    genesis: &Configuration,
     mut draft: PaymentDraft,
     rng: &mut impl CryptoRng,
 ) -> Result<Payment, PaymentError> {

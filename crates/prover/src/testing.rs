@@ -9,9 +9,9 @@ use vireo_market::{
     Market, MarketSpec, Member, MemberRole, Response,
 };
 use vireo_protocol::{
-    AssetId, CertifiedBlock, CertifiedHeader, ChangeAction, Decision, DecisionCertificate, GENESIS_VERSION,
-    Genesis, GenesisSpec, Header, InstructionBatch, Mode, NodeAddress, OpeningBond, Operators, Parameters,
-    Payment, PaymentKind, ProvedDecision, Side, SignedChange, Venue, VenueId,
+    AssetId, CertifiedBlock, CertifiedHeader, ChangeAction, Configuration, Decision, DecisionCertificate,
+    GENESIS_VERSION, GenesisSpec, Header, InstructionBatch, Mode, NodeAddress, OpeningBond, Operators,
+    Parameters, Payment, PaymentKind, ProvedDecision, Side, SignedChange, Venue, VenueId,
     limits::{DECISION_QUORUM, SETTLEMENT_QUORUM},
 };
 
@@ -134,7 +134,7 @@ pub fn create_market_spec() -> MarketSpec {
 
 /// Every method panics on invalid arguments.
 pub struct TestNetwork {
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     pub market: Arc<Market>,
     pub rng: ChaCha12Rng,
     /// Every deposit that a builder has created. A test applies them before the trades that they fund.

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use vireo_gateway::{api::GatewayClient, front_end::Directory};
 use vireo_market::{Market, MemberId};
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 
 use crate::{
     error::{Error, ErrorCode, Result},
@@ -32,7 +32,7 @@ pub(crate) struct Service {
     /// May act for every hosted member, so each call must name the member of a [`crate::extract::Caller`].
     pub client: GatewayClient,
     pub directory: watch::Receiver<Directory>,
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     pub hub: Arc<Hub>,
     /// For each hosted member that has made a request.
     quotas: Mutex<HashMap<MemberId, Quota>>,
@@ -45,7 +45,11 @@ fn acquire_permit(permits: &Arc<Semaphore>, max_count: usize, name: &str) -> Res
 }
 
 impl Service {
-    pub fn new(client: GatewayClient, directory: watch::Receiver<Directory>, genesis: Arc<Genesis>) -> Self {
+    pub fn new(
+        client: GatewayClient,
+        directory: watch::Receiver<Directory>,
+        genesis: Arc<Configuration>,
+    ) -> Self {
         let client = client.with_call_timeout(CALL_TIMEOUT);
         let hub = Arc::new(Hub::new(client.clone(), directory.clone()));
         Self { client, directory, genesis, hub, quotas: Mutex::default() }

@@ -13,7 +13,7 @@ use std::{
 use borsh::BorshSerialize;
 use serde::{Deserialize, Deserializer, Serialize, de::IntoDeserializer};
 use vireo_crypto::{PublicKey, Secret};
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_transport::AddressBook;
 
 use crate::LogFormat;
@@ -246,7 +246,7 @@ impl NodeConfig {
     }
 
     /// Reads the genesis file, the changes beside it, and the changes that this node has saved.
-    pub fn load_genesis(&self) -> Result<Arc<Genesis>, FileError> {
+    pub fn load_genesis(&self) -> Result<Arc<Configuration>, FileError> {
         let mut configuration = crate::read_configuration(&self.genesis_file)?;
         crate::read_changes(&self.get_changes_file(), &mut configuration)?;
         Ok(configuration)

@@ -13,7 +13,7 @@ use tokio::{
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_metrics::Report;
 use vireo_protocol::{
-    Genesis,
+    Configuration,
     wire::{Channel, Envelope},
 };
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
@@ -37,7 +37,7 @@ const MAX_DEADLINE_MS: u64 = 1 << 40;
 pub struct NodeContext {
     pub secret: Secret,
     pub signing_key: SigningKey,
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     /// Fresh entropy, different at every start.
     pub seed: Secret,
     /// The entries of the node's log, oldest first.
@@ -133,7 +133,7 @@ pub fn run_node_with_services<C: Core + 'static>(
 /// Returns the peers on an order's path from the node with `own_key`, to which it connects before the first order.
 ///
 /// A dial takes three round trips, which between distant sites outlasts the timeouts that escalate an order.
-fn list_trading_peers(genesis: &Genesis, role: Role, own_key: PublicKey) -> Vec<PublicKey> {
+fn list_trading_peers(genesis: &Configuration, role: Role, own_key: PublicKey) -> Vec<PublicKey> {
     let mut peers = Vec::new();
     for (venue, _) in genesis.venues.iter().zip(0..).filter(|(_, id)| genesis.is_venue_active(*id)) {
         let nodes = [venue.decision_nodes, venue.instruction_nodes].concat();

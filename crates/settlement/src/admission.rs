@@ -3,7 +3,7 @@
 use vireo_crypto::PublicKey;
 use vireo_ledger::{ClaimStatus, ClaimSummary, ValidationError, check_shape};
 use vireo_protocol::{
-    BondBalance, ChallengeBatch, EncodedSubmission, EvidenceBatch, Genesis, Nullifier, ProvedDecision,
+    BondBalance, ChallengeBatch, Configuration, EncodedSubmission, EvidenceBatch, Nullifier, ProvedDecision,
     Submission, limits::MAX_SUBMISSION_BYTES, rpc::SubmitStatus,
 };
 
@@ -24,7 +24,7 @@ pub trait LedgerHints {
 /// Decodes `encoded` and ranks it, or returns the answer if this node cannot verify it: it is malformed, or it
 /// relies on a change that `genesis` lacks.
 pub fn parse_submission(
-    genesis: &Genesis,
+    genesis: &Configuration,
     hints: &impl LedgerHints,
     encoded: &EncodedSubmission,
 ) -> Result<Candidate, SubmitStatus> {
@@ -86,7 +86,11 @@ fn prioritize_evidence(hints: &impl LedgerHints, batch: &EvidenceBatch) -> Prior
     Ok((deadline_ms, subjects.collect()))
 }
 
-fn prioritize_challenges(genesis: &Genesis, hints: &impl LedgerHints, batch: &ChallengeBatch) -> Priority {
+fn prioritize_challenges(
+    genesis: &Configuration,
+    hints: &impl LedgerHints,
+    batch: &ChallengeBatch,
+) -> Priority {
     let claims = batch.claims.iter().map(|claim| hints.get_claim(claim));
     let deadline_ms = find_earliest_deadline(claims, ClaimStatus::Pending)?;
     if hints.get_bond(&batch.challenger).available < genesis.parameters.challenge_bond {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::CryptoRng;
 use vireo_crypto::{Digest, Signature, SigningKey};
 use vireo_protocol::{
-    CertifiedHeader, Genesis, Header,
+    CertifiedHeader, Configuration, Header,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
 };
 
@@ -24,7 +24,7 @@ struct Tally {
 }
 
 pub(crate) struct Certifier {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     signing_key: SigningKey,
     own_index: NodeIndex,
     /// The height of the last certificate that was built here or received.
@@ -34,7 +34,7 @@ pub(crate) struct Certifier {
 
 impl Certifier {
     pub fn new(
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         signing_key: SigningKey,
         own_index: NodeIndex,
         certified_height: u64,

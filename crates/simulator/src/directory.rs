@@ -8,7 +8,7 @@ use std::{
 use vireo_crypto::PublicKey;
 use vireo_instruction::{KeyShare, simulate_key_generation};
 use vireo_market::{Market, Member, MemberRole};
-use vireo_protocol::{Genesis, Parameters};
+use vireo_protocol::{Configuration, Parameters};
 use vireo_prover::{
     AccountKeys,
     testing::{
@@ -29,7 +29,7 @@ pub const OPERATOR: &str = "operator";
 pub const CHALLENGER: &str = "challenger";
 
 pub struct Directory {
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     pub market: Arc<Market>,
     /// By venue and member index.
     pub key_shares: Vec<Vec<KeyShare>>,

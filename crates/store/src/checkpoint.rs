@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use vireo_ledger::{Claim, LedgerState, SetHash, StateTree};
-use vireo_protocol::{CertifiedHeader, Genesis, Nullifier};
+use vireo_protocol::{CertifiedHeader, Configuration, Nullifier};
 use vireo_runtime::LogPosition;
 
 use crate::{
@@ -96,7 +96,7 @@ pub(crate) struct LoadedCheckpoint {
 
 impl LoadedCheckpoint {
     /// Loads the latest checkpoint, or the state at genesis if there is none.
-    pub fn load(tables: &Tables, genesis: &Genesis) -> Result<Self> {
+    pub fn load(tables: &Tables, genesis: &Configuration) -> Result<Self> {
         let Some(format) = tables.get_row::<Format>(Table::Summary, &FORMAT_KEY)? else {
             return Ok(Self {
                 summary: None,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Signature;
-use vireo_protocol::{Genesis, Header, NetworkId};
+use vireo_protocol::{Configuration, Header, NetworkId};
 
 use crate::{
     codec::CompressedRecords,
@@ -19,11 +19,11 @@ pub struct Format {
 }
 
 impl Format {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(genesis: &Configuration) -> Self {
         Self { version: FORMAT_VERSION, network_id: *genesis.get_network_id() }
     }
 
-    pub fn check(&self, genesis: &Genesis) -> Result<()> {
+    pub fn check(&self, genesis: &Configuration) -> Result<()> {
         let expected = Self::new(genesis);
         if self.version != expected.version {
             return Err(StoreError::UnsupportedVersion { expected: expected.version, actual: self.version });

@@ -5,7 +5,7 @@ use std::time::Duration;
 use strum::VariantNames;
 use vireo_ledger::ClaimStatus;
 use vireo_metrics::{Counts, Report};
-use vireo_protocol::{Event, Genesis, Record, Refusal, VenueId};
+use vireo_protocol::{Configuration, Event, Record, Refusal, VenueId};
 
 use crate::StoreReader;
 
@@ -39,7 +39,7 @@ impl RecordCounts {
 
 impl StoreReader {
     /// Reports the latest executed state. It scans the open claims, and execution waits meanwhile.
-    pub fn report_metrics(&self, genesis: &Genesis, report: &mut Report) {
+    pub fn report_metrics(&self, genesis: &Configuration, report: &mut Report) {
         let counts = self.shared.record_counts.lock().clone();
         report.add_counters("vireo_ledger_events", "Executed events", "kind", counts.events.iter());
         report.add_counters(

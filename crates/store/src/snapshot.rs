@@ -12,7 +12,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use lsm_tree::Slice;
 use vireo_ledger::{Claim, SetElement, SetHash, StateTree};
-use vireo_protocol::{CertifiedHeader, Genesis, Nullifier, StateKey, StateValue, wire::encode};
+use vireo_protocol::{CertifiedHeader, Configuration, Nullifier, StateKey, StateValue, wire::encode};
 use vireo_runtime::Log;
 
 use crate::{
@@ -99,7 +99,7 @@ impl SnapshotExport {
 /// Only the end reveals a false snapshot, so the caller must bound the time and the bytes that it gives a peer.
 pub struct SnapshotImport {
     directory: PathBuf,
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     certificate: CertifiedHeader,
     tables: Tables,
     set_hash: SetHash,
@@ -113,7 +113,7 @@ impl SnapshotImport {
     /// Starts an import into `directory`, which must hold no store. The caller must have verified `certificate`.
     pub fn begin(
         directory: impl AsRef<Path>,
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         certificate: CertifiedHeader,
     ) -> Result<Self> {
         let directory = directory.as_ref().to_owned();

@@ -7,7 +7,7 @@ use std::{
 };
 
 use vireo_ledger::{BlockInput, ExecutedBlock};
-use vireo_protocol::{CertifiedBlock, CertifiedHeader, Genesis, Header, wire::encode};
+use vireo_protocol::{CertifiedBlock, CertifiedHeader, Configuration, Header, wire::encode};
 use vireo_runtime::{Log, LogOptions, LogPosition, LogReader, create_private_directory};
 
 use crate::{
@@ -57,13 +57,13 @@ impl Store {
     }
 
     /// Opens or creates the store in `directory`. Everything that it recovers is durable.
-    pub fn open(directory: impl AsRef<Path>, genesis: Arc<Genesis>) -> Result<(Self, StoreReader)> {
+    pub fn open(directory: impl AsRef<Path>, genesis: Arc<Configuration>) -> Result<(Self, StoreReader)> {
         Self::open_with(directory, genesis, StoreOptions::default())
     }
 
     pub fn open_with(
         directory: impl AsRef<Path>,
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         options: StoreOptions,
     ) -> Result<(Self, StoreReader)> {
         let directory = directory.as_ref();

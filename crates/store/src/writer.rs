@@ -9,7 +9,7 @@ use std::{
 use parking_lot::RwLock;
 use vireo_crypto::Signature;
 use vireo_ledger::{ExecutedBlock, Ledger, LedgerState, StateTree};
-use vireo_protocol::{CertifiedHeader, Genesis, Header};
+use vireo_protocol::{CertifiedHeader, Configuration, Header};
 use vireo_runtime::LogPosition;
 
 use crate::{
@@ -75,7 +75,7 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn new(
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         options: StoreOptions,
         tables: Tables,
         loaded: LoadedCheckpoint,

@@ -17,7 +17,7 @@ use vireo_audit::{
     ArchiveReader, AuditError, AuditReport, HistoryBlock, HistoryReader, HistoryWriter, ProofGaps,
     audit_history,
 };
-use vireo_protocol::{Genesis, limits::SETTLEMENT_QUORUM};
+use vireo_protocol::{Configuration, limits::SETTLEMENT_QUORUM};
 use vireo_reports::format_time;
 use vireo_runtime::raise_open_file_limit;
 
@@ -143,13 +143,13 @@ fn export_history(
     )
 }
 
-fn audit_stream(genesis: &Arc<Genesis>, input: impl Read + Send) -> Result<AuditReport, AuditError> {
+fn audit_stream(genesis: &Arc<Configuration>, input: impl Read + Send) -> Result<AuditReport, AuditError> {
     let input = BufReader::with_capacity(BUFFER_BYTES, input);
     audit_history(genesis, HistoryReader::new(input, *genesis.get_network_id())?)
 }
 
 /// Audits the history file that the archive in `directory` would export, without writing that file.
-fn audit_archive(genesis: &Arc<Genesis>, directory: &Path) -> Result<AuditReport> {
+fn audit_archive(genesis: &Arc<Configuration>, directory: &Path) -> Result<AuditReport> {
     raise_open_file_limit()?;
     let network_id = *genesis.get_network_id();
     let (archive, (input, output)) = (ArchiveReader::open(directory, network_id)?, io::pipe()?);

@@ -9,7 +9,7 @@ mod source;
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_runtime::read_configuration;
 
 #[derive(clap::Args)]
@@ -20,7 +20,7 @@ pub struct GenesisArgument {
 }
 
 impl GenesisArgument {
-    pub fn load_genesis(&self) -> Result<Arc<Genesis>> {
+    pub fn load_genesis(&self) -> Result<Arc<Configuration>> {
         Ok(read_configuration(&self.genesis)?)
     }
 }

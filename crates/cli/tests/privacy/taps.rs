@@ -25,7 +25,7 @@ use tokio::{
 };
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_harness::network::{Endpoints, Layout, Network};
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_runtime::{Addresses, NodeConfig, Role, read_json, write_json};
 use vireo_transport::TlsIdentity;
 
@@ -57,7 +57,7 @@ impl Taps {
     /// Starts a relay for each listener of the stopped network in `layout`.
     pub async fn start(context: &Context, layout: &Layout) -> Result<Arc<Self>> {
         let nodes = Endpoints::load(layout.get_directory())?.nodes;
-        let genesis: Genesis = read_json(layout.get_directory().join("genesis.json"))?;
+        let genesis: Configuration = read_json(layout.get_directory().join("genesis.json"))?;
         let mut keys = HashMap::new();
         for node in &nodes {
             let secret = NodeConfig::load(layout.get_config_file(&node.name))?.load_secret()?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::PublicKey;
 use vireo_market::{Market, Request, VerificationError, Verifier, check_request};
-use vireo_protocol::{Genesis, VenueId};
+use vireo_protocol::{Configuration, VenueId};
 
 use super::{Answer, Ask, Dealers, OpenRequest};
 use crate::{
@@ -30,7 +30,7 @@ pub(crate) struct VerifiedAsks {
 }
 
 struct VerificationInputs {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     market: Arc<Market>,
     rng: ChaCha12Rng,
 }

@@ -12,7 +12,7 @@ pub use credentials::{Credentials, Identity};
 pub use listener::{Connection, Listener, MAX_CONNECTIONS};
 use tokio::sync::watch;
 use vireo_market::Market;
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 
 use crate::api::GatewayClient;
 
@@ -38,7 +38,7 @@ pub struct FrontEnd {
     pub client: GatewayClient,
     /// It changes before the core emits any event that depends on the change.
     pub directory: watch::Receiver<Directory>,
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     /// The gateway's locked data directory, in which a front end may keep a subdirectory.
     pub data_directory: PathBuf,
 }

@@ -12,7 +12,7 @@ use vireo_gateway::{GatewayCore, api::*};
 use vireo_issuer::IssuerCore;
 use vireo_market::{Auction, Instrument, Market, MemberId, messages::CertifiedBatch};
 use vireo_protocol::{
-    Decision, Event, Genesis, Mode, Parameters, ProvedDecision, Side, Submission, VenueId,
+    Configuration, Decision, Event, Mode, Parameters, ProvedDecision, Side, Submission, VenueId,
     rpc::SubmitStatus,
     wire::{Channel, Envelope},
 };
@@ -59,7 +59,7 @@ pub fn add_decision_node(simulation: &mut Simulation, network: &TestNetwork, nam
     simulation.add_node(key, move |startup| {
         let (market, signing_key, seed) = (market.clone(), signing_key.clone(), startup.seed.clone());
         let entries: Vec<_> = startup.entries.collect();
-        let create_core = move |genesis: &Arc<Genesis>| {
+        let create_core = move |genesis: &Arc<Configuration>| {
             let core = DecisionCore::new(
                 genesis.clone(),
                 market.clone(),

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Secret, SigningKey};
-use vireo_protocol::{ChallengeBatch, Genesis, Nullifier, Signed};
+use vireo_protocol::{ChallengeBatch, Configuration, Nullifier, Signed};
 
 use super::{claims::ClaimTracker, sign_challenges};
 
@@ -22,7 +22,7 @@ enum Defect {
 const DEFECTS: [Defect; 4] = [Defect::Duplicate, Defect::Unfunded, Defect::Late, Defect::BadSignature];
 
 pub(super) struct InvalidChallenges {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     funded_key: SigningKey,
     /// It has no bond account.
     unfunded_key: SigningKey,
@@ -31,7 +31,7 @@ pub(super) struct InvalidChallenges {
 }
 
 impl InvalidChallenges {
-    pub fn new(genesis: Arc<Genesis>, funded_key: SigningKey, seed: &Secret) -> Self {
+    pub fn new(genesis: Arc<Configuration>, funded_key: SigningKey, seed: &Secret) -> Self {
         let mut rng =
             ChaCha12Rng::from_seed(*seed.derive_secret("vireo/invalid-challenges", &()).expose_bytes());
         let unfunded_key = SigningKey::from_secret(&Secret::generate(&mut rng));

@@ -7,7 +7,7 @@ use vireo_instruction::{
     signing::{NonceGenerator, sign_with_key_shares},
 };
 use vireo_market::Auction;
-use vireo_protocol::{Backing, EncodedSubmission, Genesis, Instruction, Submission, VenueId};
+use vireo_protocol::{Backing, Configuration, EncodedSubmission, Instruction, Submission, VenueId};
 use vireo_prover::{BatchDraft, DerivedTrade, derive_trade};
 
 /// Returns the trade of the second-best quote, if the order allows a claim and that quote is within its limits.
@@ -20,7 +20,11 @@ pub(super) fn derive_losing_trade(mut auction: Auction) -> Option<DerivedTrade> 
     derive_trade(&auction).ok()
 }
 
-pub(super) fn create_claim_draft(genesis: &Genesis, venue: VenueId, trades: Vec<DerivedTrade>) -> BatchDraft {
+pub(super) fn create_claim_draft(
+    genesis: &Configuration,
+    venue: VenueId,
+    trades: Vec<DerivedTrade>,
+) -> BatchDraft {
     let mut relation = Relation::default();
     let create_claim = |derived: DerivedTrade| {
         derived.values.append_to(&mut relation);
@@ -38,7 +42,7 @@ pub(super) fn create_claim_draft(genesis: &Genesis, venue: VenueId, trades: Vec<
 }
 
 pub(super) fn prove_and_sign(
-    genesis: &Genesis,
+    genesis: &Configuration,
     draft: BatchDraft,
     key_shares: &[KeyShare],
 ) -> Result<EncodedSubmission> {

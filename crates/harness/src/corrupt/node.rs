@@ -8,7 +8,7 @@ use vireo_crypto::Digest;
 use vireo_instruction::{InstructionCore, KeyShare};
 use vireo_market::messages::CertifiedBatch;
 use vireo_protocol::{
-    EncodedSubmission, Event, Genesis, Receipt, Stream, VenueId,
+    Configuration, EncodedSubmission, Event, Receipt, Stream, VenueId,
     limits::MAX_PROVED_VALUES,
     rpc::Cursor,
     wire::{Channel, Envelope},
@@ -38,7 +38,7 @@ struct PendingBatch {
 
 struct ForgingCore {
     honest_core: InstructionCore,
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     venue: VenueId,
     key_shares: Arc<[KeyShare]>,
     client: LedgerClient,

@@ -7,7 +7,7 @@ use vireo_crypto::PublicKey;
 use vireo_gateway::api::{GatewayClient, TradeStage, TradeStatus};
 use vireo_market::{Asset, Market, MemberId};
 use vireo_protocol::{
-    Event, Genesis, Receipt, Refusal, Side, VenueId,
+    Configuration, Event, Receipt, Refusal, Side, VenueId,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
 };
 use vireo_workload::{Order, Workload};
@@ -108,7 +108,7 @@ struct Holdings {
 pub(super) struct Demo<'a> {
     network: &'a Network,
     workload: &'a Workload,
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     market: Arc<Market>,
     members: Members<'a>,
     node: SettlementNode,

@@ -11,7 +11,7 @@ use anyhow::Result;
 use tokio::{sync::mpsc::Receiver, time::timeout};
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::{
-    Genesis, Receipt, Stream,
+    Configuration, Receipt, Stream,
     rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
     wire::Envelope,
 };
@@ -27,7 +27,7 @@ pub(super) struct SettlementNode {
     pub name: String,
     key: PublicKey,
     directory: PathBuf,
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     endpoint: Endpoint,
     events: Receiver<TransportEvent>,
 }

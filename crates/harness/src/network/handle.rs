@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use vireo_market::Market;
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_runtime::{
     Addresses, CHANGES_FILE, Role, Status, lock_directory, raise_open_file_limit, read_changes, read_json,
 };
@@ -195,7 +195,7 @@ impl Network {
         &self.endpoints
     }
 
-    pub fn load_genesis(&self) -> Result<Arc<Genesis>> {
+    pub fn load_genesis(&self) -> Result<Arc<Configuration>> {
         Ok(vireo_runtime::read_configuration(self.layout.get_genesis_file())?)
     }
 

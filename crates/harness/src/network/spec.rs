@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vireo_ceremony::{PLAN_VERSION, Plan, VenuePlan};
 use vireo_market::{Asset, Currency, Date, Instrument, Market, MemberId, MemberRole};
 use vireo_protocol::{
-    Genesis, Parameters,
+    Configuration, Parameters,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
 };
 use vireo_runtime::Role;
@@ -300,7 +300,7 @@ impl NetworkSpec {
         nodes
     }
 
-    pub(super) fn check_network(&self, genesis: &Genesis, market: &Market) -> Result<()> {
+    pub(super) fn check_network(&self, genesis: &Configuration, market: &Market) -> Result<()> {
         let (actual, expected) = (&genesis.parameters, &self.parameters);
         for (setting, actual, expected) in [
             ("challenge_window_ms", actual.challenge_window_ms, expected.challenge_window_ms),

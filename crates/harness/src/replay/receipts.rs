@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::{LedgerPosition, TradeStage, TradeStatus};
 use vireo_market::Market;
-use vireo_protocol::{Event, Genesis, Header, Mode, Receipt};
+use vireo_protocol::{Configuration, Event, Header, Mode, Receipt};
 use vireo_transport::AddressBook;
 
 use crate::history::{Encoded, HistoryRecord, HistoryWriter, ReceiptBody, ReceiptRecord};
@@ -15,14 +15,14 @@ const EPOCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Remembers one header for each height, so that its 11 signatures are verified and recorded once.
 pub(super) struct ReceiptVerifier {
-    configuration: Arc<Genesis>,
+    configuration: Arc<Configuration>,
     addresses: AddressBook,
     headers: HashMap<u64, Header>,
     max_height: u64,
 }
 
 impl ReceiptVerifier {
-    pub fn new(configuration: Arc<Genesis>, addresses: AddressBook) -> Self {
+    pub fn new(configuration: Arc<Configuration>, addresses: AddressBook) -> Self {
         Self { configuration, addresses, headers: HashMap::new(), max_height: 0 }
     }
 

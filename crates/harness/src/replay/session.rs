@@ -6,7 +6,7 @@ use anyhow::Context;
 use tokio::runtime::Handle;
 use vireo_gateway::api::{ApiError, ClientConfig, ErrorCode, EventStream, GatewayClient};
 use vireo_market::{Market, MemberRole};
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_runtime::{SystemClock, WallClock};
 use vireo_workload::Workload;
 
@@ -31,7 +31,7 @@ pub(crate) struct Session<'a> {
     pub plan: &'a ReplayPlan,
     pub workload: &'a Workload,
     pub network: &'a Arc<Network>,
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     pub addresses: vireo_transport::AddressBook,
     pub market: Arc<Market>,
     pub history: Arc<HistoryWriter>,
@@ -100,7 +100,7 @@ impl<'a> Session<'a> {
         history.append_record(HistoryRecord::Start {
             version: HISTORY_VERSION,
             unix_time_ms: SystemClock.get_unix_time_ms(),
-            genesis: Box::new(Genesis::clone(&genesis)),
+            genesis: Box::new(Configuration::clone(&genesis)),
             accounts: listed_members
                 .iter()
                 .map(|member| (member.id.clone(), member.address.account))

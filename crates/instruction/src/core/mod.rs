@@ -15,7 +15,7 @@ use vireo_client::{ClientOptions, LedgerClient};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_market::messages::{CertificateRequest, CertifiedBatch, ToVenue};
 use vireo_protocol::{
-    Genesis, Seat, Venue, VenueCommittee, VenueId,
+    Configuration, Seat, Venue, VenueCommittee, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
     wire::{Channel, Envelope},
 };
@@ -54,7 +54,7 @@ pub enum Completion {
 }
 
 pub struct InstructionCore {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     venue_id: VenueId,
     venue: Venue,
     member_index: usize,
@@ -92,7 +92,7 @@ pub struct InstructionCore {
 impl InstructionCore {
     /// `seed` must be fresh entropy: the FROST nonces derive from it.
     pub fn new(
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         node_key: PublicKey,
         key_share: KeyShare,
         seed: &Secret,

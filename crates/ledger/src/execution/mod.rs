@@ -8,7 +8,9 @@ mod venues;
 use std::{collections::BTreeSet, sync::Arc};
 
 use vireo_crypto::{Digest, MerkleTree};
-use vireo_protocol::{BondBalance, CertifiedBlock, Genesis, Header, Nullifier, Record, StateKey, StateValue};
+use vireo_protocol::{
+    BondBalance, CertifiedBlock, Configuration, Header, Nullifier, Record, StateKey, StateValue,
+};
 
 use self::{rules::Executor, transition::Transition, venues::VenueTable};
 use crate::{SetHash, StateTree, Storage, VerifiedSubmission};
@@ -60,7 +62,7 @@ pub struct LedgerState {
 }
 
 impl LedgerState {
-    pub fn from_genesis(genesis: &Genesis) -> Self {
+    pub fn from_genesis(genesis: &Configuration) -> Self {
         let tree = StateTree::default().update(genesis.opening_bonds.iter().map(|bond| {
             (
                 StateKey::Bond(bond.account),
@@ -77,10 +79,10 @@ impl LedgerState {
     }
 }
 
-/// Reads only what no change affects from its [`Genesis`]. Its own state holds the effects of the changes.
+/// Reads only what no change affects from its [`Configuration`]. Its own state holds the effects of the changes.
 #[derive(Clone, Debug)]
 pub struct Ledger<S> {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     storage: S,
     state: LedgerState,
     /// Every open claim, by [`crate::Claim::get_deadline_ms`].
@@ -91,13 +93,13 @@ pub struct Ledger<S> {
 
 impl<S: Storage> Ledger<S> {
     /// Creates the ledger before its first block. `storage` must be empty.
-    pub fn new(genesis: Arc<Genesis>, storage: S) -> Self {
+    pub fn new(genesis: Arc<Configuration>, storage: S) -> Self {
         let state = LedgerState::from_genesis(&genesis);
         Self::restore(genesis, storage, state)
     }
 
     /// Resumes after the block of `state`, whose sets `storage` must hold.
-    pub fn restore(genesis: Arc<Genesis>, storage: S, state: LedgerState) -> Self {
+    pub fn restore(genesis: Arc<Configuration>, storage: S, state: LedgerState) -> Self {
         let claims = storage.list_claims();
         let deadlines =
             claims.iter().map(|claim| (claim.get_deadline_ms(), claim.reference.nullifier)).collect();
@@ -110,7 +112,7 @@ impl<S: Storage> Ledger<S> {
         Self { genesis, storage, deadlines, bond_total: bonds.sum(), venues, state }
     }
 
-    pub fn get_genesis(&self) -> &Arc<Genesis> {
+    pub fn get_genesis(&self) -> &Arc<Configuration> {
         &self.genesis
     }
 

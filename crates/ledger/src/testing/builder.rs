@@ -5,10 +5,10 @@ use std::sync::{Arc, LazyLock};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::IndexedRandom};
 use vireo_crypto::{Blinding, Commitment, Digest, MerkleTree, Opening, Proof, PublicKey, Signature};
 use vireo_protocol::{
-    AssetId, Backing, BondChange, BondOperation, ChallengeBatch, Decision, DecisionCertificate, Evidence,
-    EvidenceBatch, Genesis, Instruction, InstructionBatch, LineAssets, Memo, Mode, Note, Nullifier,
-    OrderAuthorization, OrderLine, Output, Payment, PaymentAuthorization, PaymentKind, Payout,
-    ProvedDecision, QuoteAuthorization, Ranking, Side, Signed, Submission, Trade, VenueId,
+    AssetId, Backing, BondChange, BondOperation, ChallengeBatch, Configuration, Decision,
+    DecisionCertificate, Evidence, EvidenceBatch, Instruction, InstructionBatch, LineAssets, Memo, Mode,
+    Note, Nullifier, OrderAuthorization, OrderLine, Output, Payment, PaymentAuthorization, PaymentKind,
+    Payout, ProvedDecision, QuoteAuthorization, Ranking, Side, Signed, Submission, Trade, VenueId,
     limits::DECISION_QUORUM,
 };
 
@@ -27,14 +27,14 @@ static COMMITMENTS: LazyLock<Vec<Commitment>> = LazyLock::new(|| {
 
 /// Every method panics on invalid arguments.
 pub struct SubmissionBuilder {
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     pub rng: ChaCha8Rng,
     /// The expiry of each authorization that a method creates.
     pub expiry_ms: u64,
 }
 
 impl SubmissionBuilder {
-    pub fn new(genesis: Arc<Genesis>, seed: u64) -> Self {
+    pub fn new(genesis: Arc<Configuration>, seed: u64) -> Self {
         Self { genesis, rng: ChaCha8Rng::seed_from_u64(seed), expiry_ms: u64::MAX }
     }
 
@@ -207,7 +207,7 @@ impl SubmissionBuilder {
 }
 
 fn certify_decisions(
-    genesis: &Genesis,
+    genesis: &Configuration,
     venue: VenueId,
     decisions: Vec<Decision>,
 ) -> (Vec<ProvedDecision>, DecisionCertificate) {

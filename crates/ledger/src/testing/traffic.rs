@@ -11,9 +11,9 @@ use rand::{
 };
 use vireo_crypto::{Digest, ProofScheme, PublicKey};
 use vireo_protocol::{
-    AssetId, BondChange, Decision, Event, Genesis, GenesisSpec, LineLegs, Mode, Note, Nullifier, Parameters,
-    Party, Record, Submission, Trade, TradeReference, VenueId, limits::MAX_INSTRUCTIONS_PER_BATCH,
-    list_leg_notes,
+    AssetId, BondChange, Configuration, Decision, Event, GenesisSpec, LineLegs, Mode, Note, Nullifier,
+    Parameters, Party, Record, Submission, Trade, TradeReference, VenueId,
+    limits::MAX_INSTRUCTIONS_PER_BATCH, list_leg_notes,
 };
 
 use super::{BOND_ASSET, CASH_ASSET, SubmissionBuilder};
@@ -48,7 +48,7 @@ impl Default for TrafficOptions {
 }
 
 /// Gives `spec` short windows and scarce bonds, so that the default traffic meets every throttle in a minute.
-pub fn create_tight_genesis(mut spec: GenesisSpec) -> Arc<Genesis> {
+pub fn create_tight_genesis(mut spec: GenesisSpec) -> Arc<Configuration> {
     spec.parameters = Parameters {
         proof_scheme: ProofScheme::BulletproofsPlus,
         challenge_window_ms: 5_000,
@@ -112,7 +112,7 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(genesis: Arc<Genesis>, seed: u64, options: TrafficOptions) -> Self {
+    pub fn new(genesis: Arc<Configuration>, seed: u64, options: TrafficOptions) -> Self {
         let mut builder = SubmissionBuilder::new(genesis, seed);
         Self {
             clients: Population::new(&mut builder, options.client_count),

@@ -7,12 +7,15 @@ use vireo_ledger::{
     BlockInput, Ledger, LedgerState, MAX_OPEN_STATE_ENTRIES, MemoryStorage,
     testing::{BOND_ASSET, CASH_ASSET, SubmissionBuilder},
 };
-use vireo_protocol::{Event, Genesis, Mode, Parameters, Refusal, StateKey, StateValue, Stream, Submission};
+use vireo_protocol::{
+    Configuration, Event, Mode, Parameters, Refusal, StateKey, StateValue, Stream, Submission,
+};
 use vireo_prover::testing::create_genesis_spec;
 
 #[test]
 fn open_no_account_in_a_full_state_tree_except_by_deposit() {
-    let genesis: Arc<Genesis> = Arc::new(create_genesis_spec(Parameters::default()).try_into().unwrap());
+    let genesis: Arc<Configuration> =
+        Arc::new(create_genesis_spec(Parameters::default()).try_into().unwrap());
     let (mut builder, mut state) =
         (SubmissionBuilder::new(genesis.clone(), 1), LedgerState::from_genesis(&genesis));
     let create_entry =

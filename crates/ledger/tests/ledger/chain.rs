@@ -8,8 +8,8 @@ use vireo_ledger::{
     testing::{BOND_ASSET, CASH_ASSET, SubmissionBuilder},
 };
 use vireo_protocol::{
-    BondBalance, Event, Genesis, GenesisSpec, Mode, Note, Parameters, Party, Refusal, Submission, Trade,
-    TradeEffects, list_leg_notes,
+    BondBalance, Configuration, Event, GenesisSpec, Mode, Note, Parameters, Party, Refusal, Submission,
+    Trade, TradeEffects, list_leg_notes,
 };
 use vireo_prover::testing::{create_genesis_spec, derive_test_key};
 
@@ -30,7 +30,7 @@ impl Chain {
         Self::from_genesis(Arc::new(spec.try_into().unwrap()))
     }
 
-    pub fn from_genesis(genesis: Arc<Genesis>) -> Self {
+    pub fn from_genesis(genesis: Arc<Configuration>) -> Self {
         Self {
             parameters: genesis.parameters.clone(),
             ledger: Ledger::new(genesis.clone(), MemoryStorage::default()),

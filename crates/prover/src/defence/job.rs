@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, MerkleTree, Secret, SignatureBatch};
-use vireo_protocol::{EncodedSubmission, Genesis, Nullifier, Submission, VenueId};
+use vireo_protocol::{Configuration, EncodedSubmission, Nullifier, Submission, VenueId};
 
 use super::witnesses::{DefenceBatch, StoredWitness};
 use crate::create_evidence_batch;
@@ -17,7 +17,7 @@ pub(super) struct DefenceTask {
 
 /// Run it as an urgent job, and pass its result to [`super::Defender::complete_job`].
 pub struct DefenceJob {
-    pub(super) genesis: Arc<Genesis>,
+    pub(super) genesis: Arc<Configuration>,
     pub(super) venue: VenueId,
     pub(super) seed: Secret,
     pub(super) tasks: Vec<DefenceTask>,

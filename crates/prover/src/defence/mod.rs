@@ -28,8 +28,8 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
-    DecisionCertificate, EncodedSubmission, Event, Genesis, Nullifier, Receipt, VenueCommittee, VenueId,
-    limits::VENUE_COMMITTEE_SIZE,
+    Configuration, DecisionCertificate, EncodedSubmission, Event, Nullifier, Receipt, VenueCommittee,
+    VenueId, limits::VENUE_COMMITTEE_SIZE,
 };
 
 use self::{
@@ -95,7 +95,7 @@ impl Lane {
 }
 
 pub struct Defender {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     venue: VenueId,
     member_index: usize,
     is_decision_node: bool,
@@ -123,7 +123,12 @@ pub struct Defender {
 
 impl Defender {
     /// Returns `None` unless `node_key` is or was a decision or instruction node of `venue`. `seed` must be fresh.
-    pub fn new(genesis: Arc<Genesis>, venue: VenueId, node_key: &PublicKey, seed: &Secret) -> Option<Self> {
+    pub fn new(
+        genesis: Arc<Configuration>,
+        venue: VenueId,
+        node_key: &PublicKey,
+        seed: &Secret,
+    ) -> Option<Self> {
         let seat = genesis.find_seat(node_key).filter(|seat| seat.venue == venue)?;
         Some(Self {
             venue,
@@ -150,7 +155,7 @@ impl Defender {
     }
 
     /// Takes a later configuration, whose decision committees may have certified a batch.
-    pub fn set_configuration(&mut self, genesis: Arc<Genesis>) {
+    pub fn set_configuration(&mut self, genesis: Arc<Configuration>) {
         self.genesis = genesis;
     }
 

@@ -96,7 +96,7 @@ fn create_batch(batch_index: usize) -> DefenceBatch {
     )
 }
 
-fn create_defender(genesis: &Arc<Genesis>, node_index: usize) -> Defender {
+fn create_defender(genesis: &Arc<Configuration>, node_index: usize) -> Defender {
     let name = format!("{}-0-{}", ["instruction", "decision"][node_index / 7], node_index % 7);
     Defender::new(genesis.clone(), 0, &derive_test_key(&name), &derive_test_secret(&name)).unwrap()
 }

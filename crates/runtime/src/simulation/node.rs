@@ -4,7 +4,7 @@ use std::{any::Any, collections::VecDeque, sync::Arc};
 
 use rand::{Rng, RngExt};
 use vireo_crypto::{Secret, SigningKey};
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 
 use crate::{Core, Effects, Input, LogCommand, NodeContext, RecoveredEntries};
 
@@ -17,7 +17,7 @@ pub struct Startup {
 
 impl Startup {
     /// Returns what [`crate::run_node`] passes to the node that holds `secret`.
-    pub fn into_context(self, secret: Secret, genesis: Arc<Genesis>) -> NodeContext {
+    pub fn into_context(self, secret: Secret, genesis: Arc<Configuration>) -> NodeContext {
         let Self { seed, entries } = self;
         NodeContext { signing_key: SigningKey::from_secret(&secret), secret, genesis, seed, entries }
     }

@@ -7,7 +7,7 @@ use std::{
 
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
-    CertifiedBlock, Genesis, Header, NetworkId,
+    CertifiedBlock, Configuration, Header, NetworkId,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
     wire::Envelope,
 };
@@ -53,7 +53,7 @@ pub struct HistoryClient {
 
 impl HistoryClient {
     /// `inbox` must deliver the messages that `endpoint` receives on the history channel.
-    pub fn new(genesis: &Genesis, endpoint: Endpoint, inbox: Receiver<Option<Envelope>>) -> Self {
+    pub fn new(genesis: &Configuration, endpoint: Endpoint, inbox: Receiver<Option<Envelope>>) -> Self {
         endpoint.add_changed_peers(genesis);
         Self {
             endpoint,
@@ -67,7 +67,7 @@ impl HistoryClient {
     }
 
     /// Follows the replacement of settlement nodes.
-    pub fn set_configuration(&mut self, configuration: &Genesis) {
+    pub fn set_configuration(&mut self, configuration: &Configuration) {
         let keys = &configuration.settlement_nodes;
         for (node, &key) in self.nodes.iter_mut().zip(keys).filter(|(node, key)| node.key != **key) {
             self.endpoint.add_changed_peers(configuration);
@@ -179,7 +179,7 @@ impl HistoryClient {
     /// Returns verified blocks from `first_height` on, or none if no responsive node has the first.
     pub(super) fn fetch_blocks(
         &mut self,
-        genesis: &Genesis,
+        genesis: &Configuration,
         first_height: u64,
     ) -> Result<Vec<CertifiedBlock>> {
         for source in self.list_sources(first_height)? {

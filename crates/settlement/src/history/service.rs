@@ -9,7 +9,7 @@ use std::sync::{
 use vireo_crypto::PublicKey;
 use vireo_metrics::Report;
 use vireo_protocol::{
-    Genesis,
+    Configuration,
     rpc::{Query, ReadResult},
     wire::{DecodeError, Envelope},
 };
@@ -35,7 +35,7 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 /// What the history threads share.
 pub(crate) struct HistoryContext {
-    pub(super) genesis: Arc<Genesis>,
+    pub(super) genesis: Arc<Configuration>,
     pub(super) own_index: NodeIndex,
     pub(super) endpoint: Endpoint,
     pub(super) store: StoreReader,
@@ -51,7 +51,7 @@ pub(crate) struct HistoryContext {
 
 impl HistoryContext {
     pub fn new(
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         own_index: NodeIndex,
         endpoint: Endpoint,
         store: StoreReader,

@@ -34,7 +34,7 @@ use commonware_utils::{
 };
 use tokio::sync::oneshot;
 use vireo_crypto::{Digest, PublicKey, SigningKey};
-use vireo_protocol::{Genesis, limits::SETTLEMENT_NODE_COUNT};
+use vireo_protocol::{Configuration, limits::SETTLEMENT_NODE_COUNT};
 use vireo_transport::AddressBook;
 
 use super::{
@@ -105,7 +105,7 @@ pub(super) struct Committee {
 }
 
 impl Committee {
-    pub fn new(genesis: &Genesis, signing_key: &SigningKey) -> anyhow::Result<Self> {
+    pub fn new(genesis: &Configuration, signing_key: &SigningKey) -> anyhow::Result<Self> {
         let epoch_number = genesis.get_current_epoch().number;
         let namespace =
             [b"vireo/simplex/", &genesis.get_network_id().0[..], &epoch_number.to_le_bytes()].concat();
@@ -134,7 +134,7 @@ impl Committee {
     fn parse_addresses(
         &self,
         addresses: &AddressBook,
-        genesis: &Genesis,
+        genesis: &Configuration,
     ) -> anyhow::Result<Map<ed25519::PublicKey, Address>> {
         let parse_member = |(key, member): &(PublicKey, ed25519::PublicKey)| {
             let announced = genesis.list_addresses().find(|node| node.key == *key);
@@ -174,7 +174,7 @@ impl ConsensusNetwork {
         committee: &Committee,
         listen_address: SocketAddr,
         addresses: &AddressBook,
-        genesis: &Genesis,
+        genesis: &Configuration,
     ) -> anyhow::Result<Self> {
         let handshake = Sake {
             signer: committee.private_key.clone(),

@@ -31,7 +31,7 @@ use anyhow::Context as _;
 use commonware_runtime::Supervisor as _;
 use tokio::sync::mpsc;
 use vireo_crypto::{PublicKey, Secret, SigningKey};
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_runtime::{Addresses, Monitor, NodeConfig, WallClock};
 use vireo_store::StoreReader;
 use vireo_transport::{Endpoint, EndpointConfig};
@@ -65,7 +65,7 @@ const CHANGE_RESPONSE_CAPACITY: usize = 16;
 /// What the tasks and threads of a running node share.
 struct Shared {
     /// The configuration with which the node started this epoch.
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     latest: LatestConfiguration,
     own_index: NodeIndex,
     endpoint: Endpoint,
@@ -100,7 +100,7 @@ impl Shared {
 
 /// A node that has recovered its disk and has not opened a socket yet.
 struct Node<'a> {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     signing_key: SigningKey,
     own_index: NodeIndex,
     committee: Arc<Committee>,
@@ -120,7 +120,7 @@ struct Node<'a> {
 impl<'a> Node<'a> {
     fn open(
         config: &NodeConfig,
-        genesis: Arc<Genesis>,
+        genesis: Arc<Configuration>,
         signing_key: SigningKey,
         store: &'a mut OpenStore,
     ) -> anyhow::Result<Self> {
@@ -282,7 +282,7 @@ impl<'a> Node<'a> {
 }
 
 /// Returns the keys that get the large quotas: those of the genesis file and of the address book.
-fn list_known_keys(genesis: &Genesis, addresses: &Addresses) -> HashSet<PublicKey> {
+fn list_known_keys(genesis: &Configuration, addresses: &Addresses) -> HashSet<PublicKey> {
     let agents = genesis.issuers.iter().chain([&genesis.bond_issuer]);
     genesis.list_node_keys().chain(agents).chain(addresses.rpc.keys()).copied().collect()
 }

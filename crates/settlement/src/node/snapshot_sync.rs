@@ -16,7 +16,7 @@ use tokio::{
     time::timeout,
 };
 use vireo_crypto::{PublicKey, SigningKey};
-use vireo_protocol::{Genesis, limits::SETTLEMENT_NODE_COUNT, wire::Envelope};
+use vireo_protocol::{Configuration, limits::SETTLEMENT_NODE_COUNT, wire::Envelope};
 use vireo_store::{SnapshotExport, SnapshotImport, StoreError};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
@@ -107,7 +107,7 @@ impl Download {
         &mut self,
         peer: PublicKey,
         directory: &Path,
-        genesis: &Arc<Genesis>,
+        genesis: &Arc<Configuration>,
     ) -> anyhow::Result<u64> {
         let SnapshotPart::Certificate(certificate) = self.fetch_part(peer, 0).await? else {
             bail!("the peer has no checkpoint yet");
@@ -131,7 +131,7 @@ impl Download {
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn import_snapshot(
     directory: &Path,
-    genesis: &Arc<Genesis>,
+    genesis: &Arc<Configuration>,
     signing_key: &SigningKey,
     addresses: AddressBook,
     mut stop: watch::Receiver<()>,

@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use vireo_ledger::BlockInput;
-use vireo_protocol::Genesis;
+use vireo_protocol::Configuration;
 use vireo_store::{Backfill, Store, StoreReader};
 
 use super::reads::ReadServices;
@@ -18,7 +18,7 @@ pub(super) struct OpenStore {
 }
 
 impl OpenStore {
-    pub fn open(directory: &Path, genesis: Arc<Genesis>) -> anyhow::Result<Self> {
+    pub fn open(directory: &Path, genesis: Arc<Configuration>) -> anyhow::Result<Self> {
         let (store, reader) = Store::open(directory, genesis)?;
         Ok(Self { store, reader, is_reusable: true })
     }

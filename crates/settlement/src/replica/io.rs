@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::CryptoRng;
 use vireo_crypto::Digest;
 use vireo_ledger::{VerifiedSubmission, derive_submission, verify_submissions};
-use vireo_protocol::{CertifiedBlock, CertifiedHeader, Genesis, Header, Submission, wire::Outbox};
+use vireo_protocol::{CertifiedBlock, CertifiedHeader, Configuration, Header, Submission, wire::Outbox};
 use vireo_runtime::Priority;
 
 use crate::{Block, Candidate, NodeIndex, ReplicaMessage, Round, Source, SubmissionRecord};
@@ -79,7 +79,7 @@ impl Job {
         }
     }
 
-    pub fn run(self, genesis: &Genesis, rng: &mut impl CryptoRng) -> Input {
+    pub fn run(self, genesis: &Configuration, rng: &mut impl CryptoRng) -> Input {
         match self {
             Self::VerifyRound(round) => verify_round(genesis, round, rng),
             Self::VerifyBlocks { first_height, blocks } => {
@@ -92,7 +92,7 @@ impl Job {
     }
 }
 
-fn verify_round(genesis: &Genesis, round: Round, rng: &mut impl CryptoRng) -> Input {
+fn verify_round(genesis: &Configuration, round: Round, rng: &mut impl CryptoRng) -> Input {
     let (attested, unattested): (Vec<_>, Vec<_>) = round.items.into_iter().partition(|item| item.is_attested);
     let derived = attested.iter().map(|item| (item.digest, derive_submission(genesis, &item.submission)));
     let (digests, submissions): (Vec<Digest>, Vec<Submission>) =

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use rand::rngs::ChaCha12Rng;
 use vireo_protocol::{
-    CertifiedBlock, Genesis, Header,
+    CertifiedBlock, Configuration, Header,
     limits::SETTLEMENT_NODE_COUNT,
     rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest},
 };
@@ -41,7 +41,7 @@ use crate::{
 
 /// [`ReplicaRecovery`] creates one.
 pub struct Replica {
-    genesis: Arc<Genesis>,
+    genesis: Arc<Configuration>,
     own_index: NodeIndex,
     rng: ChaCha12Rng,
     mempool: Mempool,

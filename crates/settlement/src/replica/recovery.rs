@@ -6,7 +6,7 @@ use anyhow::Context as _;
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, Secret, SigningKey};
 use vireo_ledger::derive_submission;
-use vireo_protocol::{Genesis, Header};
+use vireo_protocol::{Configuration, Header};
 
 use super::{Barrier, Replica};
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
 };
 
 pub struct ReplicaConfig {
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     pub signing_key: SigningKey,
     /// The index of `signing_key` in the current epoch of `genesis`, which is the only epoch that the replica runs.
     pub own_index: NodeIndex,

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use vireo_crypto::{Secret, SigningKey, hash};
 use vireo_protocol::{
-    BondChange, BondOperation, ChangeAction, EncodedSubmission, GENESIS_VERSION, Genesis, GenesisSpec,
+    BondChange, BondOperation, ChangeAction, Configuration, EncodedSubmission, GENESIS_VERSION, GenesisSpec,
     NodeAddress, Operators, Parameters, Signed, SignedChange, Submission, Venue,
 };
 
@@ -23,8 +23,8 @@ pub fn create_node_key(index: usize) -> SigningKey {
     SigningKey::from_secret(&create_node_secret(index))
 }
 
-pub fn create_genesis() -> Arc<Genesis> {
-    static GENESIS: LazyLock<Arc<Genesis>> = LazyLock::new(|| {
+pub fn create_genesis() -> Arc<Configuration> {
+    static GENESIS: LazyLock<Arc<Configuration>> = LazyLock::new(|| {
         let get_key = |index| create_node_key(index).get_public_key();
         let venue = Venue {
             decision_nodes: std::array::from_fn(|index| get_key(20 + index)),
@@ -67,7 +67,7 @@ pub fn create_top_up(operation_index: u64) -> EncodedSubmission {
 
 /// Returns the next change of `configuration`, which gives `index` to the key with `key_index`.
 pub fn sign_replacement(
-    configuration: &Genesis,
+    configuration: &Configuration,
     index: usize,
     key_index: usize,
     [address, consensus_address]: [String; 2],

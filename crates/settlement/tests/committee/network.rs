@@ -23,7 +23,7 @@ use tokio::{
 use tracing_subscriber::EnvFilter;
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
-    CertifiedBlock, EncodedSubmission, Genesis, Header, StateKey, StateValue,
+    CertifiedBlock, Configuration, EncodedSubmission, Header, StateKey, StateValue,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus},
     wire::{Envelope, Message},
@@ -76,7 +76,7 @@ struct Node {
 
 pub struct Network {
     /// With the changes that [`Network::wait_for_change`] has seen.
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     nodes: Vec<Node>,
     endpoint: Endpoint,
     events: mpsc::Receiver<TransportEvent>,

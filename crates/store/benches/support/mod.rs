@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::Arc, time::Duration};
 use rustix::time::{ClockId, clock_gettime};
 use vireo_crypto::Signature;
 use vireo_ledger::testing::TrafficOptions;
-use vireo_protocol::{CertifiedHeader, Genesis, Header, Parameters, limits::SETTLEMENT_QUORUM};
+use vireo_protocol::{CertifiedHeader, Configuration, Header, Parameters, limits::SETTLEMENT_QUORUM};
 use vireo_prover::testing::create_genesis_spec;
 
 #[global_allocator]
@@ -48,7 +48,7 @@ pub fn sum_file_bytes(path: &Path) -> u64 {
     }
 }
 
-pub fn create_genesis() -> Arc<Genesis> {
+pub fn create_genesis() -> Arc<Configuration> {
     let mut spec = create_genesis_spec(Parameters::default());
     spec.opening_bonds.iter_mut().for_each(|bond| bond.amount = 1 << 40);
     Arc::new(spec.try_into().unwrap())

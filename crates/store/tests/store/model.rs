@@ -14,7 +14,7 @@ use vireo_ledger::{
     testing::{Traffic, TrafficBlock, TrafficOptions, create_tight_genesis},
 };
 use vireo_protocol::{
-    CertifiedBlock, CertifiedHeader, Genesis, Parameters, Record, StateValue, Stream,
+    CertifiedBlock, CertifiedHeader, Configuration, Parameters, Record, StateValue, Stream,
     rpc::{Cursor, Query, ReadResult},
 };
 use vireo_prover::testing::create_genesis_spec;
@@ -25,7 +25,7 @@ pub const SMALL_OPTIONS: StoreOptions =
     StoreOptions { checkpoint_rows: 100, checkpoint_blocks: 8, segment_bytes: 32 << 10 };
 
 pub struct Model {
-    pub genesis: Arc<Genesis>,
+    pub genesis: Arc<Configuration>,
     /// The input and the result of the block at each height from 1.
     pub blocks: Vec<(TrafficBlock, CertifiedBlock)>,
     /// The state after the last block.
