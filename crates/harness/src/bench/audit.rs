@@ -50,20 +50,22 @@ pub struct RuleResult {
 
 pub(super) struct Audit<'a> {
     workload: &'a Workload,
-    /// By member index and asset.
-    expected_balances: HashMap<(u32, Asset), i128>,
+    /// By member index. One map for all members would stall the replay whenever it grows.
+    expected_balances: Vec<HashMap<Asset, i128>>,
     nullifiers: HashSet<Nullifier>,
     results: BTreeMap<Rule, RuleResult>,
 }
 
 impl<'a> Audit<'a> {
     pub fn new(workload: &'a Workload) -> Self {
-        let holdings = workload.holdings.iter();
+        let mut expected_balances = vec![HashMap::new(); workload.members.len()];
+        for holding in &workload.holdings {
+            expected_balances[holding.member_index as usize]
+                .insert(holding.asset.clone(), holding.amount.into());
+        }
         Self {
             workload,
-            expected_balances: holdings
-                .map(|holding| ((holding.member_index, holding.asset.clone()), holding.amount.into()))
-                .collect(),
+            expected_balances,
             // Growing this set would stall the replay.
             nullifiers: HashSet::with_capacity(workload.orders.len()),
             results: BTreeMap::new(),
@@ -141,17 +143,20 @@ impl<'a> Audit<'a> {
             });
             let client_sign = if line.side == Side::Buy { 1 } else { -1 };
             for (member_index, sign) in [(order.client_index, client_sign), (dealer_index, -client_sign)] {
-                *self.expected_balances.entry((member_index, instrument.get_traded_asset())).or_default() +=
+                let balances = &mut self.expected_balances[member_index as usize];
+                *balances.entry(instrument.get_traded_asset()).or_default() +=
                     sign * i128::from(line.quantity);
-                *self.expected_balances.entry((member_index, instrument.get_cash_asset())).or_default() -=
-                    sign * i128::from(expected);
+                *balances.entry(instrument.get_cash_asset()).or_default() -= sign * i128::from(expected);
             }
         }
     }
 
     pub fn check_closing_balances(&mut self, all_balances: &[Balances]) {
-        let mut totals: BTreeMap<_, _> =
-            self.expected_balances.drain().map(|(key, expected)| (key, (0, expected))).collect();
+        let mut totals = BTreeMap::new();
+        for (balances, member_index) in self.expected_balances.drain(..).zip(0..) {
+            totals
+                .extend(balances.into_iter().map(|(asset, expected)| ((member_index, asset), (0, expected))));
+        }
         for (balances, member_index) in all_balances.iter().zip(0..) {
             for balance in &balances.assets {
                 let (actual, _) = totals.entry((member_index, balance.asset.clone())).or_default();

@@ -11,6 +11,7 @@ use super::outcome::Outcome;
 
 /// A trade is on time if its receipt is verified this long after the auction's close and any challenge window.
 pub(crate) const LATENCY_OBJECTIVE_MS: f64 = 1000.0;
+const SAMPLES_PER_CHUNK: usize = 1 << 14;
 
 /// Nearest-rank percentiles of a duration, in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,18 +44,24 @@ pub(crate) struct Score {
     pub is_miss: bool,
 }
 
-/// Samples of several durations, by name.
+/// Samples of several durations, by name. They are in chunks, since copying one growing vector would stall the replay.
 #[derive(Default)]
-pub(super) struct Samples(BTreeMap<&'static str, Vec<f32>>);
+pub(super) struct Samples(BTreeMap<&'static str, Vec<Vec<f32>>>);
 
 impl Samples {
     fn add_sample(&mut self, name: &'static str, duration_ms: f64) {
-        self.0.entry(name).or_default().push(((duration_ms * 10.0).round() / 10.0) as f32);
+        let (chunks, sample) =
+            (self.0.entry(name).or_default(), ((duration_ms * 10.0).round() / 10.0) as f32);
+        match chunks.last_mut().filter(|chunk| chunk.len() < SAMPLES_PER_CHUNK) {
+            Some(chunk) => chunk.push(sample),
+            None => chunks.push(vec![sample]),
+        }
     }
 
     pub fn compute_percentiles(self) -> BTreeMap<String, Percentiles> {
-        let summarize_samples =
-            |(name, samples): (&str, _)| Some((name.to_owned(), Percentiles::compute(samples)?));
+        let summarize_samples = |(name, chunks): (&str, Vec<Vec<f32>>)| {
+            Some((name.to_owned(), Percentiles::compute(chunks.concat())?))
+        };
         self.0.into_iter().filter_map(summarize_samples).collect()
     }
 }
