@@ -9,7 +9,10 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use vireo_harness::{
-    network::{Layout, Network, NetworkSpec, Placement, Profile, create_distributed_network, create_network},
+    network::{
+        Layout, Membership, Network, NetworkSpec, Placement, Profile, create_distributed_network,
+        create_network,
+    },
     sandbox::{create_first_order_command, create_sandbox_spec, fund_sandbox, is_sandbox},
 };
 use vireo_protocol::Parameters;
@@ -24,7 +27,7 @@ pub enum NetworkCommand {
     Create(CreateArguments),
     /// Start the directory's nodes, after creating a test network if it has none, and return once they are ready
     Up(UpArguments),
-    /// Show each node's state. The exit status is 0 only if every node is ready
+    /// Show each node's state. The exit status is 0 only if every current node is ready
     Status(DirectoryArgument),
     /// Stop the directory's nodes, and keep the network's data
     Down(DirectoryArgument),
@@ -128,7 +131,7 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
         "{} the {} network: {} processes ready in {:.1} s\nEndpoints: {}",
         if is_stored { "Resumed" } else { "Created" },
         endpoints.profile,
-        endpoints.nodes.iter().filter(|node| !network.is_remote(&node.name)).count(),
+        network.measure_usage().iter().filter(|usage| usage.process_id.is_some()).count(),
         started_at.elapsed().as_secs_f64(),
         network.get_layout().get_endpoints_file().display(),
     ))?;
@@ -176,6 +179,8 @@ fn check_stored_network(arguments: &UpArguments, workload: Option<&Workload>) ->
 async fn print_status(directory: &Path) -> Result<ExitCode> {
     let network = Network::attach(directory)?;
     let (nodes, statuses) = (&network.get_endpoints().nodes, network.request_statuses().await?);
+    let memberships = network.list_memberships()?;
+    let (mut ready_count, mut node_count) = (0, 0);
     let mut output = io::stdout().lock();
     let mut print_row = |[name, state, process_id, address, height, cpu, memory]: [&str; 7]| {
         writeln!(
@@ -184,14 +189,20 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
         )
     };
     print_row(["NODE", "STATE", "PID", "ADDRESS", "HEIGHT", "CPU_S", "PEAK_MIB"])?;
-    for ((node, status), usage) in nodes.iter().zip(&statuses).zip(network.measure_usage()) {
+    for (((node, status), usage), membership) in
+        nodes.iter().zip(&statuses).zip(network.measure_usage()).zip(memberships)
+    {
         let state = match (usage.process_id, status) {
-            (_, None) if network.is_replaced(node) => "replaced",
+            _ if membership == Membership::Candidate => "candidate",
+            _ if membership == Membership::Replaced => "replaced",
+            _ if membership == Membership::Retired => "retired",
             (None, _) if !network.is_remote(&node.name) => "stopped",
             (_, None) => "unresponsive",
             (_, Some(status)) if status.is_ready => "ready",
             (_, Some(_)) => "catching-up",
         };
+        node_count += usize::from(membership == Membership::Current);
+        ready_count += usize::from(state == "ready");
         let [process_id, height, cpu, memory] = [
             usage.process_id.map(|id| id.to_string()),
             status.and_then(|status| status.height).map(|height| height.to_string()),
@@ -201,8 +212,6 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
         .map(|cell| cell.unwrap_or("-".into()));
         print_row([&node.name, state, &process_id, &node.address, &height, &cpu, &memory])?;
     }
-    let ready_count = statuses.iter().flatten().filter(|status| status.is_ready).count();
-    let node_count = nodes.iter().filter(|node| !network.is_replaced(node)).count();
     writeln!(output, "{ready_count} of {node_count} nodes are ready")?;
     Ok(if ready_count == node_count { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -118,6 +118,20 @@ impl Fixture {
         fs::read_to_string(self.directory.path().join(relative_path)).unwrap_or_default()
     }
 
+    /// Returns each node's state by name, from a `network status` that reports every current node as ready.
+    fn list_node_states(&self, network_directory: &str) -> BTreeMap<String, String> {
+        let mut command = create_command(self.directory.path(), "network status --directory");
+        command.arg(network_directory);
+        let mut table = String::new();
+        wait_until(|| {
+            let output = command.output().unwrap();
+            table = String::from_utf8(output.stdout).unwrap();
+            output.status.success()
+        });
+        let rows = table.lines().map(|row| row.split_whitespace().map(str::to_owned));
+        rows.filter_map(|mut cells| cells.next().zip(cells.next())).collect()
+    }
+
     /// Proposes, signs and submits a change, and returns what the operators were shown.
     fn make_change(&self, proposal: &str) -> String {
         drop(fs::remove_file(self.directory.path().join("change.json")));
@@ -187,7 +201,8 @@ fn replace_a_settlement_node_under_load() {
     let log_file = fs::File::create(fixture.directory.path().join("new-node.log")).unwrap();
     let mut command =
         create_command(fixture.directory.path(), "node --config net/nodes/settlement-16/config.toml");
-    let _new_node = Background(command.stderr(log_file).spawn().unwrap());
+    let mut new_node = Background(command.stderr(log_file).spawn().unwrap());
+    assert_eq!(fixture.list_node_states("net")["settlement-16"], "candidate");
 
     // The operators and the verifier hold nothing but the genesis file.
     fs::copy(fixture.network.get_layout().get_genesis_file(), fixture.directory.path().join("genesis.json"))
@@ -250,6 +265,30 @@ fn replace_a_settlement_node_under_load() {
     fixture.check_error("receipt verify bare.json --genesis genesis.json", 1, "epoch 1 begins with");
     fixture.run_vireo("change list");
     fixture.run_vireo("receipt verify bare.json --genesis net/genesis.json");
+
+    let states = fixture.list_node_states("net");
+    assert_eq!([&states["settlement-3"], &states["settlement-16"]], ["replaced", "ready"]);
+    // Another firm has the change, but neither the new node's files nor its descriptor.
+    let (path, mut endpoints) = (fixture.directory.path(), fixture.network.get_endpoints().clone());
+    endpoints.has_movable_ports = false;
+    fs::create_dir(path.join("firm")).unwrap();
+    vireo_runtime::write_json(path.join("firm/endpoints.json"), &endpoints).unwrap();
+    for name in ["genesis.json", "changes.json"] {
+        fs::copy(path.join("net").join(name), path.join("firm").join(name)).unwrap();
+    }
+    let mut firm_states = fixture.list_node_states("firm");
+    firm_states.retain(|name, _| !states.contains_key(name));
+    assert_eq!(firm_states.into_values().collect::<Vec<_>>(), ["ready"]);
+
+    assert_eq!(fixture.run_vireo("network down --directory net"), "Stopped 49 processes\n");
+    assert!(new_node.0.wait().unwrap().success());
+    let Fixture { network, runtime, directory } = fixture;
+    drop(network);
+    let network =
+        runtime.block_on(Network::start(&directory.path().join("net"), Path::new(EXECUTABLE))).unwrap();
+    let stopped_nodes = network.measure_usage().into_iter().filter(|usage| usage.process_id.is_none());
+    assert_eq!(stopped_nodes.map(|usage| usage.name).collect::<Vec<_>>(), ["settlement-3"]);
+    assert_eq!(network.get_endpoints().nodes.last().unwrap().name, "settlement-16");
 }
 
 #[test]

@@ -95,6 +95,11 @@ fn replace_an_instruction_member_and_a_decision_member_under_load() {
     });
     fixture.runtime.block_on(fixture.network.wait_until_ready()).unwrap();
     check_first_replay(&fixture);
+    let states = fixture.list_node_states("net");
+    assert_eq!(
+        ["instruction-0-2", "decision-0-0", "new-signer", "new-coordinator"].map(|name| &states[name]),
+        ["replaced", "replaced", "ready", "ready"]
+    );
 
     // With the other venue and these members down, every trade needs both new members.
     let names = (list_names("decision-1").into_iter())

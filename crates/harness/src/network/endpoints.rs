@@ -102,7 +102,10 @@ fn to_relative_path(layout: &Layout, path: PathBuf) -> PathBuf {
 }
 
 /// Returns the node's entry, and the URL of the console if it serves one from this directory.
-fn describe_node(layout: &Layout, descriptor: &NodeDescriptor) -> Result<(NodeEndpoint, Option<String>)> {
+pub(super) fn describe_node(
+    layout: &Layout,
+    descriptor: &NodeDescriptor,
+) -> Result<(NodeEndpoint, Option<String>)> {
     let NodeDescriptor { name, role, key, address, .. } = descriptor.clone();
     let config =
         layout.has_node(&name).then(|| NodeConfig::load(layout.get_config_file(&name))).transpose()?;

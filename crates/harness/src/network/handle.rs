@@ -13,13 +13,12 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use vireo_market::Market;
 use vireo_protocol::Configuration;
-use vireo_runtime::{
-    Addresses, CHANGES_FILE, Role, Status, lock_directory, raise_open_file_limit, read_changes, read_json,
-};
+use vireo_runtime::{Addresses, Role, Status, lock_directory, raise_open_file_limit, read_json};
 
 use super::{
-    Endpoints, Layout, NetworkSpec, NodeEndpoint,
+    Endpoints, Layout, Membership, NetworkSpec, NodeEndpoint,
     create::remove_incomplete_marker,
+    membership::{list_added_nodes, load_latest_configuration},
     ports::PortBlock,
     probe::StatusProbe,
     process::{FAULTY_NODE_SUBCOMMAND, NODE_SUBCOMMAND, Process, create_command, create_exit_error},
@@ -82,7 +81,9 @@ impl NodeState {
 /// A network on this machine. Dropping it kills the processes that it has started, unless they are detached.
 pub struct Network {
     layout: Layout,
+    /// Its nodes are those of `endpoints.json`, followed by `added_nodes`.
     endpoints: Endpoints,
+    added_nodes: Vec<NodeEndpoint>,
     executable: PathBuf,
     /// Whether the processes started from here die with this one.
     is_owner: bool,
@@ -95,7 +96,7 @@ pub struct Network {
 }
 
 impl Network {
-    /// Starts every node whose files are in `directory` and that is not running, and waits until all are ready.
+    /// Starts every current node whose files are in `directory` and that is not running, and waits until all are ready.
     /// The started processes die with the returned value, and with this process.
     pub async fn start(directory: &Path, executable: &Path) -> Result<Self> {
         Ok(Self::start_with(directory, executable, |_| Ok(())).await?.0)
@@ -121,14 +122,17 @@ impl Network {
     /// command line names the configuration file of one of the network's nodes.
     pub fn attach(directory: &Path) -> Result<Self> {
         raise_open_file_limit()?;
-        let endpoints = Endpoints::load(directory)?;
+        let mut endpoints = Endpoints::load(directory)?;
         let layout = Layout::new(directory)?;
+        let added_nodes = list_added_nodes(&layout, &endpoints.nodes);
+        endpoints.nodes.extend_from_slice(&added_nodes);
         let mut processes = Process::find_nodes(&layout)?;
         let nodes = endpoints.nodes.iter().map(|node| processes.remove(&layout.get_config_file(&node.name)));
         let nodes = nodes.map(|process| Mutex::new(NodeState { process, ..NodeState::default() })).collect();
         Ok(Self {
             layout,
             endpoints,
+            added_nodes,
             executable: std::env::current_exe()?,
             is_owner: false,
             nodes,
@@ -152,13 +156,17 @@ impl Network {
         {
             network.ports = Some(PortBlock::reserve_for_network(&network.layout)?);
             network.endpoints = Endpoints::load(directory)?;
+            network.endpoints.nodes.extend_from_slice(&network.added_nodes);
         }
         let prepared = prepare(&mut network)?;
-        for (node, state) in std::iter::zip(&network.endpoints.nodes, &network.nodes) {
+        let memberships = network.list_memberships()?;
+        for ((node, state), membership) in
+            std::iter::zip(&network.endpoints.nodes, &network.nodes).zip(memberships)
+        {
             let mut state = state.lock();
             match state.get_running_process() {
                 Some(process) => process.send_signal(Signal::CONT)?,
-                None if network.is_remote(&node.name) => {}
+                None if network.is_remote(&node.name) || membership != Membership::Current => {}
                 None => state.process = Some(network.spawn_node(&node.name)?),
             }
         }
@@ -168,7 +176,8 @@ impl Network {
 
     /// Returns whether node `name` runs from another directory, so that only its answers show its state.
     pub fn is_remote(&self, name: &str) -> bool {
-        !self.endpoints.has_movable_ports && !self.layout.has_node(name)
+        let is_added = || self.added_nodes.iter().any(|node| node.name == name);
+        (!self.endpoints.has_movable_ports || is_added()) && !self.layout.has_node(name)
     }
 
     fn spawn_node(&self, name: &str) -> Result<Process> {
@@ -216,16 +225,20 @@ impl Network {
         })
     }
 
-    /// Waits until every node that runs on this machine reports that it is ready. Fails as soon as one exits.
+    /// Waits until every current node that runs on this machine reports that it is ready. Fails as soon as one exits.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let deadline = Instant::now() + READY_TIMEOUT;
         let mut probe = StatusProbe::start(self.endpoints.create_address_book()).await?;
+        let memberships = self.list_memberships()?;
         loop {
             self.check_processes()?;
             let (keys, names): (Vec<_>, Vec<_>) = std::iter::zip(&self.endpoints.nodes, &self.nodes)
-                .filter(|(_, state)| state.lock().process.is_some())
-                .filter(|(node, _)| !probe.get_status(&node.key).is_some_and(|status| status.is_ready))
-                .map(|(node, _)| (node.key, node.name.as_str()))
+                .zip(&memberships)
+                .filter(|((_, state), membership)| {
+                    **membership == Membership::Current && state.lock().process.is_some()
+                })
+                .filter(|((node, _), _)| !probe.get_status(&node.key).is_some_and(|status| status.is_ready))
+                .map(|((node, _), _)| (node.key, node.name.as_str()))
                 .unzip();
             if keys.is_empty() {
                 return Ok(());
@@ -258,7 +271,7 @@ impl Network {
         for (node, state) in std::iter::zip(&self.endpoints.nodes, &self.nodes) {
             let mut state = state.lock();
             if let Some(process) = state.process.as_ref().filter(|process| process.has_exited()) {
-                if !self.is_replaced(node) {
+                if !self.is_exit_expected(node) {
                     return Err(create_exit_error(&self.layout, &node.name, process));
                 }
                 state.end_process()?;
@@ -267,17 +280,17 @@ impl Network {
         Ok(())
     }
 
-    /// Returns whether the saved changes show that `node` is a replaced settlement node, which exits by itself.
-    pub fn is_replaced(&self, node: &NodeEndpoint) -> bool {
-        let load_configuration = || {
-            let mut configuration = self.load_genesis()?;
-            read_changes(&self.layout.get_data_directory(&node.name).join(CHANGES_FILE), &mut configuration)?;
-            anyhow::Ok(configuration)
-        };
+    /// Returns each node's membership as far as the saved changes show, in the order of [`Endpoints::nodes`].
+    pub fn list_memberships(&self) -> Result<Vec<Membership>> {
+        let configuration = load_latest_configuration(&self.layout)?;
+        Ok(self.endpoints.nodes.iter().map(|node| Membership::find(&configuration, node)).collect())
+    }
+
+    /// Returns whether `node` is a replaced settlement node, which exits by itself.
+    fn is_exit_expected(&self, node: &NodeEndpoint) -> bool {
         node.role == Role::Settlement
-            && load_configuration().is_ok_and(|latest| {
-                latest.is_node_key(&node.key) && !latest.settlement_nodes.contains(&node.key)
-            })
+            && load_latest_configuration(&self.layout)
+                .is_ok_and(|configuration| Membership::find(&configuration, node) == Membership::Replaced)
     }
 
     /// Sends SIGSTOP.

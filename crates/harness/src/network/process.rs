@@ -119,10 +119,13 @@ impl Process {
         let open_node = |proc_entry: procfs::process::Process| match &proc_entry.cmdline().ok()?[..] {
             [_, subcommand, option, config_file, ..]
                 if [NODE_SUBCOMMAND, FAULTY_NODE_SUBCOMMAND].contains(&subcommand.as_str())
-                    && option == "--config"
-                    && Path::new(config_file).starts_with(layout.get_directory()) =>
+                    && option == "--config" =>
             {
-                Some((config_file.into(), Self::open(proc_entry).ok()?))
+                let path = proc_entry.cwd().unwrap_or_default().join(config_file);
+                // The path as given still identifies a node whose file is deleted or is a symbolic link.
+                let mut paths = path.canonicalize().into_iter().chain([path.clone()]);
+                let path = paths.find(|path| path.starts_with(layout.get_directory()))?;
+                Some((path, Self::open(proc_entry).ok()?))
             }
             _ => None,
         };
