@@ -41,10 +41,24 @@ pub struct Effects {
 /// What the reply to a member's call is for.
 pub(crate) enum Purpose {
     Order(Nullifier),
-    Status { order_id: String, request_id: Option<String>, subject: Subject },
-    Quote { request_id: Digest, quote_id: String },
+    /// Accompanies the submission whose call id is `submission_id`.
+    Check {
+        nullifier: Nullifier,
+        submission_id: u64,
+    },
+    Status {
+        order_id: String,
+        request_id: Option<String>,
+        subject: Subject,
+    },
+    Quote {
+        request_id: Digest,
+        quote_id: String,
+    },
     Decline,
-    Trades { first_sequence: Option<u64> },
+    Trades {
+        first_sequence: Option<u64>,
+    },
 }
 
 pub(crate) struct Context {

@@ -3,7 +3,7 @@
 //! [`Acceptor`] is a synchronous state machine, and [`serve`] runs it behind sockets and a durable log. Three
 //! invariants make every fill reach its member exactly once:
 //!
-//! 1. No byte reaches a session's socket, and no order reaches the gateway, before the log entry that records it
+//! 1. No byte reaches a session's socket, and no order is submitted to the gateway, before the log entry that records it
 //!    is synced. An entry holds whole transitions, such as a fill together with the cursor that passes it.
 //! 2. Fills come from the account's stream on the ledger, under a durable cursor that moves only while the member
 //!    is logged on.

@@ -116,8 +116,11 @@ impl Member {
         purpose: Purpose,
         reply: Result<Reply, ApiError>,
     ) {
-        self.open_call_count -= 1;
+        self.open_call_count -= count_requests(&purpose);
         match purpose {
+            Purpose::Check { nullifier, submission_id } => {
+                self.handle_check_reply(context, submission_id, nullifier, reply)
+            }
             Purpose::Order(nullifier) => self.handle_order_reply(context, call_id, nullifier, reply),
             Purpose::Status { order_id, request_id, subject } => {
                 self.handle_status_reply(context, &order_id, request_id, subject, reply)
@@ -176,7 +179,12 @@ impl Member {
     }
 
     fn start_call(&mut self, context: &mut Context, purpose: Purpose, call: Call) -> u64 {
-        self.open_call_count += 1;
+        self.open_call_count += count_requests(&purpose);
         context.start_call(self.index, purpose, call)
     }
+}
+
+/// A check and its submission are one request.
+fn count_requests(purpose: &Purpose) -> usize {
+    usize::from(!matches!(purpose, Purpose::Check { .. }))
 }

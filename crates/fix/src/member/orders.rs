@@ -1,7 +1,11 @@
 //! A client's orders, from their message until their fill or their final failure.
 //!
-//! An order is logged before the gateway sees it, and submitted again after a restart or a gap in the events.
-//! The gateway's calls are idempotent, so that never makes a second order.
+//! An order is logged before it is submitted, and submitted again after a restart or a gap in the events. The
+//! gateway's calls are idempotent, so that never makes a second order.
+//!
+//! The acceptor's log thus makes an order durable by itself, and its acknowledgement needs the gateway's consent but
+//! not the gateway's sync. A check, which stores nothing and can therefore start at once, obtains that consent while
+//! the order is being synced. See `journal/fix-session.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -156,12 +160,29 @@ impl Member {
             let Some(open) = self.orders.open.get(&nullifier).filter(|open| open.call_id.is_none()) else {
                 continue;
             };
-            let call = Call::SubmitOrder {
-                member: self.identity.member.clone(),
-                order: open.stored.value.order.clone(),
-            };
-            let call_id = self.start_call(context, Purpose::Order(nullifier), call);
-            self.orders.open.entry(nullifier).and_modify(|open| open.call_id = Some(call_id));
+            let (member, stored) = (self.identity.member.clone(), open.stored.value.clone());
+            let call = Call::SubmitOrder { member: member.clone(), order: stored.order.clone() };
+            let submission_id = self.start_call(context, Purpose::Order(nullifier), call);
+            self.orders.open.entry(nullifier).and_modify(|open| open.call_id = Some(submission_id));
+            if stored.phase == Phase::Unacknowledged {
+                let call = Call::CheckOrder { member, order: stored.order.clone() };
+                self.start_call(context, Purpose::Check { nullifier, submission_id }, call);
+            }
+        }
+    }
+
+    /// Acknowledges a new and valid order. The reply to the submission decides every other case.
+    pub(super) fn handle_check_reply(
+        &mut self,
+        context: &mut Context,
+        submission_id: u64,
+        nullifier: Nullifier,
+        reply: Result<Reply, ApiError>,
+    ) {
+        let is_current =
+            self.orders.open.get(&nullifier).is_some_and(|open| open.call_id == Some(submission_id));
+        if is_current && matches!(reply, Ok(Reply::OrderChecked { is_new: true })) {
+            self.update_order(context, nullifier, OrderState::Open);
         }
     }
 

@@ -175,6 +175,9 @@ fn report_every_outcome_once_across_kills_disconnections_and_resets() {
                 "seed {seed} lost {order}"
             );
         }
+        for report in client.reports.values().filter(|report| report.matches_pattern("150=0")) {
+            assert!(order_ids.contains(report.get_value(11)), "seed {seed} lost the order of {report:?}");
+        }
         for (_, status) in fixture.gateway.orders.values() {
             // The counts of fills, confirmations, trade cancellations and order cancellations.
             let expected = match &status.state {

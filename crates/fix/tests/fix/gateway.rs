@@ -67,6 +67,12 @@ impl ModelGateway {
     pub fn answer_call(&mut self, call: &Call) -> Option<Result<Reply, ApiError>> {
         Some(match call.clone() {
             Call::SubmitOrder { member, order } => self.submit_order(member, order),
+            Call::CheckOrder { member, order } => {
+                let is_new = !self.orders.contains_key(&(member, order.order_id));
+                let error =
+                    self.order_error.filter(|_| is_new).map(|code| ApiError::new(code, "not accepted"));
+                error.map_or(Ok(Reply::OrderChecked { is_new }), Err)
+            }
             Call::GetOrder { member, order_id } => self.get_order(member, order_id),
             Call::ListTradeUpdates { member, first_sequence } => {
                 let stream = self.streams.entry(member).or_default();

@@ -1,3 +1,4 @@
+use vireo_fix::Input;
 use vireo_gateway::api::{Call, ErrorCode, Failure, NewOrder, TradeStage};
 use vireo_protocol::Mode;
 
@@ -263,6 +264,60 @@ fn retry_accepted_orders_and_refuse_new_ones_under_overload() {
     fixture.gateway.order_error = Some(ErrorCode::Refused);
     fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2"));
     fixture.expect_messages(&client, &["150=8|11=A2|103=99|58=not accepted"]);
+}
+
+/// Sends order A1, and returns once it is acknowledged. Its submission is then the last unanswered call.
+fn acknowledge_unsubmitted_order(fixture: &mut Fixture, client: &mut Peer) {
+    fixture.send_message(client, &format!("{BOND_ORDER}|11=A1"));
+    assert!(matches!(fixture.calls.back(), Some((_, Call::CheckOrder { .. }))));
+    assert!(fixture.answer_call(fixture.calls.len() - 1));
+    assert!(fixture.take_messages(client).is_empty(), "the acknowledgement must wait for the sync");
+    while let Some(actions) = fixture.sync_command() {
+        fixture.perform_actions(actions);
+    }
+    assert!(matches!(&fixture.take_messages(client)[..], [report] if report.matches_pattern("150=0|11=A1")));
+    assert!(fixture.gateway.orders.is_empty());
+}
+
+#[test]
+fn submit_an_acknowledged_order_that_a_kill_kept_from_the_gateway() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    acknowledge_unsubmitted_order(&mut fixture, &mut client);
+
+    fixture.restart_process();
+    fixture.run_until_idle();
+
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A", "150=F|11=A1"]);
+}
+
+#[test]
+fn reject_an_acknowledged_order_that_is_refused_after_its_check() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    acknowledge_unsubmitted_order(&mut fixture, &mut client);
+
+    fixture.gateway.order_error = Some(ErrorCode::Refused);
+
+    fixture.expect_messages(&client, &["150=8|39=8|11=A1|58=not accepted"]);
+}
+
+#[test]
+fn ignore_the_late_check_of_a_rejected_order_with_the_same_id() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    let (check_id, check) = fixture.calls.pop_back().unwrap();
+    let reply = fixture.gateway.answer_call(&check).unwrap();
+    fixture.gateway.order_error = Some(ErrorCode::Refused);
+    fixture.expect_messages(&client, &["150=8|11=A1"]);
+
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1").replace("38=100", "38=200"));
+    fixture.deliver_input(Input::Reply(check_id, reply));
+
+    fixture.expect_messages(&client, &["150=8|11=A1|38=200.00"]);
 }
 
 #[test]

@@ -1,4 +1,5 @@
 use vireo_fix::{Input, codec::UtcTimestamp};
+use vireo_gateway::api::Call;
 
 use crate::{fixture::*, wire::create_frame};
 
@@ -57,6 +58,10 @@ fn send_and_submit_nothing_before_the_sync() {
     let call_count = fixture.calls.len();
     fixture.send_message(&mut client, "35=1|112=ping");
     fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    // A check stores nothing, and the acknowledgement that it permits waits too.
+    assert!(
+        matches!(fixture.calls[call_count].1, Call::CheckOrder { .. }) && fixture.answer_call(call_count)
+    );
     assert_eq!((fixture.take_messages(&client), fixture.calls.len()), (vec![], call_count));
 
     fixture.restart_process();

@@ -98,6 +98,7 @@ pub enum Call {
     SetDealerLimits { member: MemberId, limits: DealerLimits },
     SetKillSwitch { member: MemberId, is_on: bool },
     ListMarketUpdates { first_index: u64 },
+    CheckOrder { member: MemberId, order: NewOrder },
 }
 
 impl_redacted_debug!(Call);
@@ -142,6 +143,9 @@ pub enum Reply {
     Controls(Controls),
     Instruments(Vec<InstrumentId>),
     MarketUpdates(Vec<CommittedUpdate>),
+    OrderChecked {
+        is_new: bool,
+    },
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id that the caller chooses.

@@ -135,6 +135,12 @@ impl GatewayClient {
         report
     }
 
+    /// Returns whether the order's id is new, or the error that [`Self::submit_order`] would now return for a new
+    /// order. It stores nothing, so it waits for no sync.
+    pub async fn check_order(&self, member: MemberId, order: NewOrder) -> Result<bool, ApiError> {
+        call!(self, Call::CheckOrder { member, order }, Reply::OrderChecked { is_new } => is_new)
+    }
+
     pub async fn get_order(&self, member: MemberId, order_id: String) -> Result<OrderReport, ApiError> {
         call!(self, Call::GetOrder { member, order_id }, Reply::Order(report) => report)
     }

@@ -17,6 +17,7 @@ use crate::{
 fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<AccountIndex, ApiError> {
     match call {
         Call::SubmitOrder { member, .. }
+        | Call::CheckOrder { member, .. }
         | Call::GetOrder { member, .. }
         | Call::Quote { member, .. }
         | Call::Decline { member, .. }
@@ -79,6 +80,7 @@ impl GatewayCore {
                 reads.defer_call(context, caller, call, min_height)
             }
             Call::SubmitOrder { order, .. } => orders.submit_order(context, reads, caller, account, order),
+            Call::CheckOrder { order, .. } => orders.check_order(context, account, &order),
             Call::GetOrder { order_id, .. } => orders.get_order(context, reads, caller, account, order_id),
             Call::Quote { request_id, prices, lifetime_ms, .. } => dealers.handle_call(
                 context,

@@ -55,11 +55,8 @@ impl Orders {
             )
         } else if let Some(finished) = context.finished.get(&nullifier) {
             finished.fingerprint
-        } else if context.accounts[account].controls.is_kill_switch_on {
-            return Err(ApiError::new(ErrorCode::Refused, "the member's kill switch is on"));
         } else {
-            validate_order(&context.market, context.accounts[account].member.as_ref(), &order)?;
-            self.admission.check_capacity(context.now_ms, self.orders.len())?;
+            self.check_new_order(context, account, &order)?;
             let client = context.accounts[account].keys.get_account();
             let stored = StoredOrder { client, order, attempt_count: 0, max_expiry_ms: 0 };
             context.log.append_change(Change::OrderAccepted(stored.clone()));
@@ -69,6 +66,31 @@ impl Orders {
         };
         fingerprint.check_duplicate(original, "order_id", &order_id)?;
         self.get_order(context, reads, caller, account, order_id)
+    }
+
+    pub fn check_order(&self, context: &Context, account: AccountIndex, order: &NewOrder) -> CallResult {
+        check_id("order_id", &order.order_id)?;
+        let nullifier = compute_nullifier(context, account, &order.order_id);
+        let is_new = !self.orders.contains_key(&nullifier)
+            && !context.accounts[account].pending_trades.contains_key(&nullifier)
+            && context.finished.get(&nullifier).is_none();
+        if is_new {
+            self.check_new_order(context, account, order)?;
+        }
+        Ok(Some(Reply::OrderChecked { is_new }))
+    }
+
+    fn check_new_order(
+        &self,
+        context: &Context,
+        account: AccountIndex,
+        order: &NewOrder,
+    ) -> Result<(), ApiError> {
+        if context.accounts[account].controls.is_kill_switch_on {
+            return Err(ApiError::new(ErrorCode::Refused, "the member's kill switch is on"));
+        }
+        validate_order(&context.market, context.accounts[account].member.as_ref(), order)?;
+        self.admission.check_capacity(context.now_ms, self.orders.len())
     }
 
     pub fn get_order(

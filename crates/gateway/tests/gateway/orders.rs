@@ -183,6 +183,32 @@ fn serve_a_burst_from_single_notes_at_the_best_quote() {
 }
 
 #[test]
+fn check_an_order_without_storing_it() {
+    let mut fixture = Fixture::new_funded(11);
+    let check_order = |fixture: &mut Fixture, order: &NewOrder| {
+        let call = Call::CheckOrder { member: parse_member(CLIENT), order: order.clone() };
+        fixture.send_call(CLIENT, call).map_err(|error| error.code)
+    };
+    let order = create_order("a", MILLION, Mode::Optimistic);
+    let [is_new, is_known] = [true, false].map(|is_new| Ok(Reply::OrderChecked { is_new }));
+
+    assert_eq!(
+        check_order(&mut fixture, &create_order("a", 0, Mode::Proven)),
+        Err(ErrorCode::InvalidArgument)
+    );
+    assert_eq!(check_order(&mut fixture, &order), is_new);
+    assert_eq!(check_order(&mut fixture, &order), is_new);
+    fixture.submit_order(&order).unwrap();
+    assert_eq!(check_order(&mut fixture, &order), is_known);
+    fixture.wait_for_state("a", |status| matches!(status.state, OrderState::Traded(_)));
+    assert_eq!(check_order(&mut fixture, &order), is_known);
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert_eq!(check_order(&mut fixture, &order), is_known);
+    fixture.send_call(CLIENT, Call::SetKillSwitch { member: parse_member(CLIENT), is_on: true }).unwrap();
+    assert_eq!(check_order(&mut fixture, &create_order("b", MILLION, Mode::Proven)), Err(ErrorCode::Refused));
+}
+
+#[test]
 fn refuse_invalid_orders_and_unauthorized_calls() {
     let mut fixture = Fixture::new(10);
     type Change = fn(&mut NewOrder);
