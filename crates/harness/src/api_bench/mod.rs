@@ -127,7 +127,7 @@ pub struct RunReport {
 
 impl RunReport {
     pub const HEADER: &str = "round  api      orders  settled  ack p50  ack p99  probe p50  probe p99  \
-                              added p50  added p99  trade p50  trade p99";
+                              added p50  added p99  trade p50  trade p99  added p50  added p99";
 }
 
 impl fmt::Display for RunReport {
@@ -135,14 +135,18 @@ impl fmt::Display for RunReport {
         let Self { round, load: ClientReport { order_count, settled_count, .. }, .. } = self;
         let api = format!("{:?}", self.api).to_lowercase();
         write!(formatter, "{round:>5}  {api:<6} {order_count:>8} {settled_count:>8}")?;
-        let [ack, probe, trade] =
-            [self.load.acknowledgement_ms, self.probe.acknowledgement_ms, self.load.trade_ms].map(
-                |percentiles| {
-                    percentiles.map_or([f32::NAN; 2], |percentiles| [percentiles.p50, percentiles.p99])
-                },
-            );
-        let added = [ack[0] - probe[0], ack[1] - probe[1]];
-        ([(ack, 9), (probe, 11), (added, 11), (trade, 11)].into_iter())
+        let [ack, probe, trade, probe_trade] = [
+            self.load.acknowledgement_ms,
+            self.probe.acknowledgement_ms,
+            self.load.trade_ms,
+            self.probe.trade_ms,
+        ]
+        .map(|percentiles| {
+            percentiles.map_or([f32::NAN; 2], |percentiles| [percentiles.p50, percentiles.p99])
+        });
+        let [added, added_to_trade] = [(ack, probe), (trade, probe_trade)]
+            .map(|(load, probe)| [load[0] - probe[0], load[1] - probe[1]]);
+        ([(ack, 9), (probe, 11), (added, 11), (trade, 11), (added_to_trade, 11)].into_iter())
             .try_for_each(|([p50, p99], width)| write!(formatter, "{p50:>width$.1}{p99:>width$.1}"))
     }
 }
