@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ops::{Index, IndexMut, Range},
+    sync::Arc,
 };
 
 use anyhow::ensure;
@@ -41,7 +42,8 @@ pub(crate) struct Account {
     pub api_keys: Vec<PublicKey>,
     /// A change to it goes through [`Accounts::update_funds`].
     funds: Funds<Holder>,
-    pub pending_trades: BTreeMap<Nullifier, PendingTrade>,
+    /// Copied on write while a checkpoint shares it.
+    pub pending_trades: Arc<BTreeMap<Nullifier, PendingTrade>>,
     pub controls: Controls,
 }
 
@@ -49,7 +51,7 @@ impl Account {
     fn new(member: Option<MemberId>, seed: &Secret, api_keys: Vec<PublicKey>) -> Self {
         let keys = AccountKeys::from_seed(seed);
         let funds = Funds::new(Wallet::new(keys.get_account()));
-        Self { member, keys, api_keys, funds, pending_trades: BTreeMap::new(), controls: Controls::default() }
+        Self { member, keys, api_keys, funds, pending_trades: Arc::default(), controls: Controls::default() }
     }
 
     pub fn get_funds(&self) -> &Funds<Holder> {
@@ -58,6 +60,10 @@ impl Account {
 
     pub fn get_wallet(&self) -> &Wallet {
         self.funds.get_wallet()
+    }
+
+    pub fn update_pending_trades(&mut self) -> &mut BTreeMap<Nullifier, PendingTrade> {
+        Arc::make_mut(&mut self.pending_trades)
     }
 
     /// Returns the inputs that spend `groups`, which the allocator has just selected.

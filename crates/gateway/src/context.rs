@@ -51,6 +51,7 @@ pub(crate) enum SyncAction {
 
 pub(crate) enum Completed {
     Synced(Vec<SyncAction>),
+    CheckpointEncoded(Vec<u8>),
     CheckpointPartSynced,
     Signed(Vec<SignedAttempt>),
     VerifiedAsks(VerifiedAsks),

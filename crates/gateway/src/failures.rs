@@ -1,6 +1,6 @@
 //! The orders that finally failed. The ledger has no record of them, so a reader that missed one finds it here.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
@@ -10,10 +10,11 @@ use crate::api::{FailedOrder, MAX_FAILURES_PER_CALL};
 /// For all hosted members together. Past this count the oldest entry is dropped.
 const MAX_FAILURES: usize = 1 << 17;
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+/// A clone shares the entries, which are copied on write.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FailureLog {
     /// Oldest first, each with its client's account.
-    entries: VecDeque<(PublicKey, FailedOrder)>,
+    entries: Arc<VecDeque<(PublicKey, FailedOrder)>>,
     /// The number of entries at the end that are not yet synced, and that no reader may see.
     #[borsh(skip)]
     unsynced_count: usize,
@@ -22,9 +23,9 @@ pub(crate) struct FailureLog {
 impl FailureLog {
     pub fn push_failure(&mut self, client: PublicKey, order: FailedOrder) {
         if self.count_synced_entries() >= MAX_FAILURES {
-            self.entries.pop_front();
+            Arc::make_mut(&mut self.entries).pop_front();
         }
-        self.entries.push_back((client, order));
+        Arc::make_mut(&mut self.entries).push_back((client, order));
         self.unsynced_count += 1;
     }
 

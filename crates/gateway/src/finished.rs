@@ -5,8 +5,8 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    io,
     num::NonZeroU64,
+    sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -61,26 +61,37 @@ type Key = [u8; 16];
 /// The text is the id of an order that traded, which the ledger holds only as a hash.
 type Entry = (Key, Finished, Option<Box<str>>);
 
+/// Oldest first. They are copied on write while a checkpoint shares them.
+pub(crate) type FinishedEntries = Arc<VecDeque<Entry>>;
+
 fn create_key(nullifier: &Nullifier) -> Key {
     std::array::from_fn(|index| nullifier.0[index])
 }
 
 pub(crate) struct FinishedIndex {
     positions: HashMap<Key, u64>,
-    /// Oldest first. The front has position `dropped_count`.
-    entries: VecDeque<Entry>,
+    /// The front has position `dropped_count`.
+    entries: FinishedEntries,
     dropped_count: u64,
     pub max_entry_count: usize,
 }
 
 impl Default for FinishedIndex {
     fn default() -> Self {
-        let (positions, entries) = Default::default();
-        Self { positions, entries, dropped_count: 0, max_entry_count: MAX_FINISHED_ENTRIES }
+        Self::from_entries(FinishedEntries::default())
     }
 }
 
 impl FinishedIndex {
+    pub fn from_entries(entries: FinishedEntries) -> Self {
+        let positions = entries.iter().map(|(key, ..)| *key).zip(0..).collect();
+        Self { positions, entries, dropped_count: 0, max_entry_count: MAX_FINISHED_ENTRIES }
+    }
+
+    pub fn share_entries(&self) -> FinishedEntries {
+        self.entries.clone()
+    }
+
     pub fn get(&self, nullifier: &Nullifier) -> Option<Finished> {
         let position = self.positions.get(&create_key(nullifier))?;
         Some(self.entries[(position - self.dropped_count) as usize].1)
@@ -98,34 +109,20 @@ impl FinishedIndex {
 
     /// Like [`Self::insert`], and keeps `order_id`.
     pub fn insert_trade(&mut self, nullifier: &Nullifier, finished: Finished, order_id: Option<Box<str>>) {
-        let key = create_key(nullifier);
+        let (key, entries) = (create_key(nullifier), Arc::make_mut(&mut self.entries));
         if let Some(position) = self.positions.get(&key) {
-            let (_, entry, known_order_id) = &mut self.entries[(position - self.dropped_count) as usize];
+            let (_, entry, known_order_id) = &mut entries[(position - self.dropped_count) as usize];
             *entry = Finished { fingerprint: finished.fingerprint.or(entry.fingerprint), ..finished };
             *known_order_id = order_id.or(known_order_id.take());
             return;
         }
-        while self.entries.len() >= self.max_entry_count
-            && let Some((oldest_key, ..)) = self.entries.pop_front()
+        while entries.len() >= self.max_entry_count
+            && let Some((oldest_key, ..)) = entries.pop_front()
         {
             self.positions.remove(&oldest_key);
             self.dropped_count += 1;
         }
-        self.positions.insert(key, self.dropped_count + self.entries.len() as u64);
-        self.entries.push_back((key, finished, order_id));
-    }
-}
-
-impl BorshSerialize for FinishedIndex {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.entries.serialize(writer)
-    }
-}
-
-impl BorshDeserialize for FinishedIndex {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let entries = VecDeque::<Entry>::deserialize_reader(reader)?;
-        let positions = entries.iter().map(|(key, ..)| *key).zip(0..).collect();
-        Ok(Self { positions, entries, ..Self::default() })
+        self.positions.insert(key, self.dropped_count + entries.len() as u64);
+        entries.push_back((key, finished, order_id));
     }
 }

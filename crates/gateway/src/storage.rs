@@ -3,23 +3,23 @@
 //! Recovery loads the last complete checkpoint, applies the later changes, and reads each account's later events
 //! from the ledger. An empty log is the state before any event, so the same path restores a gateway from its seeds.
 //!
-//! A checkpoint is encoded at one instant and appended in parts, between the changes that follow that instant, so no
-//! order's sync waits for more than one part. See `journal/member-interfaces.md`.
+//! A checkpoint is a snapshot of one instant. A worker encodes it, and it is appended in parts, between the changes
+//! that follow that instant, so no order waits for more than one part. See `journal/member-interfaces.md`.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_protocol::{NetworkId, Nullifier, wire::encode};
-use vireo_runtime::Log;
+use vireo_runtime::{Log, Priority};
 use vireo_wallet::{Funds, Wallet};
 
 use crate::{
     api::{Controls, FailedOrder, NewOrder},
     context::{Completed, Completion, Context, SyncAction},
     failures::FailureLog,
-    finished::{Finished, FinishedIndex, Outcome},
+    finished::{Finished, FinishedEntries, FinishedIndex, Outcome},
     orders::Orders,
     trades::PendingTrade,
     watcher::{Claim, Watcher},
@@ -75,19 +75,21 @@ struct EntryHeader {
     kind: EntryKind,
 }
 
-/// The parameters are owned values when it is read, and references when it is written.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Checkpoint<
-    W = Wallet,
-    T = BTreeMap<Nullifier, PendingTrade>,
-    F = FinishedIndex,
-    O = StoredOrder,
-    L = FailureLog,
-> {
-    accounts: Vec<(PublicKey, W, T, Controls)>,
-    finished: F,
-    failures: L,
-    orders: Vec<O>,
+struct StoredAccount {
+    key: PublicKey,
+    wallet: Arc<Wallet>,
+    pending_trades: Arc<BTreeMap<Nullifier, PendingTrade>>,
+    controls: Controls,
+}
+
+/// It shares its large parts with the core, which copies one if it changes it before the checkpoint is dropped.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Checkpoint {
+    accounts: Vec<StoredAccount>,
+    finished: FinishedEntries,
+    failures: FailureLog,
+    orders: Vec<StoredOrder>,
     claims: Vec<(Nullifier, Claim)>,
 }
 
@@ -101,6 +103,7 @@ pub(crate) struct LogWriter {
     change_count: usize,
     /// The encoding of the latest checkpoint. The next one reuses its memory.
     checkpoint: Vec<u8>,
+    is_encoding: bool,
     /// How many bytes at the end of `checkpoint` the log lacks.
     unwritten_byte_count: usize,
     is_part_unsynced: bool,
@@ -126,6 +129,16 @@ impl LogWriter {
         self.is_sync_requested = true;
     }
 
+    /// Returns whether a job shares the state that ledger updates change, so that applying one would copy it.
+    pub fn is_encoding_checkpoint(&self) -> bool {
+        self.is_encoding
+    }
+
+    pub fn handle_encoded_checkpoint(&mut self, checkpoint: Vec<u8>) {
+        (self.is_encoding, self.unwritten_byte_count, self.checkpoint) =
+            (false, checkpoint.len(), checkpoint);
+    }
+
     pub fn confirm_checkpoint_part(&mut self) {
         self.is_part_unsynced = false;
     }
@@ -146,41 +159,42 @@ pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watche
         let on_synced = is_sync_requested.then_some(Completion(Completed::Synced(actions)));
         context.effects.append_entry(entry, context.log.generation, on_synced);
     }
-    if context.log.is_part_unsynced {
+    if context.log.is_encoding || context.log.is_part_unsynced {
         return;
     }
     let max_change_count =
         MIN_CHECKPOINT_CHANGES.max(context.log.checkpoint.len() / CHECKPOINT_BYTES_PER_CHANGE);
-    if context.log.unwritten_byte_count == 0 && context.log.change_count >= max_change_count {
-        start_checkpoint(context, orders, watcher);
-    }
     if context.log.unwritten_byte_count > 0 {
         write_checkpoint_part(context);
+    } else if context.log.change_count >= max_change_count {
+        start_checkpoint(context, orders, watcher);
     }
 }
 
 fn start_checkpoint(context: &mut Context, orders: &Orders, watcher: &Watcher) {
-    context.log.generation += 1;
     let checkpoint = Checkpoint {
         accounts: (context.accounts.iter())
-            .map(|account| {
-                (
-                    account.keys.get_account(),
-                    account.get_wallet(),
-                    &account.pending_trades,
-                    account.controls.clone(),
-                )
+            .map(|account| StoredAccount {
+                key: account.keys.get_account(),
+                wallet: account.get_funds().share_wallet(),
+                pending_trades: account.pending_trades.clone(),
+                controls: account.controls.clone(),
             })
             .collect(),
-        finished: &context.finished,
-        failures: &context.failures,
-        orders: orders.list_stored_orders(),
+        finished: context.finished.share_entries(),
+        failures: context.failures.clone(),
+        orders: orders.list_stored_orders().into_iter().cloned().collect(),
         claims: watcher.list_claims(),
     };
     let log = &mut context.log;
-    log.checkpoint.clear();
-    checkpoint.serialize(&mut log.checkpoint).expect("encoding into memory cannot fail");
-    (log.change_count, log.unwritten_byte_count) = (0, log.checkpoint.len());
+    (log.generation, log.change_count, log.is_encoding) = (log.generation + 1, 0, true);
+    let mut bytes = std::mem::take(&mut log.checkpoint);
+    // Ledger updates wait for this job.
+    context.effects.spawn_job(Priority::Urgent, move || {
+        bytes.clear();
+        checkpoint.serialize(&mut bytes).expect("encoding into memory cannot fail");
+        Completion(Completed::CheckpointEncoded(bytes))
+    });
 }
 
 fn write_checkpoint_part(context: &mut Context) {
@@ -294,13 +308,13 @@ fn restore_checkpoint(
     orders: &mut Orders,
     watcher: &mut Watcher,
 ) {
-    for (key, wallet, pending_trades, controls) in checkpoint.accounts {
+    for StoredAccount { key, wallet, pending_trades, controls } in checkpoint.accounts {
         let Some(index) = context.accounts.find_account(&key) else { continue };
         *context.accounts.update_funds(index) = Funds::new(wallet);
         context.accounts[index].pending_trades = pending_trades;
         context.accounts[index].controls = controls;
     }
-    context.finished = checkpoint.finished;
+    context.finished = FinishedIndex::from_entries(checkpoint.finished);
     context.failures = checkpoint.failures;
     checkpoint.orders.into_iter().for_each(|order| orders.restore_order(context, order));
     checkpoint.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));

@@ -26,7 +26,7 @@ pub(crate) struct OrderIdentity {
     pub fingerprint: Fingerprint,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PendingTrade {
     pub status: TradeStatus,
     /// `None` for a dealer, and for a client whose order the gateway has lost with its disk.
@@ -183,7 +183,7 @@ pub(crate) fn record_trade(
         context.emit_event(account, trade.create_event(), Some(receipt.clone()));
     }
     if !trade.status.is_final() {
-        context.accounts[account].pending_trades.insert(trade.status.nullifier, trade);
+        context.accounts[account].update_pending_trades().insert(trade.status.nullifier, trade);
     } else if trade.status.party == Party::Client {
         let outcome = Outcome::Recorded { first_sequence: trade.first_sequence, final_sequence: sequence };
         let (fingerprint, order_id) =

@@ -177,9 +177,13 @@ impl<C: Core> Driver<C> {
                     .drain(..)
                     .for_each(|key| self.endpoint.send(Envelope::new(key, &StatusRequest)));
             }
+            let deadline_ms = self.core.get_next_deadline_ms().unwrap_or(u64::MAX).min(MAX_DEADLINE_MS);
+            if deadline_ms == 0 {
+                // The thread does not park before the next `advance`, so nothing else would poll the sockets.
+                tokio::task::yield_now().await;
+            }
             yield_to_ready_tasks().await;
 
-            let deadline_ms = self.core.get_next_deadline_ms().unwrap_or(u64::MAX).min(MAX_DEADLINE_MS);
             let deadline = self.started_at + Duration::from_millis(deadline_ms);
             if timer.deadline() != deadline {
                 timer.as_mut().reset(deadline);

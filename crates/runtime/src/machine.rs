@@ -27,6 +27,7 @@ pub trait Core {
     /// It runs at start, after each burst of inputs, and when [`Core::get_next_deadline_ms`] passes.
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<Self::Completion>);
 
+    /// Zero means that the core has divided its work, and continues once it has had the inputs that are waiting.
     fn get_next_deadline_ms(&self) -> Option<u64>;
 
     /// Returns whether the core has caught up and serves requests.

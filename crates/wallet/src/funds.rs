@@ -1,6 +1,6 @@
 //! Keeps an account's allocator in step with its wallet, and ahead of it by the splits in progress.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_protocol::{AssetId, Nullifier, Payout};
 use vireo_prover::{Funding, ViewingKey, open_payout_memo};
@@ -24,15 +24,16 @@ struct ExpectedSplit {
 
 pub struct Funds<H> {
     pub allocator: Allocator<H>,
-    wallet: Wallet,
+    /// Copied on write while a clone of the `Arc` exists.
+    wallet: Arc<Wallet>,
     expected_splits: BTreeMap<Nullifier, ExpectedSplit>,
     /// The outputs of `expected_splits` that the wallet does not have yet.
     expected_notes: BTreeMap<GroupId, NoteGroup>,
 }
 
 impl<H: Copy + Ord> Funds<H> {
-    pub fn new(wallet: Wallet) -> Self {
-        let mut allocator = Allocator::default();
+    pub fn new(wallet: impl Into<Arc<Wallet>>) -> Self {
+        let (wallet, mut allocator) = (wallet.into(), Allocator::default());
         wallet.list_notes().for_each(|change| allocator.apply_change(change));
         Self { allocator, wallet, expected_splits: BTreeMap::new(), expected_notes: BTreeMap::new() }
     }
@@ -41,9 +42,14 @@ impl<H: Copy + Ord> Funds<H> {
         &self.wallet
     }
 
+    /// Returns a snapshot in constant time. An event that is applied while it exists copies the wallet.
+    pub fn share_wallet(&self) -> Arc<Wallet> {
+        self.wallet.clone()
+    }
+
     /// Applies the next event of the account's stream.
     pub fn apply_event(&mut self, opened: &OpenedEvent) {
-        for change in self.wallet.apply_event(opened) {
+        for change in Arc::make_mut(&mut self.wallet).apply_event(opened) {
             if !matches!(change, NoteChange::Added { group, .. } if self.expected_notes.remove(&group).is_some())
             {
                 self.allocator.apply_change(change);

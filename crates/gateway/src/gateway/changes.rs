@@ -26,30 +26,17 @@ impl MarketCore for GatewayCore {
 }
 
 impl GatewayCore {
-    /// Applies the configuration among `updates`, and returns the updates that can be handled now.
-    ///
+    pub(super) fn apply_configuration(&mut self) {
+        let context = &mut self.context;
+        context.genesis = context.ledger.get_configuration().clone();
+        let start_ms = context.complete.map(|_| context.now_ms);
+        context.venues.set_configuration(&context.genesis, start_ms);
+    }
+
     /// After a start, receipts may name instruments and members of a market update that the gateway lacks, so
     /// they wait for it. A gateway that has caught up once needs no such update: it signed every new trade.
-    pub(super) fn release_updates(&mut self, mut updates: Vec<LedgerUpdate>) -> Vec<LedgerUpdate> {
-        let context = &mut self.context;
-        if updates.iter().any(|update| matches!(update, LedgerUpdate::Configuration(_))) {
-            context.genesis = context.ledger.get_configuration().clone();
-            let start_ms = context.complete.map(|_| context.now_ms);
-            context.venues.set_configuration(&context.genesis, start_ms);
-        }
-        updates.retain(|update| !matches!(update, LedgerUpdate::Receipt { stream: Stream::Changes, .. }));
-        self.held_updates.append(&mut updates);
-        if self.is_waiting_for_market() { updates } else { std::mem::take(&mut self.held_updates) }
-    }
-
-    fn is_waiting_for_market(&self) -> bool {
+    pub(super) fn is_waiting_for_market(&self) -> bool {
         self.context.complete.is_none() && self.context.market.is_behind(&self.context.genesis)
-    }
-
-    /// Nothing more is read meanwhile, which bounds the held updates.
-    pub(super) fn is_holding_receipts(&self) -> bool {
-        self.held_updates.iter().any(|update| !matches!(update, LedgerUpdate::Configuration(_)))
-            && self.is_waiting_for_market()
     }
 
     /// Returns whether `market` lists a member at this gateway that it does not host.
@@ -66,8 +53,8 @@ impl GatewayCore {
             let stream = Stream::Account(context.accounts[index].keys.get_account());
             context.ledger.subscribe(Cursor { stream, sequence: 0 });
         }
-        // A held header says nothing of the new streams.
-        self.held_updates.retain(|update| !matches!(update, LedgerUpdate::Complete(_)));
+        // A queued header says nothing of the new streams.
+        self.ledger_updates.retain(|update| !matches!(update, LedgerUpdate::Complete(_)));
         context.ledger.request_audit(now_ms);
         Ok(())
     }

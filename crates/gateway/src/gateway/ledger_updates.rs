@@ -1,4 +1,7 @@
 //! Applies verified ledger events to the wallets, and tells the components what they mean.
+//!
+//! A busy gateway's share of one block takes tens of milliseconds to apply, so it is applied in slices, between
+//! which the core serves its other inputs. See `journal/member-interfaces.md`.
 
 use std::sync::Arc;
 
@@ -14,9 +17,39 @@ use crate::{
     watcher::Claim,
 };
 
+/// A slice takes about as long as a sync, and holds a whole block's updates for all but the busiest gateways.
+const MAX_UPDATES_PER_SLICE: usize = 64;
+/// No read of the ledger starts while this many updates are queued, which bounds the queue.
+const MAX_QUEUED_UPDATES: usize = 4_096;
+
 impl GatewayCore {
-    pub(super) fn handle_ledger_updates(&mut self, updates: Vec<LedgerUpdate>) {
-        let updates = self.release_updates(updates);
+    pub(super) fn queue_ledger_updates(&mut self, updates: Vec<LedgerUpdate>) {
+        for update in updates {
+            match update {
+                LedgerUpdate::Configuration(_) => self.apply_configuration(),
+                LedgerUpdate::Receipt { stream: Stream::Changes, .. } => {}
+                update => self.ledger_updates.push_back(update),
+            }
+        }
+    }
+
+    pub(super) fn can_read_ledger(&self) -> bool {
+        self.ledger_updates.len() < if self.is_waiting_for_market() { 1 } else { MAX_QUEUED_UPDATES }
+    }
+
+    pub(super) fn can_apply_ledger_updates(&self) -> bool {
+        !self.ledger_updates.is_empty()
+            && !self.is_waiting_for_market()
+            && !self.context.log.is_encoding_checkpoint()
+    }
+
+    /// Applies one slice of the queued updates.
+    pub(super) fn apply_ledger_updates(&mut self) {
+        if !self.can_apply_ledger_updates() {
+            return;
+        }
+        let update_count = self.ledger_updates.len().min(MAX_UPDATES_PER_SLICE);
+        let updates: Vec<_> = self.ledger_updates.drain(..update_count).collect();
         let accounts = &self.context.accounts;
         let find_account = |stream: &Stream| match stream {
             Stream::Account(key) => accounts.find_account(key),
@@ -93,7 +126,8 @@ impl GatewayCore {
             | Event::ClaimSettled { reference, .. }
             | Event::ClaimRejected { reference, .. } => {
                 watcher.forget_claim(&reference.nullifier);
-                if let Some(mut trade) = context.accounts[account].pending_trades.remove(&reference.nullifier)
+                if let Some(mut trade) =
+                    context.accounts[account].update_pending_trades().remove(&reference.nullifier)
                 {
                     update_trade_status(&mut trade.status, receipt);
                     record_trade(context, account, trade, sequence, receipt);

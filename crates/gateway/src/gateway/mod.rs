@@ -4,7 +4,11 @@ mod calls;
 mod changes;
 mod ledger_updates;
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    path::Path,
+    sync::Arc,
+};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate};
@@ -39,8 +43,8 @@ pub struct GatewayCore {
     payments: Payments,
     watcher: Watcher,
     reads: Reads,
-    /// See [`Self::release_updates`].
-    held_updates: Vec<LedgerUpdate>,
+    /// Verified and not yet applied, oldest first.
+    ledger_updates: VecDeque<LedgerUpdate>,
 }
 
 impl GatewayCore {
@@ -74,7 +78,7 @@ impl GatewayCore {
         }
         context.ledger.subscribe_to_changes();
         let (dealers, payments, reads) = Default::default();
-        Ok(Self { context, orders, dealers, payments, watcher, reads, held_updates: Vec::new() })
+        Ok(Self { context, orders, dealers, payments, watcher, reads, ledger_updates: VecDeque::new() })
     }
 
     /// Replaces the default bound on the finished orders and payments whose outcomes a repeated id returns.
@@ -109,7 +113,7 @@ impl GatewayCore {
         let result = match envelope.channel {
             Channel::LedgerResponse => {
                 let updates = self.context.ledger.handle_message(self.context.now_ms, envelope);
-                return self.handle_ledger_updates(updates);
+                return self.queue_ledger_updates(updates);
             }
             Channel::ToMember => self.handle_venue_message(envelope),
             Channel::IssuerResponse => (envelope.decode()).map(|response| {
@@ -174,6 +178,7 @@ impl GatewayCore {
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
             }),
+            Completed::CheckpointEncoded(bytes) => context.log.handle_encoded_checkpoint(bytes),
             Completed::CheckpointPartSynced => context.log.confirm_checkpoint_part(),
             Completed::Signed(attempts) => {
                 attempts.into_iter().for_each(|attempt| orders.handle_signed(context, attempt))
@@ -215,10 +220,11 @@ impl GatewayCore {
     }
 
     fn advance_components(&mut self) {
-        if !self.is_holding_receipts() {
+        if self.can_read_ledger() {
             let updates = self.context.ledger.advance(self.context.now_ms, &mut self.context.effects.outbox);
-            self.handle_ledger_updates(updates);
+            self.queue_ledger_updates(updates);
         }
+        self.apply_ledger_updates();
         self.dealers.spawn_verification_jobs(&mut self.context);
         self.orders.advance(&mut self.context);
         self.serve_allocations();
@@ -260,7 +266,8 @@ impl Core for GatewayCore {
     fn get_next_deadline_ms(&self) -> Option<u64> {
         let context = &self.context;
         let deadlines_ms = [
-            context.ledger.get_next_deadline_ms().filter(|_| !self.is_holding_receipts()),
+            context.ledger.get_next_deadline_ms().filter(|_| self.can_read_ledger()),
+            self.can_apply_ledger_updates().then_some(0),
             context.accounts.get_next_deadline_ms(),
             context.events.get_next_deadline_ms(),
             self.orders.get_next_deadline_ms(context.now_ms),

@@ -46,13 +46,14 @@ impl Orders {
         let nullifier = compute_nullifier(context, account, &order_id);
         let original = if let Some(open) = self.orders.get(&nullifier) {
             Some(Fingerprint::new(&open.stored.order))
-        } else if let Some(trade) = context.accounts[account].pending_trades.get_mut(&nullifier) {
-            Some(
-                trade
-                    .order
-                    .get_or_insert_with(|| OrderIdentity { order_id: order_id.clone(), fingerprint })
-                    .fingerprint,
-            )
+        } else if let Some(trade) = context.accounts[account].pending_trades.get(&nullifier) {
+            let original = trade.order.as_ref().map(|order| order.fingerprint);
+            if original.is_none() {
+                let identity = OrderIdentity { order_id: order_id.clone(), fingerprint };
+                let trades = context.accounts[account].update_pending_trades();
+                trades.entry(nullifier).and_modify(|trade| trade.order = Some(identity));
+            }
+            original
         } else if let Some(finished) = context.finished.get(&nullifier) {
             finished.fingerprint
         } else {

@@ -1,7 +1,7 @@
 //! Orders while venues, the ledger or the gateway itself fail.
 
 use vireo_gateway::api::*;
-use vireo_protocol::{Event, Mode};
+use vireo_protocol::{Event, Mode, Submission};
 use vireo_prover::testing::{BOND_ID, VENUE_COUNT};
 use vireo_runtime::simulation::Simulation;
 
@@ -127,6 +127,28 @@ fn restore_balances_and_pending_claims_from_an_empty_disk() {
     fixture.submit_order(&pending).unwrap();
     assert!(!fixture.wait_for_settlement("b", DEALERS[1]).was_challenged);
     assert_eq!(fixture.count_trades(), 2);
+}
+
+#[test]
+fn apply_a_response_of_several_slices_in_order() {
+    const DEPOSIT_COUNT: u64 = 150;
+    let mut fixture = Fixture::new(11);
+    fixture.get_balances(CLIENT);
+    fixture.simulation.pause_node(get_gateway(CLIENT));
+    let asset = fixture.network.get_asset_id("USD");
+    for amount in 1..=DEPOSIT_COUNT {
+        fixture.network.create_funding(CLIENT, vec![(asset, amount)]);
+        fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
+    }
+    fixture.run_for(1_000);
+
+    fixture.simulation.resume_node(get_gateway(CLIENT));
+
+    assert_eq!(fixture.get_balance(CLIENT, "USD"), [(1..=DEPOSIT_COUNT).sum(), 0, 0, 0]);
+    fixture.run_for(100);
+    let receipts = fixture.events.iter().filter_map(|event| event.receipt.as_ref());
+    let sequences: Vec<_> = receipts.map(|receipt| receipt.proved.record.sequences[0]).collect();
+    assert_eq!(sequences, Vec::from_iter(0..DEPOSIT_COUNT));
 }
 
 /// Values of the byte after a log entry's version, network id and generation.
