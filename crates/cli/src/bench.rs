@@ -9,16 +9,14 @@ use std::{
 
 use anyhow::{Result, bail};
 use clap::{ArgMatches, Command, parser::ValueSource};
-use vireo_crypto::ProofScheme;
 use vireo_harness::{
     bench::{BenchOptions, BenchPlan, BenchProgress, REPORT_FILE_NAME, SearchOptions},
-    network::Profile,
     replay::OverloadPolicy,
 };
 use vireo_runtime::wait_for_termination;
 use vireo_workload::GeneratorOptions;
 
-use crate::replay::ProgressDisplay;
+use crate::replay::{NewNetworkArguments, ProgressDisplay};
 
 #[derive(clap::Args)]
 #[command(
@@ -29,12 +27,8 @@ pub struct BenchArguments {
     /// Receives report.html and bench.json. The nodes' data is written here too, and deleted after each run
     #[arg(long, value_name = "OUTPUT_DIR")]
     output: PathBuf,
-    /// The size of the network: small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS
-    #[arg(long, default_value_t, value_parser = Profile::parse_argument)]
-    profile: Profile,
-    /// The range proofs of the network
-    #[arg(long, value_name = "SCHEME", default_value_t)]
-    proof_scheme: ProofScheme,
+    #[command(flatten)]
+    new_network: NewNetworkArguments,
     /// Measure --rate on this running network, created from a workload with the same options and not yet used
     #[arg(long, value_name = "DIR", requires = "rate", conflicts_with_all = ["profile", "proof_scheme", "scenario"])]
     network: Option<PathBuf>,
@@ -91,8 +85,8 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
     let report_path = arguments.output.join(REPORT_FILE_NAME);
     let plan = BenchPlan::load(BenchOptions {
         output_directory: arguments.output,
-        profile: arguments.profile,
-        proof_scheme: arguments.proof_scheme,
+        profile: arguments.new_network.profile,
+        proof_scheme: arguments.new_network.proof_scheme,
         network_directory: arguments.network,
         generator: arguments.workload.generator,
         search: (!arguments.workload.has_rate).then_some(arguments.search),

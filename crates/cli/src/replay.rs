@@ -18,6 +18,17 @@ use vireo_runtime::wait_for_termination;
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
 
+// The options that `replay` and `bench` share.
+#[derive(clap::Args)]
+pub struct NewNetworkArguments {
+    /// The size of the network to start: small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS
+    #[arg(long, default_value_t, value_parser = Profile::parse_argument)]
+    pub profile: Profile,
+    /// The range proofs of the network to start
+    #[arg(long, value_name = "SCHEME", default_value_t)]
+    pub proof_scheme: ProofScheme,
+}
+
 #[derive(clap::Args)]
 pub struct ReplayArguments {
     /// Holds members.csv, instruments.csv, holdings.csv, orders.csv, quotes.csv and scenario.toml
@@ -26,12 +37,8 @@ pub struct ReplayArguments {
     /// Receives trades.csv, balances.csv, summary.json, history.jsonl and the nodes' data
     #[arg(long, value_name = "OUTPUT_DIR")]
     output: PathBuf,
-    /// The size of the network to start: small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS
-    #[arg(long, default_value_t, value_parser = Profile::parse_argument)]
-    profile: Profile,
-    /// The range proofs of the network to start
-    #[arg(long, value_name = "SCHEME", default_value_t)]
-    proof_scheme: ProofScheme,
+    #[command(flatten)]
+    new_network: NewNetworkArguments,
     /// Use the running network in this directory instead of starting one
     #[arg(long, value_name = "DIR", conflicts_with_all = ["profile", "proof_scheme"])]
     network: Option<PathBuf>,
@@ -53,7 +60,8 @@ pub struct ReplayArguments {
 // The replay itself runs on the main thread, and the workers carry deposits and the relays of partitions.
 #[tokio::main(worker_threads = 2)]
 pub async fn run_replay(arguments: ReplayArguments) -> Result<()> {
-    let ReplayArguments { workload_directory, output, profile, proof_scheme, network, speed, .. } = arguments;
+    let ReplayArguments { workload_directory, output, new_network, network, speed, .. } = arguments;
+    let NewNetworkArguments { profile, proof_scheme } = new_network;
     let network = network.map_or(NetworkChoice::New { profile, proof_scheme }, NetworkChoice::Running);
     let options = ReplayOptions {
         output_directory: output.clone(),

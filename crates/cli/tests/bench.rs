@@ -1,12 +1,12 @@
 //! `vireo bench`, run as a user runs it.
 
-use std::{
-    fs,
-    path::Path,
-    process::{Command, Output},
-};
+mod support;
+
+use std::fs;
 
 use serde_json::Value;
+
+use self::support::{TestDirectory};
 
 /// Every claim is challenged, and one settlement node is paused.
 const SCENARIO: &str = "settlement_date = 2027-01-29\nchallenge_window_ms = 5000\nresponse_window_ms = 60000\n\
@@ -15,23 +15,16 @@ const SCENARIO: &str = "settlement_date = 2027-01-29\nchallenge_window_ms = 5000
                         [[faults]]\nat_ms = 1000\nduration_ms = 1000\naction = \"pause\"\n\
                         committee = \"settlement\"\nnodes = [3]\n";
 
-fn run_bench(directory: &Path, arguments: &str) -> Output {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_vireo"));
-    command.current_dir(directory).args(["bench", "--output", "output"]).args(arguments.split(' '));
-    command.output().unwrap()
-}
-
 #[test]
 fn measure_one_rate_and_keep_only_the_report() {
-    let directory = tempfile::tempdir().unwrap();
-    fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
-    let arguments = "--rate 5 --seconds 4 --dealers 3 --clients 5 --instruments 6 --scenario scenario.toml";
-    let output = run_bench(directory.path(), arguments);
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let summary = String::from_utf8(output.stdout).unwrap();
+    let directory = TestDirectory::new();
+    fs::write(directory.get_path("scenario.toml"), SCENARIO).unwrap();
+    let arguments = "bench --output output --rate 5 --seconds 4 --dealers 3 --clients 5 --instruments 6 \
+                     --scenario scenario.toml";
+    let summary = directory.run_vireo(arguments);
     assert!(summary.starts_with("Profile small. 5/s for 4 s") && summary.lines().count() == 1, "{summary}");
 
-    let output_directory = directory.path().join("output");
+    let output_directory = directory.get_path("output");
     assert_eq!(fs::read_dir(&output_directory).unwrap().count(), 2);
     let result: Value =
         serde_json::from_slice(&fs::read(output_directory.join("bench.json")).unwrap()).unwrap();
@@ -50,14 +43,13 @@ fn measure_one_rate_and_keep_only_the_report() {
     assert!(report.contains("Pause of settlement-3") && report.contains("100% of claims challenged"));
     assert!(["<script", "src=", "href=", "url("].iter().all(|reference| !report.contains(reference)));
 
-    let repeated = run_bench(directory.path(), arguments);
-    assert_eq!(repeated.status.code(), Some(2));
+    directory.run_with_status(arguments, 2);
     assert_eq!(fs::read_to_string(output_directory.join("report.html")).unwrap(), report);
 }
 
 #[test]
 fn refuse_invalid_options_before_writing_anything() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::new();
     for (arguments, expected_message) in [
         ("--rate 0", "rate must be from 1"),
         ("--seconds 0", "seconds must be from 1"),
@@ -66,12 +58,7 @@ fn refuse_invalid_options_before_writing_anything() {
         ("--precision NaN", "precision must be from"),
         ("--scenario absent.toml", "absent.toml"),
     ] {
-        let output = run_bench(directory.path(), arguments);
-        let message = String::from_utf8_lossy(&output.stderr);
-        assert!(
-            output.status.code() == Some(2) && message.contains(expected_message),
-            "{arguments}: {message}"
-        );
+        directory.check_error(&format!("bench --output output {arguments}"), 2, expected_message);
     }
-    assert!(!directory.path().join("output").exists());
+    assert!(!directory.get_path("output").exists());
 }

@@ -1,6 +1,8 @@
 //! `vireo replay` on real processes under every kind of fault.
 
-use std::{fs, path::Path, process::Command};
+mod support;
+
+use std::{fs, path::Path};
 
 use vireo_harness::{
     history::{HistoryRecord, read_history},
@@ -8,28 +10,20 @@ use vireo_harness::{
 };
 use vireo_workload::{FaultAction, Workload};
 
-const SCENARIO: &str = include_str!("../../../scenarios/every-fault.toml");
+use self::support::{TestDirectory};
 
-#[track_caller]
-fn run_vireo(directory: &Path, arguments: &str) {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_vireo"));
-    let output = command.args(arguments.split(' ')).current_dir(directory).output().unwrap();
-    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    assert!(output.status.success(), "vireo {arguments}: {}\n{stdout}\n{stderr}", output.status);
-}
+const SCENARIO: &str = include_str!("../../../scenarios/every-fault.toml");
 
 #[test]
 fn keep_every_promise_under_every_fault() {
-    let directory = tempfile::tempdir().unwrap();
-    let (directory, output) = (directory.path(), directory.path().join("output"));
+    let directory = TestDirectory::new();
+    let output = directory.get_path("output");
     let options = SCENARIO.lines().find_map(|line| line.strip_prefix("# workload: ")).unwrap();
-    run_vireo(
-        directory,
-        &format!("workload generate workload --dealers 4 --clients 8 --instruments 20 {options}"),
+    directory.run_vireo(&format!("workload generate workload --dealers 4 --clients 8 --instruments 20 {options}"),
     );
-    fs::write(directory.join("workload/scenario.toml"), SCENARIO).unwrap();
-    run_vireo(directory, "replay workload --output output");
-    run_vireo(directory, "check output");
+    fs::write(directory.get_path("workload/scenario.toml"), SCENARIO).unwrap();
+    directory.run_vireo("replay workload --output output");
+    directory.run_vireo("check output");
 
     let summary: Summary = serde_json::from_slice(&fs::read(output.join("summary.json")).unwrap()).unwrap();
     assert_eq!((summary.injected.faults.len(), &summary.injected.recovery_error), (8, &None));

@@ -1,25 +1,19 @@
 //! Backup, restore, archive and pruning at the command line, on one network of real processes.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    process::{Child, Command, Output},
-    thread,
-    time::{Duration, Instant},
-};
+mod support;
+
+use std::{fs, path::PathBuf};
 
 use serde_json::Value;
-use tempfile::TempDir;
-use tokio::runtime::Runtime;
 use vireo_crypto::{Secret, SigningKey};
 use vireo_harness::{
-    network::{Network, Profile, create_network},
+    network::Profile,
     sandbox::{create_sandbox_spec, fund_sandbox},
 };
 use vireo_runtime::{NodeConfig, read_toml, write_key_file, write_toml};
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vireo");
-const TIMEOUT: Duration = Duration::from_secs(120);
+use self::support::{KillOnDrop, TestDirectory, TestNetwork, wait_until};
+
 const GATEWAY: &str = "gateway-client-0";
 /// One node of each role that trades.
 const RESTORED_NODES: [&str; 6] =
@@ -27,76 +21,21 @@ const RESTORED_NODES: [&str; 6] =
 const ORDER: &str = "order submit --instrument ZZ0000000016 --side buy --quantity 1000 --mode proven";
 const GENESIS: &str = "--genesis net/genesis.json";
 
-/// The fields are dropped in order: the network, its directory.
-struct TestNetwork {
-    runtime: Runtime,
-    network: Network,
-    directory: TempDir,
-}
-
-struct KillOnDrop(Child);
-
-impl Drop for KillOnDrop {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
-}
-
-#[track_caller]
-fn wait_until(mut is_true: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !is_true() {
-        assert!(Instant::now() < deadline, "the condition does not hold within {TIMEOUT:?}");
-        thread::sleep(Duration::from_millis(100));
-    }
-}
-
 impl TestNetwork {
     /// Starts a funded sandbox whose settlement nodes accept acknowledgements from `archiver.key`.
     fn start() -> Self {
-        let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
-        let (network_directory, executable) = (directory.path().join("net"), Path::new(EXECUTABLE));
-        runtime
-            .block_on(create_network(&network_directory, &create_sandbox_spec(Profile::Small), executable))
-            .unwrap();
+        let directory = TestDirectory::for_member("client-1");
+        directory.create_network(&create_sandbox_spec(Profile::Small));
         let archiver_secret = Secret::from_bytes([7; 32]);
-        write_key_file(directory.path().join("archiver.key"), &archiver_secret).unwrap();
+        write_key_file(directory.get_path("archiver.key"), &archiver_secret).unwrap();
         for index in 0..16 {
-            let path = network_directory.join(format!("nodes/settlement-{index}/config.toml"));
+            let path = directory.get_path(&format!("net/nodes/settlement-{index}/config.toml"));
             let archiver_keys = vec![SigningKey::from_secret(&archiver_secret).get_public_key()];
             write_toml(&path, &NodeConfig { archiver_keys, ..read_toml(&path).unwrap() }).unwrap();
         }
-        let network = runtime.block_on(Network::start(&network_directory, executable)).unwrap();
-        runtime.block_on(fund_sandbox(&network)).unwrap();
-        Self { runtime, network, directory }
-    }
-
-    fn get_path(&self, relative_path: &str) -> PathBuf {
-        self.directory.path().join(relative_path)
-    }
-
-    fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(EXECUTABLE);
-        command.args(arguments.split(' ')).envs([("VIREO_NETWORK", "net"), ("VIREO_MEMBER", "client-1")]);
-        command.current_dir(&self.directory);
-        command
-    }
-
-    fn run_vireo(&self, arguments: &str, expected_status: i32) -> Output {
-        let output = self.create_command(arguments).output().unwrap();
-        let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-        assert_eq!(output.status.code(), Some(expected_status), "vireo {arguments}\n{stdout}{stderr}");
-        output
-    }
-
-    fn read_json(&self, arguments: &str, expected_status: i32) -> Value {
-        serde_json::from_slice(&self.run_vireo(&format!("{arguments} --json"), expected_status).stdout)
-            .unwrap()
-    }
-
-    fn check_error(&self, arguments: &str, expected_text: &str) {
-        let stderr = String::from_utf8(self.run_vireo(arguments, 1).stderr).unwrap();
-        assert!(stderr.contains(expected_text), "vireo {arguments}: {stderr}");
+        let test = directory.start_network();
+        test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
+        test
     }
 
     fn settle_trade(&self, order_id: &str) {
@@ -134,14 +73,12 @@ fn format_config(name: &str) -> String {
 /// The order `open` asks a dealer that never answers, so it fails after the backups.
 fn back_up_running_nodes(test: &TestNetwork) {
     test.settle_trade("before");
-    test.run_vireo(&format!("{ORDER} --id open --dealer dealer-1 --no-wait"), 0);
+    test.run_vireo(&format!("{ORDER} --id open --dealer dealer-1 --no-wait"));
     for name in RESTORED_NODES {
         let config = format_config(name);
-        test.run_vireo(&format!("backup create {config} --output backups/{name}"), 0);
+        test.run_vireo(&format!("backup create {config} --output backups/{name}"));
         test.run_vireo(
-            &format!("backup export-keys {config} --output {name}.keys --wrapping-key-file wrapping.key"),
-            0,
-        );
+            &format!("backup export-keys {config} --output {name}.keys --wrapping-key-file wrapping.key"));
         assert_eq!(test.read_json(&format!("backup verify backups/{name}"), 0)["name"], name);
     }
     let node_key = fs::read_to_string(
@@ -157,19 +94,19 @@ fn back_up_running_nodes(test: &TestNetwork) {
 
 fn refuse_unsafe_restores(test: &TestNetwork) {
     let config = format_config("settlement-0");
-    test.check_error(&format!("backup restore backups/settlement-0 {config}"), "in use by another process");
+    test.check_error(&format!("backup restore backups/settlement-0 {config}"), 1, "in use by another process");
     test.network.kill_node("settlement-0").unwrap();
-    test.check_error(&format!("backup restore backups/settlement-0 {config}"), "is not empty");
+    test.check_error(&format!("backup restore backups/settlement-0 {config}"), 1, "is not empty");
     test.check_error(
-        &format!("backup restore backups/settlement-0 {}", format_config("settlement-1")),
+        &format!("backup restore backups/settlement-0 {}", format_config("settlement-1")), 1,
         "node_key",
     );
     test.check_error(
-        &format!("backup import-keys issuer-0.keys {config} --wrapping-key-file wrapping.key"),
+        &format!("backup import-keys issuer-0.keys {config} --wrapping-key-file wrapping.key"), 1,
         "already exists",
     );
     test.check_error(
-        &format!("backup import-keys issuer-0.keys {config} --wrapping-key-file archiver.key"),
+        &format!("backup import-keys issuer-0.keys {config} --wrapping-key-file archiver.key"), 1,
         "another wrapping key",
     );
 
@@ -183,8 +120,8 @@ fn refuse_unsafe_restores(test: &TestNetwork) {
         let mut damaged = original.clone();
         damaged[original.iter().rposition(u8::is_ascii_digit).unwrap()] ^= 1;
         fs::write(&path, damaged).unwrap();
-        test.check_error("backup verify backups/settlement-0", error);
-        test.check_error(&format!("backup restore backups/settlement-0 {config}"), error);
+        test.check_error("backup verify backups/settlement-0", 1, error);
+        test.check_error(&format!("backup restore backups/settlement-0 {config}"), 1, error);
         fs::write(path, original).unwrap();
     }
 }
@@ -200,10 +137,8 @@ fn restore_lost_nodes(test: &TestNetwork) {
         }
         let config = format_config(name);
         test.run_vireo(
-            &format!("backup import-keys {name}.keys {config} --wrapping-key-file wrapping.key"),
-            0,
-        );
-        test.run_vireo(&format!("backup restore backups/{name} {config}"), 0);
+            &format!("backup import-keys {name}.keys {config} --wrapping-key-file wrapping.key"));
+        test.run_vireo(&format!("backup restore backups/{name} {config}"));
         test.network.restart_node(name).unwrap();
     }
     test.runtime.block_on(test.network.wait_until_ready()).unwrap();
@@ -235,15 +170,15 @@ fn archive_and_prune(test: &TestNetwork) {
     wait_until(|| test.list_files("net/nodes").iter().all(|path| path.extension() != Some("pack".as_ref())));
     test.settle_trade("pruned");
 
-    test.run_vireo("history export --output partial.bin", 0);
+    test.run_vireo("history export --output partial.bin");
     assert_eq!(test.read_json(&format!("audit partial.bin {GENESIS}"), 3)["unproved_trade_count"], 3);
-    test.check_error("history archive --output late", "--allow-gaps");
-    test.run_vireo("history export --output whole.bin --archive archive", 0);
-    test.run_vireo(archive, 0);
+    test.check_error("history archive --output late", 1, "--allow-gaps");
+    test.run_vireo("history export --output whole.bin --archive archive");
+    test.run_vireo(archive);
     for history in ["whole.bin", "archive"] {
         assert_eq!(test.read_json(&format!("audit {history} {GENESIS}"), 0)["trade_count"], 4);
     }
-    test.run_vireo("wallet export-seed --output seed.key", 0);
+    test.run_vireo("wallet export-seed --output seed.key");
     let restored = test.read_json("wallet restore --seed-file seed.key", 0);
     let bond = restored["balances"].as_array().unwrap().iter().find(|row| row["asset"] == "ZZ0000000016");
     assert_eq!(bond.unwrap()["spendable"], "1000004000.00");

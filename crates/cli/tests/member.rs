@@ -1,25 +1,23 @@
 //! A day of a member, an issuer and an auditor at the command line, on one network of real processes.
 
+mod support;
+
 use std::{
     collections::BTreeSet,
     fs,
-    path::{Path, PathBuf},
-    process::{Command, Output},
     time::{Duration, Instant},
 };
 
 use serde_json::{Value, json};
-use tempfile::TempDir;
-use tokio::runtime::Runtime;
 use vireo_crypto::SigningKey;
 use vireo_gateway::api::{ClientConfig, EventKind, GatewayClient, MemberEvent, StreamItem};
-use vireo_harness::network::{Network, NetworkSpec, Profile, create_network};
+use vireo_harness::network::{NetworkSpec, Profile};
 use vireo_runtime::read_key_file;
 use vireo_workload::Workload;
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vireo");
+use self::support::{TIMEOUT, TestDirectory, TestNetwork};
+
 const NOTE: &str = "US91282CLF67";
-const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The challenge window outlasts the test, so an optimistic claim stays pending.
 const WORKLOAD_FILES: [(&str, &str); 6] = [
@@ -50,24 +48,15 @@ const ORDER_FILE: &str = "Order ID;Line;Instrument ID;Side;Quantity;Limit Price;
                           =P1;2;EURUSD;Buy;1.000,50;;;Proven\r\n\
                           F1;;EURUSD;Buy;200;1,1;D1;Proven\r\n";
 
-/// The fields are dropped in order: the dealers, the network, its directory.
-struct TestNetwork {
-    runtime: Runtime,
-    network: Network,
-    directory: TempDir,
-}
-
 impl TestNetwork {
     fn start() -> Self {
-        let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        let directory = TestDirectory::for_member("C1");
         for (file_name, text) in WORKLOAD_FILES {
-            fs::write(directory.path().join(file_name), text).unwrap();
+            fs::write(directory.get_path(file_name), text).unwrap();
         }
-        let spec = NetworkSpec::from_workload(Profile::Small, &Workload::load(directory.path()).unwrap());
-        let (network_directory, executable) = (directory.path().join("net"), Path::new(EXECUTABLE));
-        runtime.block_on(create_network(&network_directory, &spec, executable)).unwrap();
-        let network = runtime.block_on(Network::start(&network_directory, executable)).unwrap();
-        Self { runtime, network, directory }
+        let workload = Workload::load(directory.get_root()).unwrap();
+        directory.create_network(&NetworkSpec::from_workload(Profile::Small, &workload));
+        directory.start_network()
     }
 
     /// Makes `dealer` quote `prices` for every request, once its gateway has seen `height`.
@@ -94,37 +83,6 @@ impl TestNetwork {
                 drop(client.submit_quote(member, request.request_id, quoted_prices.collect()).await);
             }
         });
-    }
-
-    fn get_path(&self, relative_path: &str) -> PathBuf {
-        self.directory.path().join(relative_path)
-    }
-
-    fn read_file(&self, relative_path: &str) -> String {
-        fs::read_to_string(self.get_path(relative_path)).unwrap()
-    }
-
-    /// Acts for `C1` unless `arguments` name another member.
-    fn run_vireo(&self, arguments: &str, expected_status: i32) -> Output {
-        let output = Command::new(EXECUTABLE)
-            .args(arguments.split(' '))
-            .envs([("VIREO_NETWORK", "net"), ("VIREO_MEMBER", "C1")])
-            .current_dir(&self.directory)
-            .output()
-            .unwrap();
-        let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-        assert_eq!(output.status.code(), Some(expected_status), "vireo {arguments}\n{stdout}{stderr}");
-        output
-    }
-
-    fn read_json(&self, arguments: &str, expected_status: i32) -> Value {
-        serde_json::from_slice(&self.run_vireo(&format!("{arguments} --json"), expected_status).stdout)
-            .unwrap()
-    }
-
-    fn check_error(&self, arguments: &str, expected_status: i32, expected_text: &str) {
-        let stderr = String::from_utf8(self.run_vireo(arguments, expected_status).stderr).unwrap();
-        assert!(stderr.contains(expected_text), "vireo {arguments}: {stderr}");
     }
 
     /// Returns the order's row.
@@ -180,7 +138,7 @@ fn fund_members(test: &TestNetwork) {
         deposit(dealer, NOTE, 9_000_000);
         test.start_dealer(dealer, prices, deposit(dealer, "EUR", 50_000));
     }
-    test.run_vireo("issuer top-up-bond --id T1 --account venue-0 --amount 700", 0);
+    test.run_vireo("issuer top-up-bond --id T1 --account venue-0 --amount 700");
     assert_eq!(select_fields(&test.read_json("wallet balances", 0), "asset available"), ["USD 5000000.00"]);
 }
 
@@ -206,9 +164,7 @@ fn submit_orders(test: &TestNetwork) {
     test.run_vireo(
         &format!(
             "order submit --id B1 --side buy --instrument {NOTE} --quantity 90000 --dealer D2 --no-wait"
-        ),
-        0,
-    );
+        ));
     assert_eq!(test.wait_for_status("B1", "pending")["net"], "90515.00");
 }
 
@@ -253,21 +209,21 @@ fn write_statements(test: &TestNetwork) -> u64 {
 
 fn challenge_a_claim(test: &TestNetwork) {
     let row = test.wait_for_status("B1", "pending");
-    test.run_vireo(&format!("trade challenge {}", row["nullifier"].as_str().unwrap()), 0);
+    test.run_vireo(&format!("trade challenge {}", row["nullifier"].as_str().unwrap()));
     test.wait_for_status("B1", "defended");
 }
 
 fn pay_and_reconcile_supply(test: &TestNetwork, statement_height: u64) {
     for _ in 0..2 {
-        test.run_vireo("wallet transfer --id T1 --to C2 --asset usd --amount 100.41", 0);
+        test.run_vireo("wallet transfer --id T1 --to C2 --asset usd --amount 100.41");
     }
-    test.run_vireo("wallet withdraw --id W1 --asset EUR --amount 1200.50", 0);
+    test.run_vireo("wallet withdraw --id W1 --asset EUR --amount 1200.50");
     test.check_error("wallet withdraw --id W2 --asset USD --amount 5000000", 1, "InsufficientFunds");
 
     // A viewing key repeats the earlier statement exactly, although the account has changed since.
-    test.run_vireo("wallet export-viewing-key --output view.json", 0);
+    test.run_vireo("wallet export-viewing-key --output view.json");
     let options = "--viewing-key view.json --member C2 --orders orders-today.csv --confirmations";
-    test.run_vireo(&format!("statement --output repeat --height {statement_height} {options}"), 0);
+    test.run_vireo(&format!("statement --output repeat --height {statement_height} {options}"));
     for entry in fs::read_dir(test.get_path("first")).unwrap() {
         let name = entry.unwrap().file_name().into_string().unwrap();
         assert_eq!(
@@ -286,14 +242,14 @@ fn pay_and_reconcile_supply(test: &TestNetwork, statement_height: u64) {
 
     let custody = format!("asset,amount\nUSD,5000000\n{NOTE},18000000\nEUR,98799.50\n");
     fs::write(test.get_path("custody.csv"), &custody).unwrap();
-    test.run_vireo("issuer supply --custody custody.csv", 0);
+    test.run_vireo("issuer supply --custody custody.csv");
     fs::write(test.get_path("custody.csv"), custody.replace("USD,5000000", "USD,4999999.99")).unwrap();
     let supply = select_fields(&test.read_json("issuer supply --custody custody.csv", 1), "asset difference");
     assert_eq!(supply, ["EUR 0.00", "USD -0.01", "US91282CLF67 0.00"]);
 }
 
 fn restore_without_the_gateway(test: &TestNetwork) {
-    test.run_vireo("wallet export-seed --output seed.key", 0);
+    test.run_vireo("wallet export-seed --output seed.key");
     test.check_error("wallet export-seed --output seed.key --member C2", 2, "already exists");
     let member =
         test.network.get_endpoints().members.iter().find(|member| member.id.as_str() == "C1").unwrap();
@@ -311,13 +267,13 @@ fn restore_without_the_gateway(test: &TestNetwork) {
 }
 
 fn export_evidence(test: &TestNetwork) {
-    test.run_vireo("receipt export --order A1 --output trade-receipt.json", 0);
-    test.run_vireo("receipt export --order B1 --output claim-receipt.json", 0);
-    test.run_vireo("receipt export --payment W1 --output payment-receipt.json", 0);
+    test.run_vireo("receipt export --order A1 --output trade-receipt.json");
+    test.run_vireo("receipt export --order B1 --output claim-receipt.json");
+    test.run_vireo("receipt export --payment W1 --output payment-receipt.json");
     test.check_error("receipt export --order X1 --output none.json", 1, "no trade or payment");
-    test.run_vireo("trade disclose --order A1 --output trade.json", 0);
-    test.run_vireo("trade disclose --order =P1 --output package.json", 0);
-    test.run_vireo("history export --output history.bin", 0);
+    test.run_vireo("trade disclose --order A1 --output trade.json");
+    test.run_vireo("trade disclose --order =P1 --output package.json");
+    test.run_vireo("history export --output history.bin");
 }
 
 fn verify_evidence_offline(test: &TestNetwork) {

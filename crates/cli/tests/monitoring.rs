@@ -1,12 +1,12 @@
 //! Metrics, health checks, logs, alert rules and the console's API, on one network of real processes.
 
 mod http;
+mod support;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     path::Path,
-    process::Command,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -19,21 +19,15 @@ use vireo_workload::Workload;
 
 use self::http::{create_console_url, fetch_text, fetch_url, get_metrics_url};
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vireo");
+use self::support::{EXECUTABLE, TIMEOUT, TestDirectory};
+
 const MANUAL: &str = include_str!("../../../docs/monitoring.md");
 const ALERT_RULES: &str = include_str!("../../../deploy/prometheus/alerts.yml");
-const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 const UNTRUSTED_PEERS: &str = r#"vireo_transport_peers{trust="untrusted"}"#;
 
-fn run_vireo(directory: &Path, arguments: &str) -> Result<()> {
-    let output = Command::new(EXECUTABLE).args(arguments.split(' ')).current_dir(directory).output()?;
-    ensure!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
-}
-
 /// Repeats `check` until it succeeds, and returns its last error at the timeout.
-fn wait_until<T>(mut check: impl FnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + TEST_TIMEOUT;
+fn retry_until_success<T>(mut check: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match check() {
             Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(100)),
@@ -50,7 +44,7 @@ fn scrape_node(network: &Network, name: &str) -> Result<BTreeMap<String, f64>> {
 }
 
 fn wait_for_value(network: &Network, name: &str, series: &str, expected: f64) -> Result<()> {
-    wait_until(|| {
+    retry_until_success(|| {
         let actual = scrape_node(network, name)?.get(series).copied();
         ensure!(actual == Some(expected), "{series} of {name} is {actual:?}, expected {expected}");
         Ok(())
@@ -98,7 +92,7 @@ fn check_exported_names(network: &Network) -> Result<()> {
 
 /// `trade_count` counts the settled rows of the replay's `trades.csv`.
 fn check_trade_counts(network: &Network, trade_count: f64) -> Result<()> {
-    wait_until(|| {
+    retry_until_success(|| {
         let values = scrape_node(network, "settlement-7")?;
         let count_events = |kind| values[&format!(r#"vireo_ledger_events_total{{kind="{kind}"}}"#)];
         ensure!(count_events("trade_settled") + count_events("claim_settled") == trade_count, "{values:?}");
@@ -123,7 +117,7 @@ fn check_trade_counts(network: &Network, trade_count: f64) -> Result<()> {
 
 fn check_console(network: &Network) -> Result<()> {
     wait_for_value(network, "decision-0-0", UNTRUSTED_PEERS, 0.0)?;
-    let overview = wait_until(|| {
+    let overview = retry_until_success(|| {
         let overview = fetch_console(network, "overview")?;
         let ready_count = overview.to_string().matches(r#""state":"ready""#).count();
         ensure!(overview["has_every_claim"] == true && ready_count == 49, "{overview}");
@@ -184,7 +178,7 @@ fn check_restart(network: &Network) -> Result<()> {
     settlement_nodes().try_for_each(|node| network.pause_node(&node.name))?;
     settlement_nodes().try_for_each(|node| network.wait_until_paused(&node.name))?;
     network.restart_node(name)?;
-    wait_until(|| {
+    retry_until_success(|| {
         ensure!(fetch_health(network, name, "/readyz")? == (503, "catching-up\n".into()));
         Ok(())
     })?;
@@ -203,22 +197,19 @@ fn check_restart(network: &Network) -> Result<()> {
 
 #[test]
 fn observe_a_network_through_metrics_health_checks_logs_and_the_console() -> Result<()> {
-    let temporary_directory = tempfile::tempdir()?;
-    let (directory, executable) = (temporary_directory.path(), Path::new(EXECUTABLE));
-    run_vireo(
-        directory,
-        "workload generate workload --rate 20 --seconds 2 --dealers 3 --clients 4 --instruments 5 \
+    let (directory, executable) = (TestDirectory::new(), Path::new(EXECUTABLE));
+    directory.run_vireo("workload generate workload --rate 20 --seconds 2 --dealers 3 --clients 4 --instruments 5 \
          --challenge-window-ms 3000",
-    )?;
-    let workload = Workload::load(&directory.join("workload"))?;
+    );
+    let workload = Workload::load(&directory.get_path("workload"))?;
     let spec = NetworkSpec::from_workload(Profile::Small, &workload);
     // Dropping the runtime closes the launcher's connections, which would count as untrusted peers.
     let network = tokio::runtime::Runtime::new()?.block_on(async {
-        create_network(&directory.join("network"), &spec, executable).await?;
-        Network::start(&directory.join("network"), executable).await
+        create_network(&directory.get_path("network"), &spec, executable).await?;
+        Network::start(&directory.get_path("network"), executable).await
     })?;
-    run_vireo(directory, "replay workload --output output --network network")?;
-    let trades = fs::read_to_string(directory.join("output/trades.csv"))?;
+    directory.run_vireo("replay workload --output output --network network");
+    let trades = fs::read_to_string(directory.get_path("output/trades.csv"))?;
     let settled_rows = trades.lines().filter(|row| row.split(',').any(|cell| cell == "settled"));
     let order_ids: BTreeSet<_> = settled_rows.map(|row| row.split(',').next()).collect();
     assert!(!order_ids.is_empty(), "{trades}");

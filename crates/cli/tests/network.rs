@@ -1,5 +1,7 @@
 //! `vireo network` and the launcher, with real processes.
 
+mod support;
+
 use std::{
     collections::BTreeSet,
     fs::{self, Permissions},
@@ -13,12 +15,11 @@ use std::{
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use tempfile::TempDir;
-use vireo_harness::network::{Endpoints, Network, NetworkSpec, Profile, create_network};
+use vireo_harness::network::{Endpoints, Network, create_network};
 use vireo_runtime::{Role, Status};
-use vireo_workload::{GeneratorOptions, generate_workload};
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vireo");
-const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+use self::support::{EXECUTABLE, create_minimal_spec, TIMEOUT, wait_until};
+
 /// Names the network that a child of the test executable owns.
 const OWNER_DIRECTORY_VARIABLE: &str = "VIREO_TEST_OWNER_DIRECTORY";
 
@@ -58,15 +59,7 @@ impl NetworkDirectory {
     }
 
     async fn create_network(&self) {
-        let options = GeneratorOptions {
-            rate: 1,
-            seconds: 1,
-            dealers: 3,
-            clients: 2,
-            instruments: 5,
-            ..Default::default()
-        };
-        let spec = NetworkSpec::from_workload(Profile::Small, &generate_workload(&options).unwrap());
+        let spec = create_minimal_spec();
         create_network(self.get_path(), &spec, Path::new(EXECUTABLE)).await.unwrap();
     }
 
@@ -86,14 +79,6 @@ impl NetworkDirectory {
 impl Drop for NetworkDirectory {
     fn drop(&mut self) {
         let _ = self.create_command("down").output();
-    }
-}
-
-fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TEST_TIMEOUT;
-    while !condition() {
-        assert!(Instant::now() < deadline, "timed out waiting until {description}");
-        sleep(Duration::from_millis(5));
     }
 }
 
@@ -176,7 +161,7 @@ async fn pause_kill_and_restart_a_node_and_account_for_its_usage() {
     let restarted = measure_node();
     assert!(restarted.cpu_time >= killed.cpu_time);
     kill_process(Pid::from_raw(restarted.process_id.unwrap()).unwrap(), Signal::KILL).unwrap();
-    wait_until("the crash is reported", || network.check_processes().is_err());
+    wait_until(|| network.check_processes().is_err());
 
     network.pause_node("decision-0-0").unwrap();
     drop(network);
@@ -229,7 +214,7 @@ async fn leave_no_process_after_an_interrupt() {
     fs::remove_file(&key_file).unwrap();
     assert!(Command::new("mkfifo").arg(key_file).status().unwrap().success());
     let mut launcher = directory.create_command("up").stderr(Stdio::null()).spawn().unwrap();
-    wait_until("all nodes are started", || directory.count_processes() == 49);
+    wait_until(|| directory.count_processes() == 49);
     kill_process(Pid::from_child(&launcher), Signal::INT).unwrap();
     assert_eq!(launcher.wait().unwrap().code(), Some(1));
     assert_eq!(directory.count_processes(), 0);
@@ -240,17 +225,17 @@ async fn leave_no_process_after_an_interrupt() {
 async fn leave_no_process_after_the_owner_is_killed() {
     if let Some(directory) = std::env::var_os(OWNER_DIRECTORY_VARIABLE).map(PathBuf::from) {
         let _network = Network::start(&directory, Path::new(EXECUTABLE)).await.unwrap();
-        return sleep(TEST_TIMEOUT);
+        return sleep(TIMEOUT);
     }
     let directory = NetworkDirectory::new();
     directory.create_network().await;
     let mut owner = Command::new(std::env::current_exe().unwrap());
     owner.args(["--exact", "leave_no_process_after_the_owner_is_killed"]).stdout(Stdio::null());
     let mut owner = owner.env(OWNER_DIRECTORY_VARIABLE, directory.get_path()).spawn().unwrap();
-    wait_until("all nodes are started", || directory.count_processes() == 49);
+    wait_until(|| directory.count_processes() == 49);
     owner.kill().unwrap();
     owner.wait().unwrap();
-    wait_until("all nodes have exited", || directory.count_processes() == 0);
+    wait_until(|| directory.count_processes() == 0);
 }
 
 #[tokio::test]
@@ -304,7 +289,7 @@ fn stop_a_node_whose_disk_is_full_and_resume_it_later() {
     let limit = Some(fs::metadata(node_directory.join("node.log")).unwrap().len() + 4096);
     prlimit(Some(node), Resource::Fsize, Rlimit { current: limit, maximum: limit }).unwrap();
 
-    let deadline = Instant::now() + TEST_TIMEOUT;
+    let deadline = Instant::now() + TIMEOUT;
     while directory.count_processes() == 49 {
         assert!(Instant::now() < deadline, "the node must stop");
         sleep(Duration::from_millis(100));

@@ -3,6 +3,8 @@
 //! The two instructions share no note, so only the order's nullifier can refuse the second. A gateway signs a second
 //! attempt only after a fault, so the test signs as the members and as the quorums.
 
+mod support;
+
 use std::{collections::HashSet, env, path::Path, sync::Arc, time::Duration};
 
 use tokio::{
@@ -14,7 +16,7 @@ use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate, SubmissionOutcome}
 use vireo_crypto::{Digest, Secret, SigningKey};
 use vireo_harness::{
     history::{HISTORY_FILE_NAME, HISTORY_VERSION, HistoryRecord, HistoryWriter},
-    network::{Network, NetworkSpec, Profile, create_network},
+    network::{Network, create_network},
 };
 use vireo_instruction::{
     KeyShare,
@@ -32,7 +34,8 @@ use vireo_prover::{
 };
 use vireo_runtime::{NodeConfig, SystemClock, WallClock};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
-use vireo_workload::{GeneratorOptions, generate_workload};
+
+use self::support::{EXECUTABLE, create_minimal_spec};
 
 /// Overrides the number of rounds, which is 2.
 const ROUND_COUNT_VARIABLE: &str = "VIREO_TEST_ROUND_COUNT";
@@ -223,16 +226,8 @@ async fn run_round(network: &Network, signer: &mut Signer, ledger: &mut Ledger, 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn settle_once_each_order_that_two_venues_fund_with_different_notes() {
     let round_count = env::var(ROUND_COUNT_VARIABLE).map_or(2, |text| text.parse().unwrap());
-    let (directory, executable) = (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_BIN_EXE_vireo")));
-    let options = GeneratorOptions {
-        rate: 1,
-        seconds: 1,
-        dealers: 3,
-        clients: 2,
-        instruments: 5,
-        ..Default::default()
-    };
-    let mut spec = NetworkSpec::from_workload(Profile::Small, &generate_workload(&options).unwrap());
+    let (directory, executable) = (tempfile::tempdir().unwrap(), Path::new(EXECUTABLE));
+    let mut spec = create_minimal_spec();
     spec.parameters.challenge_window_ms = 3_000;
     create_network(directory.path(), &spec, executable).await.unwrap();
     let network = Network::start(directory.path(), executable).await.unwrap();

@@ -1,5 +1,7 @@
 //! A settlement node keeps certifying, within a memory cap, while unknown peers misuse its listener.
 
+mod support;
+
 use std::{path::Path, time::Duration};
 
 use tokio::{
@@ -9,7 +11,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use vireo_crypto::{Secret, SigningKey};
-use vireo_harness::network::{Network, NetworkSpec, NodeEndpoint, Profile, create_network};
+use vireo_harness::network::{Network, NodeEndpoint, create_network};
 use vireo_protocol::{
     EncodedSubmission, StateKey, Stream,
     limits::MAX_CURSORS_PER_READ,
@@ -17,7 +19,8 @@ use vireo_protocol::{
     wire::Envelope,
 };
 use vireo_transport::{Endpoint, EndpointConfig, PeerQuota, TransportEvent};
-use vireo_workload::{GeneratorOptions, generate_workload};
+
+use self::support::{EXECUTABLE, create_minimal_spec};
 
 const NODE_NAME: &str = "settlement-0";
 /// A status request comes from an unknown peer too, so the height is read at another node.
@@ -94,16 +97,8 @@ async fn check_flood(network: &Network, node: &NodeEndpoint) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn keep_certifying_under_a_memory_cap_despite_oversized_slow_and_unauthenticated_peers() {
     vireo_runtime::raise_open_file_limit().unwrap();
-    let (directory, executable) = (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_BIN_EXE_vireo")));
-    let options = GeneratorOptions {
-        rate: 1,
-        seconds: 1,
-        dealers: 3,
-        clients: 2,
-        instruments: 5,
-        ..Default::default()
-    };
-    let spec = NetworkSpec::from_workload(Profile::Small, &generate_workload(&options).unwrap());
+    let (directory, executable) = (tempfile::tempdir().unwrap(), Path::new(EXECUTABLE));
+    let spec = create_minimal_spec();
     create_network(directory.path(), &spec, executable).await.unwrap();
     let network = Network::start(directory.path(), executable).await.unwrap();
     let node = network.get_endpoints().get_node(NODE_NAME).unwrap();

@@ -1,19 +1,22 @@
 //! `vireo replay` and `vireo workload generate`, run as a user runs them.
 
+mod support;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ffi::OsStr,
     fs,
-    path::{Path, PathBuf},
-    process::{Command, Output},
+    path::Path,
+    process::Command,
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use tempfile::TempDir;
 use vireo_harness::{
     history::{HistoryRecord, read_history},
     replay::Summary,
 };
+
+use self::support::{TestDirectory};
 
 const SCENARIO: &str = "settlement_date = 2027-01-29\nchallenge_window_ms = 3000\nresponse_window_ms = 30000\n\
                         quote_timeout_ms = 4000\n";
@@ -77,12 +80,9 @@ const EXPECTED_BALANCES: [&str; 10] = [
     "member_id,asset,amount",
 ];
 
-/// Holds a workload in `workload`, and whatever a test runs on it.
-struct TestDirectory(TempDir);
-
 impl TestDirectory {
     fn with_workload() -> Self {
-        let directory = Self(tempfile::tempdir().unwrap());
+        let directory = Self::new();
         fs::create_dir(directory.get_path("workload")).unwrap();
         for (file_name, text) in WORKLOAD_FILES {
             fs::write(directory.get_path("workload").join(file_name), text).unwrap();
@@ -90,28 +90,16 @@ impl TestDirectory {
         directory
     }
 
-    fn get_path(&self, relative_path: &str) -> PathBuf {
-        self.0.path().join(relative_path)
-    }
-
-    fn read_file(&self, relative_path: &str) -> String {
-        fs::read_to_string(self.get_path(relative_path)).unwrap()
-    }
-
     fn edit_file(&self, relative_path: &str, old: &str, new: &str) {
         fs::write(self.get_path(relative_path), self.read_file(relative_path).replacen(old, new, 1)).unwrap();
     }
 
-    fn run_vireo(&self, arguments: &str) -> Output {
-        Command::new(env!("CARGO_BIN_EXE_vireo"))
-            .args(arguments.split(' '))
-            .current_dir(&self.0)
-            .output()
-            .unwrap()
-    }
-
-    fn run_python(&self, script: impl AsRef<OsStr>, arguments: &str) -> Output {
-        Command::new("python3").arg(script).args(arguments.split(' ')).current_dir(&self.0).output().unwrap()
+    #[track_caller]
+    fn run_python(&self, script: impl AsRef<OsStr>, arguments: &str) {
+        let mut command = Command::new("python3");
+        let output = command.arg(script).args(arguments.split(' ')).current_dir(self.get_root()).output().unwrap();
+        let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        assert!(output.status.success(), "{}\n{stdout}{stderr}", output.status);
     }
 
     fn check_results(&self, output_directory: &str) {
@@ -128,7 +116,7 @@ struct NetworkGuard<'a>(&'a TestDirectory);
 
 impl Drop for NetworkGuard<'_> {
     fn drop(&mut self) {
-        self.0.run_vireo("network down --directory network");
+        drop(self.0.create_command("network down --directory network").output());
     }
 }
 
@@ -136,22 +124,6 @@ impl Drop for NetworkGuard<'_> {
 fn lock_machine() -> MutexGuard<'static, ()> {
     static MACHINE: Mutex<()> = Mutex::new(());
     MACHINE.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-#[track_caller]
-fn assert_success(output: Output) {
-    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    assert!(output.status.success(), "{}\n{stdout}\n{stderr}", output.status);
-}
-
-#[track_caller]
-fn assert_invalid_input(output: Output, expected_message: &str) {
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        output.status.code() == Some(2) && stderr.contains(expected_message),
-        "{}\n{stderr}",
-        output.status
-    );
 }
 
 /// Checks that the history is complete, and that each receipt verifies against a header recorded once before it.
@@ -186,19 +158,19 @@ fn replay_the_sample_workload_past_the_independent_checker() {
         eprintln!("skipped: {} is missing", tools_directory.display());
         return;
     }
-    let (_lock, directory) = (lock_machine(), TestDirectory(tempfile::tempdir().unwrap()));
+    let (_lock, directory) = (lock_machine(), TestDirectory::new());
     let arguments = "workload --rate 2 --seconds 20 --dealers 5 --clients 8 --proven-fraction 0.2";
-    assert_success(directory.run_python(tools_directory.join("make_sample_workload.py"), arguments));
-    assert_success(directory.run_vireo("replay workload --output output"));
+    directory.run_python(tools_directory.join("make_sample_workload.py"), arguments);
+    directory.run_vireo("replay workload --output output");
     let arguments = "workload output --max-miss-share 0.001";
-    assert_success(directory.run_python(tools_directory.join("check_replay.py"), arguments));
+    directory.run_python(tools_directory.join("check_replay.py"), arguments);
 
     let summary: Summary = serde_json::from_str(&directory.read_file("output/summary.json")).unwrap();
     assert_eq!((summary.settled_count, summary.process_count, summary.best_quote_share), (40, 49, Some(1.0)));
     assert!(summary.cpu_ms_per_trade["settlement"] > 0.0 && summary.peak_memory_bytes["gateway"] > 0);
     check_history(&directory.get_path("output/history.jsonl"), 40);
     assert!(directory.get_path("output/nodes/decision-1-6").is_dir());
-    let status = directory.run_vireo("network status --directory output");
+    let status = directory.run_with_status("network status --directory output", 1);
     assert!(String::from_utf8_lossy(&status.stdout).contains("\n0 of 49 nodes are ready"));
 }
 
@@ -206,18 +178,17 @@ fn replay_the_sample_workload_past_the_independent_checker() {
 fn settle_once_when_replayed_twice_on_a_running_network() {
     let (_lock, directory) = (lock_machine(), TestDirectory::with_workload());
     let _network = NetworkGuard(&directory);
-    assert_success(directory.run_vireo("network up --directory network --workload workload"));
+    directory.run_vireo("network up --directory network --workload workload");
 
-    assert_success(directory.run_vireo("replay workload --output first --network network"));
+    directory.run_vireo("replay workload --output first --network network");
     directory.check_results("first");
     check_history(&directory.get_path("first/history.jsonl"), 3);
 
-    assert_success(directory.run_vireo("replay workload --output second --network network --speed 100"));
+    directory.run_vireo("replay workload --output second --network network --speed 100");
     directory.check_results("second");
 
     directory.edit_file("workload/instruments.csv", ",4,2,", ",5,2,");
-    let output = directory.run_vireo("replay workload --output third --network network");
-    assert_invalid_input(output, "instrument NOTE");
+    directory.check_error("replay workload --output third --network network", 2, "instrument NOTE");
 }
 
 #[test]
@@ -250,7 +221,7 @@ fn refuse_a_malformed_workload_before_creating_anything() {
     ] {
         let directory = TestDirectory::with_workload();
         directory.edit_file(&format!("workload/{file_name}"), old, new);
-        assert_invalid_input(directory.run_vireo("replay workload --output output"), expected_message);
+        directory.check_error("replay workload --output output", 2, expected_message);
         assert!(!directory.get_path("output").exists());
     }
 }
@@ -269,7 +240,7 @@ fn refuse_invalid_arguments() {
         ("replay workload --output earlier", "exists already"),
         ("workload generate output --rate 0", "rate must be"),
     ] {
-        assert_invalid_input(directory.run_vireo(arguments), expected_message);
+        directory.check_error(arguments, 2, expected_message);
         assert!(!directory.get_path("output").exists());
     }
     assert_eq!(directory.read_file("earlier/trades.csv"), "earlier results");
@@ -277,8 +248,8 @@ fn refuse_invalid_arguments() {
 
 #[test]
 fn generate_a_workload_that_loads() {
-    let directory = TestDirectory(tempfile::tempdir().unwrap());
-    assert_success(directory.run_vireo("workload generate generated --rate 50 --seconds 2 --instruments 30"));
+    let directory = TestDirectory::new();
+    directory.run_vireo("workload generate generated --rate 50 --seconds 2 --instruments 30");
     let workload = vireo_workload::Workload::load(&directory.get_path("generated")).unwrap();
     assert_eq!((workload.orders.len(), workload.instruments.len(), workload.members.len()), (100, 30, 3040));
 }

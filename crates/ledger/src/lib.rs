@@ -22,5 +22,5 @@ pub use set_hash::{SetElement, SetHash};
 pub use state_tree::StateTree;
 pub use storage::{MemoryStorage, Storage};
 pub use validation::{
-    SubmissionClass, ValidationError, VerifiedSubmission, check_shape, derive_submission, verify_submissions,
+    ValidationError, VerifiedSubmission, check_shape, derive_submission, verify_submissions,
 };

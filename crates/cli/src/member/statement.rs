@@ -78,6 +78,19 @@ impl OrderSources {
     }
 }
 
+// The options that `statement` and `trade list` share.
+#[derive(clap::Args)]
+pub struct ReportArguments {
+    #[command(flatten)]
+    pub period: Period,
+    #[command(flatten)]
+    pub order_sources: OrderSources,
+    #[command(flatten)]
+    pub account: ViewerArguments,
+    #[command(flatten)]
+    pub format: OutputFormat,
+}
+
 #[derive(clap::Args)]
 pub struct StatementArguments {
     /// The directory to create for the CSV and ISO 20022 files
@@ -90,13 +103,7 @@ pub struct StatementArguments {
     #[arg(long, value_name = "FILE")]
     save_checkpoint: Option<PathBuf>,
     #[command(flatten)]
-    period: Period,
-    #[command(flatten)]
-    order_sources: OrderSources,
-    #[command(flatten)]
-    account: ViewerArguments,
-    #[command(flatten)]
-    format: OutputFormat,
+    report: ReportArguments,
 }
 
 pub async fn read_statement(
@@ -184,7 +191,7 @@ fn finish_statement(builder: StatementBuilder) -> Result<Statement> {
 
 #[tokio::main]
 pub async fn write_statement(arguments: StatementArguments) -> Result<()> {
-    let output_directory = &arguments.output;
+    let (output_directory, report) = (&arguments.output, &arguments.report);
     if output_directory.exists()
         && !output_directory.read_dir().is_ok_and(|mut entries| entries.next().is_none())
     {
@@ -196,12 +203,12 @@ pub async fn write_statement(arguments: StatementArguments) -> Result<()> {
             InvalidArgument::new("--save-checkpoint", format!("{} already exists", path.display())).into()
         );
     }
-    let network = arguments.account.network.load_network()?;
-    let (market, viewer) = (network.load_market()?, arguments.account.load_viewer(&network)?);
-    let builder = read_period(&network, &market, &viewer, &arguments.period).await?;
+    let network = report.account.network.load_network()?;
+    let (market, viewer) = (network.load_market()?, report.account.load_viewer(&network)?);
+    let builder = read_period(&network, &market, &viewer, &report.period).await?;
     let checkpoint = arguments.save_checkpoint.as_ref().map(|path| (path, builder.create_checkpoint()));
     let statement = finish_statement(builder)?;
-    let order_ids = arguments.order_sources.load_order_ids(&network, &market, &viewer, &statement).await?;
+    let order_ids = report.order_sources.load_order_ids(&network, &market, &viewer, &statement).await?;
     let file_count =
         write_statement_files(&statement, &market, &order_ids, arguments.confirmations, output_directory)?;
     if let Some((path, checkpoint)) = checkpoint {
@@ -211,7 +218,7 @@ pub async fn write_statement(arguments: StatementArguments) -> Result<()> {
     let (account, balances) =
         (get_account_name(&market, &viewer.account), create_balance_table(&statement, &market));
     let Statement { opening, closing, .. } = statement;
-    if arguments.format.json {
+    if report.format.json {
         return print_json(&json!({
             "account": account,
             "opening_height": opening.height,
@@ -233,5 +240,5 @@ pub async fn write_statement(arguments: StatementArguments) -> Result<()> {
         statement.movements.len(),
         output_directory.display(),
     ))?;
-    arguments.format.print_table(balances, &["opening_height", "closing_height", "spendable"])
+    report.format.print_table(balances, &["opening_height", "closing_height", "spendable"])
 }

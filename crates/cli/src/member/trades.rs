@@ -7,11 +7,11 @@ use vireo_reports::create_blotter_table;
 
 use super::{
     retry_call,
-    statement::{OrderSources, Period, read_statement},
+    statement::{ReportArguments, read_statement},
 };
 use crate::{
     audit::disclosure,
-    connection::{MemberArguments, ViewerArguments},
+    connection::MemberArguments,
     output::OutputFormat,
 };
 
@@ -22,25 +22,13 @@ pub const BLOTTER_DETAIL_COLUMNS: [&str; 7] =
 #[derive(clap::Subcommand)]
 pub enum TradeCommand {
     /// List an account's trades, pending claims included, as the ledger has them
-    List(ListArguments),
+    List(ReportArguments),
     /// Challenge pending claims. Each locks a challenge bond of the member's gateway, which is lost if the venue answers
     Challenge(ChallengeArguments),
     /// Write a file that opens one trade and its losing quotes, and nothing else, to a third party
     Disclose(disclosure::DiscloseArguments),
     /// Verify a disclosed trade offline, and show it
     Verify(disclosure::VerifyArguments),
-}
-
-#[derive(clap::Args)]
-pub struct ListArguments {
-    #[command(flatten)]
-    period: Period,
-    #[command(flatten)]
-    order_sources: OrderSources,
-    #[command(flatten)]
-    account: ViewerArguments,
-    #[command(flatten)]
-    format: OutputFormat,
 }
 
 #[derive(clap::Args)]
@@ -64,7 +52,8 @@ pub async fn run_command(command: TradeCommand) -> Result<()> {
     }
 }
 
-async fn list_trades(ListArguments { period, order_sources, account, format }: ListArguments) -> Result<()> {
+async fn list_trades(arguments: ReportArguments) -> Result<()> {
+    let ReportArguments { period, order_sources, account, format } = arguments;
     let network = account.network.load_network()?;
     let (market, viewer) = (network.load_market()?, account.load_viewer(&network)?);
     let statement = read_statement(&network, &market, &viewer, &period).await?;

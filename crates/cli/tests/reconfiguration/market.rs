@@ -8,7 +8,7 @@ use std::{
 
 use serde_json::Value;
 
-use crate::{Fixture, SCENARIO, TIMEOUT, reserve_ports, wait_until};
+use crate::{TestNetwork, SCENARIO, TIMEOUT, reserve_ports, wait_until};
 
 const INSTRUMENTS: &str = "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date\n\
                            NEWLY-LISTED-NOTE,bond,USD,,4,2,30/360-US,2020-05-15,2030-05-15\n";
@@ -61,50 +61,50 @@ fn log_on_to_fix(address: &str, member: &str, token: &str) -> bool {
 }
 
 /// Returns the member's token.
-fn add_member(fixture: &Fixture, gateway: &str, id: &str, role: &str) -> String {
+fn add_member(test: &TestNetwork, gateway: &str, id: &str, role: &str) -> String {
     let output =
-        fixture.run_vireo(&format!("ceremony add-member --gateway {gateway} --id {id} --role {role}"));
+        test.run_vireo(&format!("ceremony add-member --gateway {gateway} --id {id} --role {role}"));
     output.split_whitespace().find(|word| word.starts_with("vireo_")).unwrap().to_owned()
 }
 
 #[test]
 fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
-    let fixture = Fixture::start(8);
-    let (path, endpoints) = (fixture.directory.path(), fixture.network.get_endpoints());
+    let test = TestNetwork::start(8);
+    let (path, endpoints) = (test.get_root(), test.network.get_endpoints());
     let client_index = endpoints.members.iter().position(|member| member.gateway.contains("client")).unwrap();
     let (old_client, front_end) = (&endpoints.members[client_index], &endpoints.gateways[client_index]);
     let (_reservation, ports) = reserve_ports(1);
-    fixture.create_node("new-gateway", "gateway", ports.start);
-    add_member(&fixture, "new-gateway", "NEW-DEALER", "dealer");
-    let token = add_member(&fixture, &old_client.gateway, "NEW-CLIENT", "client");
-    let _new_gateway = fixture.spawn_node("new-gateway");
+    test.create_node("new-gateway", "gateway", ports.start);
+    add_member(&test, "new-gateway", "NEW-DEALER", "dealer");
+    let token = add_member(&test, &old_client.gateway, "NEW-CLIENT", "client");
+    let _new_gateway = test.spawn_node("new-gateway");
     fs::create_dir(path.join("second")).unwrap();
     SECOND_WORKLOAD.iter().for_each(|(name, text)| fs::write(path.join("second").join(name), text).unwrap());
     fs::write(path.join("second/scenario.toml"), SCENARIO.replace("2027-01-29", "2027-02-01")).unwrap();
     assert!(!log_on_to_fix(&front_end.fix_address, "NEW-CLIENT", &token));
-    fixture.check_error("change propose --output bad.json roll-date 2027-01-28", 2, "must be after");
+    test.check_error("change propose --output bad.json roll-date 2027-01-28", 2, "must be after");
 
-    let orders = fixture.read_file("workload/orders.csv");
+    let orders = test.read_file("workload/orders.csv");
     let first_row: Vec<_> = orders.lines().nth(1).unwrap().split(',').collect();
     let (order_id, client) = (first_row[0], first_row[3]);
-    fixture.replay_during(|| {
+    test.replay_during(|| {
         let is_first_trade =
             |line: &str| line.contains(&format!("\"{order_id}\"")) && line.contains("settlement_date\":\"");
-        wait_until(|| fixture.read_file("output/history.jsonl").lines().any(is_first_trade));
-        assert!(fixture.make_change("roll-date 2027-02-01").contains("from 2027-01-29 to 2027-02-01"));
-        fixture.make_change("list-instruments second/instruments.csv");
-        fixture.make_change(&format!("admit-member NEW-CLIENT --gateway {}", old_client.gateway));
-        fixture.make_change("admit-member NEW-DEALER --gateway new-gateway");
+        test.wait_for_line("output/history.jsonl", is_first_trade);
+        assert!(test.make_change("roll-date 2027-02-01").contains("from 2027-01-29 to 2027-02-01"));
+        test.make_change("list-instruments second/instruments.csv");
+        test.make_change(&format!("admit-member NEW-CLIENT --gateway {}", old_client.gateway));
+        test.make_change("admit-member NEW-DEALER --gateway new-gateway");
     });
-    fixture.run_vireo("change submit change.json");
-    fs::write(path.join("forged.json"), fixture.read_file("change.json").replace("NEW-DEALER", "OTHER"))
+    test.run_vireo("change submit change.json");
+    fs::write(path.join("forged.json"), test.read_file("change.json").replace("NEW-DEALER", "OTHER"))
         .unwrap();
-    fixture.check_error("change submit forged.json", 1, "is not the one that its change commits to");
+    test.check_error("change submit forged.json", 1, "is not the one that its change commits to");
 
-    fixture.run_vireo("replay second --network net --output second-output");
+    test.run_vireo("replay second --network net --output second-output");
     // 76 days at 4% under 30/360.
     assert!(
-        fixture.read_file("second-output/trades.csv").contains("first,1,settled,NEW-DEALER,100,907600.00")
+        test.read_file("second-output/trades.csv").contains("first,1,settled,NEW-DEALER,100,907600.00")
     );
     assert!(log_on_to_fix(&front_end.fix_address, "NEW-CLIENT", &token));
     let status = get_rest_body(&front_end.rest_url, "/v1/status", &token);
@@ -114,32 +114,32 @@ fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
     );
 
     // A wiped gateway has only the first market file, and fetches every update from the decision nodes.
-    fixture.network.kill_node(&old_client.gateway).unwrap();
-    fs::remove_dir_all(fixture.network.get_layout().get_data_directory(&old_client.gateway)).unwrap();
-    fixture.make_change("suspend-member NEW-CLIENT");
-    fixture.network.restart_node(&old_client.gateway).unwrap();
-    fixture.runtime.block_on(fixture.network.wait_until_ready()).unwrap();
+    test.network.kill_node(&old_client.gateway).unwrap();
+    fs::remove_dir_all(test.network.get_layout().get_data_directory(&old_client.gateway)).unwrap();
+    test.make_change("suspend-member NEW-CLIENT");
+    test.network.restart_node(&old_client.gateway).unwrap();
+    test.runtime.block_on(test.network.wait_until_ready()).unwrap();
     let line = &get_rest_body(&front_end.rest_url, "/v1/orders/first", &token)["trade"]["lines"][0];
     assert_eq!((&line["accrued"], &line["settlement_date"]), (&"7600.00".into(), &"2027-02-01".into()));
-    fixture.check_error(ORDER, 1, "suspended");
-    fixture.make_change("reinstate-member NEW-CLIENT");
-    fixture.run_vireo(&ORDER.replace(" --no-wait", " --dry-run"));
+    assert!(String::from_utf8_lossy(&test.run_with_status(ORDER, 1).stdout).contains("suspended"));
+    test.make_change("reinstate-member NEW-CLIENT");
+    test.run_vireo(&ORDER.replace(" --no-wait", " --dry-run"));
     assert_eq!(get_rest_body(&front_end.rest_url, "/v1/status", &token)["is_suspended"], false);
 
     // A trade from before the roll keeps its date and its price.
     let rows: Vec<Value> =
-        serde_json::from_str(&fixture.run_vireo(&format!("trade list --member {client} --json"))).unwrap();
+        serde_json::from_str(&test.run_vireo(&format!("trade list --member {client} --json"))).unwrap();
     assert!(rows.iter().all(|row| row["price"].is_string()), "{rows:?}");
     assert!(rows.iter().any(|row| row["settlement_date"] == "2027-01-29"), "{rows:?}");
-    fixture.run_vireo(&format!(
+    test.run_vireo(&format!(
         "trade disclose --member {client} --order {order_id} --without-quotes --output trade.json"
     ));
     let verify = "trade verify trade.json --genesis net/genesis.json --market net/market.json --json";
-    assert!(fixture.run_vireo(verify).contains("2027-01-29"));
+    assert!(test.run_vireo(verify).contains("2027-01-29"));
 
     // A directory without the updates gets them from a gateway.
     fs::remove_file(path.join("net/market-updates.json")).unwrap();
-    assert!(fixture.run_vireo("market fetch --member NEW-CLIENT --json").contains("\"update_count\": 6"));
-    fixture.run_vireo("check output --network net");
-    fixture.run_vireo("check second-output --network net");
+    assert!(test.run_vireo("market fetch --member NEW-CLIENT --json").contains("\"update_count\": 6"));
+    test.run_vireo("check output --network net");
+    test.run_vireo("check second-output --network net");
 }

@@ -18,7 +18,7 @@ use self::{
 };
 pub use self::{
     shape::check_shape,
-    verified::{SubmissionClass, VerifiedSubmission},
+    verified::VerifiedSubmission,
 };
 
 /// Why a submission is invalid in every state of the ledger.

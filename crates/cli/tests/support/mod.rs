@@ -1,0 +1,145 @@
+//! Runs the executable in a temporary directory, as a user would.
+#![allow(dead_code, reason = "each test executable uses a part of this module")]
+
+use std::{
+    fs,
+    ops::Deref,
+    path::{Path, PathBuf},
+    process::{Child, Command, Output, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+use vireo_harness::network::{Network, NetworkSpec, Profile, create_network};
+use vireo_workload::{GeneratorOptions, generate_workload};
+
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vireo");
+pub const TIMEOUT: Duration = Duration::from_secs(180);
+/// The subdirectory that holds a [`TestNetwork`], and the default of `--network`.
+const NETWORK_DIRECTORY: &str = "net";
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The working directory of commands. Their `arguments` are separated by single spaces.
+pub struct TestDirectory {
+    directory: TempDir,
+    member: Option<&'static str>,
+}
+
+impl TestDirectory {
+    pub fn new() -> Self {
+        Self { directory: tempfile::tempdir().unwrap(), member: None }
+    }
+
+    /// Makes `member` the default of `--member`.
+    pub fn for_member(member: &'static str) -> Self {
+        Self { member: Some(member), ..Self::new() }
+    }
+
+    pub fn get_root(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.get_root().join(relative_path)
+    }
+
+    #[track_caller]
+    pub fn read_file(&self, relative_path: &str) -> String {
+        fs::read_to_string(self.get_path(relative_path)).expect(relative_path)
+    }
+
+    pub fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(arguments.split(' ')).current_dir(self.get_root()).stdin(Stdio::null());
+        command.env("VIREO_NETWORK", NETWORK_DIRECTORY).envs(self.member.map(|id| ("VIREO_MEMBER", id)));
+        command
+    }
+
+    #[track_caller]
+    pub fn run_with_status(&self, arguments: &str, expected_status: i32) -> Output {
+        let output = self.create_command(arguments).output().unwrap();
+        let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        assert_eq!(output.status.code(), Some(expected_status), "vireo {arguments}\n{stdout}{stderr}");
+        output
+    }
+
+    /// Returns the standard output of a command that must succeed.
+    #[track_caller]
+    pub fn run_vireo(&self, arguments: &str) -> String {
+        String::from_utf8(self.run_with_status(arguments, 0).stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub fn read_json(&self, arguments: &str, expected_status: i32) -> Value {
+        let output = self.run_with_status(&format!("{arguments} --json"), expected_status);
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub fn check_error(&self, arguments: &str, expected_status: i32, expected_text: &str) {
+        let stderr = String::from_utf8(self.run_with_status(arguments, expected_status).stderr).unwrap();
+        assert!(stderr.contains(expected_text), "vireo {arguments}: {expected_text:?} is missing from:\n{stderr}");
+    }
+
+    /// Creates a stopped network.
+    pub fn create_network(&self, spec: &NetworkSpec) {
+        let (directory, runtime) = (self.get_path(NETWORK_DIRECTORY), Runtime::new().unwrap());
+        runtime.block_on(create_network(&directory, spec, Path::new(EXECUTABLE))).unwrap();
+    }
+
+    pub fn start_network(self) -> TestNetwork {
+        let (directory, runtime) = (self.get_path(NETWORK_DIRECTORY), Runtime::new().unwrap());
+        let network = runtime.block_on(Network::start(&directory, Path::new(EXECUTABLE))).unwrap();
+        TestNetwork { runtime, network, directory: self }
+    }
+}
+
+/// The fields are dropped in order: the test's own tasks, the network, its directory.
+pub struct TestNetwork {
+    pub runtime: Runtime,
+    pub network: Network,
+    directory: TestDirectory,
+}
+
+impl TestNetwork {
+    /// Kills any running node, and starts the network from its files.
+    pub fn restart_network(self) -> Self {
+        drop((self.runtime, self.network));
+        self.directory.start_network()
+    }
+}
+
+impl Deref for TestNetwork {
+    type Target = TestDirectory;
+
+    fn deref(&self) -> &TestDirectory {
+        &self.directory
+    }
+}
+
+pub struct KillOnDrop(pub Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        drop((self.0.kill(), self.0.wait()));
+    }
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition does not hold within {TIMEOUT:?}");
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Returns the `small` profile with a few members and instruments.
+pub fn create_minimal_spec() -> NetworkSpec {
+    let options =
+        GeneratorOptions { rate: 1, seconds: 1, dealers: 3, clients: 2, instruments: 5, ..Default::default() };
+    NetworkSpec::from_workload(Profile::Small, &generate_workload(&options).unwrap())
+}
