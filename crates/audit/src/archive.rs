@@ -15,13 +15,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{Header, NetworkId, wire::encode};
 use vireo_runtime::{
-    DirectoryLock, FileError, Log, LogEntry, LogError, LogOptions, LogReader, find_tail_position,
-    lock_directory, read_json, write_json,
+    DirectoryLock, FileError, FormatVersion, Log, LogEntry, LogError, LogOptions, LogReader,
+    find_tail_position, lock_directory, read_json, write_json,
 };
 
 use crate::{HistoryBlock, history::MAX_BLOCK_BYTES};
 
-const ARCHIVE_VERSION: u32 = 1;
 const FORMAT_FILE: &str = "archive.json";
 const BLOCKS_DIRECTORY: &str = "blocks";
 const SEGMENT_BYTES: u32 = 256 << 20;
@@ -39,8 +38,6 @@ pub enum ArchiveError {
     Compression(#[source] io::Error),
     #[error("{0} is not an archive: it has no {FORMAT_FILE}")]
     NotAnArchive(PathBuf),
-    #[error("archive version {0} is not supported, expected {ARCHIVE_VERSION}")]
-    UnsupportedVersion(u32),
     #[error("the archive is of network {actual}, but the genesis file is of network {expected}")]
     WrongNetwork { expected: NetworkId, actual: NetworkId },
     #[error("the archive's block {height} is missing or malformed")]
@@ -51,7 +48,7 @@ pub enum ArchiveError {
 
 #[derive(Serialize, Deserialize)]
 struct Format {
-    version: u32,
+    version: FormatVersion<1>,
     network_id: NetworkId,
 }
 
@@ -60,9 +57,6 @@ fn check_format(directory: &Path, expected: NetworkId) -> Result<(), ArchiveErro
         return Err(ArchiveError::NotAnArchive(directory.to_owned()));
     }
     match read_json(directory.join(FORMAT_FILE))? {
-        Format { version, .. } if version != ARCHIVE_VERSION => {
-            Err(ArchiveError::UnsupportedVersion(version))
-        }
         Format { network_id: actual, .. } if actual != expected => {
             Err(ArchiveError::WrongNetwork { expected, actual })
         }
@@ -94,7 +88,7 @@ impl ArchiveWriter {
     pub fn open(directory: &Path, network_id: NetworkId) -> Result<Self, ArchiveError> {
         let directory_lock = lock_directory(directory)?;
         if directory.read_dir().is_ok_and(|mut entries| entries.next().is_none()) {
-            write_json(directory.join(FORMAT_FILE), &Format { version: ARCHIVE_VERSION, network_id })?;
+            write_json(directory.join(FORMAT_FILE), &Format { version: FormatVersion, network_id })?;
         }
         check_format(directory, network_id)?;
         let (directory, mut last_entry) = (directory.join(BLOCKS_DIRECTORY), None);

@@ -7,16 +7,15 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::BorshDeserialize;
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{Configuration, Receipt, wire::encode};
-use vireo_runtime::{ChangeReceipt, FileError, read_json, write_json, write_secret_json};
+use vireo_runtime::{ChangeReceipt, FileError, FormatVersion, read_json, write_json, write_secret_json};
 
 use crate::Disclosure;
-
-const DOCUMENT_VERSION: u32 = 1;
 
 /// Other fields are ignored and `version` is optional, so that an API response with a `receipt` is a receipt file.
 #[derive(Serialize, Deserialize)]
 struct ReceiptFile {
-    version: Option<u32>,
+    #[serde(default)]
+    version: FormatVersion<1>,
     receipt: Option<ReceiptField>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     changes: Vec<ChangeReceipt>,
@@ -34,22 +33,14 @@ enum ReceiptField {
 
 #[derive(Serialize, Deserialize)]
 struct DisclosureFile {
-    version: u32,
+    version: FormatVersion<1>,
     disclosure: String,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     changes: Vec<ChangeReceipt>,
 }
 
-fn decode_field<T: BorshDeserialize>(
-    path: &Path,
-    version: u32,
-    field: &str,
-    text: &str,
-) -> Result<T, FileError> {
+fn decode_field<T: BorshDeserialize>(path: &Path, field: &str, text: &str) -> Result<T, FileError> {
     let create_error = |reason| FileError::Invalid { path: path.to_owned(), reason };
-    if version != DOCUMENT_VERSION {
-        return Err(create_error(format!("version {version} is not supported, expected {DOCUMENT_VERSION}")));
-    }
     let value = BASE64_STANDARD.decode(text).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
     value.ok_or_else(|| create_error(format!("the field {field} is not the base64 encoding of a {field}")))
 }
@@ -65,7 +56,7 @@ pub fn read_receipt_file(path: &Path, configuration: &mut Arc<Configuration>) ->
         let reason = "it has no field receipt; an order has one once it is settled or rejected".to_owned();
         return Err(FileError::Invalid { path: path.to_owned(), reason });
     };
-    let receipt = decode_field(path, file.version.unwrap_or(DOCUMENT_VERSION), "receipt", &receipt)?;
+    let receipt = decode_field(path, "receipt", &receipt)?;
     ChangeReceipt::apply_all(file.changes, path, configuration)?;
     Ok(receipt)
 }
@@ -79,7 +70,7 @@ pub fn write_receipt_file(
     let base = configuration.find_epoch(receipt.get_header().height).base;
     let changes = list_changes(configuration, base.map_or(0, |header| header.change_count));
     let receipt = Some(ReceiptField::Encoded(BASE64_STANDARD.encode(encode(receipt))));
-    write_json(path, &ReceiptFile { version: Some(DOCUMENT_VERSION), receipt, changes })
+    write_json(path, &ReceiptFile { version: FormatVersion, receipt, changes })
 }
 
 /// Returns the disclosure unverified, after verifying the file's changes and applying them to `configuration`.
@@ -88,7 +79,7 @@ pub fn read_disclosure_file(
     configuration: &mut Arc<Configuration>,
 ) -> Result<Disclosure, FileError> {
     let file: DisclosureFile = read_json(path)?;
-    let disclosure = decode_field(path, file.version, "disclosure", &file.disclosure)?;
+    let disclosure = decode_field(path, "disclosure", &file.disclosure)?;
     ChangeReceipt::apply_all(file.changes, path, configuration)?;
     Ok(disclosure)
 }
@@ -102,5 +93,5 @@ pub fn write_disclosure_file(
     let last_receipt = disclosure.final_receipt.as_ref().unwrap_or(&disclosure.first_receipt);
     let changes = list_changes(configuration, last_receipt.get_header().change_count);
     let disclosure = BASE64_STANDARD.encode(encode(disclosure));
-    write_secret_json(path, &DisclosureFile { version: DOCUMENT_VERSION, disclosure, changes })
+    write_secret_json(path, &DisclosureFile { version: FormatVersion, disclosure, changes })
 }

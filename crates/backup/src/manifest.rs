@@ -15,13 +15,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, Signature, SigningKey, hash};
 use vireo_protocol::NetworkId;
-use vireo_runtime::{Role, create_private_directory, read_json, sync_directory, write_json};
+use vireo_runtime::{FormatVersion, Role, create_private_directory, read_json, sync_directory, write_json};
 
 use crate::error::{BackupError, Result};
 
 pub(crate) const DATA_DIRECTORY: &str = "data";
 const MANIFEST_FILE: &str = "manifest.json";
-const MANIFEST_VERSION: u32 = 1;
 const BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,14 +41,9 @@ pub struct Manifest {
     pub files: Vec<BackupFile>,
 }
 
-#[derive(Deserialize)]
-struct Version {
-    version: u32,
-}
-
 #[derive(Serialize, Deserialize)]
 struct SignedManifest<M> {
-    version: u32,
+    version: FormatVersion<1>,
     signature: Signature,
     manifest: M,
 }
@@ -65,17 +59,13 @@ impl Manifest {
 
     pub(crate) fn write(&self, directory: &Path, signing_key: &SigningKey) -> Result<()> {
         let signature = signing_key.sign(&self.compute_digest());
-        let signed = SignedManifest { version: MANIFEST_VERSION, signature, manifest: self };
+        let signed = SignedManifest { version: FormatVersion, signature, manifest: self };
         Ok(write_json(directory.join(MANIFEST_FILE), &signed)?)
     }
 
     /// Reads the manifest of the backup in `directory`, and checks that its `node_key` signed it.
     pub(crate) fn read(directory: &Path) -> Result<Self> {
         let path = directory.join(MANIFEST_FILE);
-        let Version { version: actual } = read_json(&path)?;
-        if actual != MANIFEST_VERSION {
-            return Err(BackupError::UnsupportedVersion { path, expected: MANIFEST_VERSION, actual });
-        }
         let SignedManifest::<Self> { signature, manifest, .. } = read_json(&path)?;
         if manifest.node_key.verify(&manifest.compute_digest(), &signature).is_err() {
             return Err(BackupError::InvalidSignature(path));

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, hash};
 use vireo_market::{Address, Asset, Currency, Date, Instrument, MARKET_VERSION, Market, MarketSpec, Member};
-use vireo_runtime::{FileError, read_toml, write_secret_json, write_secret_toml};
+use vireo_runtime::{FileError, FormatVersion, read_toml, write_secret_json, write_secret_toml};
 
 use crate::{
     Roster,
@@ -14,13 +14,11 @@ use crate::{
     read_member_descriptors,
 };
 
-pub const MARKET_PLAN_VERSION: u32 = 1;
-
 /// `market.toml`: the fields of a [`MarketSpec`] that no descriptor and no instrument supplies.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MarketPlan {
-    pub version: u32,
+    pub version: FormatVersion<1>,
     pub settlement_date: Date,
     pub quote_timeout_ms: u64,
     pub asset_salt: Digest,
@@ -34,7 +32,7 @@ impl MarketPlan {
     /// Draws a new `asset_salt`.
     pub fn generate(settlement_date: Date, quote_timeout_ms: u64, currencies: Vec<Currency>) -> Self {
         Self {
-            version: MARKET_PLAN_VERSION,
+            version: FormatVersion,
             settlement_date,
             quote_timeout_ms,
             asset_salt: Digest(rand::random()),
@@ -52,12 +50,7 @@ impl MarketPlan {
     }
 
     fn load(path: &Path) -> Result<Self> {
-        let plan: Self = read_toml(path)?;
-        if plan.version != MARKET_PLAN_VERSION {
-            let reason = format!("version {} is not supported, expected {MARKET_PLAN_VERSION}", plan.version);
-            return Err(CeremonyError::from_content(path, reason));
-        }
-        Ok(plan)
+        Ok(read_toml(path)?)
     }
 }
 

@@ -7,7 +7,7 @@ use vireo_protocol::{
     Parameters,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
 };
-use vireo_runtime::{Role, read_toml};
+use vireo_runtime::{FormatVersion, Role, read_toml};
 
 use crate::{
     KeyPurpose,
@@ -15,13 +15,11 @@ use crate::{
     error::{CeremonyError, Result},
 };
 
-pub const PLAN_VERSION: u32 = 1;
-
 /// Each string is the name of a descriptor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
-    pub version: u32,
+    pub version: FormatVersion<1>,
     pub operators: Vec<String>,
     /// How many of `operators` sign a change of the running network.
     pub operator_threshold: u8,
@@ -57,9 +55,6 @@ impl Plan {
     }
 
     fn check_fields(&self) -> Result<(), String> {
-        if self.version != PLAN_VERSION {
-            return Err(format!("version {} is not supported, expected {PLAN_VERSION}", self.version));
-        }
         let check_count = |field: &str, names: &[String], expected: usize| match names.len() {
             actual if actual == expected => Ok(()),
             actual => Err(format!("{field} must have {expected} names, got {actual}")),

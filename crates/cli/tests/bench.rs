@@ -6,7 +6,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use self::support::{TestDirectory};
+use self::support::TestDirectory;
 
 /// Every claim is challenged, and one settlement node is paused.
 const SCENARIO: &str = "settlement_date = 2027-01-29\nchallenge_window_ms = 5000\nresponse_window_ms = 60000\n\

@@ -10,7 +10,7 @@ use vireo_harness::{
 };
 use vireo_workload::{FaultAction, Workload};
 
-use self::support::{TestDirectory};
+use self::support::TestDirectory;
 
 const SCENARIO: &str = include_str!("../../../scenarios/every-fault.toml");
 
@@ -19,8 +19,8 @@ fn keep_every_promise_under_every_fault() {
     let directory = TestDirectory::new();
     let output = directory.get_path("output");
     let options = SCENARIO.lines().find_map(|line| line.strip_prefix("# workload: ")).unwrap();
-    directory.run_vireo(&format!("workload generate workload --dealers 4 --clients 8 --instruments 20 {options}"),
-    );
+    directory
+        .run_vireo(&format!("workload generate workload --dealers 4 --clients 8 --instruments 20 {options}"));
     fs::write(directory.get_path("workload/scenario.toml"), SCENARIO).unwrap();
     directory.run_vireo("replay workload --output output");
     directory.run_vireo("check output");

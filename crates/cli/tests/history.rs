@@ -77,8 +77,9 @@ fn back_up_running_nodes(test: &TestNetwork) {
     for name in RESTORED_NODES {
         let config = format_config(name);
         test.run_vireo(&format!("backup create {config} --output backups/{name}"));
-        test.run_vireo(
-            &format!("backup export-keys {config} --output {name}.keys --wrapping-key-file wrapping.key"));
+        test.run_vireo(&format!(
+            "backup export-keys {config} --output {name}.keys --wrapping-key-file wrapping.key"
+        ));
         assert_eq!(test.read_json(&format!("backup verify backups/{name}"), 0)["name"], name);
     }
     let node_key = fs::read_to_string(
@@ -94,19 +95,26 @@ fn back_up_running_nodes(test: &TestNetwork) {
 
 fn refuse_unsafe_restores(test: &TestNetwork) {
     let config = format_config("settlement-0");
-    test.check_error(&format!("backup restore backups/settlement-0 {config}"), 1, "in use by another process");
+    test.check_error(
+        &format!("backup restore backups/settlement-0 {config}"),
+        1,
+        "in use by another process",
+    );
     test.network.kill_node("settlement-0").unwrap();
     test.check_error(&format!("backup restore backups/settlement-0 {config}"), 1, "is not empty");
     test.check_error(
-        &format!("backup restore backups/settlement-0 {}", format_config("settlement-1")), 1,
+        &format!("backup restore backups/settlement-0 {}", format_config("settlement-1")),
+        1,
         "node_key",
     );
     test.check_error(
-        &format!("backup import-keys issuer-0.keys {config} --wrapping-key-file wrapping.key"), 1,
+        &format!("backup import-keys issuer-0.keys {config} --wrapping-key-file wrapping.key"),
+        1,
         "already exists",
     );
     test.check_error(
-        &format!("backup import-keys issuer-0.keys {config} --wrapping-key-file archiver.key"), 1,
+        &format!("backup import-keys issuer-0.keys {config} --wrapping-key-file archiver.key"),
+        1,
         "another wrapping key",
     );
 
@@ -136,8 +144,7 @@ fn restore_lost_nodes(test: &TestNetwork) {
             fs::remove_file(path).unwrap();
         }
         let config = format_config(name);
-        test.run_vireo(
-            &format!("backup import-keys {name}.keys {config} --wrapping-key-file wrapping.key"));
+        test.run_vireo(&format!("backup import-keys {name}.keys {config} --wrapping-key-file wrapping.key"));
         test.run_vireo(&format!("backup restore backups/{name} {config}"));
         test.network.restart_node(name).unwrap();
     }

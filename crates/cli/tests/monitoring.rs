@@ -198,7 +198,8 @@ fn check_restart(network: &Network) -> Result<()> {
 #[test]
 fn observe_a_network_through_metrics_health_checks_logs_and_the_console() -> Result<()> {
     let (directory, executable) = (TestDirectory::new(), Path::new(EXECUTABLE));
-    directory.run_vireo("workload generate workload --rate 20 --seconds 2 --dealers 3 --clients 4 --instruments 5 \
+    directory.run_vireo(
+        "workload generate workload --rate 20 --seconds 2 --dealers 3 --clients 4 --instruments 5 \
          --challenge-window-ms 3000",
     );
     let workload = Workload::load(&directory.get_path("workload"))?;

@@ -18,7 +18,7 @@ use tempfile::TempDir;
 use vireo_harness::network::{Endpoints, Network, create_network};
 use vireo_runtime::{Role, Status};
 
-use self::support::{EXECUTABLE, create_minimal_spec, TIMEOUT, wait_until};
+use self::support::{EXECUTABLE, TIMEOUT, create_minimal_spec, wait_until};
 
 /// Names the network that a child of the test executable owns.
 const OWNER_DIRECTORY_VARIABLE: &str = "VIREO_TEST_OWNER_DIRECTORY";

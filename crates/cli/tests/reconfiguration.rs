@@ -109,8 +109,7 @@ impl TestNetwork {
 
     /// Runs `disturb` once the replay trades, and then checks that every tradable order has settled.
     fn replay_during(&self, disturb: impl FnOnce()) {
-        let mut command =
-            self.create_command("replay workload --network net --output output");
+        let mut command = self.create_command("replay workload --network net --output output");
         let mut replay = KillOnDrop(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
         let mut lines = BufReader::new(replay.0.stderr.take().unwrap()).lines().map(Result::unwrap);
         assert!(lines.by_ref().inspect(|line| eprintln!("{line}")).any(|line| line.contains("Trading")));
@@ -141,28 +140,21 @@ fn replace_a_settlement_node_under_load() {
          --consensus-address 127.0.0.1:{consensus_port}"
     ));
     let log_file = fs::File::create(test.get_path("new-node.log")).unwrap();
-    let mut command =
-        test.create_command("node --config net/nodes/settlement-16/config.toml");
+    let mut command = test.create_command("node --config net/nodes/settlement-16/config.toml");
     let mut new_node = KillOnDrop(command.stderr(log_file).spawn().unwrap());
     assert_eq!(test.list_node_states("net")["settlement-16"], "candidate");
 
     // The operators and the verifier hold nothing but the genesis file.
-    fs::copy(test.network.get_layout().get_genesis_file(), test.get_path("genesis.json"))
-        .unwrap();
+    fs::copy(test.network.get_layout().get_genesis_file(), test.get_path("genesis.json")).unwrap();
     let sign = |file, key| format!("change sign {file} --key net/keys/{key}.key --genesis genesis.json");
     test.run_vireo(
         "change propose --output first.json replace-settlement-node --index 3 --node settlement-16",
     );
     test.run_vireo("change propose --output rival.json retire-venue --venue 1");
-    test.check_error(
-        "change propose --output bad.json retire-venue --venue 7",
-        2,
-        "venue 7 does not exist",
-    );
+    test.check_error("change propose --output bad.json retire-venue --venue 7", 2, "venue 7 does not exist");
     test.check_error(&sign("first.json", "operator-0"), 1, "the change was not signed");
     test.check_error(&sign("first.json", "venue-0-bond"), 2, "is not an operator's key");
-    fs::copy(test.get_path("first.json"), test.get_path("copy.json"))
-        .unwrap();
+    fs::copy(test.get_path("first.json"), test.get_path("copy.json")).unwrap();
     for (file, key) in
         [("first.json", "operator-0"), ("first.json", "operator-1"), ("copy.json", "operator-4")]
     {

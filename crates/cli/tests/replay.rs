@@ -16,7 +16,7 @@ use vireo_harness::{
     replay::Summary,
 };
 
-use self::support::{TestDirectory};
+use self::support::TestDirectory;
 
 const SCENARIO: &str = "settlement_date = 2027-01-29\nchallenge_window_ms = 3000\nresponse_window_ms = 30000\n\
                         quote_timeout_ms = 4000\n";
@@ -97,7 +97,8 @@ impl TestDirectory {
     #[track_caller]
     fn run_python(&self, script: impl AsRef<OsStr>, arguments: &str) {
         let mut command = Command::new("python3");
-        let output = command.arg(script).args(arguments.split(' ')).current_dir(self.get_root()).output().unwrap();
+        let output =
+            command.arg(script).args(arguments.split(' ')).current_dir(self.get_root()).output().unwrap();
         let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         assert!(output.status.success(), "{}\n{stdout}{stderr}", output.status);
     }

@@ -5,10 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use vireo_market::{CommittedUpdate, Market};
-use vireo_runtime::{NodeConfig, read_json, read_secret_json, write_secret_json};
+use vireo_runtime::{FormatVersion, NodeConfig, read_json, read_secret_json, write_secret_json};
 
 const UPDATES_FILE: &str = "market-updates.json";
-const UPDATES_VERSION: u32 = 1;
 
 pub trait MarketStore {
     /// Returns once a restart would recover `market`.
@@ -18,7 +17,7 @@ pub trait MarketStore {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Content {
-    version: u32,
+    version: FormatVersion<1>,
     updates: Vec<CommittedUpdate>,
 }
 
@@ -47,8 +46,7 @@ impl UpdatesFile {
         if !self.0.exists() {
             return Ok(market);
         }
-        let (Content { version, updates }, path) = (read_secret_json(&self.0)?, self.0.display());
-        ensure!(version == UPDATES_VERSION, "{path} has version {version}, expected {UPDATES_VERSION}");
+        let (Content { updates, .. }, path) = (read_secret_json(&self.0)?, self.0.display());
         ensure!(
             updates.iter().zip(&market.history.updates).all(|(saved, applied)| saved == applied),
             "{path} holds the updates of another market"
@@ -60,7 +58,7 @@ impl UpdatesFile {
 
 impl MarketStore for UpdatesFile {
     fn save_market(&mut self, market: &Market) -> anyhow::Result<()> {
-        let content = Content { version: UPDATES_VERSION, updates: market.history.updates.clone() };
+        let content = Content { version: FormatVersion, updates: market.history.updates.clone() };
         Ok(write_secret_json(&self.0, &content)?)
     }
 }

@@ -14,7 +14,7 @@ use vireo_prover::{AccountKeys, Funding};
 use vireo_wallet::{Allocation, Allocator, Funds, GroupId, Wallet};
 
 use crate::{
-    api::{ApiError, Controls, ErrorCode, MEMBERS_FILE_VERSION, MembersFile},
+    api::{ApiError, Controls, ErrorCode, MembersFile},
     trades::PendingTrade,
 };
 
@@ -98,11 +98,6 @@ impl Accounts {
     /// Hosts each member of `file` that `market` lists and that is not hosted yet, and returns their indexes.
     /// After an error, none is added.
     pub fn add_members(&mut self, market: &Market, file: MembersFile) -> anyhow::Result<Range<AccountIndex>> {
-        ensure!(
-            file.version == MEMBERS_FILE_VERSION,
-            "members file version {} is not supported, expected {MEMBERS_FILE_VERSION}",
-            file.version
-        );
         let gateway = self.accounts[BOND_ACCOUNT].keys.get_account();
         let (mut ids, mut new_accounts) = (HashSet::new(), Vec::new());
         for hosted in file.members {

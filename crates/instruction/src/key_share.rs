@@ -14,14 +14,12 @@ use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{PublicKey, Secret, impl_redacted_debug};
 use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
-use vireo_runtime::{FileError, read_secret_json, write_secret_json};
-
-const KEY_SHARE_VERSION: u32 = 1;
+use vireo_runtime::{FileError, FormatVersion, read_secret_json, write_secret_json};
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeyShare {
-    version: u32,
+    version: FormatVersion<1>,
     pub(crate) key_package: KeyPackage,
     pub(crate) public_keys: PublicKeyPackage,
 }
@@ -43,19 +41,16 @@ pub(crate) fn create_frost_rng(seed: &Secret, domain: &'static str) -> ChaCha12R
 
 impl KeyShare {
     pub(crate) fn new(key_package: KeyPackage, public_keys: PublicKeyPackage) -> Self {
-        Self { version: KEY_SHARE_VERSION, key_package, public_keys }
+        Self { version: FormatVersion, key_package, public_keys }
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let share: Self = read_secret_json(path)?;
-        let reason = if share.version != KEY_SHARE_VERSION {
-            format!("version {} is not supported, expected {KEY_SHARE_VERSION}", share.version)
-        } else if !share.is_consistent() {
-            "signing_share does not match the public keys".to_owned()
-        } else {
-            return Ok(share);
-        };
-        Err(FileError::Invalid { path: path.to_owned(), reason })
+        if !share.is_consistent() {
+            let reason = "signing_share does not match the public keys".to_owned();
+            return Err(FileError::Invalid { path: path.to_owned(), reason });
+        }
+        Ok(share)
     }
 
     /// Returns where the share of key generation `label` goes, beside `key_share_file`.

@@ -34,9 +34,12 @@ const MAX_PENDING_OPERATIONS: usize = 16_384;
 /// Attempts beyond this number wait, so that none expires in the queue for a worker thread.
 const MAX_ATTEMPTS_IN_FLIGHT: usize = 256;
 
+/// The discriminant is the format version: a changed layout takes a new one.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum LogEntry {
-    IssuanceV1 { operation_tag: Digest, issuance: Issuance },
+    Issuance { operation_tag: Digest, issuance: Issuance } = 0,
 }
 
 pub enum Completion {
@@ -98,7 +101,7 @@ impl IssuerCore {
             held_updates: Vec::new(),
         };
         for entry in entries {
-            let LogEntry::IssuanceV1 { operation_tag, issuance } =
+            let LogEntry::Issuance { operation_tag, issuance } =
                 borsh::from_slice(&entry).context("the issuer's log has an entry of an unknown format")?;
             core.add_operation(operation_tag, issuance);
         }
@@ -181,7 +184,7 @@ impl IssuerCore {
                     Issuance::BondTopUp { amount, .. } => self.check_top_up(*amount)?,
                 }
                 self.book.check_supply(&issuance)?;
-                let entry = encode(&LogEntry::IssuanceV1 { operation_tag, issuance: issuance.clone() });
+                let entry = encode(&LogEntry::Issuance { operation_tag, issuance: issuance.clone() });
                 effects.append_entry(entry, u64::MAX, Some(Completion::Logged(nullifier)));
                 self.add_operation(operation_tag, issuance);
             }

@@ -7,12 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_protocol::{NetworkId, Nullifier, wire::encode};
-use vireo_runtime::{FileError, read_secret_json, write_secret_json};
+use vireo_runtime::{FileError, FormatVersion, read_secret_json, write_secret_json};
 use vireo_wallet::Wallet;
 
 use crate::{BlockTime, builder::PendingClaim};
-
-const CHECKPOINT_VERSION: u32 = 1;
 
 /// It shows the amount of each unspent note and pending claim, and cannot spend.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -26,7 +24,7 @@ pub struct Checkpoint {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct CheckpointFile {
-    version: u32,
+    version: FormatVersion<1>,
     network_id: NetworkId,
     /// Of the decoded `state`. It detects damage, not forgery.
     checksum: Digest,
@@ -45,12 +43,6 @@ impl Checkpoint {
     pub fn read_file(path: &Path, network_id: &NetworkId) -> Result<Self, FileError> {
         let file: CheckpointFile = read_secret_json(path)?;
         let create_error = |reason| FileError::Invalid { path: path.to_owned(), reason };
-        if file.version != CHECKPOINT_VERSION {
-            return Err(create_error(format!(
-                "version {} is not supported, expected {CHECKPOINT_VERSION}",
-                file.version
-            )));
-        }
         if file.network_id != *network_id {
             return Err(create_error(format!("it is of network {}, expected {network_id}", file.network_id)));
         }
@@ -67,7 +59,7 @@ impl Checkpoint {
         let (checksum, state) = (compute_checksum(&state), BASE64_STANDARD.encode(state));
         write_secret_json(
             path,
-            &CheckpointFile { version: CHECKPOINT_VERSION, network_id: *network_id, checksum, state },
+            &CheckpointFile { version: FormatVersion, network_id: *network_id, checksum, state },
         )
     }
 }

@@ -6,10 +6,8 @@ use serde::{Deserialize, Serialize};
 use vireo_crypto::{PublicKey, Secret, bytes::parse_hex};
 use vireo_protocol::{NetworkId, Nullifier, compute_order_nullifier, compute_payment_nullifier};
 use vireo_prover::{AccountKeys, ViewingKey};
-use vireo_runtime::{FileError, read_secret_json, write_secret_json};
+use vireo_runtime::{FileError, FormatVersion, read_secret_json, write_secret_json};
 use zeroize::ZeroizeOnDrop;
-
-const VIEWING_KEY_FILE_VERSION: u32 = 1;
 
 /// Opens every past and future memo of `account`. The signing key cannot be derived from it.
 #[derive(Clone, Debug)]
@@ -21,7 +19,8 @@ pub struct Viewer {
 #[derive(Serialize, Deserialize, ZeroizeOnDrop)]
 #[serde(deny_unknown_fields)]
 struct ViewingKeyFile {
-    version: u32,
+    #[zeroize(skip)]
+    version: FormatVersion<1>,
     #[zeroize(skip)]
     account: PublicKey,
     viewing_key: String,
@@ -37,12 +36,6 @@ impl Viewer {
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
         let file: ViewingKeyFile = read_secret_json(path)?;
         let create_error = |reason| FileError::Invalid { path: path.to_owned(), reason };
-        if file.version != VIEWING_KEY_FILE_VERSION {
-            return Err(create_error(format!(
-                "version {} is not supported, expected {VIEWING_KEY_FILE_VERSION}",
-                file.version
-            )));
-        }
         let key =
             parse_hex("viewing_key", &file.viewing_key).map_err(|error| create_error(error.to_string()))?;
         Ok(Self { account: file.account, viewing_key: ViewingKey(Secret::from_bytes(key)) })
@@ -51,7 +44,7 @@ impl Viewer {
     /// Writes a file of mode 0600.
     pub fn write_file(&self, path: &Path) -> Result<(), FileError> {
         let viewing_key = hex::encode(self.viewing_key.0.expose_bytes());
-        let file = ViewingKeyFile { version: VIEWING_KEY_FILE_VERSION, account: self.account, viewing_key };
+        let file = ViewingKeyFile { version: FormatVersion, account: self.account, viewing_key };
         write_secret_json(path, &file)
     }
 

@@ -5,11 +5,10 @@ use std::{path::Path, sync::Arc};
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{Configuration, Receipt, wire::encode};
 
-use crate::{FileError, read_json, write_json};
+use crate::{FileError, FormatVersion, read_json, write_json};
 
 /// The name of the file, beside a genesis file and in a node's data directory.
 pub const CHANGES_FILE: &str = "changes.json";
-const CHANGES_VERSION: u32 = 1;
 
 /// The receipt of a change, which in text is the hexadecimal form of its encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +48,7 @@ impl From<ChangeReceipt> for String {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ChangesFile {
-    version: u32,
+    version: FormatVersion<1>,
     changes: Vec<ChangeReceipt>,
 }
 
@@ -65,15 +64,11 @@ pub fn read_changes(path: &Path, configuration: &mut Arc<Configuration>) -> Resu
     if !path.exists() {
         return Ok(());
     }
-    let ChangesFile { version, changes } = read_json(path)?;
-    if version != CHANGES_VERSION {
-        let reason = format!("version {version} is not supported, expected {CHANGES_VERSION}");
-        return Err(FileError::Invalid { path: path.to_owned(), reason });
-    }
+    let ChangesFile { changes, .. } = read_json(path)?;
     ChangeReceipt::apply_all(changes, path, configuration)
 }
 
 pub fn write_changes(path: &Path, configuration: &Configuration) -> Result<(), FileError> {
     let changes = configuration.list_receipts_after(0).map(ChangeReceipt).collect();
-    write_json(path, &ChangesFile { version: CHANGES_VERSION, changes })
+    write_json(path, &ChangesFile { version: FormatVersion, changes })
 }

@@ -16,10 +16,10 @@ use vireo_crypto::{PublicKey, Secret};
 use vireo_protocol::Configuration;
 use vireo_transport::AddressBook;
 
-use crate::LogFormat;
 use crate::files::{
     DirectoryLock, FileError, get_parent_directory, lock_directory, read_json, read_key_file, read_toml,
 };
+use crate::{FormatVersion, LogFormat};
 
 const MAX_WORKER_THREADS: usize = 1024;
 
@@ -53,6 +53,7 @@ impl fmt::Display for Role {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Addresses {
+    pub version: FormatVersion<1>,
     pub rpc: AddressBook,
     /// The settlement nodes' links among themselves.
     pub consensus: AddressBook,
@@ -62,6 +63,8 @@ pub struct Addresses {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
+    #[serde(default)]
+    pub version: FormatVersion<1>,
     pub name: String,
     #[serde(deserialize_with = "deserialize_role")]
     pub role: Role,
@@ -116,6 +119,7 @@ impl NodeConfig {
     /// Returns a configuration with empty paths, no optional key, and a worker thread for each core.
     pub fn new(name: String, role: Role, listen_address: SocketAddr) -> Self {
         Self {
+            version: FormatVersion,
             name,
             role,
             key_file: PathBuf::new(),

@@ -11,6 +11,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use vireo_crypto::Secret;
 use zeroize::Zeroizing;
 
+use crate::format_version::UNSUPPORTED_VERSION;
+
 const MAX_FILE_BYTES: u64 = 256 << 20;
 const PUBLIC_FILE_MODE: u32 = 0o644;
 const SECRET_FILE_MODE: u32 = 0o600;
@@ -53,6 +55,9 @@ pub fn read_json<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, FileE
 pub fn read_secret_json<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, FileError> {
     let path = path.as_ref();
     serde_json::from_slice(&Zeroizing::new(read_file(path, true)?)).map_err(|error| {
+        if Zeroizing::new(error.to_string()).starts_with(UNSUPPORTED_VERSION) {
+            return FileError::from_reason(path, error);
+        }
         let (line, column) = (error.line(), error.column());
         FileError::from_reason(path, format!("unexpected content at line {line}, column {column}"))
     })

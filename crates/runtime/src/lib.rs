@@ -6,6 +6,7 @@ mod config;
 mod driver;
 mod fetch_epoch;
 mod files;
+mod format_version;
 mod http;
 mod linger;
 mod log;
@@ -24,6 +25,7 @@ pub use config::{Addresses, NodeConfig, Role};
 pub use driver::{NodeContext, run_node, run_node_with_services};
 pub use fetch_epoch::fetch_epoch;
 pub use files::*;
+pub use format_version::FormatVersion;
 pub use http::HttpServer;
 pub use log::{
     Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, MAX_ENTRY_BYTES, RecoveredEntries,

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::Parser;
 use vireo_crypto::SigningKey;
-use vireo_harness::network::{ENDPOINTS_VERSION, Endpoints, Layout, NodeEndpoint, Profile};
+use vireo_harness::network::{Endpoints, Layout, NodeEndpoint, Profile};
 use vireo_protocol::{
     limits::SETTLEMENT_NODE_COUNT,
     rpc::{LedgerRequest, LedgerResponse, Query, ReadResult},
@@ -22,7 +22,7 @@ use vireo_protocol::{
 };
 use vireo_prover::testing::{TestNetwork, create_market_spec, derive_test_secret};
 use vireo_reports::Viewer;
-use vireo_runtime::{Role, write_json};
+use vireo_runtime::{FormatVersion, Role, write_json};
 use vireo_store::{Store, StoreReader};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
@@ -118,7 +118,7 @@ fn write_network_files(directory: &Path, network: &TestNetwork, nodes: Vec<NodeE
     let (layout, issuer) = (Layout::new(directory)?, nodes[0].name.clone());
     let (members, gateways) = Default::default();
     let endpoints = Endpoints {
-        version: ENDPOINTS_VERSION,
+        version: FormatVersion,
         profile: Profile::Small,
         issuer,
         nodes,

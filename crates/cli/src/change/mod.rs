@@ -18,7 +18,7 @@ use vireo_reports::{
     format_time,
     table::{Column, Table},
 };
-use vireo_runtime::{CHANGES_FILE, read_json, write_changes, write_json, write_secret_json};
+use vireo_runtime::{CHANGES_FILE, FormatVersion, read_json, write_changes, write_json, write_secret_json};
 
 use self::{
     description::{describe_change, summarize_action},
@@ -30,8 +30,6 @@ use crate::{
     connection::{NetworkArguments, NetworkFiles, read_signing_key},
     output::{InvalidArgument, OutputFormat, check_absent, print_text},
 };
-
-const CHANGE_FILE_VERSION: u32 = 1;
 
 #[derive(clap::Subcommand)]
 pub enum ChangeCommand {
@@ -99,7 +97,7 @@ pub struct ListArguments {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ChangeFile {
-    version: u32,
+    version: FormatVersion<1>,
     change: Change,
     signatures: Vec<OperatorSignature>,
     /// The plaintext behind a [`ChangeAction::ChangeMarket`], which must be withheld from settlement firms.
@@ -108,12 +106,7 @@ struct ChangeFile {
 }
 
 fn read_change_file(path: &Path) -> Result<(SignedChange, Option<MarketUpdate>)> {
-    let ChangeFile { version, change, signatures, market_update } = read_json(path)?;
-    ensure!(
-        version == CHANGE_FILE_VERSION,
-        "{} has version {version}, expected {CHANGE_FILE_VERSION}",
-        path.display()
-    );
+    let ChangeFile { change, signatures, market_update, .. } = read_json(path)?;
     let digest = if let ChangeAction::ChangeMarket { digest } = change.action { Some(digest) } else { None };
     ensure!(
         digest == market_update.as_ref().map(MarketUpdate::compute_digest),
@@ -126,7 +119,7 @@ fn read_change_file(path: &Path) -> Result<(SignedChange, Option<MarketUpdate>)>
 fn write_change_file(path: &Path, signed: SignedChange, market_update: Option<MarketUpdate>) -> Result<()> {
     let SignedChange { change, signatures } = signed;
     let write_file = if market_update.is_some() { write_secret_json } else { write_json };
-    Ok(write_file(path, &ChangeFile { version: CHANGE_FILE_VERSION, change, signatures, market_update })?)
+    Ok(write_file(path, &ChangeFile { version: FormatVersion, change, signatures, market_update })?)
 }
 
 fn describe_file(

@@ -9,11 +9,7 @@ use super::{
     retry_call,
     statement::{ReportArguments, read_statement},
 };
-use crate::{
-    audit::disclosure,
-    connection::MemberArguments,
-    output::OutputFormat,
-};
+use crate::{audit::disclosure, connection::MemberArguments, output::OutputFormat};
 
 /// The columns that a table leaves to `--json` and to the blotter file.
 pub const BLOTTER_DETAIL_COLUMNS: [&str; 7] =

@@ -8,7 +8,7 @@ use std::{
 
 use serde_json::Value;
 
-use crate::{TestNetwork, SCENARIO, TIMEOUT, reserve_ports, wait_until};
+use crate::{SCENARIO, TIMEOUT, TestNetwork, reserve_ports};
 
 const INSTRUMENTS: &str = "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date\n\
                            NEWLY-LISTED-NOTE,bond,USD,,4,2,30/360-US,2020-05-15,2030-05-15\n";
@@ -62,8 +62,7 @@ fn log_on_to_fix(address: &str, member: &str, token: &str) -> bool {
 
 /// Returns the member's token.
 fn add_member(test: &TestNetwork, gateway: &str, id: &str, role: &str) -> String {
-    let output =
-        test.run_vireo(&format!("ceremony add-member --gateway {gateway} --id {id} --role {role}"));
+    let output = test.run_vireo(&format!("ceremony add-member --gateway {gateway} --id {id} --role {role}"));
     output.split_whitespace().find(|word| word.starts_with("vireo_")).unwrap().to_owned()
 }
 
@@ -103,9 +102,7 @@ fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
 
     test.run_vireo("replay second --network net --output second-output");
     // 76 days at 4% under 30/360.
-    assert!(
-        test.read_file("second-output/trades.csv").contains("first,1,settled,NEW-DEALER,100,907600.00")
-    );
+    assert!(test.read_file("second-output/trades.csv").contains("first,1,settled,NEW-DEALER,100,907600.00"));
     assert!(log_on_to_fix(&front_end.fix_address, "NEW-CLIENT", &token));
     let status = get_rest_body(&front_end.rest_url, "/v1/status", &token);
     assert_eq!(

@@ -4,7 +4,7 @@ use std::{fs, ops::Range};
 
 use vireo_harness::replay::Summary;
 
-use crate::{KillOnDrop, TestNetwork, SCENARIO, reserve_ports, wait_until};
+use crate::{KillOnDrop, SCENARIO, TestNetwork, reserve_ports};
 
 /// A claim is five seconds old when it is challenged, so some predate each change.
 const CHALLENGES: &str =
@@ -12,8 +12,7 @@ const CHALLENGES: &str =
 
 fn start_network(seconds: u32) -> TestNetwork {
     let test = TestNetwork::start(seconds);
-    fs::write(test.get_path("workload/scenario.toml"), [SCENARIO, CHALLENGES].concat())
-        .unwrap();
+    fs::write(test.get_path("workload/scenario.toml"), [SCENARIO, CHALLENGES].concat()).unwrap();
     test
 }
 
@@ -118,8 +117,7 @@ fn add_a_venue_and_retire_the_others_under_load() {
     create_nodes(&test, &quorum, "instruction", &mut ports);
     test.run_vireo("ceremony create-key --name venue-2-bond --purpose bond");
     generate_key(&test, &quorum, "generate-key-share", "");
-    let _nodes: Vec<KillOnDrop> =
-        committee.iter().chain(&quorum).map(|name| test.spawn_node(name)).collect();
+    let _nodes: Vec<KillOnDrop> = committee.iter().chain(&quorum).map(|name| test.spawn_node(name)).collect();
 
     test.replay_during(|| {
         wait_for_claim(&test);

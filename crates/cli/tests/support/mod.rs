@@ -81,7 +81,10 @@ impl TestDirectory {
     #[track_caller]
     pub fn check_error(&self, arguments: &str, expected_status: i32, expected_text: &str) {
         let stderr = String::from_utf8(self.run_with_status(arguments, expected_status).stderr).unwrap();
-        assert!(stderr.contains(expected_text), "vireo {arguments}: {expected_text:?} is missing from:\n{stderr}");
+        assert!(
+            stderr.contains(expected_text),
+            "vireo {arguments}: {expected_text:?} is missing from:\n{stderr}"
+        );
     }
 
     /// Creates a stopped network.
@@ -139,7 +142,13 @@ pub fn wait_until(mut condition: impl FnMut() -> bool) {
 
 /// Returns the `small` profile with a few members and instruments.
 pub fn create_minimal_spec() -> NetworkSpec {
-    let options =
-        GeneratorOptions { rate: 1, seconds: 1, dealers: 3, clients: 2, instruments: 5, ..Default::default() };
+    let options = GeneratorOptions {
+        rate: 1,
+        seconds: 1,
+        dealers: 3,
+        clients: 2,
+        instruments: 5,
+        ..Default::default()
+    };
     NetworkSpec::from_workload(Profile::Small, &generate_workload(&options).unwrap())
 }

@@ -4,8 +4,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 use vireo_crypto::{Digest, PublicKey, Secret, impl_redacted_debug};
 use vireo_market::MemberId;
-
-pub const MEMBERS_FILE_VERSION: u32 = 1;
+use vireo_runtime::FormatVersion;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -55,7 +54,7 @@ pub fn hash_token(token: &str) -> Digest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MembersFile {
-    pub version: u32,
+    pub version: FormatVersion<1>,
     pub members: Vec<HostedMember>,
     /// The transport keys that may use the gateway's own bond account: challenge a claim, or withdraw.
     #[serde(default)]
@@ -64,7 +63,7 @@ pub struct MembersFile {
 
 impl MembersFile {
     pub fn new(members: Vec<HostedMember>, operator_keys: Vec<PublicKey>) -> Self {
-        Self { version: MEMBERS_FILE_VERSION, members, operator_keys }
+        Self { version: FormatVersion, members, operator_keys }
     }
 
     /// Returns every key that may call the gateway, with repetitions.

@@ -12,18 +12,16 @@ use vireo_crypto::{PublicKey, SigningKey};
 use vireo_follower::{UpdatesFile, read_market};
 use vireo_gateway::api::Token;
 use vireo_market::{Market, Member, MemberId, MemberRole};
-use vireo_runtime::{NodeConfig, Role, read_json, read_key_file, write_secret_json};
+use vireo_runtime::{FormatVersion, NodeConfig, Role, read_json, read_key_file, write_secret_json};
 use vireo_transport::AddressBook;
 
 use super::{Layout, Profile};
-
-pub const ENDPOINTS_VERSION: u32 = 1;
 
 /// It holds tokens, so only its owner may read the file. In the file, a relative path starts at the network's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endpoints {
-    pub version: u32,
+    pub version: FormatVersion<1>,
     pub profile: Profile,
     /// Whether every node runs from this directory, on loopback ports that the launcher replaces if they are taken.
     pub has_movable_ports: bool,
@@ -150,7 +148,7 @@ impl Endpoints {
         }
         let issuer = roster.plan.issuers.iter().find(|issuer| layout.has_node(issuer));
         Ok(Self {
-            version: ENDPOINTS_VERSION,
+            version: FormatVersion,
             profile: Profile::from_plan(&roster.plan),
             has_movable_ports: false,
             issuer: issuer.unwrap_or(&roster.plan.bond_issuer).clone(),
@@ -202,12 +200,6 @@ impl Endpoints {
         let layout = Layout::new(directory)?;
         let path = layout.get_endpoints_file();
         let mut endpoints: Self = read_json(&path)?;
-        let version = endpoints.version;
-        ensure!(
-            version == ENDPOINTS_VERSION,
-            "{} has version {version}, expected {ENDPOINTS_VERSION}",
-            path.display()
-        );
         endpoints.get_node(&endpoints.issuer).with_context(|| format!("{} is invalid", path.display()))?;
         let operator_key_files =
             endpoints.nodes.iter_mut().filter_map(|node| node.operator_key_file.as_mut());

@@ -15,7 +15,7 @@ mod process;
 mod spec;
 
 pub use create::{create_distributed_network, create_network};
-pub use endpoints::{ENDPOINTS_VERSION, Endpoints, GatewayEndpoint, MemberEndpoint, NodeEndpoint};
+pub use endpoints::{Endpoints, GatewayEndpoint, MemberEndpoint, NodeEndpoint};
 pub use handle::{Network, NodeUsage};
 pub use hosts::Placement;
 pub use membership::Membership;

@@ -4,13 +4,13 @@ use std::{fmt, num::NonZero, str::FromStr, thread::available_parallelism};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use vireo_ceremony::{PLAN_VERSION, Plan, VenuePlan};
+use vireo_ceremony::{Plan, VenuePlan};
 use vireo_market::{Asset, Currency, Date, Instrument, Market, MemberId, MemberRole};
 use vireo_protocol::{
     Configuration, Parameters,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
 };
-use vireo_runtime::Role;
+use vireo_runtime::{FormatVersion, Role};
 use vireo_workload::Workload;
 
 /// The claim rate for which the opening bonds are sized.
@@ -156,7 +156,7 @@ impl Profile {
                 .saturating_mul(claim_bond),
         };
         Plan {
-            version: PLAN_VERSION,
+            version: FormatVersion,
             operators: (0..OPERATOR_COUNT).map(|index| format!("operator-{index}")).collect(),
             operator_threshold: OPERATOR_THRESHOLD,
             settlement_nodes: list_names(&|id| id.get_role() == Role::Settlement),

@@ -16,10 +16,7 @@ use self::{
     derivation::{derive_action, derive_instructions},
     signatures::Digests,
 };
-pub use self::{
-    shape::check_shape,
-    verified::VerifiedSubmission,
-};
+pub use self::{shape::check_shape, verified::VerifiedSubmission};
 
 /// Why a submission is invalid in every state of the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

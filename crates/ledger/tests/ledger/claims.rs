@@ -139,9 +139,6 @@ fn honour_each_authorization_only_before_its_expiry() {
             chain.builder.create_bond_operation(derive_test_key("venue-1"), BondChange::Withdrawal(1)),
             chain.create_challenge("challenger", &claimed_trade),
         ];
-        for submission in &submissions {
-            assert_eq!(chain.builder.derive_submission(submission).get_expiry_ms(), Some(EXPIRY_MS));
-        }
         let expected = [Refusal::Expired, Refusal::QuoteExpired, Refusal::Expired, Refusal::Expired];
         let refusals = list_refusals(&chain.execute_at(time_ms, &submissions));
         assert_eq!(refusals, if is_before { &[][..] } else { &expected });

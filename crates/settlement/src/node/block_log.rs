@@ -11,11 +11,14 @@ use crate::{Block, BlockLogCommand, Input};
 
 const SEGMENT_BYTES: u32 = 1 << 20;
 
+/// The discriminant is the format version: a changed layout takes a new one.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum Entry {
-    Block(Arc<Block>),
+    Block(Arc<Block>) = 0,
     /// Shares each sync, so that peers can show a node its lost votes even after all 16 have restarted.
-    Votes(EncodedVotes),
+    Votes(EncodedVotes) = 1,
 }
 
 pub(super) struct BlockLog {

@@ -19,11 +19,13 @@ use crate::{Block, BlockProofs, Input, SubmissionLogCommand, SubmissionRecord};
 pub const PENDING_DIRECTORY: &str = "pending";
 const SEGMENT_BYTES: u32 = if cfg!(test) { 4 << 10 } else { 16 << 20 };
 
-/// An entry of the pending log.
+/// An entry of the pending log. The discriminant is the format version: a changed layout takes a new one.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Entry {
-    Submission(SubmissionRecord),
-    Block(Arc<Block>),
+    Submission(SubmissionRecord) = 0,
+    Block(Arc<Block>) = 1,
 }
 
 #[derive(Default)]
