@@ -111,6 +111,25 @@ impl Context {
         ChaCha12Rng::from_rng(&mut self.rng)
     }
 
+    /// Drains `items` into jobs of at most `max_job_length`, each of which passes its items to `run`.
+    ///
+    /// Many items accumulate only when the core's thread is busy, and a few cost less than waking a worker.
+    pub fn spawn_jobs<T: Send + 'static>(
+        &mut self,
+        items: &mut Vec<T>,
+        max_job_length: usize,
+        run: impl Fn(Vec<T>, &mut ChaCha12Rng) -> Completed + Clone + Send + 'static,
+    ) {
+        const MAX_INLINE_ITEM_COUNT: usize = 8;
+        let priority = if items.len() <= MAX_INLINE_ITEM_COUNT { Priority::Inline } else { Priority::Urgent };
+        let mut items = items.drain(..).peekable();
+        while items.peek().is_some() {
+            let (batch, run, mut rng) =
+                (items.by_ref().take(max_job_length).collect(), run.clone(), self.fork_rng());
+            self.effects.spawn_job(priority, move || Completion(run(batch, &mut rng)));
+        }
+    }
+
     pub fn submit(&mut self, submission: &Submission) -> Digest {
         self.ledger.submit(self.now_ms, EncodedSubmission::new(submission), &mut self.effects.outbox)
     }
@@ -166,10 +185,4 @@ pub(crate) fn check_id(field: &str, id: &str) -> Result<(), ApiError> {
     } else {
         Err(create_argument_error(format!("{field} must have 1 to {MAX_ID_BYTES} bytes, got {}", id.len())))
     }
-}
-
-/// Returns where to sign or verify `item_count` items. Many accumulate only when the core's thread is busy.
-pub(crate) fn select_priority(item_count: usize) -> Priority {
-    const MAX_INLINE_ITEM_COUNT: usize = 8;
-    if item_count <= MAX_INLINE_ITEM_COUNT { Priority::Inline } else { Priority::Urgent }
 }

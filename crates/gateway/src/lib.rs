@@ -18,6 +18,7 @@ mod node;
 mod orders;
 mod payments;
 mod reads;
+mod rotation;
 mod storage;
 mod trades;
 mod venues;

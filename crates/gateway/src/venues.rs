@@ -6,6 +6,8 @@ use vireo_crypto::PublicKey;
 use vireo_market::messages::get_coordinator_index;
 use vireo_protocol::{Configuration, VenueId, limits::VENUE_COMMITTEE_SIZE};
 
+use crate::rotation::VenueRotation;
+
 const FIRST_PROBE_DELAY_MS: u64 = 2_000;
 const MAX_PROBE_DELAY_MS: u64 = 16_000;
 /// The weight of the history in the moving average of the latency.
@@ -75,8 +77,8 @@ pub(crate) struct Venues {
     venues: Vec<VenueHealth>,
     /// Never empty.
     active_venues: Vec<VenueId>,
-    /// Where in `active_venues` the round robin continues.
-    next_index: usize,
+    /// Selects among `active_venues`.
+    rotation: VenueRotation,
     /// From an order to its coordinator's `Opened`.
     pub open_latency: MeanLatency,
     /// From `Opened` to the same coordinator's `Matched`.
@@ -89,7 +91,7 @@ impl Venues {
             nodes: HashMap::new(),
             venues: Vec::new(),
             active_venues: Vec::new(),
-            next_index: first_index,
+            rotation: VenueRotation::new(first_index),
             open_latency: MeanLatency::default(),
             match_latency: MeanLatency::default(),
         };
@@ -125,24 +127,29 @@ impl Venues {
 
     /// Returns the coordinators of `count` distinct venues, or of all if there are fewer.
     ///
-    /// Venues take turns. A suspected or busy one is chosen only if there is no other.
-    pub fn select_coordinators(&mut self, now_ms: u64, count: usize) -> Vec<DecisionNode> {
-        let venue_count = self.active_venues.len();
-        let mut coordinators: Vec<DecisionNode> = Vec::new();
-        while coordinators.len() < count.min(venue_count) {
-            let mut candidates = (0..venue_count)
-                .map(|offset| (self.next_index + offset) % venue_count)
-                .filter(|index| coordinators.iter().all(|node| node.venue != self.active_venues[*index]));
-            let first_index = candidates.clone().next().expect("fewer venues are chosen than exist");
+    /// A suspected or busy venue is chosen only if there is no other.
+    pub fn select_coordinators(
+        &mut self,
+        now_ms: u64,
+        ledger_time_ms: u64,
+        count: usize,
+    ) -> Vec<DecisionNode> {
+        let mut indexes = self.rotation.list_indexes(now_ms, ledger_time_ms, self.active_venues.len());
+        let mut coordinators = Vec::new();
+        while coordinators.len() < count && !indexes.is_empty() {
             let is_available = |index: &usize| {
                 let venue = &mut self.venues[usize::from(self.active_venues[*index])];
                 now_ms >= venue.busy_until_ms && venue.health.admit_order(now_ms)
             };
-            let index = candidates.find(is_available).unwrap_or(first_index);
-            self.next_index = (index + 1) % venue_count;
+            let index = indexes.remove(indexes.iter().position(is_available).unwrap_or(0));
             coordinators.push(self.select_member(now_ms, self.active_venues[index]));
         }
         coordinators
+    }
+
+    /// Records the size of the batch in which an order of this gateway was matched.
+    pub fn record_batch(&mut self, now_ms: u64, batch_size: u32) {
+        self.rotation.record_batch(now_ms, self.active_venues.len(), batch_size);
     }
 
     /// Returns the earliest time at which some venue is not busy.

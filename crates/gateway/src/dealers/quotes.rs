@@ -13,7 +13,7 @@ use super::{
 use crate::{
     accounts::{AccountIndex, Holder},
     api::{ApiError, DeclineReason, ErrorCode, QuoteState, Reply},
-    context::{CallResult, Caller, Completed, Completion, Context, create_argument_error, select_priority},
+    context::{CallResult, Caller, Completed, Context, create_argument_error},
 };
 
 /// The share of the quote timeout, from the arrival of its request, for which a quote waits for notes of its own.
@@ -182,19 +182,13 @@ impl Dealers {
     }
 
     pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
-        let priority = select_priority(self.unsigned_quotes.len());
-        let mut quotes = self.unsigned_quotes.drain(..).peekable();
-        while quotes.peek().is_some() {
-            let (batch, mut rng): (Vec<_>, _) =
-                (quotes.by_ref().take(MAX_QUOTES_PER_JOB).collect(), context.fork_rng());
-            let sign_quote = move |UnsignedQuote { digest, dealer, keys, prices, funding, expiry_ms }| {
-                let quote = create_quote(&keys, &digest, prices, funding, expiry_ms, &mut rng);
+        context.spawn_jobs(&mut self.unsigned_quotes, MAX_QUOTES_PER_JOB, |quotes, rng| {
+            let sign_quote = |UnsignedQuote { digest, dealer, keys, prices, funding, expiry_ms }| {
+                let quote = create_quote(&keys, &digest, prices, funding, expiry_ms, rng);
                 SignedQuote { digest, dealer, response: Response::Quote(quote) }
             };
-            context.effects.spawn_job(priority, move || {
-                Completion(Completed::SignedQuotes(batch.into_iter().map(sign_quote).collect()))
-            });
-        }
+            Completed::SignedQuotes(quotes.into_iter().map(sign_quote).collect())
+        });
     }
 
     pub fn handle_signed_quote(&mut self, context: &mut Context, quote: SignedQuote) {

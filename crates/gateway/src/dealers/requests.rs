@@ -1,7 +1,5 @@
 //! Verifies incoming requests in batches, and passes each to its dealer once.
 
-use std::sync::Arc;
-
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::PublicKey;
 use vireo_market::{Market, Request, VerificationError, Verifier, check_request};
@@ -11,7 +9,7 @@ use super::{Answer, Ask, Dealers, OpenRequest};
 use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, EventKind, QuoteRequest, RequestedLine},
-    context::{Completed, Completion, Context, select_priority},
+    context::{Completed, Context},
 };
 
 /// Past this count, requests are dropped and their auctions close without the dealer.
@@ -29,14 +27,14 @@ pub(crate) struct VerifiedAsks {
     valid_asks: Vec<Ask>,
 }
 
-struct VerificationInputs {
-    genesis: Arc<Configuration>,
-    market: Arc<Market>,
-    rng: ChaCha12Rng,
+struct VerificationInputs<'a> {
+    genesis: &'a Configuration,
+    market: &'a Market,
+    rng: &'a mut ChaCha12Rng,
 }
 
 fn verify_asks(inputs: &mut VerificationInputs, asks: &[Ask]) -> Result<(), VerificationError> {
-    let mut verifier = Verifier::new(&inputs.genesis, &inputs.market);
+    let mut verifier = Verifier::new(inputs.genesis, inputs.market);
     for (index, ask) in asks.iter().enumerate() {
         let is_repeated =
             index > 0 && asks[index - 1].venue == ask.venue && asks[index - 1].request == ask.request;
@@ -44,7 +42,7 @@ fn verify_asks(inputs: &mut VerificationInputs, asks: &[Ask]) -> Result<(), Veri
             verifier.add_request(&ask.request, ask.venue)?;
         }
     }
-    verifier.verify(&mut inputs.rng)
+    verifier.verify(inputs.rng)
 }
 
 /// Returns the valid ones of `asks`, which it finds by bisection.
@@ -130,20 +128,15 @@ impl Dealers {
     pub fn spawn_verification_jobs(&mut self, context: &mut Context) {
         self.unverified_asks.sort_by_key(|ask| (ask.digest, ask.venue));
         self.verifying_ask_count += self.unverified_asks.len();
-        let priority = select_priority(self.unverified_asks.len());
-        let mut asks = self.unverified_asks.drain(..).peekable();
-        while asks.peek().is_some() {
-            let batch: Vec<_> = asks.by_ref().take(MAX_ASKS_PER_JOB).collect();
-            let mut inputs = VerificationInputs {
-                genesis: context.genesis.clone(),
-                market: context.market.clone(),
-                rng: context.fork_rng(),
-            };
-            context.effects.spawn_job(priority, move || {
-                let (ask_count, valid_asks) = (batch.len(), select_valid_asks(&mut inputs, batch));
-                Completion(Completed::VerifiedAsks(VerifiedAsks { ask_count, valid_asks }))
-            });
-        }
+        let (genesis, market) = (context.genesis.clone(), context.market.clone());
+        context.spawn_jobs(&mut self.unverified_asks, MAX_ASKS_PER_JOB, move |asks, rng| {
+            let ask_count = asks.len();
+            let mut inputs = VerificationInputs { genesis: &genesis, market: &market, rng };
+            Completed::VerifiedAsks(VerifiedAsks {
+                ask_count,
+                valid_asks: select_valid_asks(&mut inputs, asks),
+            })
+        });
     }
 
     pub fn handle_verified_asks(&mut self, context: &mut Context, asks: VerifiedAsks) {

@@ -234,6 +234,7 @@ impl Orders {
             return;
         };
         self.admission.record_match();
+        context.venues.record_batch(context.now_ms, notice.decision.path.leaf_count);
         let order = self.orders.get_mut(&nullifier).expect("an attempt belongs to an open order");
         self.last_prices.record_prices(&order.stored.order, &notice.quotes[0].prices);
         context.accounts.update_allocator(order.account).record_win(Holder::Order(nullifier));

@@ -12,7 +12,7 @@ use vireo_wallet::GroupId;
 use super::{Attempt, OpenOrder, Orders, Phase};
 use crate::{
     api::NewOrderLine,
-    context::{Completed, Completion, Context, SyncAction, select_priority},
+    context::{Completed, Context, SyncAction},
     storage::Change,
     venues::DecisionNode,
 };
@@ -46,12 +46,14 @@ pub(super) struct Signing {
 impl Orders {
     /// Starts an attempt that spends `inputs`. It is sent once it is signed and its expiry is synced.
     pub fn start_attempt(&mut self, context: &mut Context, nullifier: Nullifier, inputs: &[GroupId]) {
-        let expiry_ms = context.estimate_ledger_time_ms() + context.get_order_lifetime_ms();
+        let ledger_time_ms = context.estimate_ledger_time_ms();
+        let expiry_ms = ledger_time_ms + context.get_order_lifetime_ms();
         let Some(OpenOrder { account, stored, history, phase, .. }) = self.orders.get_mut(&nullifier) else {
             return;
         };
         let (account, order, number) = (&context.accounts[*account], &stored.order, stored.attempt_count);
-        let coordinators = context.venues.select_coordinators(context.now_ms, order.path_count.into());
+        let coordinators =
+            context.venues.select_coordinators(context.now_ms, ledger_time_ms, order.path_count.into());
         let create_line = |line: &NewOrderLine| DraftLine {
             instrument: line.instrument.clone(),
             side: line.side,
@@ -86,22 +88,16 @@ impl Orders {
 
     /// Must follow [`Self::start_attempt`] before the market changes, since the attempts were checked against it.
     pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
-        let priority = select_priority(self.unsigned_attempts.len());
-        let mut attempts = std::mem::take(&mut self.unsigned_attempts).into_iter().peekable();
-        while attempts.peek().is_some() {
-            let batch: Vec<_> = attempts.by_ref().take(ATTEMPTS_PER_JOB).collect();
-            let (network_id, market, mut rng) =
-                (*context.genesis.get_network_id(), context.market.clone(), context.fork_rng());
-            let sign_attempt = move |UnsignedAttempt { nullifier, keys, draft }| {
+        let (network_id, market) = (*context.genesis.get_network_id(), context.market.clone());
+        context.spawn_jobs(&mut self.unsigned_attempts, ATTEMPTS_PER_JOB, move |attempts, rng| {
+            let sign_attempt = |UnsignedAttempt { nullifier, keys, draft }| {
                 let id = (nullifier, draft.attempt);
                 let (order, digest) =
-                    create_order(&keys, &network_id, &market, draft, &mut rng).expect("the order is valid");
+                    create_order(&keys, &network_id, &market, draft, rng).expect("the order is valid");
                 SignedAttempt { id, order, digest }
             };
-            context.effects.spawn_job(priority, move || {
-                Completion(Completed::Signed(batch.into_iter().map(sign_attempt).collect()))
-            });
-        }
+            Completed::Signed(attempts.into_iter().map(sign_attempt).collect())
+        });
     }
 
     pub fn confirm_attempt(&mut self, context: &mut Context, id: AttemptId) {

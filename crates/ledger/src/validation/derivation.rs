@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use vireo_crypto::{Commitment, Digest, Point, Proof, PublicKey, Relation};
 use vireo_protocol::{
     AssetId, Backing, Configuration, Decision, DecisionCertificate, EvidenceBatch, InputNote,
-    InstructionBatch, KeySet, LineLegs, Memo, Output, PartyEffects, Payment, PaymentEffects, PaymentKind,
-    ProvedDecision, Ranking, Submission, Trade, TradeEffects, TradeReference, append_ranking,
+    InstructionBatch, KeySet, LineLegs, LineValues, Memo, Output, PartyEffects, Payment, PaymentEffects,
+    PaymentKind, ProvedDecision, Ranking, Submission, Trade, TradeEffects, TradeReference, append_ranking,
     compute_batch_context, compute_score, list_input_assets, list_input_nullifiers,
 };
 
@@ -115,7 +115,12 @@ fn derive_ranking(trade: &Trade) -> Result<Ranking, ValidationError> {
     if let ([line], &[price]) = (&trade.order.body.lines[..], &trade.quote.body.prices[..]) {
         return Ok(Ranking { side: line.assets.side, winner: price });
     }
-    let (side, score) = compute_score(&trade.decompress_values()?.lines);
+    // That of a package depends only on its cash.
+    let lines = trade.order.body.lines.iter().zip(&trade.cash).map(|(line, cash)| {
+        let [quantity, accrued, limit, price] = [Point::default(); 4];
+        Ok(LineValues { assets: line.assets, quantity, accrued, limit, price, cash: cash.decompress()? })
+    });
+    let (side, score) = compute_score(&lines.collect::<Result<Vec<_>, ValidationError>>()?);
     Ok(Ranking { side, winner: score.compress() })
 }
 
