@@ -11,9 +11,10 @@ use vireo_protocol::{DecisionCertificate, ProvedDecision, wire::Outbox};
 
 use crate::{
     DecisionCore,
-    batch::{TradeRecord, VerifiedAuction, build_decision_tree},
+    batch::{TradeRecord, VerifiedAuction},
     committee::Committee,
     machine::Effects,
+    store::SignedBatch,
     takeover::CROSSING_MS,
 };
 
@@ -28,15 +29,12 @@ struct Notices {
 }
 
 impl Notices {
-    /// Adds the notices of the trades that `is_selected` accepts. `trades` are all those of the batch.
-    fn new(
-        committee: &Committee,
-        trades: &[TradeRecord],
-        is_selected: impl Fn(&TradeRecord) -> bool,
-    ) -> Self {
-        let (mut notices, tree) = (Self::default(), build_decision_tree(trades));
-        for (index, trade) in trades.iter().enumerate().filter(|(_, trade)| is_selected(trade)) {
-            let decision = ProvedDecision { decision: trade.decision.clone(), path: tree.create_path(index) };
+    /// Adds the notices of the trades that `is_selected` accepts.
+    fn new(committee: &Committee, batch: &SignedBatch, is_selected: impl Fn(&TradeRecord) -> bool) -> Self {
+        let mut notices = Self::default();
+        for (index, trade) in batch.trades.iter().enumerate().filter(|(_, trade)| is_selected(trade)) {
+            let path = batch.get_tree().create_path(index);
+            let decision = ProvedDecision { decision: trade.decision.clone(), path };
             let mut notice = MatchNotice {
                 order_digest: trade.order_digest,
                 decision,
@@ -93,10 +91,13 @@ impl DecisionCore {
         auctions: &[VerifiedAuction],
         effects: &mut Effects,
     ) {
-        let trades = self.store.get(&certificate.root).map_or(&[][..], |batch| &batch.trades);
-        let matched = auctions.iter().filter(|verified| verified.verdict.is_none());
-        self.send_certified_batch(certificate, trades, matched.map(|verified| &*verified.auction), effects);
-        let mut notices = Notices::new(&self.committee, trades, |_| true);
+        let mut notices = Notices::default();
+        if let Some(batch) = self.store.get(&certificate.root) {
+            let matched = auctions.iter().filter(|verified| verified.verdict.is_none());
+            let matched = matched.map(|verified| &*verified.auction);
+            self.send_certified_batch(certificate, &batch.trades, matched, effects);
+            notices = Notices::new(&self.committee, batch, |_| true);
+        }
         for unmatched in auctions.iter().filter(|verified| verified.verdict.is_some()) {
             for quote in unmatched.auction.responses.iter().filter_map(Response::as_quote) {
                 notices.add_loss(&self.committee, unmatched.order_digest, quote.authorization.body.dealer);
@@ -135,7 +136,7 @@ impl DecisionCore {
             batch.auctions.iter().map(|auction| &**auction),
             effects,
         );
-        Notices::new(&self.committee, &batch.trades, |_| true).send(certificate, &mut effects.outbox);
+        Notices::new(&self.committee, batch, |_| true).send(certificate, &mut effects.outbox);
         self.next_resend_ms = now_ms + RESEND_INTERVAL_MS;
         self.store.get_mut(&root).expect("the root was just found").announced_ms = now_ms;
         true
@@ -151,8 +152,7 @@ impl DecisionCore {
             keys.contains(&trade.order_digest) || keys.contains(&trade.decision.trade_digest)
         };
         for (batch, certificate) in batches.into_values() {
-            if let Some(notices) =
-                Notices::new(&self.committee, &batch.trades, is_selected).matches.remove(&gateway)
+            if let Some(notices) = Notices::new(&self.committee, batch, is_selected).matches.remove(&gateway)
             {
                 effects
                     .outbox

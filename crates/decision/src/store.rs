@@ -3,16 +3,16 @@
 use std::{
     borrow::Cow,
     collections::{BTreeSet, HashMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::Digest;
+use vireo_crypto::{Digest, MerkleTree};
 use vireo_market::Auction;
 use vireo_protocol::{DecisionCertificate, Parameters, limits::VENUE_COMMITTEE_SIZE};
 
 use crate::{
-    batch::TradeRecord,
+    batch::{TradeRecord, build_decision_tree},
     book::count_bytes,
     committee::{MemberIndex, Signatures},
 };
@@ -39,6 +39,8 @@ pub(crate) enum LogEntry<'a> {
 pub(crate) struct SignedBatch {
     pub coordinator: MemberIndex,
     pub trades: Arc<[TradeRecord]>,
+    /// Built at the first notice. Every escalated order of the batch asks for its path.
+    tree: OnceLock<MerkleTree>,
     /// The auction behind each trade. Empty for an old or recovered batch.
     pub auctions: Vec<Arc<Auction>>,
     pub certificate: Option<Arc<DecisionCertificate>>,
@@ -53,6 +55,10 @@ pub(crate) struct SignedBatch {
 }
 
 impl SignedBatch {
+    pub fn get_tree(&self) -> &MerkleTree {
+        self.tree.get_or_init(|| build_decision_tree(&self.trades))
+    }
+
     /// Returns the ledger time from which no trade of the batch can be executed.
     pub fn get_expiry_ms(&self) -> u64 {
         self.trades.iter().map(|trade| trade.expiry_ms).max().unwrap_or(0)
@@ -139,6 +145,7 @@ impl Store {
         let batch = SignedBatch {
             coordinator,
             trades,
+            tree: OnceLock::new(),
             auctions: Vec::new(),
             certificate: None,
             announced_ms: 0,

@@ -69,6 +69,8 @@ impl MeanLatency {
 struct VenueHealth {
     health: Health,
     busy_until_ms: u64,
+    /// The lowest time from an order to its `Opened`.
+    round_trip_ms: Option<u64>,
     members: [Health; VENUE_COMMITTEE_SIZE],
 }
 
@@ -83,6 +85,10 @@ pub(crate) struct Venues {
     pub open_latency: MeanLatency,
     /// From `Opened` to the same coordinator's `Matched`.
     pub match_latency: MeanLatency,
+    /// From a match to its trade on the ledger.
+    pub ledger_latency: MeanLatency,
+    /// The median of the venues' round trips. Neither load nor a minority of venues can raise it.
+    round_trip_ms: u64,
 }
 
 impl Venues {
@@ -94,6 +100,8 @@ impl Venues {
             rotation: VenueRotation::new(first_index),
             open_latency: MeanLatency::default(),
             match_latency: MeanLatency::default(),
+            ledger_latency: MeanLatency::default(),
+            round_trip_ms: 0,
         };
         venues.set_configuration(genesis, None);
         venues
@@ -145,6 +153,23 @@ impl Venues {
             coordinators.push(self.select_member(now_ms, self.active_venues[index]));
         }
         coordinators
+    }
+
+    /// Records that a coordinator of `venue` took `latency_ms` to open an order.
+    pub fn record_opening(&mut self, venue: VenueId, latency_ms: u64) {
+        self.open_latency.add_sample(latency_ms);
+        let lowest_ms = &mut self.venues[usize::from(venue)].round_trip_ms;
+        if lowest_ms.is_none_or(|lowest_ms| latency_ms < lowest_ms) {
+            *lowest_ms = Some(latency_ms);
+            let mut round_trips_ms: Vec<_> =
+                self.venues.iter().filter_map(|venue| venue.round_trip_ms).collect();
+            round_trips_ms.sort_unstable();
+            self.round_trip_ms = round_trips_ms[round_trips_ms.len() / 2];
+        }
+    }
+
+    pub fn get_round_trip_ms(&self) -> u64 {
+        self.round_trip_ms
     }
 
     /// Records the size of the batch in which an order of this gateway was matched.

@@ -19,14 +19,24 @@ const INITIAL_WINDOW: usize = 512;
 /// The most that matches alone open the window, before the first trade.
 const MAX_INITIAL_WINDOW: usize = 2_048;
 const MAX_WINDOW: usize = 8_192;
-/// The latency at which the window neither grows nor shrinks, unless twice the base latency is more.
+/// The latency at which the window neither grows nor shrinks, on a network without delay.
 const MIN_TARGET_LATENCY_MS: u64 = 700;
-/// The base latency is the lowest mean of this many consecutive trades. One trade says little: it can take a nearby
-/// venue and just make a block, or have a match notice that arrives with its receipt.
-const BASE_LATENCY_SAMPLE_COUNT: u64 = 64;
+/// The round trips that the target adds, with a margin. The lowest latency of trades would be a more direct base,
+/// but a gateway that starts under overload never sees one without a queue.
+const TARGET_ROUND_TRIP_COUNT: u64 = 10;
 /// An auction has several hops like the one to `Opened`, which the dealers' think time hides from measurement.
 const OPEN_LATENCY_WEIGHT: u64 = 3;
 const MIN_DECREASE_INTERVAL_MS: u64 = 250;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct TradeLatency {
+    /// From the match to the trade on the ledger.
+    pub ledger_ms: u64,
+    /// The current mean from an order to its `Opened`.
+    pub open_ms: u64,
+    /// The same without any queue.
+    pub round_trip_ms: u64,
+}
 
 /// A queue of orders, and a window on the attempts in progress that holds their latency at a target.
 ///
@@ -36,10 +46,7 @@ pub(super) struct Admission {
     /// When the queue was last empty or the ledger last stalled.
     queued_since_ms: u64,
     window: f64,
-    /// `None` until there are enough samples.
-    base_latency_ms: Option<u64>,
-    /// The sum and the count of the latest latencies.
-    samples: (u64, u64),
+    has_traded: bool,
     /// Whether the window has ever been too large. Until then it doubles at any latency below the target.
     has_decreased: bool,
     next_decrease_ms: u64,
@@ -54,8 +61,7 @@ impl Default for Admission {
             queue: VecDeque::new(),
             queued_since_ms: 0,
             window: INITIAL_WINDOW as f64,
-            base_latency_ms: None,
-            samples: (0, 0),
+            has_traded: false,
             has_decreased: false,
             next_decrease_ms: 0,
             height: 0,
@@ -111,26 +117,23 @@ impl Admission {
 
     /// Until the first trade each match admits another attempt, so that a high rate does not start with a queue.
     pub fn record_match(&mut self) {
-        let has_traded = self.base_latency_ms.is_some() || self.samples.1 > 0;
-        if !has_traded && self.get_window() < MAX_INITIAL_WINDOW {
+        if !self.has_traded && self.get_window() < MAX_INITIAL_WINDOW {
             self.set_window(self.window + 1.0);
         }
     }
 
-    /// Records a trade that took `ledger_latency_ms` from its match, while `attempt_count` attempts are in progress.
-    pub fn record_trade(
-        &mut self,
-        now_ms: u64,
-        ledger_latency_ms: u64,
-        open_latency_ms: u64,
-        attempt_count: usize,
-    ) {
-        let latency_ms = ledger_latency_ms + OPEN_LATENCY_WEIGHT * open_latency_ms;
-        let base_latency_ms = self.update_base_latency(latency_ms);
-        let ratio = latency_ms as f64 / MIN_TARGET_LATENCY_MS.max(2 * base_latency_ms) as f64;
-        // One window of trades thus doubles the window at low latency, and otherwise corrects half of the error.
+    /// Records a trade that ends while `attempt_count` attempts are in progress.
+    pub fn record_trade(&mut self, now_ms: u64, latency: TradeLatency, attempt_count: usize) {
+        self.has_traded = true;
+        let target_ms = MIN_TARGET_LATENCY_MS + TARGET_ROUND_TRIP_COUNT * latency.round_trip_ms;
+        let ratio = (latency.ledger_ms + OPEN_LATENCY_WEIGHT * latency.open_ms) as f64 / target_ms as f64;
+        // One window of trades thus doubles the window at low latency, and divides it by `ratio` at high latency.
         let max_doubling_ratio = if self.has_decreased { 0.5 } else { 1.0 };
-        let step = if ratio <= max_doubling_ratio { 1.0 } else { (1.0 - ratio.min(2.0)) / 2.0 };
+        let step = match ratio {
+            _ if ratio <= max_doubling_ratio => 1.0,
+            ..1.0 => (1.0 - ratio) / 2.0,
+            _ => 1.0 / ratio - 1.0,
+        };
         if step < 0.0 || (2 * attempt_count >= self.get_window() && now_ms >= self.next_decrease_ms) {
             self.set_window(self.window + step);
         }
@@ -141,17 +144,6 @@ impl Admission {
             self.set_window(self.window * 0.75);
             self.next_decrease_ms = now_ms + MIN_DECREASE_INTERVAL_MS;
         }
-    }
-
-    fn update_base_latency(&mut self, latency_ms: u64) -> u64 {
-        let (sum_ms, count) = (self.samples.0 + latency_ms, self.samples.1 + 1);
-        let mean_ms = sum_ms / count;
-        self.samples = (sum_ms, count);
-        if count == BASE_LATENCY_SAMPLE_COUNT {
-            self.base_latency_ms = Some(self.base_latency_ms.map_or(mean_ms, |base_ms| base_ms.min(mean_ms)));
-            self.samples = (0, 0);
-        }
-        self.base_latency_ms.unwrap_or(mean_ms)
     }
 
     fn record_arrival(&mut self, now_ms: u64) {
@@ -206,20 +198,29 @@ mod tests {
     }
 
     #[test]
-    fn hold_the_latency_at_the_target_whatever_the_capacity_and_the_base_latency() {
-        for (trades_per_second, base_ms, expected_ms) in
-            [(100, 200, 700), (5_000, 200, 700), (200, 3_000, 6_000)]
+    fn hold_the_latency_at_the_target_whatever_the_capacity_and_the_round_trip() {
+        for (trades_per_second, round_trip_ms, expected_ms) in
+            [(100, 0, 700), (5_000, 0, 700), (200, 400, 4_700)]
         {
-            let mut admission = create_admission();
-            (0..BASE_LATENCY_SAMPLE_COUNT).for_each(|_| admission.record_trade(0, base_ms, 0, 1));
-            let mut latency_ms = 0;
+            let (mut admission, mut ledger_ms) = (create_admission(), 0);
             for _ in 0..40 {
                 let attempt_count = admission.get_window();
-                latency_ms = base_ms.max(attempt_count as u64 * 1_000 / trades_per_second);
-                (0..attempt_count).for_each(|_| admission.record_trade(0, latency_ms, 0, attempt_count));
+                ledger_ms = (200 + 6 * round_trip_ms).max(attempt_count as u64 * 1_000 / trades_per_second);
+                let latency = TradeLatency { ledger_ms, open_ms: 0, round_trip_ms };
+                (0..attempt_count).for_each(|_| admission.record_trade(0, latency, attempt_count));
             }
-            assert!(latency_ms.abs_diff(expected_ms) <= expected_ms / 20, "latency_ms {latency_ms}");
+            assert!(ledger_ms.abs_diff(expected_ms) <= expected_ms / 20, "ledger_ms {ledger_ms}");
         }
+    }
+
+    #[test]
+    fn correct_the_window_within_one_round_of_a_start_under_overload() {
+        let mut admission = create_admission();
+        let latency = TradeLatency { ledger_ms: 4 * MIN_TARGET_LATENCY_MS, ..TradeLatency::default() };
+
+        (0..INITIAL_WINDOW).for_each(|_| admission.record_trade(0, latency, INITIAL_WINDOW));
+
+        assert_eq!(admission.get_window(), INITIAL_WINDOW / 4);
     }
 
     #[test]
@@ -227,8 +228,12 @@ mod tests {
         let mut admission = create_admission();
 
         for index in 0..10_000 {
-            let latency_ms = if index % 50 == 0 { 100 } else { 900 };
-            admission.record_trade(0, latency_ms, 0, INITIAL_WINDOW);
+            let ledger_ms = if index % 50 == 0 { 100 } else { 900 };
+            admission.record_trade(
+                0,
+                TradeLatency { ledger_ms, open_ms: 55, round_trip_ms: 80 },
+                INITIAL_WINDOW,
+            );
         }
 
         assert!(admission.get_window() >= 2 * INITIAL_WINDOW, "window {}", admission.get_window());
@@ -239,7 +244,7 @@ mod tests {
         let mut admission = create_admission();
 
         (0..100).for_each(|_| admission.record_match());
-        admission.record_trade(0, 500, 0, 1);
+        admission.record_trade(0, TradeLatency { ledger_ms: 500, ..TradeLatency::default() }, 1);
         admission.record_match();
 
         assert_eq!(admission.get_window(), INITIAL_WINDOW + 100);

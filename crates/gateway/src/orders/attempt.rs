@@ -24,8 +24,10 @@ const MIN_ESCALATION_INTERVAL_MS: u64 = 300;
 const OUTCOME_GRACE_MS: u64 = 2_000;
 /// A verdict that comes later than this after the quote timeout shows that the venue was disrupted.
 const VERDICT_GRACE_MS: u64 = 500;
-/// A match that is not on the ledger is escalated after this time, and then at up to the maximum interval.
+/// A match that is not on the ledger is escalated after this time, or after [`MATCH_TIMEOUT_RATIO`] times the mean
+/// latency up to the limit, and then at up to the maximum interval. Each escalation sends a whole batch again.
 const MIN_MATCH_INTERVAL_MS: u64 = 1_500;
+const MAX_LEDGER_TIMEOUT_MS: u64 = 4_000;
 const MAX_MATCH_INTERVAL_MS: u64 = 5_000;
 const MAX_BUSY_DELAY_MS: u64 = 1_000;
 /// This many members include a correct one.
@@ -75,6 +77,8 @@ pub(super) struct Attempt {
     pub sent_ms: u64,
     /// When a member first reported a match, and which member.
     pub matched: Option<(u64, DecisionNode)>,
+    /// Whether a member that runs the auction reported the match. Any other report postpones no escalation.
+    is_match_credible: bool,
     /// When [`Attempt::handle_timer`] is due.
     pub due_ms: Option<u64>,
 }
@@ -90,7 +94,7 @@ impl Attempt {
             outcome: None,
         };
         let paths = coordinators.into_iter().map(create_path).collect();
-        Self { digest, order, paths, sent_ms: now_ms, matched: None, due_ms: None }
+        Self { digest, order, paths, sent_ms: now_ms, matched: None, is_match_credible: false, due_ms: None }
     }
 
     pub fn send_order(&mut self, context: &mut Context) {
@@ -100,9 +104,7 @@ impl Attempt {
         });
         context.effects.outbox.broadcast(coordinators, &message);
         self.sent_ms = context.now_ms;
-        let open_timeout_ms = OPEN_TIMEOUT_RATIO * context.venues.open_latency.get_mean_ms();
-        self.due_ms =
-            Some(context.now_ms + open_timeout_ms.clamp(MIN_OPEN_TIMEOUT_MS, MAX_ADAPTIVE_TIMEOUT_MS));
+        self.due_ms = Some(context.now_ms + compute_open_timeout_ms(context));
     }
 
     /// Returns the outcome once every path has one.
@@ -116,10 +118,8 @@ impl Attempt {
             self.paths.iter_mut().find(|path| path.coordinator == sender && path.opened_ms.is_none())
         {
             path.opened_ms = Some(context.now_ms);
-            context
-                .venues
-                .open_latency
-                .add_sample(MAX_ADAPTIVE_TIMEOUT_MS.min(context.now_ms - self.sent_ms));
+            let latency_ms = MAX_ADAPTIVE_TIMEOUT_MS.min(context.now_ms - self.sent_ms);
+            context.venues.record_opening(sender.venue, latency_ms);
         }
     }
 
@@ -178,23 +178,35 @@ impl Attempt {
             health.record_failure(context.now_ms);
         }
         self.matched = Some((context.now_ms, sender));
-        // The report is unverified. Unless it is from a member that runs the auction, escalation goes on as before.
-        if sender == path.coordinator || path.is_escalated() {
+        self.is_match_credible = sender == path.coordinator || path.is_escalated();
+        if self.is_match_credible {
             self.due_ms = Some(context.now_ms + MIN_MATCH_INTERVAL_MS);
         }
         true
     }
 
     /// Escalates each path that is late, and gives up on one that has had no outcome for too long.
+    ///
+    /// The timeouts follow the latencies as they are now, so that a queue which delays every order escalates none.
     pub fn handle_timer(&mut self, context: &mut Context) {
         let (now_ms, age_ms) = (context.now_ms, context.now_ms - self.sent_ms);
+        let ledger_timeout_ms =
+            MAX_LEDGER_TIMEOUT_MS.min(MATCH_TIMEOUT_RATIO * context.venues.ledger_latency.get_mean_ms());
+        if let Some((matched_ms, _)) = self.matched
+            && self.is_match_credible
+            && now_ms < matched_ms + ledger_timeout_ms
+        {
+            self.due_ms = Some(matched_ms + ledger_timeout_ms);
+            return;
+        }
+        let open_end_ms = self.sent_ms + compute_open_timeout_ms(context);
         let adaptive_ms =
             MAX_ADAPTIVE_TIMEOUT_MS.min(MATCH_TIMEOUT_RATIO * context.venues.match_latency.get_mean_ms());
         let match_timeout_ms = adaptive_ms.max(context.market.quote_timeout_ms * ESCALATION_PERCENT / 100);
         let end_ms = self.sent_ms + context.market.quote_timeout_ms + OUTCOME_GRACE_MS + adaptive_ms;
         let mut due_ms = end_ms;
         for path in self.paths.iter_mut().filter(|path| path.outcome.is_none()) {
-            let escalation_ms = path.opened_ms.map_or(now_ms, |opened_ms| opened_ms + match_timeout_ms);
+            let escalation_ms = path.opened_ms.map_or(open_end_ms, |opened_ms| opened_ms + match_timeout_ms);
             if self.matched.is_none() && now_ms >= end_ms {
                 context.venues.get_venue_health(path.coordinator.venue).record_failure(now_ms);
                 path.outcome = Some(AttemptOutcome::Unresponsive);
@@ -233,6 +245,11 @@ impl Path {
             .outbox
             .broadcast(members, &ToVenue::Order { order: order.clone(), age_ms, is_escalated: true });
     }
+}
+
+fn compute_open_timeout_ms(context: &Context) -> u64 {
+    let timeout_ms = OPEN_TIMEOUT_RATIO * context.venues.open_latency.get_mean_ms();
+    timeout_ms.clamp(MIN_OPEN_TIMEOUT_MS, MAX_ADAPTIVE_TIMEOUT_MS)
 }
 
 fn find_open_path(paths: &mut [Path], sender: DecisionNode) -> Option<&mut Path> {

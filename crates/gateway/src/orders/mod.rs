@@ -12,7 +12,7 @@ mod terms;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use admission::Admission;
+use admission::{Admission, TradeLatency};
 use attempt::Attempt;
 pub(crate) use calls::list_order_ids;
 use retry::RetryHistory;
@@ -254,14 +254,15 @@ impl Orders {
             let closed_ms = attempt.sent_ms + context.market.quote_timeout_ms;
             let matched_ms = attempt.matched.map_or(closed_ms, |(matched_ms, _)| matched_ms.min(closed_ms));
             context.metrics.record_trade(attempt.sent_ms, matched_ms.min(context.now_ms), context.now_ms);
-            let (ledger_latency_ms, open_latency_ms) =
-                (context.now_ms.saturating_sub(matched_ms), context.venues.open_latency.get_mean_ms());
-            self.admission.record_trade(
-                context.now_ms,
-                ledger_latency_ms,
-                open_latency_ms,
-                self.count_attempts(),
-            );
+            let (venues, ledger_latency_ms) =
+                (&mut context.venues, context.now_ms.saturating_sub(matched_ms));
+            venues.ledger_latency.add_sample(ledger_latency_ms);
+            let latency = TradeLatency {
+                ledger_ms: ledger_latency_ms,
+                open_ms: venues.open_latency.get_mean_ms(),
+                round_trip_ms: venues.get_round_trip_ms(),
+            };
+            self.admission.record_trade(context.now_ms, latency, self.count_attempts());
         }
         context.venues.get_venue_health(trade.venue).record_success();
         let (_, StoredOrder { order, .. }) = self.remove_order(context, &trade.nullifier)?;
