@@ -204,6 +204,20 @@ impl Chain {
         })
     }
 
+    /// Returns the known blocks above the certified height that lead up to `tip` without a gap, oldest first.
+    pub fn list_uncertified(&self, tip: &Digest) -> Vec<&Block> {
+        let find_block = |digest: &Digest| Some(&*self.blocks.get(digest)?.block);
+        let ancestors = std::iter::successors(find_block(tip), |block| find_block(&block.parent));
+        let mut blocks: Vec<_> = ancestors.take_while(|block| block.height > self.certified_height).collect();
+        blocks.reverse();
+        blocks
+    }
+
+    /// Returns the greatest finalized height whose block is unknown, or 0.
+    pub fn get_missing_height(&self) -> u64 {
+        self.missing_finalized.last_key_value().map_or(0, |(&height, _)| height)
+    }
+
     pub fn mark_synced(&mut self, digest: &Digest) {
         if let Some(known) = self.blocks.get_mut(digest) {
             known.is_synced = true;

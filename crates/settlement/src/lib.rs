@@ -18,6 +18,7 @@ mod message;
 mod node;
 mod node_set;
 mod replica;
+mod slowdown;
 #[cfg(test)]
 mod test_support;
 
@@ -36,3 +37,4 @@ pub use replica::{
     MAX_CLOCK_SKEW_MS, Now, RecoveredState, Replica, ReplicaConfig, ReplicaRecovery, StoreCommand,
     SubmissionLogCommand,
 };
+pub use slowdown::Slowdown;

@@ -230,6 +230,10 @@ impl Mempool {
         self.finalized_heights.contains_key(digest)
     }
 
+    pub fn get_admission_height(&self, digest: &Digest) -> Option<u64> {
+        self.entries.get(digest).map(|entry| entry.admission_height)
+    }
+
     fn insert(&mut self, digest: Digest, entry: Entry) {
         self.lane_bytes[entry.rank.lane as usize] += get_charged_bytes(&entry.encoded);
         if let Some(client) = entry.reserve_holder {

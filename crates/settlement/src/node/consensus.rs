@@ -38,6 +38,7 @@ use vireo_protocol::{Configuration, limits::SETTLEMENT_NODE_COUNT};
 use vireo_transport::AddressBook;
 
 use super::{
+    consensus_clock::{ConsensusClock, SlowedContext},
     driver::{Event, EventSender, Responder},
     vote_registry::VoteRegistry,
 };
@@ -56,6 +57,8 @@ pub(super) const JOURNAL_BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
 const JOURNAL_PAGE_BYTES: NonZeroU16 = NZU16!(4084);
 const JOURNAL_CACHE_PAGES: NonZeroUsize = NZUsize!(64);
 
+/// Simplex measures this and the next five durations on a [`ConsensusClock`], which lengthens them while views are slow.
+///
 /// An idle leader proposes only after the idle interval, so the timeout must exceed it.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(IDLE_BLOCK_INTERVAL_MS + 250);
 const CERTIFICATION_TIMEOUT: Duration = Duration::from_millis(1_100);
@@ -221,7 +224,9 @@ impl ConsensusNetwork {
     ) -> anyhow::Result<()> {
         let genesis_floor = Floor::Genesis(committee.base_digest.0.into());
         let floor = vote_registry.get_highest_finalization().map_or(genesis_floor, Floor::Finalized);
-        let application = Application { committee: committee.clone(), vote_registry, events };
+        let clock = Arc::new(ConsensusClock::start());
+        let context = SlowedContext { inner: context.child("simplex"), clock: clock.clone() };
+        let application = Application { committee: committee.clone(), vote_registry, clock, events };
         let config = simplex::Config {
             scheme: committee.scheme.clone(),
             elector: RoundRobin::<Sha256>::default(),
@@ -248,7 +253,7 @@ impl ConsensusNetwork {
             forward: ForwardPolicy::Disabled,
         };
         let [votes, certificates, resolver] = self.channels;
-        let engine = Engine::new(context.child("simplex"), config).start(votes, certificates, resolver);
+        let engine = Engine::new(context, config).start(votes, certificates, resolver);
         tokio::select! {
             result = engine => bail!("Simplex has stopped: {result:?}"),
             result = self.task => Err(anyhow!("the consensus network has stopped: {result:?}")),
@@ -261,10 +266,16 @@ impl ConsensusNetwork {
 struct Application {
     committee: Arc<Committee>,
     vote_registry: VoteRegistry,
+    clock: Arc<ConsensusClock>,
     events: EventSender,
 }
 
 impl Application {
+    fn add_certificate(&self, certificate: Certificate) {
+        self.clock.record_certificate(certificate.view().get());
+        self.vote_registry.add_certificate(certificate);
+    }
+
     fn send_event(&self, event: Event) -> Feedback {
         self.events.send(event).map_or(Feedback::Closed, |()| Feedback::Ok)
     }
@@ -286,8 +297,8 @@ impl Automaton for Application {
         let (sender, receiver) = oneshot::channel();
         let view = context.view().get();
         let leader = self.committee.find_index(&context.leader).expect("Simplex elects a committee member");
-        let input =
-            Input::Validate { view, leader, parent: Digest(context.parent.1.0), digest: Digest(payload.0) };
+        let (parent, digest) = (Digest(context.parent.1.0), Digest(payload.0));
+        let input = Input::Validate { view, leader, parent, digest, slowdown: self.clock.get_slowdown() };
         self.send_event(Event::Request { view, input, responder: Responder::Verdict(sender) });
         receiver
     }
@@ -317,14 +328,14 @@ impl Reporter for Application {
             Activity::Nullify(vote) => registry.add_vote(Vote::Nullify(vote)),
             Activity::Finalize(vote) => registry.add_vote(Vote::Finalize(vote)),
             Activity::Notarization(notarization) => {
-                registry.add_certificate(Certificate::Notarization(notarization))
+                self.add_certificate(Certificate::Notarization(notarization))
             }
             Activity::Nullification(nullification) => {
-                registry.add_certificate(Certificate::Nullification(nullification))
+                self.add_certificate(Certificate::Nullification(nullification))
             }
             Activity::Finalization(finalization) => {
                 let (view, digest) = (finalization.view().get(), Digest(finalization.proposal.payload.0));
-                registry.add_certificate(Certificate::Finalization(finalization));
+                self.add_certificate(Certificate::Finalization(finalization));
                 return self.send_event(Event::Input(Input::Finalized { view, digest }));
             }
             Activity::Certification(_) => {}

@@ -6,6 +6,7 @@
 mod block_log;
 mod changes;
 mod consensus;
+mod consensus_clock;
 mod driver;
 mod epochs;
 mod fair_queue;

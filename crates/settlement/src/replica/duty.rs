@@ -7,9 +7,9 @@ use std::{collections::HashSet, sync::Arc};
 
 use vireo_crypto::Digest;
 
-use super::{Command, Effects, Now, Replica};
+use super::{Command, Effects, Now, Replica, claim_windows::Timeline};
 use crate::{
-    Block, NodeIndex, ReplicaMessage,
+    Block, NodeIndex, ReplicaMessage, Slowdown,
     chain::{Ancestry, MAX_UNCERTIFIED_BLOCKS},
     mempool::{Availability, Requirement},
 };
@@ -21,7 +21,7 @@ pub const IDLE_BLOCK_INTERVAL_MS: u64 = 500;
 /// The most that a block's wall time may lead a voter's clock.
 pub const MAX_CLOCK_SKEW_MS: u64 = 500;
 /// The most that it may trail. This outlasts a view, so a voter that reads a proposal late, under load, does not
-/// refuse it while it can still be notarized. It also covers a held timestamp plus the skew.
+/// refuse it while it can still be notarized. It grows with the [`Slowdown`], as the view's timeout does.
 pub(super) const MAX_TIMESTAMP_AGE_MS: u64 = 1_350;
 
 pub(super) struct Duty {
@@ -29,10 +29,18 @@ pub(super) struct Duty {
     pub step: Step,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Proposal {
+    pub leader: NodeIndex,
+    pub parent: Digest,
+    pub digest: Digest,
+    pub slowdown: Slowdown,
+}
+
 pub(super) enum Step {
     ResolveParent { parent: Digest },
     AwaitInterval { parent: Digest, ancestry: Ancestry, deadline_ms: u64 },
-    CheckProposal { leader: NodeIndex, parent: Digest, digest: Digest },
+    CheckProposal(Proposal),
     AwaitSync { digest: Digest, block: Arc<Block> },
     Refuse(Refusal),
 }
@@ -55,11 +63,19 @@ pub(super) enum Refusal {
     TooFarAhead { height: u64, certified_height: u64 },
 }
 
-/// Checks that `wall_time_ms` is after the parent's and close to the voter's clock. The smallest step is never too
-/// late, so that the chain continues if all clocks step back.
-fn check_wall_time(wall_time_ms: u64, parent_wall_time_ms: u64, clock_ms: u64) -> Result<(), Refusal> {
-    let min_ms = (parent_wall_time_ms + 1).max(clock_ms.saturating_sub(MAX_TIMESTAMP_AGE_MS));
-    let max_ms = (parent_wall_time_ms + 1).max(clock_ms.saturating_add(MAX_CLOCK_SKEW_MS));
+/// Checks that `wall_time_ms` is after the parent's, and close to the voter's clock or to the timestamp that the voter
+/// would hold as leader. The smallest step is never too late, so that the chain continues if all clocks step back.
+fn check_wall_time(
+    wall_time_ms: u64,
+    timeline: &Timeline,
+    clock_ms: u64,
+    slowdown: Slowdown,
+) -> Result<(), Refusal> {
+    let next_ms = timeline.get_parent_timestamp_ms() + 1;
+    let min_held_ms = timeline.select_timestamp_ms().saturating_sub(slowdown.scale_ms(MAX_CLOCK_SKEW_MS));
+    let min_ms =
+        clock_ms.saturating_sub(slowdown.scale_ms(MAX_TIMESTAMP_AGE_MS)).min(min_held_ms).max(next_ms);
+    let max_ms = clock_ms.saturating_add(MAX_CLOCK_SKEW_MS).max(next_ms);
     if (min_ms..=max_ms).contains(&wall_time_ms) {
         Ok(())
     } else {
@@ -93,22 +109,18 @@ impl Replica {
         let Some(Duty { view, mut step }) = self.duty.take() else { return };
         let vote = loop {
             let next_step = match &mut step {
-                Step::ResolveParent { parent } => self.resolve_parent(now, *parent),
+                Step::ResolveParent { parent } => self.resolve_parent(now, *parent, effects),
                 Step::AwaitInterval { parent, ancestry, deadline_ms } => {
-                    self.select_submissions(now, ancestry, deadline_ms).map(|submissions| {
+                    self.select_submissions(now, parent, ancestry, deadline_ms).map(|submissions| {
                         let height = ancestry.parent_height + 1;
-                        let wall_time_ms = self
-                            .claim_windows
-                            .select_timestamp_ms(now.wall_time_ms, ancestry.parent_wall_time_ms);
+                        let wall_time_ms = self.create_timeline(now, parent, ancestry).select_timestamp_ms();
                         let block =
                             Arc::new(Block { view, parent: *parent, height, wall_time_ms, submissions });
                         self.broadcast(ReplicaMessage::Proposal(block.clone()), effects);
                         self.accept_block(now, self.own_index, block)
                     })
                 }
-                Step::CheckProposal { leader, parent, digest } => {
-                    self.resolve_proposal(now, view, *leader, *parent, digest)
-                }
+                Step::CheckProposal(proposal) => self.resolve_proposal(now, view, *proposal, effects),
                 Step::AwaitSync { digest, block } => {
                     match self.mempool.check_availability(&block.submissions) {
                         Availability::Stored
@@ -144,8 +156,24 @@ impl Replica {
         Ok(())
     }
 
-    fn resolve_parent(&mut self, now: Now, parent: Digest) -> Option<Step> {
-        let ancestry = self.chain.resolve_ancestry(now.monotonic_ms, parent)?;
+    /// Finding an ancestor can finalize it, and then only the mempool records its submissions.
+    fn resolve_ancestry(&mut self, now: Now, parent: Digest, effects: &mut Effects) -> Option<Ancestry> {
+        let ancestry = self.chain.resolve_ancestry(now.monotonic_ms, parent);
+        self.apply_chain_changes(now.monotonic_ms, effects);
+        ancestry
+    }
+
+    fn create_timeline(&self, now: Now, parent: &Digest, ancestry: &Ancestry) -> Timeline<'_> {
+        let uncertified_blocks = self.chain.list_uncertified(parent);
+        self.claim_windows.create_timeline(
+            now.wall_time_ms,
+            &uncertified_blocks,
+            ancestry.parent_wall_time_ms,
+        )
+    }
+
+    fn resolve_parent(&mut self, now: Now, parent: Digest, effects: &mut Effects) -> Option<Step> {
+        let ancestry = self.resolve_ancestry(now, parent, effects)?;
         Some(match self.check_lag(&ancestry) {
             Ok(()) => Step::AwaitInterval { parent, ancestry, deadline_ms: 0 },
             Err(refusal) => Step::Refuse(refusal),
@@ -156,6 +184,7 @@ impl Replica {
     fn select_submissions(
         &self,
         now: Now,
+        parent: &Digest,
         ancestry: &Ancestry,
         deadline_ms: &mut u64,
     ) -> Option<Vec<Digest>> {
@@ -164,10 +193,13 @@ impl Replica {
             return None;
         }
         *deadline_ms = ancestry.parent_added_at_ms + IDLE_BLOCK_INTERVAL_MS;
-        if let Some(release_ms) = self.claim_windows.get_next_release_ms(ancestry.parent_wall_time_ms) {
+        if let Some(release_ms) = self.create_timeline(now, parent, ancestry).get_next_release_ms() {
             *deadline_ms = (*deadline_ms).min(now.monotonic_ms + release_ms.saturating_sub(now.wall_time_ms));
         }
-        let submissions = self.mempool.select_submissions(&ancestry.submissions);
+        let mut submissions = self.mempool.select_submissions(&ancestry.submissions);
+        // A finalized block that this node has yet to fetch may name whatever it admitted before that height.
+        let missing_height = self.chain.get_missing_height();
+        submissions.retain(|digest| self.mempool.get_admission_height(digest) >= Some(missing_height));
         (!submissions.is_empty() || now.monotonic_ms >= *deadline_ms).then_some(submissions)
     }
 
@@ -175,24 +207,31 @@ impl Replica {
         &mut self,
         now: Now,
         view: u64,
-        leader: NodeIndex,
-        parent: Digest,
-        digest: &Digest,
+        proposal: Proposal,
+        effects: &mut Effects,
     ) -> Option<Step> {
-        let ancestry = self.chain.resolve_ancestry(now.monotonic_ms, parent)?;
-        let block = self.chain.find_block(digest)?;
+        let Proposal { leader, parent, digest, slowdown } = proposal;
+        let ancestry = self.resolve_ancestry(now, parent, effects)?;
+        let block = self.chain.find_block(&digest)?;
         if (block.view, block.parent, block.height) != (view, parent, ancestry.parent_height + 1) {
             return Some(Step::Refuse(Refusal::WrongPosition));
         }
-        Some(match self.check_content(now, &block, &ancestry) {
+        Some(match self.check_content(now, &block, &ancestry, slowdown) {
             Ok(()) => self.accept_block(now, leader, block),
             Err(refusal) => Step::Refuse(refusal),
         })
     }
 
-    fn check_content(&self, now: Now, block: &Block, ancestry: &Ancestry) -> Result<(), Refusal> {
+    fn check_content(
+        &self,
+        now: Now,
+        block: &Block,
+        ancestry: &Ancestry,
+        slowdown: Slowdown,
+    ) -> Result<(), Refusal> {
         self.check_lag(ancestry)?;
-        check_wall_time(block.wall_time_ms, ancestry.parent_wall_time_ms, now.wall_time_ms)?;
+        let timeline = self.create_timeline(now, &block.parent, ancestry);
+        check_wall_time(block.wall_time_ms, &timeline, now.wall_time_ms, slowdown)?;
         let mut seen_digests = HashSet::with_capacity(block.submissions.len());
         let repeated = block.submissions.iter().find(|&digest| {
             !seen_digests.insert(digest)

@@ -8,7 +8,7 @@ use vireo_ledger::{VerifiedSubmission, derive_submission, verify_submissions};
 use vireo_protocol::{CertifiedBlock, CertifiedHeader, Configuration, Header, Submission, wire::Outbox};
 use vireo_runtime::Priority;
 
-use crate::{Block, Candidate, NodeIndex, ReplicaMessage, Round, Source, SubmissionRecord};
+use crate::{Block, Candidate, NodeIndex, ReplicaMessage, Round, Slowdown, Source, SubmissionRecord};
 
 /// The two clocks of a node.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +44,7 @@ pub enum Input {
         leader: NodeIndex,
         parent: Digest,
         digest: Digest,
+        slowdown: Slowdown,
     },
     Finalized {
         view: u64,

@@ -24,7 +24,7 @@ use vireo_protocol::{
 use self::{
     barrier::Barrier,
     claim_windows::ClaimWindows,
-    duty::{Duty, Step},
+    duty::{Duty, Proposal, Step},
 };
 pub use self::{
     duty::{BLOCK_INTERVAL_MS, IDLE_BLOCK_INTERVAL_MS, MAX_CLOCK_SKEW_MS},
@@ -80,8 +80,11 @@ impl Replica {
             Input::Propose { view, parent } => {
                 self.set_duty(Some(Duty { view, step: Step::ResolveParent { parent } }))
             }
-            Input::Validate { view, leader, parent, digest } => {
-                self.set_duty(Some(Duty { view, step: Step::CheckProposal { leader, parent, digest } }));
+            Input::Validate { view, leader, parent, digest, slowdown } => {
+                self.set_duty(Some(Duty {
+                    view,
+                    step: Step::CheckProposal(Proposal { leader, parent, digest, slowdown }),
+                }));
             }
             Input::Finalized { view, digest } => {
                 if self.duty.as_ref().is_some_and(|duty| duty.view <= view) {
@@ -126,7 +129,6 @@ impl Replica {
                 now.wall_time_ms,
                 now.wall_time_ms.saturating_sub(base.wall_time_ms),
                 &base,
-                self.genesis.parameters.challenge_window_ms,
             );
         }
         self.advance_duty(now, effects);
@@ -196,19 +198,18 @@ impl Replica {
             "certified"
         );
         self.mempool.set_certified_height(self.certified_height);
-        self.claim_windows.record_header(last_header);
         for header in headers {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);
             if let Some((digest, block)) = self.chain.get_finalized_block(header.height) {
                 self.mempool.drop_certified(&block.submissions);
                 if !block.submissions.is_empty() {
-                    let window_ms = self.genesis.parameters.challenge_window_ms;
                     let delay_ms =
                         self.chain.get_block(&digest).map_or(0, |known| now_ms - known.added_at_ms);
-                    self.claim_windows.add_block(now.wall_time_ms, delay_ms, header, window_ms);
+                    self.claim_windows.add_block(now.wall_time_ms, delay_ms, header);
                 }
             }
         }
+        self.claim_windows.record_header(last_header);
         self.apply_chain_changes(now_ms, effects);
         for block in self.chain.set_certified_height(self.certified_height) {
             self.mempool.forget_finalized(block.height, &block.submissions);

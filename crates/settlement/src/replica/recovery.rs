@@ -8,7 +8,7 @@ use vireo_crypto::{Digest, Secret, SigningKey};
 use vireo_ledger::derive_submission;
 use vireo_protocol::{Configuration, Header};
 
-use super::{Barrier, Replica};
+use super::{Barrier, ClaimWindows, Replica};
 use crate::{
     Block, Lane, NodeIndex, SubmissionRecord,
     catch_up::CatchUp,
@@ -71,6 +71,8 @@ impl ReplicaRecovery {
                 *named_height = block.height.max(*named_height);
             }
         }
+        let mut claim_windows = ClaimWindows::new(&genesis.parameters);
+        recovered.certified_header.iter().for_each(|header| claim_windows.record_header(header));
         let replica = Replica {
             unseen_base: genesis.get_current_epoch().base.filter(|base| base.height == certified_height),
             genesis,
@@ -81,7 +83,7 @@ impl ReplicaRecovery {
             certifier,
             catch_up: CatchUp::new(own_index),
             duty: None,
-            claim_windows: Default::default(),
+            claim_windows,
             certified_height,
             scheduled_height,
             barrier,

@@ -3,8 +3,9 @@ use vireo_protocol::wire::Envelope;
 
 use super::{duty::MAX_TIMESTAMP_AGE_MS, *};
 use crate::{
-    Block, Candidate, PeerMessage, ReplicaMessage, Source, SubmissionRecord, chain::MAX_UNCERTIFIED_BLOCKS,
-    compute_genesis_digest, mempool::TIME_TO_LIVE_BLOCKS, parse_submission, test_support::*,
+    Block, Candidate, PeerMessage, ReplicaMessage, Slowdown, Source, SubmissionRecord,
+    chain::MAX_UNCERTIFIED_BLOCKS, compute_genesis_digest, mempool::TIME_TO_LIVE_BLOCKS, parse_submission,
+    test_support::*,
 };
 
 const START_WALL_TIME_MS: u64 = 1_000_000;
@@ -14,6 +15,7 @@ const LEADER: NodeIndex = 1;
 struct Fixture {
     replica: Replica,
     now_ms: u64,
+    slowdown: Slowdown,
     unsynced_blocks: Vec<Digest>,
     unsynced_submissions: Vec<Digest>,
     conclusions: Vec<Option<Digest>>,
@@ -52,6 +54,7 @@ impl Fixture {
         Self {
             replica: recovery.finish(),
             now_ms: 0,
+            slowdown: Slowdown::NONE,
             unsynced_blocks: Vec::new(),
             unsynced_submissions: Vec::new(),
             conclusions: Vec::new(),
@@ -113,7 +116,8 @@ impl Fixture {
     /// Delivers `block` and asks for a vote, as the proposal of `view` on top of `parent`.
     fn request_vote(&mut self, view: u64, parent: Digest, block: &Block) {
         self.receive_message(LEADER, ReplicaMessage::Proposal(Arc::new(block.clone())));
-        self.handle_inputs([Input::Validate { view, leader: LEADER, parent, digest: compute_digest(block) }]);
+        let (digest, slowdown) = (compute_digest(block), self.slowdown);
+        self.handle_inputs([Input::Validate { view, leader: LEADER, parent, digest, slowdown }]);
     }
 
     fn validate_block(&mut self, block: &Block) {
@@ -201,11 +205,69 @@ fn refuse_a_child_that_breaks_a_rule() {
 }
 
 #[test]
+fn accept_an_older_timestamp_only_from_a_slow_committee() {
+    let block = create_first_block(Vec::new());
+    for (slowdown, max_age_ms) in [(Slowdown::NONE, 1_350), (Slowdown::from_view_ms(3_000), 6_750)] {
+        for (age_ms, is_valid) in [(max_age_ms, true), (max_age_ms + 1, false)] {
+            let mut fixture = Fixture { slowdown, ..Fixture::new() };
+            fixture.advance_to(age_ms);
+            fixture.validate_block(&block);
+            fixture.sync_blocks();
+            assert_eq!(fixture.conclusions, [is_valid.then_some(compute_digest(&block))]);
+        }
+    }
+}
+
+#[test]
+fn propose_and_accept_a_held_timestamp_while_a_claim_is_uncertified() {
+    let window_ms = create_genesis().parameters.challenge_window_ms;
+    let mut fixture = Fixture::new();
+    let mut parent = create_first_block(vec![create_digest(0)]);
+    fixture.validate_block(&parent);
+    for now_ms in (500..window_ms + 5_000).step_by(500) {
+        fixture.advance_to(now_ms);
+        fixture.handle_inputs([Input::Propose { view: parent.view + 1, parent: compute_digest(&parent) }]);
+        parent = Block::clone(&fixture.take_proposal().unwrap());
+        assert!(parent.wall_time_ms < START_WALL_TIME_MS + window_ms);
+        fixture.validate_block(&parent);
+        fixture.sync_blocks();
+        assert_eq!(fixture.conclusions.pop(), Some(Some(compute_digest(&parent))));
+    }
+}
+
+/// Returns a fixture with one proposable submission, and a first block that names it.
+fn create_proposable_submission() -> (Fixture, Block) {
+    let (mut fixture, digest) = (Fixture::new(), create_candidate(0).digest);
+    fixture.submit(create_candidate(0));
+    fixture.sync_submissions();
+    (1..=10).for_each(|peer| fixture.receive_message(peer, ReplicaMessage::Announce(vec![digest])));
+    fixture.advance_to(IDLE_BLOCK_INTERVAL_MS);
+    (fixture, create_first_block(vec![digest]))
+}
+
+#[test]
+fn omit_the_submissions_of_a_finalized_block_that_is_still_missing() {
+    let (mut fixture, first) = create_proposable_submission();
+    let second = create_child(&first, Vec::new());
+    fixture.receive_message(LEADER, ReplicaMessage::Proposal(Arc::new(second.clone())));
+    let parent = compute_digest(&second);
+    fixture.handle_inputs([Input::Finalized { view: 2, digest: parent }, Input::Propose { view: 3, parent }]);
+    fixture.advance_to(2 * IDLE_BLOCK_INTERVAL_MS);
+    assert_eq!(fixture.take_proposal().unwrap().submissions, []);
+}
+
+#[test]
 fn fetch_a_proposed_block_that_its_leader_withheld() {
     let block = create_first_block(Vec::new());
     let digest = compute_digest(&block);
     let mut fixture = Fixture::new();
-    fixture.handle_inputs([Input::Validate { view: 1, leader: LEADER, parent: block.parent, digest }]);
+    fixture.handle_inputs([Input::Validate {
+        view: 1,
+        leader: LEADER,
+        parent: block.parent,
+        digest,
+        slowdown: Slowdown::NONE,
+    }]);
     fixture.advance_to(fixture.replica.get_next_deadline_ms());
     assert!(fixture.take_messages(2).contains(&ReplicaMessage::GetBlocks(vec![digest])));
     fixture.receive_message(2, ReplicaMessage::Blocks(vec![Arc::new(block)]));

@@ -143,6 +143,20 @@ fn abstain_after_losing_votes_even_if_all_peers_restart() {
 }
 
 #[test]
+fn continue_while_every_view_outlasts_the_initial_timeouts() {
+    let mut network = Network::start();
+    // A view takes two steps of its leader and two of each voter, which is more than any initial timeout.
+    network.delay_replicas(400);
+    network.submit_top_ups(10);
+    network.wait_for_blocks(0, 4);
+    network.check_convergence();
+
+    network.delay_replicas(0);
+    network.submit_top_ups(10);
+    network.check_convergence();
+}
+
+#[test]
 fn keep_wall_time_with_five_skewed_clocks() {
     const HOUR_MS: i64 = 3_600_000;
     let started_at_ms = SystemClock.get_unix_time_ms();

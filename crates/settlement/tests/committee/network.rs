@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicI64, Ordering},
+        atomic::{AtomicI64, AtomicU64, Ordering},
     },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -56,11 +56,16 @@ const PORTS_PER_NETWORK: usize = 1 + 2 * SPARE_NODES.end;
 static NETWORK_LOCK: Mutex<()> = Mutex::new(());
 
 #[derive(Default)]
-struct SkewedClock(AtomicI64);
+struct SkewedClock {
+    skew_ms: AtomicI64,
+    /// The replica's thread reads the clock before each burst of inputs, so this delays all of its work.
+    delay_ms: AtomicU64,
+}
 
 impl WallClock for SkewedClock {
     fn get_unix_time_ms(&self) -> u64 {
-        SystemClock.get_unix_time_ms().saturating_add_signed(self.0.load(Ordering::Relaxed))
+        thread::sleep(Duration::from_millis(self.delay_ms.load(Ordering::Relaxed)));
+        SystemClock.get_unix_time_ms().saturating_add_signed(self.skew_ms.load(Ordering::Relaxed))
     }
 }
 
@@ -268,7 +273,12 @@ impl Network {
     }
 
     pub fn skew_clock(&self, index: usize, skew_ms: i64) {
-        self.nodes[index].clock.0.store(skew_ms, Ordering::Relaxed);
+        self.nodes[index].clock.skew_ms.store(skew_ms, Ordering::Relaxed);
+    }
+
+    /// Makes every node wait for `delay_ms` before each step of its replica, as it would for a CPU.
+    pub fn delay_replicas(&self, delay_ms: u64) {
+        self.nodes.iter().for_each(|node| node.clock.delay_ms.store(delay_ms, Ordering::Relaxed));
     }
 
     fn list_running_nodes(&self) -> Vec<usize> {

@@ -11,7 +11,7 @@ use rand::{RngExt, rngs::ChaCha8Rng};
 use vireo_crypto::Digest;
 use vireo_protocol::limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM};
 use vireo_runtime::simulation::{NodeHandle, Simulation};
-use vireo_settlement::{IDLE_BLOCK_INTERVAL_MS, Input, NodeIndex, compute_genesis_digest};
+use vireo_settlement::{IDLE_BLOCK_INTERVAL_MS, Input, NodeIndex, Slowdown, compute_genesis_digest};
 
 use super::{SettlementNode, SharedCommittee};
 use crate::{
@@ -164,7 +164,7 @@ impl Consensus {
             _ if index == leader => Input::Propose { view, parent },
             Some(digest) if self.rng.random_bool(DELIVERY_PROBABILITY) => {
                 let substitute = self.committee.borrow().substituted_proposals.get(&(view, index)).copied();
-                Input::Validate { view, leader, parent, digest: substitute.unwrap_or(digest) }
+                Input::Validate { view, leader, parent, digest: substitute.unwrap_or(digest), slowdown: Slowdown::NONE }
             }
             _ => return,
         };

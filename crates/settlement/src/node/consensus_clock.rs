@@ -1,0 +1,197 @@
+//! The clock of Simplex, which runs slower by the committee's [`Slowdown`].
+//!
+//! Simplex takes its timeouts as constants, and asserts an order among them. It measures all of them on the clock of
+//! its runtime context, so a slower clock lengthens them together. Its safety depends on no clock.
+
+use std::{
+    fmt::Display,
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use commonware_runtime::{
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
+    signal::Signal,
+    telemetry::metrics::{Metric, Registered},
+};
+use parking_lot::Mutex;
+use rand::{TryCryptoRng, TryRng};
+use tokio::time::Instant;
+
+use super::consensus::Context;
+use crate::{Slowdown, slowdown::ViewDurations};
+
+struct State {
+    view_durations: ViewDurations,
+    slowdown: Slowdown,
+    /// When `slowdown` was last computed.
+    updated_at: Instant,
+    /// The clock's reading at `updated_at`.
+    reading: SystemTime,
+}
+
+impl State {
+    fn get_reading(&self, now: Instant) -> SystemTime {
+        self.reading + (now - self.updated_at).div_f64(self.slowdown.get_factor())
+    }
+}
+
+/// It is monotonic, so a step of the system's clock changes no timeout.
+pub(super) struct ConsensusClock {
+    started_at: Instant,
+    state: Mutex<State>,
+}
+
+impl ConsensusClock {
+    pub fn start() -> Self {
+        let started_at = Instant::now();
+        let state = State {
+            view_durations: ViewDurations::default(),
+            slowdown: Slowdown::NONE,
+            updated_at: started_at,
+            reading: SystemTime::now(),
+        };
+        Self { started_at, state: Mutex::new(state) }
+    }
+
+    pub fn get_slowdown(&self) -> Slowdown {
+        self.state.lock().slowdown
+    }
+
+    /// Records a notarization, nullification or finalization of `view`.
+    pub fn record_certificate(&self, view: u64) {
+        let mut state = self.state.lock();
+        let now = Instant::now();
+        (state.reading, state.updated_at) = (state.get_reading(now), now);
+        state.view_durations.record_certificate(now - self.started_at, view);
+        let slowdown = state.view_durations.compute_slowdown();
+        if std::mem::replace(&mut state.slowdown, slowdown) == Slowdown::NONE && slowdown != Slowdown::NONE {
+            tracing::info!(view, factor = slowdown.get_factor(), "views are slow; raising their timeouts");
+        }
+    }
+}
+
+/// A runtime context whose clock is a [`ConsensusClock`].
+pub(super) struct SlowedContext {
+    pub inner: Context,
+    pub clock: Arc<ConsensusClock>,
+}
+
+/// A sleep keeps the slowdown that it starts with. That changes only as Simplex leaves a view, and so renews its timer.
+impl Clock for SlowedContext {
+    fn current(&self) -> SystemTime {
+        let state = self.clock.state.lock();
+        state.get_reading(Instant::now())
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
+        let scaled = Duration::try_from_secs_f64(duration.as_secs_f64() * self.clock.get_slowdown().get_factor());
+        self.inner.sleep(scaled.unwrap_or(Duration::MAX))
+    }
+
+    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+    }
+}
+
+impl governor::clock::Clock for SlowedContext {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl governor::clock::ReasonablyRealtime for SlowedContext {}
+
+impl Supervisor for SlowedContext {
+    fn name(&self) -> Name {
+        self.inner.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self { inner: self.inner.child(label), clock: self.clock.clone() }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
+        Self { inner: self.inner.with_attribute(key, value), ..self }
+    }
+}
+
+impl Spawner for SlowedContext {
+    fn shared(self, blocking: bool) -> Self {
+        Self { inner: self.inner.shared(blocking), ..self }
+    }
+
+    fn dedicated(self) -> Self {
+        Self { inner: self.inner.dedicated(), ..self }
+    }
+
+    fn spawn<F, Fut, T>(self, run: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        let Self { inner, clock } = self;
+        inner.spawn(move |inner| run(Self { inner, clock }))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        self.inner.stop(value, timeout).await
+    }
+
+    fn stopped(&self) -> Signal {
+        self.inner.stopped()
+    }
+}
+
+impl Metrics for SlowedContext {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(&self, name: N, help: H, metric: M) -> Registered<M> {
+        self.inner.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.inner.encode()
+    }
+}
+
+impl Storage for SlowedContext {
+    type Blob = <Context as Storage>::Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        self.inner.open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.inner.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.inner.scan(partition).await
+    }
+}
+
+impl TryRng for SlowedContext {
+    type Error = <Context as TryRng>::Error;
+
+    fn try_next_u32(&mut self) -> Result<u32, Self::Error> {
+        self.inner.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Self::Error> {
+        self.inner.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, destination: &mut [u8]) -> Result<(), Self::Error> {
+        self.inner.try_fill_bytes(destination)
+    }
+}
+
+impl TryCryptoRng for SlowedContext {}
