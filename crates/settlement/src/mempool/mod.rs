@@ -10,6 +10,7 @@ mod fetcher;
 mod lane;
 mod metrics;
 mod queue;
+mod quotas;
 mod reserves;
 mod roster;
 #[cfg(test)]
@@ -25,7 +26,14 @@ use vireo_ledger::VerifiedSubmission;
 use vireo_protocol::{EncodedSubmission, Submission, limits::SETTLEMENT_QUORUM, rpc::SubmitStatus};
 
 pub(crate) use self::fetcher::Requirement;
-use self::{fetcher::Fetcher, lane::BlockUsage, queue::Queue, reserves::DisputeReserves, roster::Roster};
+use self::{
+    fetcher::Fetcher,
+    lane::BlockUsage,
+    queue::Queue,
+    quotas::{ChallengerQuotas, find_challenger},
+    reserves::DisputeReserves,
+    roster::Roster,
+};
 pub use self::{
     lane::{DisputeSubject, Lane},
     queue::{Round, RoundItem},
@@ -81,7 +89,7 @@ impl Source {
 ///
 /// Overloaded nodes each admit a different subset of what clients send. They prefer what a peer has already
 /// announced, so that those subsets still reach 11 holders.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Admission {
     UnknownClient = 1,
     KnownClient = 2,
@@ -116,7 +124,7 @@ pub struct SubmissionRecord {
 }
 
 enum Stage {
-    Unverified { source: PublicKey },
+    Unverified { source: PublicKey, admission: Admission },
     Syncing(Arc<VerifiedSubmission>),
     Stored { verified: Arc<VerifiedSubmission>, stored_at_ms: u64 },
 }
@@ -128,6 +136,8 @@ struct Entry {
     stage: Stage,
     /// The known client whose [`DisputeReserves`] share the submission occupies.
     reserve_holder: Option<PublicKey>,
+    /// The account whose [`ChallengerQuotas`] share the submission occupies once it is verified.
+    challenger: Option<PublicKey>,
     holders: NodeSet,
     waiters: Vec<PublicKey>,
     admission_height: u64,
@@ -159,6 +169,7 @@ pub(crate) struct Mempool {
     finalized_heights: HashMap<Digest, u64>,
     lane_bytes: [usize; Lane::ALL.len()],
     reserves: DisputeReserves,
+    quotas: ChallengerQuotas,
     queue: Queue,
     roster: Roster,
     fetcher: Fetcher,
@@ -178,6 +189,7 @@ impl Mempool {
             finalized_heights: HashMap::new(),
             lane_bytes: Default::default(),
             reserves: DisputeReserves::default(),
+            quotas: ChallengerQuotas::default(),
             queue: Queue::new(worker_count),
             roster: Roster::new(own_index),
             fetcher: Fetcher::new(own_index),
@@ -213,6 +225,7 @@ impl Mempool {
                 subjects,
                 stage,
                 reserve_holder: None,
+                challenger: None,
                 holders,
                 waiters,
                 admission_height,
@@ -250,6 +263,9 @@ impl Mempool {
         if let Some(client) = entry.reserve_holder {
             self.reserves.release_bytes(client, get_charged_bytes(&entry.encoded));
         }
+        if let Some(account) = entry.challenger.filter(|_| !matches!(entry.stage, Stage::Unverified { .. })) {
+            self.quotas.release_bytes(account, get_charged_bytes(&entry.encoded));
+        }
         self.digests_by_sequence.remove(&entry.rank.sequence);
         self.proposable.remove(&entry.rank);
         self.queue.remove(entry.rank);
@@ -273,8 +289,8 @@ impl Mempool {
             matches!(entry.stage, Stage::Stored { .. }).then_some(SubmitStatus::Stored)
         } else if candidate.refusal.is_some() && self.fetcher.get(&digest).is_none() {
             candidate.refusal
-        } else if self.has_capacity(now_ms, source, &candidate) {
-            self.enqueue(now_ms, source, candidate);
+        } else if let Some(admission) = self.find_admission(now_ms, source, &candidate) {
+            self.enqueue(now_ms, source, admission, candidate);
             None
         } else {
             Some(SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS })
@@ -282,26 +298,34 @@ impl Mempool {
         self.replies.extend(source.get_waiter().zip(status).map(|(waiter, status)| (waiter, digest, status)));
     }
 
-    fn has_capacity(&self, now_ms: u64, source: Source, candidate: &Candidate) -> bool {
+    /// Returns the class of `candidate`, if that has capacity for it.
+    fn find_admission(&self, now_ms: u64, source: Source, candidate: &Candidate) -> Option<Admission> {
         let admission = match (self.fetcher.get(&candidate.digest).map(|missing| missing.requirement), source)
         {
             // Execution cannot continue without it, and the bounds on blocks limit the total.
-            (Some(Some(Requirement::Finalized { .. })), _) => return true,
+            (Some(Some(Requirement::Finalized { .. })), _) => return Some(Admission::Proposed),
             (Some(Some(Requirement::Proposed { .. })), _) => Admission::Proposed,
             (Some(None), _) => Admission::Announced,
-            (None, Source::Peer(_)) => return false,
+            (None, Source::Peer(_)) => return None,
             (None, Source::KnownClient(_)) => Admission::KnownClient,
             (None, Source::Client(_)) => Admission::UnknownClient,
         };
-        let lane = candidate.lane;
+        let (lane, challenger) = (candidate.lane, find_challenger(&candidate.submission));
+        // However many accounts flood the lane, each other one that has a bond can start.
+        let is_first_challenge =
+            candidate.refusal.is_none() && challenger.is_some_and(|account| self.quotas.is_unused(&account));
         let has_room = self.queue.get_lane_bytes(lane) < lane.get_queue_limit() * admission as usize
-            && self.lane_bytes[lane as usize] < lane.get_memory_limit() * admission as usize;
-        (has_room || self.reserves.find_holder(source, candidate).is_some())
-            && !self.queue.is_source_throttled(now_ms, &source.get_key())
+            && (is_first_challenge
+                || self.lane_bytes[lane as usize] < lane.get_memory_limit() * admission as usize);
+        let is_admitted = (has_room || self.reserves.find_holder(source, candidate).is_some())
+            && challenger.is_none_or(|account| self.quotas.has_room(&account, admission))
+            && !self.queue.is_source_throttled(now_ms, &source.get_key());
+        is_admitted.then_some(admission)
     }
 
-    fn enqueue(&mut self, now_ms: u64, source: Source, candidate: Candidate) {
+    fn enqueue(&mut self, now_ms: u64, source: Source, admission: Admission, candidate: Candidate) {
         let reserve_holder = self.reserves.find_holder(source, &candidate);
+        let challenger = find_challenger(&candidate.submission);
         let Candidate { digest, encoded, submission, lane, deadline_ms, subjects, .. } = candidate;
         let rank = Rank { lane, deadline_ms, sequence: self.next_sequence };
         self.next_sequence += 1;
@@ -312,8 +336,9 @@ impl Mempool {
             encoded,
             rank,
             subjects,
-            stage: Stage::Unverified { source: source.get_key() },
+            stage: Stage::Unverified { source: source.get_key(), admission },
             reserve_holder,
+            challenger,
             holders: missing.as_ref().map(|missing| missing.holders).unwrap_or_default(),
             waiters: source.get_waiter().into_iter().collect(),
             admission_height: self.certified_height,
@@ -345,9 +370,17 @@ impl Mempool {
         let mut records = Vec::new();
         for (digest, result) in results {
             let Some(entry) = self.entries.get_mut(&digest) else { continue };
-            let Stage::Unverified { source } = entry.stage else { continue };
+            let Stage::Unverified { source, admission } = entry.stage else { continue };
+            let is_over_quota = entry.named_height == 0
+                && entry.challenger.is_some_and(|account| !self.quotas.has_room(&account, admission));
             match result {
+                Ok(_) if is_over_quota => {
+                    _ = self.remove(&digest, &SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS })
+                }
                 Ok(verified) => {
+                    if let Some(account) = entry.challenger {
+                        self.quotas.charge_bytes(account, get_charged_bytes(&entry.encoded));
+                    }
                     entry.stage = Stage::Syncing(Arc::new(verified));
                     records.push(SubmissionRecord {
                         digest,

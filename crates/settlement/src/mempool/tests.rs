@@ -1,11 +1,12 @@
 use vireo_ledger::derive_submission;
+use vireo_protocol::{ChallengeBatch, Nullifier, Signed};
 
 use super::{
     fetcher::{FETCH_DELAY_MS, FETCH_RETRY_MS, FETCH_TIMEOUT_MS, MAX_MISSING_PER_PEER},
     queue::{PENALTY_MS, ROUND_INTERVAL_MS, STANDBY_DELAY_MS},
     *,
 };
-use crate::test_support::{create_candidate, create_digest, create_genesis};
+use crate::test_support::{create_candidate, create_digest, create_genesis, create_node_key};
 
 const CLIENT: Source = Source::KnownClient(PublicKey([1; 32]));
 const PEER: Source = Source::Peer(PublicKey([2; 32]));
@@ -270,7 +271,7 @@ fn stand_by_until_eleven_announcements_or_the_delay() {
 fn propose_a_later_dispute_before_the_variants_of_an_earlier_one() {
     let list_subjects = |byte| {
         [
-            (Lane::Evidence, DisputeSubject::Claim(vireo_protocol::Nullifier([byte; 32]))),
+            (Lane::Evidence, DisputeSubject::Claim(Nullifier([byte; 32]))),
             (Lane::Challenges, DisputeSubject::Challenger(PublicKey([byte; 32]))),
         ]
     };
@@ -337,4 +338,59 @@ fn admit_and_propose_a_watchers_challenge_while_others_flood_its_lane() {
     (1..=10).for_each(|peer| mempool.add_holder(60_000, digest, peer));
 
     assert!(mempool.select_submissions(&HashSet::new()).contains(&digest));
+}
+
+/// Returns a challenge by the key with `account_index`, of the size of the largest batch.
+fn create_large_challenge(index: u64, account_index: usize) -> Candidate {
+    let signing_key = create_node_key(account_index);
+    let claims = vec![Nullifier(create_digest(index).0)];
+    let body = ChallengeBatch { challenger: signing_key.get_public_key(), claims, expiry_ms: 1 };
+    let signature = signing_key.sign(&body.compute_digest(create_genesis().get_network_id()));
+    let submission = Submission::Challenges(Signed { body, signature });
+    Candidate { submission, ..create_ranked(index, Lane::Challenges, 1, MIB / 8) }
+}
+
+/// Sends 16 batches of one account at once, each under another unknown key, and returns the number that are stored.
+fn submit_challenge_burst(mempool: &mut Mempool, account_index: usize, is_announced: bool) -> usize {
+    let first_index = mempool.next_sequence + 1_000_000 * account_index as u64;
+    let now_ms = mempool.next_sequence * ROUND_INTERVAL_MS;
+    for index in first_index..first_index + 16 {
+        let candidate = create_large_challenge(index, account_index);
+        if is_announced {
+            mempool.add_holder(now_ms, candidate.digest, 1 + account_index % 15);
+        }
+        mempool.admit(now_ms, Source::Client(PublicKey(create_digest(index).0)), candidate);
+    }
+    let verified = run_rounds(mempool, now_ms);
+    mempool.mark_synced(now_ms, verified).len()
+}
+
+#[test]
+fn limit_each_challengers_memory_and_admit_another_account_to_a_full_lane() {
+    let mut mempool = create_mempool();
+    let mut count_stored = |is_announced| submit_challenge_burst(&mut mempool, 100, is_announced);
+    assert_eq!([false, false, true, true].map(&mut count_stored), [2, 0, 6, 0]);
+
+    (101..170).for_each(|account_index| _ = submit_challenge_burst(&mut mempool, account_index, true));
+    assert!(mempool.lane_bytes[Lane::Challenges as usize] > 4 * Lane::Challenges.get_memory_limit());
+    assert_eq!(submit_challenge_burst(&mut mempool, 200, false), 2);
+
+    mempool.set_certified_height(TIME_TO_LIVE_BLOCKS);
+    assert_eq!(submit_challenge_burst(&mut mempool, 100, false), 2);
+}
+
+#[test]
+fn charge_an_account_for_no_forgery_and_keep_its_challenges_that_a_block_names() {
+    let mut mempool = create_mempool();
+    (0..4).for_each(|index| mempool.admit(0, CLIENT, create_large_challenge(index, 100)));
+    let forgeries = mempool.take_round(0).unwrap().items;
+    let results = forgeries.iter().map(|item| (item.digest, Err("invalid signature".to_owned())));
+    mempool.finish_round(0, true, results.collect());
+    assert_eq!(submit_challenge_burst(&mut mempool, 100, false), 2);
+
+    let named = create_large_challenge(4, 100);
+    let digest = named.digest;
+    mempool.require_submissions(0, &[digest], Requirement::Proposed { height: 1, leader: 1 });
+    mempool.admit(0, PEER, named);
+    assert_eq!(run_rounds(&mut mempool, 0), [digest]);
 }
