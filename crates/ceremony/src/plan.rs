@@ -34,6 +34,10 @@ pub struct Plan {
     /// Nodes of any role that get an entry in the address file, and nothing else.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_nodes: Vec<String>,
+    /// Permits windows that five faulty settlement nodes could outlast. Short windows make tests quick; a network that
+    /// holds anything of value must not set it. See `journal/claim-windows.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_test_network: bool,
     pub parameters: Parameters,
     pub venues: Vec<VenuePlan>,
 }
@@ -76,6 +80,9 @@ impl Plan {
         }
         if !self.issuers.contains(&self.bond_issuer) {
             return Err(format!("bond_issuer {:?} is not one of issuers", self.bond_issuer));
+        }
+        if !self.is_test_network {
+            self.parameters.check_windows().map_err(|error| error.to_string())?;
         }
         Ok(())
     }

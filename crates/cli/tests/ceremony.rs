@@ -213,6 +213,22 @@ fn refuse_inconsistent_files(firm: &Firm) {
         ["claim_bond = 1000", "claim_bond = 999"],
         &["genesis.json", "its network id is"],
     );
+    for (edit, expected) in [
+        (
+            ["challenge_window_ms = 20000", "challenge_window_ms = 14999"],
+            "challenge_window_ms must be at least 15000",
+        ),
+        (
+            ["response_window_ms = 30000", "response_window_ms = 5000"],
+            "response_window_ms must be at least 15000",
+        ),
+        (
+            ["max_time_step_ms = 1000", "max_time_step_ms = 2000"],
+            "challenge_window_ms must be at least 30000",
+        ),
+    ] {
+        check_edit("plan.toml", edit, &["plan.toml", expected]);
+    }
     let swap =
         ["\"instruction-0-0\",\n    \"instruction-0-1\"", "\"instruction-0-1\",\n    \"instruction-0-0\""];
     check_edit("plan.toml", swap, &["instruction-0-1.group-key.json", "in this order"]);

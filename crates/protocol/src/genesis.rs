@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{ProofScheme, PublicKey, define_bytes};
 
-use crate::limits::{MAX_OPERATORS, SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE};
+use crate::limits::{MAX_OPERATORS, SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE};
 
 pub const GENESIS_VERSION: u32 = 1;
 
@@ -48,6 +48,35 @@ impl Default for Parameters {
             suspension_ms: 60_000,
             max_evidence_weight: 720_000,
         }
+    }
+}
+
+/// The ledger time that a dispute may need to be executed: 5.5 s for the views of five faulty leaders, 1.85 s for their
+/// timestamps, a watcher's check interval, and about 1 s for storage and a correct leader's block.
+pub const INCLUSION_MARGIN_MS: u64 = 9_000;
+/// Five faulty leaders can also hide a claim or a challenge for their views, before the move against it is made.
+pub const MIN_SAFE_WINDOW_MS: u64 =
+    INCLUSION_MARGIN_MS + (SETTLEMENT_FAULT_BOUND as u64 + 1) * SAFE_TIME_STEP_MS;
+/// The `max_time_step_ms` up to which a faulty leader's view takes no more ledger time than these margins allow.
+const SAFE_TIME_STEP_MS: u64 = 1_000;
+
+impl Parameters {
+    /// Checks that five faulty settlement nodes cannot outlast a window. Only test networks may fail this check.
+    pub fn check_windows(&self) -> Result<(), GenesisError> {
+        let min_ms = MIN_SAFE_WINDOW_MS.saturating_mul(self.max_time_step_ms.max(SAFE_TIME_STEP_MS))
+            / SAFE_TIME_STEP_MS;
+        let windows = [
+            ("challenge_window_ms", self.challenge_window_ms),
+            ("response_window_ms", self.response_window_ms),
+        ];
+        windows.into_iter().find(|(_, actual_ms)| *actual_ms < min_ms).map_or(Ok(()), |(field, actual_ms)| {
+            Err(GenesisError::UnsafeWindow {
+                field,
+                min_ms,
+                actual_ms,
+                max_time_step_ms: self.max_time_step_ms,
+            })
+        })
     }
 }
 
@@ -99,6 +128,11 @@ pub enum GenesisError {
     UnsupportedVersion(u32),
     #[error("{field} must be from {min} to {max}, got {actual}")]
     OutOfRange { field: &'static str, min: u64, max: u64, actual: u64 },
+    #[error(
+        "{field} must be at least {min_ms} with max_time_step_ms {max_time_step_ms}, got {actual_ms}: five faulty \
+         settlement nodes could delay a dispute past a shorter window"
+    )]
+    UnsafeWindow { field: &'static str, min_ms: u64, actual_ms: u64, max_time_step_ms: u64 },
     #[error("key {key} occurs twice in {field}")]
     DuplicateKey { field: &'static str, key: PublicKey },
 }

@@ -166,6 +166,7 @@ impl Profile {
             challengers: list_names(&|id| id.get_role() == Role::Challenger),
             challenger_opening_bond: challenge_bond.saturating_mul(OPENING_CHALLENGE_COUNT),
             other_nodes: Vec::new(),
+            is_test_network: false,
             venues: (0..self.get_venue_count()).map(create_venue).collect(),
             parameters,
         }
@@ -333,6 +334,7 @@ impl NetworkSpec {
 
     pub(super) fn create_plan(&self) -> Plan {
         let mut plan = self.profile.create_plan(self.parameters.clone());
+        plan.is_test_network = true;
         let other_nodes = self.list_nodes().split_off(self.profile.list_nodes().len());
         plan.other_nodes = other_nodes.iter().map(NodeId::to_string).collect();
         if let Some(claim_count) = self.venue_bond_claims {
