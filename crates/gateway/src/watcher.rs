@@ -14,11 +14,11 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::rngs::ChaCha12Rng;
 use vireo_client::SubmissionOutcome;
-use vireo_crypto::{Digest, SignatureBatch};
+use vireo_crypto::{Digest, PublicKey, SignatureBatch};
 use vireo_market::messages::ToVenue;
 use vireo_protocol::{
-    ChallengeBatch, Configuration, DecisionCertificate, Nullifier, ProvedDecision, Signed, Submission,
-    VenueId, check_count,
+    ChallengeBatch, Configuration, DecisionCertificate, INCLUSION_MARGIN_MS, Nullifier, ProvedDecision,
+    Signed, Submission, VenueId, check_count,
     limits::{DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH, MAX_QUOTES_PER_ORDER},
 };
 use vireo_runtime::Priority;
@@ -34,9 +34,6 @@ use crate::{
 const MAX_CHECK_INTERVAL_MS: u64 = 500;
 /// A short challenge window shortens the interval, so that it still has this many checks.
 const MIN_CHECKS_PER_WINDOW: u64 = 20;
-/// The ledger time that a challenge may need to be executed: 5.5 s for the views of five faulty leaders, 1.85 s for
-/// their timestamps, one check interval, and about 1 s for storage and a correct leader's block.
-const INCLUSION_MARGIN_MS: u64 = 9_000;
 /// In the first half of its window, a claim is challenged only after this many fetches without result.
 const MIN_FETCH_COUNT: u32 = 8;
 /// The same in the second half.
@@ -61,19 +58,26 @@ pub(crate) struct Claim {
 
 struct WatchedClaim {
     claim: Claim,
-    /// Whether a check has looked for its notices.
-    is_checked: bool,
+    /// The ledger time that remained of the window when a check first looked for its notices.
+    initial_remaining_ms: Option<u64>,
     fetch_count: u32,
+    /// The number of consecutive fetches that went to a quorum of connected members.
+    connected_fetch_count: u32,
     /// The number of checks since the first challenge.
     challenge_age: u32,
 }
 
 impl WatchedClaim {
     /// The second half of a long window is kept as a reserve against an outage of this gateway.
+    ///
+    /// A gateway that has lost its disk finds claims late. If their venue is down too, it gets half of what remains.
     fn is_challenge_due(&self, ledger_time_ms: u64, window_ms: u64) -> bool {
         let remaining_ms = self.claim.challenge_deadline_ms.saturating_sub(ledger_time_ms);
         if remaining_ms <= window_ms / 2 {
-            self.fetch_count >= MIN_URGENT_FETCH_COUNT
+            let has_waited =
+                self.initial_remaining_ms.is_some_and(|initial_ms| remaining_ms <= initial_ms / 2);
+            let fetch_count = if has_waited { self.fetch_count } else { self.connected_fetch_count };
+            fetch_count >= MIN_URGENT_FETCH_COUNT
         } else {
             remaining_ms <= INCLUSION_MARGIN_MS && self.fetch_count >= MIN_FETCH_COUNT
         }
@@ -98,6 +102,8 @@ pub(crate) struct Watcher {
     /// `None` while a check is in progress, or while there is no claim.
     next_check_ms: Option<u64>,
     is_verifying: bool,
+    /// Includes the decision nodes of venues that a change has yet to add.
+    connected_peers: HashSet<PublicKey>,
     /// The callers of manual challenges, by the digest of their submission.
     callers: BTreeMap<Digest, Caller>,
 }
@@ -155,6 +161,14 @@ impl Watcher {
         );
     }
 
+    pub fn handle_connect(&mut self, peer: PublicKey) {
+        self.connected_peers.insert(peer);
+    }
+
+    pub fn handle_disconnect(&mut self, peer: &PublicKey) {
+        self.connected_peers.remove(peer);
+    }
+
     pub fn list_claims(&self) -> Vec<(Nullifier, Claim)> {
         self.claims.iter().map(|(nullifier, watched)| (*nullifier, watched.claim.clone())).collect()
     }
@@ -168,8 +182,9 @@ impl Watcher {
         if !self.backed_claims.contains(&nullifier) {
             self.claims.entry(nullifier).or_insert(WatchedClaim {
                 claim,
-                is_checked: false,
+                initial_remaining_ms: None,
                 fetch_count: 0,
+                connected_fetch_count: 0,
                 challenge_age: 0,
             });
         }
@@ -219,9 +234,9 @@ impl Watcher {
         if self.next_check_ms.take_if(|due_ms| *due_ms <= context.now_ms).is_none() {
             return;
         }
-        let mut candidates = Vec::new();
-        for (&nullifier, WatchedClaim { claim, is_checked, .. }) in &mut self.claims {
-            *is_checked = true;
+        let (mut candidates, ledger_time_ms) = (Vec::new(), context.estimate_ledger_time_ms());
+        for (&nullifier, WatchedClaim { claim, initial_remaining_ms, .. }) in &mut self.claims {
+            initial_remaining_ms.get_or_insert(claim.challenge_deadline_ms.saturating_sub(ledger_time_ms));
             let notices = self.notices.remove(&(claim.venue, claim.trade_digest)).unwrap_or_default();
             candidates.extend(notices.into_iter().map(|notice| (nullifier, notice)));
         }
@@ -246,7 +261,8 @@ impl Watcher {
         }
         let (ledger_time_ms, window_ms) =
             (context.estimate_ledger_time_ms(), context.genesis.parameters.challenge_window_ms);
-        let mut unbacked: Vec<_> = self.claims.iter_mut().filter(|(_, watched)| watched.is_checked).collect();
+        let mut unbacked: Vec<_> =
+            self.claims.iter_mut().filter(|(_, watched)| watched.initial_remaining_ms.is_some()).collect();
         let mut challenges = Vec::new();
         for (nullifier, watched) in &mut unbacked {
             if watched.is_challenge_due(ledger_time_ms, window_ms) {
@@ -262,6 +278,11 @@ impl Watcher {
         for (&nullifier, watched) in unbacked.into_iter().take(MAX_FETCHES_PER_CHECK) {
             fetches.entry(watched.claim.venue).or_default().push((nullifier, watched.claim.trade_digest));
             watched.fetch_count += 1;
+            let members = &context.genesis.venues[usize::from(watched.claim.venue)].decision_nodes;
+            let connected_count =
+                members.iter().filter(|member| self.connected_peers.contains(member)).count();
+            watched.connected_fetch_count =
+                if connected_count >= DECISION_QUORUM { watched.connected_fetch_count + 1 } else { 0 };
         }
         for (venue, claims) in fetches {
             for claims in claims.chunks(MAX_CLAIMS_PER_FETCH) {

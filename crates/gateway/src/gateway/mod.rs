@@ -248,9 +248,10 @@ impl Core for GatewayCore {
     fn handle_input(&mut self, now_ms: u64, input: Input<Completion>, effects: &mut Effects<Completion>) {
         self.run_with_effects(now_ms, effects, |core| match input {
             Input::Message(envelope) => core.handle_message(&envelope),
-            Input::Connected(_) => {}
+            Input::Connected(peer) => core.watcher.handle_connect(peer),
             Input::Disconnected(peer) => {
                 core.context.ledger.handle_disconnect(now_ms, &peer);
+                core.watcher.handle_disconnect(&peer);
                 if let Some(node) = core.context.venues.find_node(&peer) {
                     core.context.venues.get_node_health(node).record_failure(now_ms);
                 }

@@ -89,6 +89,49 @@ fn keep_a_claim_backed_across_a_power_loss_while_its_venue_is_down() {
 }
 
 #[test]
+fn wait_for_a_restarting_venue_after_a_wipe_in_the_second_half_of_the_window() {
+    let mut fixture = create_pending_claim(7);
+    fixture.run_for(10_000);
+    let nodes = simulate_power_loss(&mut fixture);
+    fixture.simulation.wipe_node(get_gateway(DEALERS[1]));
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+
+    fixture.run_for(4_000);
+    nodes.into_iter().for_each(|node| fixture.simulation.restart_node(node));
+
+    assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
+}
+
+#[test]
+fn challenge_a_false_claim_after_a_wipe_at_once_unless_its_venue_is_down() {
+    for (crashed_count, expected_delay_ms) in [(2, 0..3_000), (7, 4_000..7_000)] {
+        let window_ms = Parameters::default().challenge_window_ms;
+        let mut fixture = Fixture::with_challenge_window(8, window_ms).fund_members();
+        let claim = create_false_claim(&mut fixture);
+        [CLIENT, DEALERS[0]].into_iter().for_each(|member| fixture.simulation.wipe_node(get_gateway(member)));
+        fixture.submit_batch(claim);
+        fixture.run_for(10_000);
+        for venue in &fixture.network.genesis.venues {
+            venue.decision_nodes[..crashed_count]
+                .iter()
+                .for_each(|node| fixture.simulation.crash_node(*node));
+        }
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+        let restarted_ms = fixture.simulation.get_time_ms();
+
+        fixture.run_until(|fixture| {
+            fixture.count_events(|event| matches!(event, Event::ClaimChallenged { .. })) == 1
+        });
+
+        let delay_ms = fixture.simulation.get_time_ms() - restarted_ms;
+        assert!(
+            expected_delay_ms.contains(&delay_ms),
+            "delay_ms is {delay_ms} for crashed_count {crashed_count}"
+        );
+    }
+}
+
+#[test]
 fn challenge_a_false_claim_with_the_expected_margin_in_every_window() {
     for (window_ms, min_margin_ms) in
         [(3_000, 1_000), (5_000, 2_000), (15_000, 8_000), (20_000, 9_000), (60_000, 29_000)]
