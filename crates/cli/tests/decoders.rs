@@ -75,7 +75,9 @@ fn decode_every_message_without_a_panic_or_a_second_encoding() {
     fuzz_decoder::<messages::ToVenue>();
     fuzz_decoder::<messages::ToMember>();
     fuzz_decoder::<messages::CertifiedBatch>();
+    fuzz_decoder::<messages::CertificateRequest>();
     fuzz_decoder::<vireo_settlement::PeerMessage>();
+    fuzz_decoder::<vireo_settlement::HistoryMessage>();
     fuzz_decoder::<vireo_decision::peer::PeerMessage>();
     fuzz_decoder::<vireo_instruction::messages::PeerMessage>();
     fuzz_decoder::<vireo_gateway::api::GatewayRequest>();
@@ -87,6 +89,41 @@ fn decode_every_message_without_a_panic_or_a_second_encoding() {
     fuzz_decoder::<vireo_instruction::KeyGenerationMessage>();
     fuzz_decoder::<vireo_follower::MarketMessage>();
     fuzz_decoder::<vireo_runtime::Status>();
+    fuzz_decoder::<vireo_runtime::StatusRequest>();
+}
+
+#[test]
+fn fuzz_the_decoder_of_every_message_type() {
+    let (own_source, mut message_count) = (include_str!("decoders.rs"), 0);
+    let files =
+        walkdir::WalkDir::new(concat!(env!("CARGO_MANIFEST_DIR"), "/..")).into_iter().map(Result::unwrap);
+    for path in files.map(walkdir::DirEntry::into_path) {
+        if path.extension().is_none_or(|extension| extension != "rs")
+            || path.iter().any(|part| part == "tests")
+        {
+            continue;
+        }
+        let source = std::fs::read_to_string(&path).unwrap();
+        for name in
+            source.lines().filter_map(|line| line.strip_prefix("impl Message for ")?.split(' ').next())
+        {
+            assert!(
+                own_source.contains(&format!("::{name}>();")),
+                "{name} of {} is not fuzzed",
+                path.display()
+            );
+            message_count += 1;
+        }
+    }
+    assert!(message_count >= 20, "only {message_count} message types were found");
+}
+
+#[test]
+fn decode_ledger_files_without_a_panic_or_a_second_encoding() {
+    fuzz_decoder::<vireo_settlement::SubmissionLogEntry>();
+    fuzz_decoder::<vireo_settlement::BlockProofs>();
+    fuzz_decoder::<vireo_store::LedgerLogEntry>();
+    fuzz_decoder::<vireo_store::SnapshotChunk>();
 }
 
 #[test]

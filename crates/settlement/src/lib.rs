@@ -25,8 +25,8 @@ mod test_support;
 pub use admission::{LedgerHints, parse_submission};
 pub use block::{Block, MAX_SUBMISSIONS_PER_BLOCK, compute_genesis_digest};
 pub use history::{
-    BlockProofs, ClientStopped, HistoryClient, HistoryStatus, PROOFS_DIRECTORY, Pack, PackError,
-    list_pack_indexes, needs_proofs,
+    BlockProofs, ClientStopped, HistoryClient, HistoryMessage, HistoryStatus, PROOFS_DIRECTORY, Pack,
+    PackError, list_pack_indexes, needs_proofs,
 };
 pub use mempool::{Candidate, DisputeSubject, Lane, Round, RoundItem, Source, SubmissionRecord};
 pub use message::{PeerMessage, ReplicaMessage, SnapshotPart, VoteReport};

@@ -186,6 +186,9 @@ fn check_recovery_from_checkpoint(mut fixture: Fixture) {
     fixture.run_for(1_500);
     let expected_assets = fixture.get_balances(CLIENT).assets;
     assert!(has_log_entry(&fixture.simulation, LAST_CHECKPOINT_PART), "the log has no complete checkpoint");
+    fixture.simulation.prune_log(get_gateway(CLIENT));
+    let first_kind = fixture.simulation.list_synced_entries(get_gateway(CLIENT)).next().unwrap()[44];
+    assert_eq!(first_kind, CHECKPOINT_PART, "the pruned log does not start with a checkpoint");
 
     fixture.simulation.restart_node(get_gateway(CLIENT));
 

@@ -237,6 +237,11 @@ impl Simulation {
         self.get_node(key).disk.entries.truncate(entry_count);
     }
 
+    /// Removes every entry that the node has permitted its log to prune, which otherwise happens at random.
+    pub fn prune_log(&mut self, key: PublicKey) {
+        self.get_node(key).disk.prune_entries();
+    }
+
     /// Starts the node from its log, after crashing it if it is running.
     pub fn restart_node(&mut self, key: PublicKey) {
         self.crash_node(key);

@@ -77,6 +77,8 @@ pub(super) fn erase_effects<C: Send + 'static>(effects: Effects<C>) -> Effects<C
 pub(super) struct Disk {
     /// Each with its retention key.
     pub(super) entries: Vec<(u64, Vec<u8>)>,
+    /// The highest retention key below which a synced command has permitted pruning.
+    prunable_below_key: u64,
     pub(super) unsynced_commands: VecDeque<LogCommand<Completion>>,
 }
 
@@ -96,13 +98,19 @@ impl Disk {
                     self.entries.push((retention_key, entry));
                     completions.extend(on_synced);
                 }
-                LogCommand::Prune { below_retention_key } if rng.random() => {
-                    self.entries.retain(|(retention_key, _)| *retention_key >= below_retention_key);
+                LogCommand::Prune { below_retention_key } => {
+                    self.prunable_below_key = self.prunable_below_key.max(below_retention_key);
+                    if rng.random() {
+                        self.entries.retain(|(retention_key, _)| *retention_key >= below_retention_key);
+                    }
                 }
-                LogCommand::Prune { .. } => {}
             }
         }
         completions
+    }
+
+    pub(super) fn prune_entries(&mut self) {
+        self.entries.retain(|(retention_key, _)| *retention_key >= self.prunable_below_key);
     }
 
     /// Keeps none of the unsynced commands half of the time, and otherwise a random prefix.

@@ -51,14 +51,14 @@ pub struct HistoryStatus {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) enum HistoryQuery {
+pub enum HistoryQuery {
     Status,
     Blocks { first_height: u64 },
     Proofs { heights: Vec<u64> },
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(super) enum HistoryResult {
+pub enum HistoryResult {
     Status(HistoryStatus),
     /// Empty if the node lacks the first.
     Blocks(Vec<CertifiedBlock>),
@@ -67,7 +67,7 @@ pub(super) enum HistoryResult {
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(super) enum HistoryMessage {
+pub enum HistoryMessage {
     Query {
         request_id: u64,
         query: HistoryQuery,

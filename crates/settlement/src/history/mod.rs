@@ -16,7 +16,7 @@ mod retention;
 mod service;
 
 pub use client::{ClientStopped, HistoryClient};
-pub use message::{BlockProofs, HistoryStatus, needs_proofs};
+pub use message::{BlockProofs, HistoryMessage, HistoryStatus, needs_proofs};
 pub use packs::{PROOFS_DIRECTORY, Pack, PackError, list_pack_indexes};
 pub(crate) use retention::{ProofStore, RetentionPolicy};
 pub(crate) use service::{HistoryContext, HistoryService};

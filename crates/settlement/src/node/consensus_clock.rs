@@ -86,7 +86,8 @@ impl Clock for SlowedContext {
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
-        let scaled = Duration::try_from_secs_f64(duration.as_secs_f64() * self.clock.get_slowdown().get_factor());
+        let scaled =
+            Duration::try_from_secs_f64(duration.as_secs_f64() * self.clock.get_slowdown().get_factor());
         self.inner.sleep(scaled.unwrap_or(Duration::MAX))
     }
 
@@ -148,7 +149,12 @@ impl Spawner for SlowedContext {
 }
 
 impl Metrics for SlowedContext {
-    fn register<N: Into<String>, H: Into<String>, M: Metric>(&self, name: N, help: H, metric: M) -> Registered<M> {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        name: N,
+        help: H,
+        metric: M,
+    ) -> Registered<M> {
         self.inner.register(name, help, metric)
     }
 

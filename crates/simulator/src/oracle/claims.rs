@@ -150,7 +150,7 @@ impl Oracle {
                 // A corrupt triple can claim an outcome whose fifth signer is paused until after the challenge.
                 require!(
                     P5,
-                    name == CHALLENGER || is_forged,
+                    name == CHALLENGER || (is_forged && is_certified),
                     "the watcher of {name} lost a bond on {order_id}"
                 );
             }

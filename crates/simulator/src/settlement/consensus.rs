@@ -164,7 +164,13 @@ impl Consensus {
             _ if index == leader => Input::Propose { view, parent },
             Some(digest) if self.rng.random_bool(DELIVERY_PROBABILITY) => {
                 let substitute = self.committee.borrow().substituted_proposals.get(&(view, index)).copied();
-                Input::Validate { view, leader, parent, digest: substitute.unwrap_or(digest), slowdown: Slowdown::NONE }
+                Input::Validate {
+                    view,
+                    leader,
+                    parent,
+                    digest: substitute.unwrap_or(digest),
+                    slowdown: Slowdown::NONE,
+                }
             }
             _ => return,
         };

@@ -51,6 +51,13 @@ pub struct CompressedRecords {
     offsets: Vec<u8>,
 }
 
+impl CompressedRecords {
+    /// Returns the earlier entries that these records copy from, and cannot be read without.
+    pub fn list_sources(&self) -> impl Iterator<Item = LogPosition> {
+        self.dictionary.into_iter().chain(self.block_sources.iter().copied())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use vireo_ledger::{

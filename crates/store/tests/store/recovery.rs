@@ -8,8 +8,8 @@ use tempfile::{TempDir, tempdir};
 use vireo_crypto::hash;
 use vireo_protocol::Parameters;
 use vireo_prover::testing::create_genesis_spec;
-use vireo_runtime::{Log, LogError};
-use vireo_store::{Store, StoreError, StoreOptions};
+use vireo_runtime::{Log, LogEntry, LogError, LogOptions, LogPosition};
+use vireo_store::{LedgerLogEntry, Store, StoreError, StoreOptions};
 
 use crate::model::{Model, SMALL_OPTIONS, list_paths};
 
@@ -107,17 +107,52 @@ fn stop_at_damage_in_the_replayed_part_of_the_log() {
     assert!(matches!(model.try_open_store(&directory), Err(StoreError::Log(LogError::Corrupt { .. }))));
 }
 
+/// Damages each entry of the first segment in turn. Exactly its own block, and those that copy from it, are unreadable.
 #[test]
 fn replay_only_the_tail_and_report_older_damage_when_it_is_read() {
     let model = Model::new(1, 60);
     let directory = create_store_directory(&model, SMALL_OPTIONS);
-    flip_middle_byte(&list_paths(&directory.path().join("log"))[0]);
-    let (store, reader) = model.open_store(&directory);
-    assert_eq!(store.get_certified_height(), 60);
-    let errors: Vec<_> = (1..=60).filter_map(|height| reader.read_block(height).err()).collect();
-    // Later blocks may copy from the damaged one.
-    assert!((1..30).contains(&errors.len()));
-    assert!(errors.iter().all(|error| matches!(error, StoreError::Log(LogError::Corrupt { .. }))));
+    let (log_directory, mut entries) = (directory.path().join("log"), Vec::new());
+    let add_entry = |entry: LogEntry| {
+        entries.push((entry.position, LedgerLogEntry::decode(&entry.bytes)?));
+        Ok::<_, StoreError>(())
+    };
+    Log::open_with(&log_directory, LogOptions::default(), add_entry).unwrap();
+    let path = &list_paths(&log_directory)[0];
+    let (original_bytes, segment_index) = (fs::read(path).unwrap(), entries[0].0.segment_index);
+    let positions = entries.iter().map(|(position, _)| *position);
+    let positions: Vec<_> =
+        positions.take_while(|position| position.segment_index == segment_index).collect();
+    let mut single_block_count = 0;
+    // The first entry holds the format, which every start reads.
+    for pair in positions[1..].windows(2) {
+        let mut bytes = original_bytes.clone();
+        bytes[pair[0].offset.midpoint(pair[1].offset) as usize] ^= 1;
+        fs::write(path, bytes).unwrap();
+        let find_affected_height = |(position, entry): &(LogPosition, LedgerLogEntry)| match entry {
+            LedgerLogEntry::Block { header, records } => (*position == pair[0]
+                || records.list_sources().any(|source| source == pair[0]))
+            .then_some(header.height),
+            LedgerLogEntry::Certificate { height, .. } => (*position == pair[0]).then_some(*height),
+            _ => None,
+        };
+        let affected_heights: Vec<_> = entries.iter().filter_map(find_affected_height).collect();
+        single_block_count += usize::from(affected_heights.len() == 1);
+
+        let (store, reader) = model.open_store(&directory);
+
+        assert_eq!(store.get_certified_height(), 60);
+        for height in 1..=60 {
+            match reader.read_block(height) {
+                Err(StoreError::Log(LogError::Corrupt { .. })) => assert!(affected_heights.contains(&height)),
+                result => {
+                    assert_eq!(result.unwrap().as_ref(), Some(model.get_block(height)));
+                    assert!(!affected_heights.contains(&height), "height {height} hides the damage");
+                }
+            }
+        }
+    }
+    assert!(single_block_count > 0);
 }
 
 #[test]
