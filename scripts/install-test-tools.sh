@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by the test scripts. Installs each missing Debian package and Rust tool.
+# Sourced by the test scripts. Installs each missing Debian package and Rust tool, and sets target_directory.
 
 packages=(build-essential ca-certificates chromium curl libquickfix-dev libssl-dev libxml2-utils openssl python3-venv)
 command -v npm >/dev/null || packages+=(nodejs npm)
@@ -20,3 +20,14 @@ fi
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest
+
+# conda-forge has a build of cargo-deny, which saves minutes of compilation.
+target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+PATH=$PATH:$target_directory/tools/bin
+if ! command -v cargo-deny >/dev/null; then
+  if command -v micromamba >/dev/null; then
+    micromamba create --yes --quiet --prefix "$target_directory/tools" --channel conda-forge cargo-deny=0.19.0
+  else
+    cargo install --locked --root "$target_directory/tools" cargo-deny@0.19.0
+  fi
+fi

@@ -17,7 +17,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 root=$staging_directory/root
 install -D --strip "$executable" "$root/usr/bin/vireo"
 install -D -m 0644 -t "$root/usr/lib/systemd/system" deploy/*.service
-install -D -m 0644 -t "$root/usr/share/doc/vireo" docs/*.md
+install -D -m 0644 -t "$root/usr/share/doc/vireo" docs/*.md LICENSE-*
 mkdir -p "$output_directory"
 tar -C "$root" --owner=0 --group=0 -czf "$output_directory/$name.tar.gz" usr
 

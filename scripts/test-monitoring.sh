@@ -7,7 +7,6 @@ source scripts/install-test-tools.sh
 
 # With --tests, the executable is the one that the Rust tests use, so it is not compiled twice.
 cargo build --locked --workspace --tests
-target_directory=$(realpath "${CARGO_TARGET_DIR:-target}")
 
 # Installing the package would start a Prometheus server, so it is only unpacked. Debian 13 packages promtool apart.
 promtool="$target_directory/prometheus/usr/bin/promtool"

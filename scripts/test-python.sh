@@ -7,7 +7,6 @@ source scripts/install-test-tools.sh
 
 # With --tests, the executable is the one that the Rust tests use, so it is not compiled twice.
 cargo build --locked --workspace --tests
-target_directory=$(realpath "${CARGO_TARGET_DIR:-target}")
 tool_directory="$target_directory/python/bin"
 [ -x "$tool_directory/pip" ] || python3 -m venv "$target_directory/python"
 "$tool_directory/pip" install --quiet --disable-pip-version-check './python[test]'

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks formatting and lints, and runs every test. Arguments go to nextest, for example `-p vireo-ledger`, and
+# Checks formatting, dependencies and lints, and runs every test. Arguments go to nextest, for example `-p vireo-ledger`, and
 # leave out the Python and browser checks.
 # Requires Rust from rustup, and Debian 12 or later as root or with sudo. It installs the rest.
 set -euo pipefail
@@ -8,6 +8,7 @@ cd "$(dirname "$0")/.."
 source scripts/install-test-tools.sh
 
 cargo fmt --all --check
+cargo deny --locked check bans licenses sources
 cargo clippy --locked --workspace --all-targets -- -D warnings
 cargo test --locked --workspace --doc
 cargo nextest run --locked --no-fail-fast "$@"
