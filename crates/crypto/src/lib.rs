@@ -24,6 +24,6 @@ pub use proof::{
 pub use secret::Secret;
 pub use signature::{
     InvalidSignature, PublicKey, Signature, SignatureBackend, SignatureBatch, SigningKey,
-    encode_signed_message, with_signature_cache,
+    encode_signed_message,
 };
 pub use small_order::is_small_order_x25519;

@@ -3,8 +3,6 @@
 //! ZIP-215 makes batch and single verification agree on every input. Small-order public keys, for which
 //! anyone can sign, are refused by both.
 
-use std::{cell::RefCell, collections::HashSet};
-
 use commonware_codec::{DecodeExt, EncodeFixed};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as ed25519;
@@ -120,29 +118,6 @@ impl SignatureBackend {
     }
 }
 
-thread_local! {
-    /// The signatures that this thread has created or verified, while [`with_signature_cache`] runs.
-    static VALID_SIGNATURES: RefCell<Option<HashSet<SignedDigest>>> = const { RefCell::new(None) };
-}
-
-/// Runs `run` while this thread remembers each valid signature, and verifies it at most once. No result changes.
-///
-/// It is for a simulation of many nodes on one thread. The cache is unbounded, so no node uses it.
-pub fn with_signature_cache<T>(run: impl FnOnce() -> T) -> T {
-    let previous_cache = VALID_SIGNATURES.replace(Some(HashSet::new()));
-    let result = run();
-    VALID_SIGNATURES.set(previous_cache);
-    result
-}
-
-fn is_cached(signed: &SignedDigest) -> bool {
-    VALID_SIGNATURES.with_borrow(|cache| cache.as_ref().is_some_and(|cache| cache.contains(signed)))
-}
-
-fn cache_signature(signed: SignedDigest) {
-    VALID_SIGNATURES.with_borrow_mut(|cache| cache.as_mut().map(|cache| cache.insert(signed)));
-}
-
 /// An Ed25519 private key.
 #[derive(Clone)]
 pub struct SigningKey(ed25519::SigningKey);
@@ -162,9 +137,7 @@ impl SigningKey {
 
     /// Signs `digest` deterministically.
     pub fn sign(&self, digest: &Digest) -> Signature {
-        let signature = Signature(self.0.sign(NAMESPACE, &digest.0).encode_fixed());
-        cache_signature((self.get_public_key(), *digest, signature));
-        signature
+        Signature(self.0.sign(NAMESPACE, &digest.0).encode_fixed())
     }
 
     /// Returns the RFC 8032 seed.
@@ -176,15 +149,9 @@ impl SigningKey {
 impl PublicKey {
     /// Verifies that `signature` signs `digest` under this key.
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> Result<(), InvalidSignature> {
-        if self.is_small_order() {
-            return Err(InvalidSignature);
-        }
-        let signed = (*self, *digest, *signature);
-        if is_cached(&signed) {
-            return Ok(());
-        }
-        let is_valid = SignatureBackend::default().verify_single(&signed);
-        is_valid.then(|| cache_signature(signed)).ok_or(InvalidSignature)
+        let is_valid = !self.is_small_order()
+            && SignatureBackend::default().verify_single(&(*self, *digest, *signature));
+        is_valid.then_some(()).ok_or(InvalidSignature)
     }
 
     /// Returns whether any signature can verify under this key.
@@ -220,10 +187,7 @@ impl SignatureBatch {
     /// Queues one signature.
     pub fn add(&mut self, public_key: &PublicKey, digest: &Digest, signature: &Signature) {
         self.has_small_order_key |= public_key.is_small_order();
-        let signed = (*public_key, *digest, *signature);
-        if !is_cached(&signed) {
-            self.entries.push(signed);
-        }
+        self.entries.push((*public_key, *digest, *signature));
     }
 
     /// Succeeds exactly when [`PublicKey::verify`] accepts every queued signature. Signers must not be able

@@ -35,7 +35,7 @@ fn commit_matches_generic_scalar_multiplication() {
 }
 
 #[test]
-fn commitments_are_homomorphic() {
+fn add_commitments_homomorphically() {
     for &[first, second] in create_openings().array_windows() {
         let points = [first, second].map(|opening| opening.commit().decompress().unwrap());
         assert_eq!((first + second).commit(), (points[0] + points[1]).compress());
@@ -46,7 +46,7 @@ fn commitments_are_homomorphic() {
 }
 
 #[test]
-fn decoding_refuses_non_canonical_input() {
+fn refuse_non_canonical_encodings() {
     for opening in create_openings() {
         let decoded = borsh::from_slice::<Opening>(&borsh::to_vec(&opening).unwrap());
         assert_eq!(decoded.ok(), (opening.value.abs() <= MAX).then_some(opening));
@@ -65,7 +65,7 @@ fn decoding_refuses_non_canonical_input() {
 }
 
 #[test]
-fn opening_batch_refuses_any_mismatch_at_any_size() {
+fn refuse_any_mismatch_in_an_opening_batch_of_any_size() {
     let items: Vec<_> = create_openings().into_iter().map(|opening| (opening.commit(), opening)).collect();
     let errors = [Opening::new(1, Blinding::default()), Opening { value: 0, ..items[0].1 }];
     for size in [0, 1, 2, 3, 4, items.len()] {

@@ -32,7 +32,7 @@ fn digest_round_trips_through_every_encoding() {
 }
 
 #[test]
-fn derivations_differ_by_secret_kind_domain_and_value() {
+fn separate_derivations_by_secret_kind_domain_and_value() {
     let mut outputs = BTreeSet::new();
     for secret in [[1; 32], [2; 32]].map(Secret::from_bytes) {
         for (domain, value) in [("a", 0u8), ("a", 1), ("b", 0)] {
@@ -47,7 +47,7 @@ fn derivations_differ_by_secret_kind_domain_and_value() {
 }
 
 #[test]
-fn merkle_path_binds_leaf_index_and_leaf_count() {
+fn bind_the_leaf_index_and_leaf_count_to_a_merkle_path() {
     for leaf_count in 1..=18 {
         let leaves = create_leaves(leaf_count);
         let tree = MerkleTree::new(leaves.clone());
@@ -69,7 +69,7 @@ fn merkle_path_binds_leaf_index_and_leaf_count() {
 }
 
 #[test]
-fn merkle_roots_differ_for_empty_zero_and_repeated_leaves() {
+fn compute_distinct_merkle_roots_for_empty_zero_and_repeated_leaves() {
     let roots: BTreeSet<_> =
         (0..9).map(|count| MerkleTree::new(vec![Digest::default(); count]).get_root()).collect();
     assert_eq!(roots.len(), 9);

@@ -208,7 +208,7 @@ fn create_proved_statement(line_count: usize) -> (Statement, Messages) {
 }
 
 #[test]
-fn real_proofs_satisfy_each_specified_equation() {
+fn satisfy_each_specified_equation_with_real_proofs() {
     for line_count in LINE_COUNTS {
         let (statement, messages) = create_proved_statement(line_count);
         assert!(
@@ -221,7 +221,7 @@ fn real_proofs_satisfy_each_specified_equation() {
 
 /// This is the simulator of the zero-knowledge argument. It needs no opening, but must know the challenges first.
 #[test]
-fn refuses_a_proof_whose_last_points_are_solved_after_the_challenge() {
+fn refuse_a_proof_whose_last_points_are_solved_after_the_challenge() {
     let rng = &mut create_rng();
     for (line_count, (degree_index, degree)) in
         LINE_COUNTS.into_iter().cycle().zip(COMMITTED_DEGREES.into_iter().enumerate())
@@ -245,7 +245,7 @@ fn refuses_a_proof_whose_last_points_are_solved_after_the_challenge() {
 }
 
 #[test]
-fn refuses_any_two_points_of_one_equation_that_are_shifted_to_cancel() {
+fn refuse_any_two_points_of_one_equation_that_are_shifted_to_cancel() {
     let (statement, honest) = create_proved_statement(1);
     let (challenges, shift) = (statement.derive_challenges(&honest), derive_generator("lookup", 0));
     let row_terms: Vec<_> = [0, 2, 1, 3].into_iter().enumerate().collect();
@@ -265,7 +265,7 @@ fn refuses_any_two_points_of_one_equation_that_are_shifted_to_cancel() {
 
 /// A shift along `G` mints, and one along a row's generator leaves commitments that nobody can open.
 #[test]
-fn refuses_commitments_chosen_after_the_challenges_because_the_context_binds_them() {
+fn refuse_commitments_chosen_after_the_challenges_because_the_context_binds_them() {
     let (honest, messages) = create_proved_statement(1);
     for shift in [derive_generator("value", 0), derive_generator("lookup", 0)] {
         let mut forged = honest.clone();

@@ -47,7 +47,7 @@ fn encode_signature(nonce_point: EdwardsPoint, response: Scalar) -> Signature {
 }
 
 #[test]
-fn refuses_any_changed_byte() {
+fn refuse_any_changed_byte() {
     let item = create_item(0);
     assert!(is_valid(item));
     assert!(is_batch_valid(&[]));
@@ -59,7 +59,7 @@ fn refuses_any_changed_byte() {
 }
 
 #[test]
-fn refuses_a_response_that_is_not_reduced() {
+fn refuse_a_response_that_is_not_reduced() {
     let mut item = create_item(0);
     let mut carry = 1;
     for (byte, addend) in item.2.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
@@ -70,7 +70,7 @@ fn refuses_a_response_that_is_not_reduced() {
 }
 
 #[test]
-fn refuses_errors_that_cancel() {
+fn refuse_errors_that_cancel() {
     let items = [Scalar::ONE, -Scalar::ONE].map(|error| {
         let mut item = create_item(0);
         let response = item.2.0.last_chunk_mut().unwrap();
@@ -81,7 +81,7 @@ fn refuses_errors_that_cancel() {
 }
 
 #[test]
-fn refuses_every_encoding_of_a_small_order_key() {
+fn refuse_every_encoding_of_a_small_order_key() {
     // The cofactored equation holds for this signature under any small-order key.
     let signature = encode_signature(EdwardsPoint::mul_base(&Scalar::ONE), Scalar::ONE);
     let non_canonical =
@@ -95,7 +95,7 @@ fn refuses_every_encoding_of_a_small_order_key() {
 }
 
 #[test]
-fn accepts_torsion_components_as_zip_215_requires() {
+fn accept_torsion_components_as_zip_215_requires() {
     let (secret, nonce, digest) = (Scalar::from(5u8), Scalar::from(9u8), Digest([3; 32]));
     for key_torsion in EIGHT_TORSION {
         for nonce_torsion in EIGHT_TORSION {
@@ -129,7 +129,7 @@ fn verify_with_reference((public_key, digest, signature): Item) -> Option<()> {
 
 /// Nodes batch differently, so they diverge unless a verdict is independent of the batch's size and order.
 #[test]
-fn agrees_with_the_reference_on_unusual_encodings_at_any_index_of_a_batch() {
+fn agree_with_the_reference_on_unusual_encodings_at_any_index_of_a_batch() {
     let rng = &mut ChaCha20Rng::seed_from_u64(2);
     let valid_items: Vec<_> = (0..=u8::MAX).map(create_item).collect();
     let mut encodings = EIGHT_TORSION.map(|point| point.compress().0).to_vec();
@@ -167,7 +167,7 @@ fn agrees_with_the_reference_on_unusual_encodings_at_any_index_of_a_batch() {
 }
 
 #[test]
-fn signatures_verify_in_the_frost_library() {
+fn verify_signatures_with_the_frost_library() {
     let (public_key, digest, signature) = create_item(0);
     let key = frost_ed25519::VerifyingKey::deserialize(&public_key.0).unwrap();
     assert_eq!(
@@ -180,7 +180,7 @@ fn signatures_verify_in_the_frost_library() {
 }
 
 #[test]
-fn signing_key_exposes_its_seed_only_on_request() {
+fn expose_the_seed_of_a_signing_key_only_on_request() {
     let key = SigningKey::from_secret(&Secret::from_bytes([9; 32]));
     assert_eq!(key.expose_seed(), [9; 32]);
     assert_eq!(format!("{key:?}"), "SigningKey(<redacted>)");

@@ -33,7 +33,7 @@ pub fn run_seed(seed: u64) -> Report {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(move |_| format!("seed-{seed}"));
     pool.build().expect("cannot start a thread").install(|| {
         let recorder = Recorder::default();
-        let run = || vireo_crypto::with_signature_cache(|| World::new(seed, recorder.clone()).run());
+        let run = || World::new(seed, recorder.clone()).run();
         if catch_unwind(AssertUnwindSafe(run)).is_err() {
             recorder.report_violation(Promise::Liveness, "a core panicked".to_owned());
         }

@@ -123,7 +123,7 @@ fn assert_unprovable(relation: &Relation<Opening>, expected: ProofError) {
 }
 
 #[test]
-fn accepts_boundary_cases_alone_and_in_one_batch() {
+fn accept_boundary_cases_alone_and_in_one_batch() {
     let mut aliased = create_relation(&[], &[SCALE, 0]);
     aliased.products = vec![Product { quantity: 0, price: 0, cash: 0, accrued: 1 }; 2];
     let relations = [
@@ -148,7 +148,7 @@ fn accepts_boundary_cases_alone_and_in_one_batch() {
 }
 
 #[test]
-fn cheating_prover_succeeds_on_a_true_relation() {
+fn accept_a_true_relation_from_the_cheating_prover() {
     let relation = create_trades(2);
     for &scheme in ProofScheme::ALL {
         let proof = forge_proof(scheme, &relation, &compute_exact_remainders(&relation));
@@ -157,7 +157,7 @@ fn cheating_prover_succeeds_on_a_true_relation() {
 }
 
 #[test]
-fn refuses_negative_and_oversized_values() {
+fn refuse_negative_and_oversized_values() {
     for value in [-1, -MAX - 1, MAX + 1] {
         assert_unprovable(&create_relation(&[], &[3, value]), ProofError::ValueOutOfRange { index: 1 });
     }
@@ -165,7 +165,7 @@ fn refuses_negative_and_oversized_values() {
 }
 
 #[test]
-fn refuses_a_product_that_wraps() {
+fn refuse_a_product_that_wraps() {
     assert_unprovable(
         &create_relation(&[[1 << 63, 2 * SCALE, 0, 0]], &[]),
         ProofError::ProductMismatch { index: 0 },
@@ -174,7 +174,7 @@ fn refuses_a_product_that_wraps() {
 }
 
 #[test]
-fn refuses_cash_that_is_off_by_one() {
+fn refuse_cash_that_is_off_by_one() {
     // The first two have the remainders PRICE_SCALE and -1.
     for line in [[1, SCALE / 2, 0, 0], [1, SCALE / 2 - 1, 1, 0], [2, 3 * SCALE, 9, 4], [2, 3 * SCALE, 11, 4]]
     {
@@ -183,14 +183,14 @@ fn refuses_cash_that_is_off_by_one() {
 }
 
 #[test]
-fn refuses_errors_that_cancel_within_a_proof() {
+fn refuse_errors_that_cancel_within_a_proof() {
     let lines = [[2, 3 * SCALE, 7, 0], [2, 3 * SCALE, 5, 0]];
     assert_unprovable(&create_relation(&lines, &[]), ProofError::ProductMismatch { index: 0 });
     assert_unprovable(&create_relation(&[], &[-1, MAX + 1]), ProofError::ValueOutOfRange { index: 0 });
 }
 
 #[test]
-fn refuses_errors_that_cancel_between_proofs() {
+fn refuse_errors_that_cancel_between_proofs() {
     let relation = create_relation(&[[2, 3 * SCALE, 6, 0]], &[]);
     for &scheme in ProofScheme::ALL {
         let proof = create_proof(scheme, &relation);
@@ -208,7 +208,7 @@ fn refuses_errors_that_cancel_between_proofs() {
 }
 
 #[test]
-fn refuses_a_proof_moved_to_another_statement() {
+fn refuse_a_proof_moved_to_another_statement() {
     let relation = create_trades(1);
     let points = commit_relation(&relation);
     for &scheme in ProofScheme::ALL {
@@ -233,7 +233,7 @@ fn refuses_a_proof_moved_to_another_statement() {
 }
 
 #[test]
-fn refuses_every_mutated_or_non_canonical_element() {
+fn refuse_every_mutated_or_non_canonical_element() {
     type Element = [u8; ELEMENT_SIZE];
     fn add_group_order(element: &mut Element) {
         let mut carry = 1;
@@ -266,7 +266,7 @@ fn refuses_every_mutated_or_non_canonical_element() {
 }
 
 #[test]
-fn refused_proof_leaves_the_batch_unchanged() {
+fn leave_the_batch_unchanged_after_a_refused_proof() {
     let relation = create_trades(1);
     let points = commit_relation(&relation);
     for &scheme in ProofScheme::ALL {
@@ -292,7 +292,7 @@ fn refused_proof_leaves_the_batch_unchanged() {
 }
 
 #[test]
-fn schemes_agree_with_the_plaintext_check_on_random_relations() {
+fn agree_with_the_plaintext_check_on_random_relations() {
     let rng = &mut create_rng();
     let mut true_count = 0;
     for case in 0..24 {
@@ -315,7 +315,7 @@ fn schemes_agree_with_the_plaintext_check_on_random_relations() {
 }
 
 #[test]
-fn refuses_malformed_relations() {
+fn refuse_malformed_relations() {
     let mut dangling = create_trades(1);
     dangling.products[0].accrued = usize::MAX;
     let expected = ProofError::IndexOutOfBounds { index: usize::MAX, value_count: 7 };
@@ -330,7 +330,7 @@ fn refuses_malformed_relations() {
 }
 
 #[test]
-fn repeated_randomness_gives_unrelated_proofs_for_different_statements() {
+fn create_unrelated_proofs_of_different_statements_from_repeated_randomness() {
     let relation = create_trades(1);
     for &scheme in ProofScheme::ALL {
         let proof = create_proof(scheme, &relation);
@@ -343,7 +343,7 @@ fn repeated_randomness_gives_unrelated_proofs_for_different_statements() {
 }
 
 #[test]
-fn scheme_names_agree_between_text_and_serde() {
+fn name_each_scheme_equally_in_text_and_serde() {
     for &scheme in ProofScheme::ALL {
         assert_eq!(scheme.to_string().parse(), Ok(scheme));
         assert_eq!(serde_json::to_value(scheme).unwrap(), scheme.to_string());
@@ -353,7 +353,7 @@ fn scheme_names_agree_between_text_and_serde() {
 
 /// Two dealers can sign one price commitment, whose margin over itself is the identity.
 #[test]
-fn accepts_commitments_that_are_the_identity_or_equal() {
+fn accept_commitments_that_are_the_identity_or_equal() {
     let mut relation = create_relation(&[[0; 4]], &[0, 0, 5, 5]);
     relation.values.iter_mut().for_each(|opening| opening.blinding = Blinding::default());
     for &scheme in ProofScheme::ALL {
@@ -367,7 +367,7 @@ fn accepts_commitments_that_are_the_identity_or_equal() {
 
 /// The library takes the number of blindings, and with it the layout of the rest, from a proof's first byte.
 #[test]
-fn refuses_every_other_tag_of_a_library_proof() {
+fn refuse_every_other_tag_of_a_library_proof() {
     let (scheme, relation) = (ProofScheme::BulletproofsPlus, create_relation(&[], &[5]));
     let proof = create_proof(scheme, &relation);
     for tag in (0..=u8::MAX).filter(|tag| *tag != proof.0[0]) {

@@ -34,7 +34,7 @@ pub fn list_element_offsets(relation: &Relation<Opening>) -> Vec<usize> {
 }
 
 #[test]
-fn refuses_every_other_range_proof_tag() {
+fn refuse_every_other_range_proof_tag() {
     let relation = create_trades(1);
     let proof = prove(ProofScheme::BulletproofsPlus, &CONTEXT, &relation, &mut create_rng()).unwrap();
     for tag in (0..=u8::MAX).filter(|&tag| tag != proof.0[PRODUCT_PROOF_SIZE]) {
@@ -45,7 +45,7 @@ fn refuses_every_other_range_proof_tag() {
 }
 
 #[test]
-fn product_challenge_depends_on_every_input() {
+fn bind_every_input_to_the_product_challenge() {
     let points = [0; PRODUCT_POINTS_SIZE];
     let challenge = derive_product_challenge(&CONTEXT, 0, &points);
     assert_ne!(challenge, derive_product_challenge(&Digest::default(), 0, &points));

@@ -168,7 +168,7 @@ mod tests {
     use crate::proof::tests::create_rng;
 
     #[test]
-    fn arithmetic_matches_the_curve_library() {
+    fn match_the_arithmetic_of_the_curve_library() {
         let rng = &mut create_rng();
         let mut scalars = vec![Scalar::ONE, -Scalar::ONE, Scalar::from(u64::MAX)];
         scalars.extend((0..20).map(|_| Scalar::random(rng)));

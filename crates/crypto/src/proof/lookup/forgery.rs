@@ -92,7 +92,7 @@ fn verify_proof(relation: &Relation<Opening>, proof: &Proof) -> Result<(), Proof
 }
 
 #[test]
-fn refuses_digits_outside_the_table_under_every_strategy() {
+fn refuse_digits_outside_the_table_under_every_strategy() {
     // The value counts give base 16, base 256, and three rows.
     for value_count in [2, 32, 300] {
         for index in [0, value_count - 1] {
@@ -115,7 +115,7 @@ fn refuses_digits_outside_the_table_under_every_strategy() {
 }
 
 #[test]
-fn refuses_valid_digits_of_other_values() {
+fn refuse_valid_digits_of_other_values() {
     let digits = split_digits(&create_relation(&[], &[0, 7]), &[]);
     for values in [[1 << 64, 7], [-1, 8], [7, 0]] {
         let relation = create_relation(&[], &values);
@@ -125,7 +125,7 @@ fn refuses_valid_digits_of_other_values() {
 }
 
 #[test]
-fn bounds_the_remainder_at_both_ends_in_base_256() {
+fn bound_the_remainder_at_both_ends_in_base_256() {
     for (price, cash, remainder) in
         [(SCALE / 2, 1, 0), (SCALE / 2 - 1, 0, SCALE - 1), (SCALE / 2, 0, SCALE), (SCALE / 2 - 1, 1, -1)]
     {
@@ -137,7 +137,7 @@ fn bounds_the_remainder_at_both_ends_in_base_256() {
 }
 
 #[test]
-fn accepts_every_layout_boundary_in_one_batch() {
+fn accept_every_layout_boundary_in_one_batch() {
     let row_values = MAX_ROW_LENGTH / 8;
     let value_counts = [1, 31, 32, row_values, row_values + 1, 2 * row_values + 1, 4000];
     // Equal digits give the largest multiplicities.
@@ -150,7 +150,7 @@ fn accepts_every_layout_boundary_in_one_batch() {
 }
 
 #[test]
-fn rows_tile_the_digits_for_every_value_count() {
+fn tile_the_digits_with_rows_for_every_value_count() {
     let mut relation = Relation::default();
     for _ in 0..MAX_RELATION_VALUES {
         relation.values.push(());
@@ -161,7 +161,7 @@ fn rows_tile_the_digits_for_every_value_count() {
 }
 
 #[test]
-fn refuses_blinding_errors_that_cancel_between_equations() {
+fn refuse_blinding_errors_that_cancel_between_equations() {
     let relation = create_trades(20);
     let proof = crate::prove(ProofScheme::Lookup, &CONTEXT, &relation, &mut create_rng()).unwrap();
     assert_eq!(Layout::new(&relation).get_row_count(), 2);
@@ -176,7 +176,7 @@ fn refuses_blinding_errors_that_cancel_between_equations() {
 }
 
 #[test]
-fn challenges_are_distinct_and_depend_on_every_input() {
+fn derive_distinct_challenges_from_every_input() {
     let derive = |statement, bytes: &[u8]| derive_challenges::<3>(statement, bytes).map(FieldElement::encode);
     let mut challenges = std::collections::BTreeSet::<[u8; 32]>::new();
     challenges.extend([derive(&CONTEXT, &[0; 64]), derive(&Digest([0; 32]), &[0; 64])].as_flattened());

@@ -116,7 +116,7 @@ mod tests {
     use crate::proof::tests::create_rng;
 
     #[test]
-    fn remainder_digits_cover_exactly_the_scaled_range() {
+    fn cover_exactly_the_scaled_range_with_remainder_digits() {
         let rng = &mut create_rng();
         for digit_bits in [4, 8] {
             let layout = Layout { digit_bits, value_count: 0, product_count: 0 };
