@@ -11,7 +11,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use vireo_crypto::Secret;
 use zeroize::Zeroizing;
 
-use crate::format_version::UNSUPPORTED_VERSION;
+use crate::format_version::VERSION_ERROR_PREFIX;
 
 const MAX_FILE_BYTES: u64 = 256 << 20;
 const PUBLIC_FILE_MODE: u32 = 0o644;
@@ -55,7 +55,7 @@ pub fn read_json<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, FileE
 pub fn read_secret_json<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, FileError> {
     let path = path.as_ref();
     serde_json::from_slice(&Zeroizing::new(read_file(path, true)?)).map_err(|error| {
-        if Zeroizing::new(error.to_string()).starts_with(UNSUPPORTED_VERSION) {
+        if Zeroizing::new(error.to_string()).starts_with(VERSION_ERROR_PREFIX) {
             return FileError::from_reason(path, error);
         }
         let (line, column) = (error.line(), error.column());

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// Begins the error for another version. No other error of a parser does, so it is safe to show for a secret file.
-pub(crate) const UNSUPPORTED_VERSION: &str = "unsupported version";
+pub(crate) const VERSION_ERROR_PREFIX: &str = "unsupported version";
 
 /// Serializes as `VERSION`, and refuses any other number.
 ///
@@ -22,7 +22,7 @@ impl<'de, const VERSION: u32> Deserialize<'de> for FormatVersion<VERSION> {
         match u32::deserialize(deserializer)? {
             actual if actual == VERSION => Ok(Self),
             actual => {
-                Err(D::Error::custom(format_args!("{UNSUPPORTED_VERSION} {actual}, expected {VERSION}")))
+                Err(D::Error::custom(format_args!("{VERSION_ERROR_PREFIX} {actual}, expected {VERSION}")))
             }
         }
     }

@@ -72,3 +72,17 @@ pub(crate) async fn write_frames(writer: &mut (impl AsyncWrite + Unpin), frames:
     }
     writer.flush().await
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn keep_the_encoding_of_a_frame() {
+        let (frame, mut bytes) =
+            (Frame { channel: Channel::ToVenue, payload: vec![7, 8].into() }, Vec::new());
+        write_frames(&mut bytes, &[frame]).await.unwrap();
+        assert_eq!(bytes, [2, 0, 0, 0, 4, 7, 8]);
+        assert_eq!(read_header(&mut &bytes[..], 2).await.unwrap(), (Channel::ToVenue, 2));
+    }
+}

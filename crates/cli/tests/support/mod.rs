@@ -1,6 +1,9 @@
 //! Runs the executable in a temporary directory, as a user would.
 #![allow(dead_code, reason = "each test executable uses a part of this module")]
 
+pub mod ledger;
+pub mod signer;
+
 use std::{
     fs,
     ops::Deref,

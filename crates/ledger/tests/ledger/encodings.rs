@@ -1,8 +1,9 @@
 //! Snapshots of the wire encodings and of everything that a header commits to.
 //!
-//! A change to a value here breaks compatibility with existing networks and stores.
+//! A change to a value here breaks compatibility with existing networks and stores: see `docs/formats.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use expect_test::expect;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use vireo_crypto::{Digest, Signature, hash};
 use vireo_ledger::{
@@ -48,17 +49,15 @@ fn keep_the_encoding_of_submissions() {
     let submissions = create_submissions(&mut Chain::from_genesis(create_tight_genesis(
         create_genesis_spec(Parameters::default()),
     )));
-    assert_eq!(
-        submissions.each_ref().map(summarize_encoding),
-        [
-            "1106 9ccb7c9c766e4a87",
-            "1552 ecf8181ee8108710",
-            "473 0a5b9a21d6286a73",
-            "146 e3c0677bc9fee44f",
-            "141 57c3cddf86947cb2",
-            "493 f4b1a4f1693b923a"
-        ]
-    );
+    expect![[r#"
+        1106 9ccb7c9c766e4a87
+        1552 ecf8181ee8108710
+        473 0a5b9a21d6286a73
+        146 e3c0677bc9fee44f
+        141 57c3cddf86947cb2
+        493 f4b1a4f1693b923a
+    "#]]
+    .assert_eq(&(submissions.each_ref().map(summarize_encoding).join("\n") + "\n"));
 }
 
 #[test]
@@ -109,10 +108,13 @@ fn keep_the_encoding_of_blocks_and_reads() {
             &statuses.map(|status| LedgerResponse::Submitted { digest: Digest([8; 32]), status }),
         ),
     ];
-    assert_eq!(
-        summaries,
-        ["32 0a39fa438972d000", "108 aa0b6754a4ab08f1", "5792 eee6d8b083783f5d", "111 47395db9d276ea27"]
-    );
+    expect![[r#"
+        32 0a39fa438972d000
+        108 aa0b6754a4ab08f1
+        5792 eee6d8b083783f5d
+        111 47395db9d276ea27
+    "#]]
+    .assert_eq(&(summaries.join("\n") + "\n"));
 }
 
 #[test]

@@ -54,3 +54,17 @@ impl Cursor {
             })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_the_text_of_a_cursor() {
+        let (cursor, account) =
+            (Cursor { ledger_sequence: 2, failure_tag: Some(3), live: None }, PublicKey([9; 32]));
+        let text = "AQkJCQkCAAAAAAAAAAEDAAAAAAAAAAA";
+        assert_eq!(cursor.format(&account), text);
+        assert_eq!(Cursor::parse(text, &account).ok(), Some(cursor));
+    }
+}

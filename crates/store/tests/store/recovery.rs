@@ -269,5 +269,9 @@ fn keep_the_encoding_of_log_entries_and_table_rows() {
         format!("{} {:.16}", entries.len(), hash("snapshot", &entries)),
         format!("{} {:.16}", rows.len(), hash("snapshot", &rows)),
     ];
-    assert_eq!(summaries, ["42 43a372d04e280d10", "531 bb46e70fc79b7c28"]);
+    expect_test::expect![[r#"
+        42 43a372d04e280d10
+        531 bb46e70fc79b7c28
+    "#]]
+    .assert_eq(&(summaries.join("\n") + "\n"));
 }

@@ -1,0 +1,271 @@
+//! A stopped network with its wallets and exported files, which every later build must open.
+//!
+//! `network.tar.zst` holds the keys of that network. They protect nothing.
+
+use std::{
+    fs::{self, File},
+    io::{Read, Write},
+    net::TcpStream,
+    path::Path,
+};
+
+use serde_json::{Value, json};
+use vireo_fix::{
+    ACCEPTOR_COMP_ID,
+    codec::{Body, Header, MessageType, UtcTimestamp, tag},
+};
+use vireo_harness::{
+    network::{Layout, Profile},
+    sandbox::create_sandbox_spec,
+};
+use vireo_protocol::{Event, Refusal, limits::SETTLEMENT_NODE_COUNT};
+use vireo_prover::AccountKeys;
+use vireo_runtime::{NodeConfig, SystemClock, WallClock, read_key_file, write_json};
+use vireo_store::{Store, StoreOptions};
+use walkdir::WalkDir;
+
+use crate::support::{
+    KillOnDrop, TIMEOUT, TestDirectory, TestNetwork, ledger::Ledger, signer::Signer, wait_until,
+};
+
+const FIXTURE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/network.tar.zst");
+/// The stored ledger begins on 2025-01-01, since nodes would not extend it on a machine whose clock is behind it.
+const START_UNIX_TIME_MS: i64 = 1_735_689_600_000;
+const CLIENT: &str = "client-1";
+const DEALERS: [&str; 2] = ["auto-dealer-1", "auto-dealer-2"];
+const BOND: &str = "ZZ0000000016";
+const GENESIS: &str = "--genesis net/genesis.json";
+const ISSUER_CONFIG: &str = "--config net/nodes/issuer-0/config.toml";
+
+/// Returns the order's row.
+fn submit_order(test: &TestNetwork, order_id: &str, options: &str) -> Value {
+    let [first, second] = DEALERS;
+    let terms = format!("--instrument {BOND} --side buy --quantity 1000 --dealer {first} --dealer {second}");
+    test.read_json(&format!("order submit --id {order_id} {terms} {options}"), 0)[0].take()
+}
+
+fn read_order(test: &TestNetwork, order_id: &str) -> Value {
+    test.read_json(&format!("order status {order_id}"), 0)[0].take()
+}
+
+fn deposit_cash(test: &TestNetwork) {
+    test.run_vireo(&format!("issuer deposit --id cash --to {CLIENT} --asset USD --amount 10000"));
+}
+
+fn transfer_cash(test: &TestNetwork) {
+    test.run_vireo("wallet transfer --id transfer --to client-2 --asset USD --amount 100");
+}
+
+/// Returns the MsgSeqNum of the gateway's answer to a Logon with `sequence`.
+fn log_on_to_fix(test: &TestNetwork, sequence: u64) -> u64 {
+    let gateways = &test.network.get_endpoints().gateways;
+    let gateway = gateways.iter().find(|gateway| gateway.member_id.as_str() == CLIENT).unwrap();
+    let header = Header {
+        sender: CLIENT,
+        target: ACCEPTOR_COMP_ID,
+        sequence,
+        sending_time: UtcTimestamp(SystemClock.get_unix_time_ms()),
+        original_sending_time: None,
+        is_possible_resend: false,
+    };
+    let (mut stream, mut request) = (TcpStream::connect(&gateway.fix_address).unwrap(), Vec::new());
+    Body::new(MessageType::Logon)
+        .add_field(tag::ENCRYPT_METHOD, 0)
+        .add_field(tag::HEART_BT_INT, 30)
+        .add_field(tag::PASSWORD, gateway.token.expose_text())
+        .encode_frame(&header, &mut request);
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream.write_all(&request).unwrap();
+    let mut answer = [0; 64];
+    stream.read_exact(&mut answer).unwrap();
+    let answer = String::from_utf8_lossy(&answer);
+    assert!(answer.contains("\x0135=A\x01"), "{answer}");
+    answer.split('\x01').find_map(|field| field.strip_prefix("34=")).unwrap().parse().unwrap()
+}
+
+fn list_settlement_nodes() -> impl Iterator<Item = String> {
+    (0..SETTLEMENT_NODE_COUNT).map(|index| format!("settlement-{index}"))
+}
+
+/// Starts the settlement nodes with their clocks at [`START_UNIX_TIME_MS`].
+fn start_backdated_nodes(
+    directory: &TestDirectory,
+    layout: &Layout,
+    scratch_directory: &Path,
+) -> Vec<KillOnDrop> {
+    let [offset_file, faults_file] = ["offset", "faults.json"].map(|name| scratch_directory.join(name));
+    let offset_ms = START_UNIX_TIME_MS - SystemClock.get_unix_time_ms() as i64;
+    fs::write(&offset_file, offset_ms.to_le_bytes()).unwrap();
+    write_json(&faults_file, &json!({ "clock_offset_file": offset_file })).unwrap();
+    let spawn_node = |name: String| {
+        let mut command = directory.create_command("faulty-node --config");
+        KillOnDrop(
+            command.arg(layout.get_config_file(&name)).arg("--faults").arg(&faults_file).spawn().unwrap(),
+        )
+    };
+    list_settlement_nodes().map(spawn_node).collect()
+}
+
+/// Leaves one record of each common kind, and the claim of the order `pending` in escrow.
+fn create_history(test: &TestNetwork) {
+    log_on_to_fix(test, 1);
+    deposit_cash(test);
+    for dealer in DEALERS {
+        test.run_vireo(&format!("issuer deposit --id {dealer} --to {dealer} --asset {BOND} --amount 10000"));
+    }
+    test.run_vireo("change propose --output change.json roll-date 2027-01-18");
+    for index in 0..3 {
+        test.run_vireo(&format!(
+            "change sign change.json --key net/keys/operator-{index}.key {GENESIS} --yes"
+        ));
+    }
+    test.run_vireo("change submit change.json");
+    submit_order(test, "proven", "--mode proven");
+    submit_order(test, "defended", "--no-wait");
+    wait_until(|| read_order(test, "defended")["status"] == "pending");
+    test.run_vireo(&format!(
+        "trade challenge {}",
+        read_order(test, "defended")["nullifier"].as_str().unwrap()
+    ));
+    wait_until(|| read_order(test, "defended")["status"] == "settled");
+    transfer_cash(test);
+    for command in [
+        "receipt export --order proven --output receipt.json",
+        "trade disclose --order proven --output disclosure.json",
+        "wallet export-viewing-key --output viewing-key.json",
+        "wallet export-seed --output seed.key",
+        "history export --output history.bin",
+        "history archive --output archive",
+        &format!("backup create {ISSUER_CONFIG} --output backup"),
+        &format!("backup export-keys {ISSUER_CONFIG} --output backup.keys --wrapping-key-file wrapping.key"),
+    ] {
+        test.run_vireo(command);
+    }
+    submit_order(test, "pending", "--no-wait");
+    wait_until(|| read_order(test, "pending")["status"] == "pending");
+    let statement = test.run_vireo("statement --output statement --save-checkpoint checkpoint --json");
+    fs::write(test.get_path("statement.json"), statement).unwrap();
+}
+
+/// A node writes its tables only after 1,000 blocks. Half of the nodes get them early, and the others replay their logs.
+fn write_checkpoints(layout: &Layout) {
+    for name in list_settlement_nodes().step_by(2) {
+        let config = NodeConfig::load(layout.get_config_file(&name)).unwrap();
+        let options = StoreOptions { checkpoint_blocks: 1, ..StoreOptions::default() };
+        let directory = config.data_directory.join("ledger");
+        Store::open_with(directory, config.load_genesis().unwrap(), options).unwrap().0.sync().unwrap();
+    }
+}
+
+fn write_fixture(directory: &Path) {
+    let mut encoder = zstd::Encoder::new(File::create(FIXTURE_FILE).unwrap(), 19).unwrap();
+    // The nodes' files repeat one another across the whole archive.
+    encoder.window_log(27).unwrap();
+    let mut archive = tar::Builder::new(encoder);
+    archive.sparse(false);
+    for entry in WalkDir::new(directory).min_depth(1).sort_by_file_name().into_iter().map(Result::unwrap) {
+        if entry.file_name() != Layout::LOG_FILE {
+            archive
+                .append_path_with_name(entry.path(), entry.path().strip_prefix(directory).unwrap())
+                .unwrap();
+        }
+    }
+    archive.into_inner().unwrap().finish().unwrap();
+}
+
+#[test]
+#[ignore = "replaces the fixture"]
+fn regenerate_the_stored_network() {
+    let (directory, scratch_directory) = (TestDirectory::for_member(CLIENT), tempfile::tempdir().unwrap());
+    let mut spec = create_sandbox_spec(Profile::parse_argument("1x1x1").unwrap());
+    spec.members.retain(|(id, _)| [[CLIENT, "client-2"], DEALERS].as_flattened().contains(&id.as_str()));
+    directory.create_network(&spec);
+    let layout = Layout::new(&directory.get_path("net")).unwrap();
+    let _nodes = start_backdated_nodes(&directory, &layout, scratch_directory.path());
+    let test = directory.start_network();
+    create_history(&test);
+    test.network.stop().unwrap();
+    write_checkpoints(&layout);
+    write_fixture(test.get_root());
+}
+
+fn check_exported_files(directory: &TestDirectory) {
+    directory.run_vireo(&format!("receipt verify receipt.json {GENESIS}"));
+    directory.run_vireo(&format!("trade verify disclosure.json {GENESIS} --market net/market.json"));
+    for history in ["history.bin", "archive"] {
+        assert_eq!(directory.read_json(&format!("audit {history} {GENESIS}"), 0)["trade_count"], 2);
+    }
+    directory.run_vireo("backup verify backup");
+    fs::remove_file(directory.get_path("net/nodes/issuer-0/node.key")).unwrap();
+    directory.run_vireo(&format!(
+        "backup import-keys backup.keys {ISSUER_CONFIG} --wrapping-key-file wrapping.key"
+    ));
+}
+
+fn check_statements(test: &TestNetwork) {
+    let stored: Value = serde_json::from_str(&test.read_file("statement.json")).unwrap();
+    let height = &stored["closing_height"];
+    test.run_vireo(&format!("statement --output repeated --viewing-key viewing-key.json --height {height}"));
+    for file in ["blotter.csv", "balances.csv", "movements.csv", "camt.053.xml", "semt.002.xml"] {
+        assert_eq!(test.read_file(&format!("repeated/{file}")), test.read_file(&format!("statement/{file}")));
+    }
+    // The claim was pending when the network stopped.
+    assert!(test.read_file("statement/blotter.csv").contains(",pending,"));
+    wait_until(|| read_order(test, "pending")["status"] == "settled");
+    assert_eq!(test.read_json("statement --output next --after-checkpoint checkpoint", 0)["trade_count"], 1);
+}
+
+/// Checks the client's balances, in its gateway and from its seed alone.
+#[track_caller]
+fn check_balances(test: &TestNetwork, expected_cash: &str, expected_bonds: &str) {
+    let restored = test.read_json("wallet restore --seed-file seed.key", 0)["balances"].take();
+    for (rows, field) in [(test.read_json("wallet balances", 0), "available"), (restored, "spendable")] {
+        let find_amount =
+            |asset| &rows.as_array().unwrap().iter().find(|row| row["asset"] == asset).unwrap()[field];
+        assert_eq!([find_amount("USD"), find_amount(BOND)], [expected_cash, expected_bonds]);
+    }
+}
+
+/// Signs the stored orders again with new notes, so that only their nullifiers can refuse them.
+async fn check_spent_nullifiers(test: &TestNetwork) {
+    let client = AccountKeys::from_seed(&read_key_file(test.get_path("seed.key")).unwrap());
+    let mut ledger = Ledger::connect(&test.network, client.get_account()).await;
+    let order_ids = ["proven", "defended", "pending"].map(String::from);
+    let (deposits, batch) = Signer::load(&test.network, client).create_attempts(&order_ids, 0);
+    deposits.iter().for_each(|deposit| ledger.submit(deposit));
+    ledger.wait_for_events(0, |_| true).await;
+    ledger.submit(&batch);
+    let is_duplicate = |event: &Event| {
+        matches!(event, Event::InstructionRefused { refusal: Refusal::DuplicateNullifier, .. })
+    };
+    ledger.wait_for_events(order_ids.len(), is_duplicate).await;
+}
+
+#[test]
+fn open_the_stored_network_and_continue_trading() {
+    let directory = TestDirectory::for_member(CLIENT);
+    let decoder = zstd::Decoder::new(File::open(FIXTURE_FILE).unwrap()).unwrap();
+    tar::Archive::new(decoder).unpack(directory.get_root()).unwrap();
+    check_exported_files(&directory);
+
+    let test = directory.start_network();
+    check_statements(&test);
+    // Each trade costs 997.27: 995.16 at 99-16+, and 2.11 for 18 of 181 days' interest at 4.25%.
+    check_balances(&test, "6908.19", "3000.00");
+    assert_eq!(log_on_to_fix(&test, 2), 2);
+    test.run_vireo("change submit change.json");
+    test.run_vireo("trade disclose --order defended --output defended.json");
+
+    // The stored ids are in use, so only the last of these commands has an effect.
+    deposit_cash(&test);
+    transfer_cash(&test);
+    let stored_order = read_order(&test, "proven");
+    assert_eq!(submit_order(&test, "proven", "--mode proven"), stored_order);
+    assert_eq!(submit_order(&test, "new", "--mode proven")["status"], "settled");
+    check_balances(&test, "5910.92", "4000.00");
+
+    test.run_vireo("history export --output continued.bin");
+    assert_eq!(test.read_json(&format!("audit continued.bin {GENESIS}"), 0)["trade_count"], 4);
+    test.runtime.block_on(check_spent_nullifiers(&test));
+    test.network.check_processes().unwrap();
+}
