@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use vireo_protocol::{Header, Parameters};
 
-use super::BLOCK_INTERVAL_MS;
+use super::{BLOCK_INTERVAL_MS, Now};
 use crate::Block;
 
 /// The delay between a block's timestamp and its certificate that is not made up for, unless the mean delay is
@@ -30,7 +30,7 @@ const HELD_MARGIN_MS: u64 = 16;
 #[derive(Clone, Copy)]
 struct Window {
     deadline_ledger_ms: u64,
-    /// The clock reading at which a whole window has passed since the certificate.
+    /// The monotonic time at which a whole window has passed since the certificate. A step of the wall clock keeps it.
     end_ms: u64,
 }
 
@@ -68,17 +68,17 @@ impl ClaimWindows {
         self.windows.drain(..self.count_closed(header.ledger_time_ms));
     }
 
-    /// Records a block whose certificate this node obtained at `clock_ms`, `delay_ms` after the block.
-    pub fn add_block(&mut self, clock_ms: u64, delay_ms: u64, header: &Header) {
-        self.windows.push_back(self.create_window(clock_ms, header.ledger_time_ms));
+    /// Records a block whose certificate this node obtained at the monotonic time `now_ms`, `delay_ms` after the block.
+    pub fn add_block(&mut self, now_ms: u64, delay_ms: u64, header: &Header) {
+        self.windows.push_back(self.create_window(now_ms, header.ledger_time_ms));
         self.delay_sum_ms =
             self.delay_sum_ms - self.delay_sum_ms / MEAN_BLOCK_COUNT + delay_ms.min(2 * MAX_ALLOWANCE_MS);
     }
 
-    /// Returns the windows that are open after a parent, as of `clock_ms`. `uncertified_blocks` lead up to that parent.
+    /// Returns the windows that are open after a parent, as of `now`. `uncertified_blocks` lead up to that parent.
     pub fn create_timeline(
         &self,
-        clock_ms: u64,
+        now: Now,
         uncertified_blocks: &[&Block],
         parent_timestamp_ms: u64,
     ) -> Timeline<'_> {
@@ -86,12 +86,12 @@ impl ClaimWindows {
         for block in uncertified_blocks {
             time = self.advance_time(time, block.wall_time_ms);
             if !block.submissions.is_empty() {
-                uncertified_windows.push(self.create_window(clock_ms, time.ledger_time_ms));
+                uncertified_windows.push(self.create_window(now.monotonic_ms, time.ledger_time_ms));
             }
         }
         let parent = self.advance_time(time, parent_timestamp_ms);
         uncertified_windows.retain(|window| window.deadline_ledger_ms > parent.ledger_time_ms);
-        Timeline { claim_windows: self, uncertified_windows, parent, clock_ms }
+        Timeline { claim_windows: self, uncertified_windows, parent, now }
     }
 
     /// Returns the time of a child with `wall_time_ms`, as the ledger will compute it.
@@ -114,13 +114,13 @@ impl ClaimWindows {
     }
 }
 
-/// The open windows as the child of one block sees them, at one reading of the clock.
+/// The open windows as the child of one block sees them, at one instant.
 pub(super) struct Timeline<'a> {
     claim_windows: &'a ClaimWindows,
     /// Each as if its block had been certified just now.
     uncertified_windows: Vec<Window>,
     parent: BlockTime,
-    clock_ms: u64,
+    now: Now,
 }
 
 impl Timeline<'_> {
@@ -128,33 +128,35 @@ impl Timeline<'_> {
         self.parent.wall_time_ms
     }
 
-    /// Returns the clock reading at which a block can close the next window, so that an idle leader proposes one.
+    /// Returns the monotonic time at which a block can close the next window, so that an idle leader proposes one.
     pub fn get_next_release_ms(&self) -> Option<u64> {
         let (window, remaining_ms) = self.list_open_windows().next()?;
-        Some(window.end_ms.max(self.parent.wall_time_ms + remaining_ms))
+        let delay_ms = (self.parent.wall_time_ms + remaining_ms).saturating_sub(self.now.wall_time_ms);
+        Some(window.end_ms.max(self.now.monotonic_ms + delay_ms))
     }
 
     pub fn select_timestamp_ms(&self) -> u64 {
         let ClaimWindows { window_ms, max_step_ms, .. } = *self.claim_windows;
-        let step_ms = self.clock_ms.saturating_sub(self.parent.wall_time_ms).min(max_step_ms);
+        let Now { monotonic_ms, wall_time_ms: clock_ms } = self.now;
+        let step_ms = clock_ms.saturating_sub(self.parent.wall_time_ms).min(max_step_ms);
         let max_held_step_ms = (self.list_open_windows())
             .take_while(|(_, remaining_ms)| *remaining_ms <= 2 * max_step_ms)
-            .filter(|(window, _)| self.clock_ms < window.end_ms)
+            .filter(|(window, _)| monotonic_ms < window.end_ms)
             .map(|(window, remaining_ms)| {
                 // Doubled, since the end of an uncertified block's window still recedes.
-                let held_block_count = 2 * (window.end_ms - self.clock_ms) / BLOCK_INTERVAL_MS;
+                let held_block_count = 2 * (window.end_ms - monotonic_ms) / BLOCK_INTERVAL_MS;
                 remaining_ms.saturating_sub(HELD_MARGIN_MS + held_block_count)
             })
             .min();
         let timestamp_ms = match max_held_step_ms.filter(|&held_step_ms| held_step_ms < step_ms) {
-            Some(held_step_ms) if self.parent.wall_time_ms + held_step_ms + MAX_LAG_MS >= self.clock_ms => {
+            Some(held_step_ms) if self.parent.wall_time_ms + held_step_ms + MAX_LAG_MS >= clock_ms => {
                 self.parent.wall_time_ms + held_step_ms
             }
             // If one step spans most of a window, new claims would keep timestamps stopped for ever.
             Some(held_step_ms) if held_step_ms < window_ms / 2 && max_step_ms < window_ms => {
                 self.parent.wall_time_ms
             }
-            _ => self.clock_ms,
+            _ => clock_ms,
         };
         timestamp_ms.max(self.parent.wall_time_ms + 1)
     }
@@ -175,6 +177,10 @@ mod tests {
     use super::*;
 
     const WINDOW_MS: u64 = 20_000;
+
+    fn create_now(clock_ms: u64) -> Now {
+        Now { monotonic_ms: clock_ms, wall_time_ms: clock_ms }
+    }
 
     fn create_header(wall_time_ms: u64, ledger_time_ms: u64) -> Header {
         Header { wall_time_ms, ledger_time_ms, ..Header::default() }
@@ -210,8 +216,9 @@ mod tests {
             let (parent, parent_certified_ms) =
                 outcomes.last().map_or((Header::default(), 0), |block| (block.header, block.certified_ms));
             let uncertified: Vec<_> = blocks[certified_count..].iter().collect();
-            let wall_time_ms =
-                windows.create_timeline(clock_ms, &uncertified, parent.wall_time_ms).select_timestamp_ms();
+            let wall_time_ms = windows
+                .create_timeline(create_now(clock_ms), &uncertified, parent.wall_time_ms)
+                .select_timestamp_ms();
             let ledger_time_ms = parent.ledger_time_ms + (wall_time_ms - parent.wall_time_ms).min(1_000);
             let submissions = vec![Digest::default()];
             blocks.push(Block { view: 0, parent: Digest::default(), height: 0, wall_time_ms, submissions });
@@ -240,12 +247,23 @@ mod tests {
         for (certification_delay_ms, expected_extension_ms) in [(40, 0), (400, 250), (5_000, 4_850)] {
             let (windows, release_ms) =
                 (create_windows(certification_delay_ms), 21_000 + expected_extension_ms);
-            let create_timeline = |clock_ms| windows.create_timeline(clock_ms, &[], 20_900);
+            let create_timeline = |clock_ms| windows.create_timeline(create_now(clock_ms), &[], 20_900);
             assert_eq!(create_timeline(20_900).get_next_release_ms(), Some(release_ms));
             assert!(create_timeline(release_ms - 1).select_timestamp_ms() < 21_000);
             assert_eq!(create_timeline(release_ms).select_timestamp_ms(), release_ms);
-            assert_eq!(windows.create_timeline(release_ms, &[], 21_000).get_next_release_ms(), None);
+            assert_eq!(
+                windows.create_timeline(create_now(release_ms), &[], 21_000).get_next_release_ms(),
+                None
+            );
         }
+    }
+
+    #[test]
+    fn close_no_window_early_after_the_wall_clock_steps_forward() {
+        let (windows, now) = (create_windows(100), Now { monotonic_ms: 20_900, wall_time_ms: 21_350 });
+        let timeline = windows.create_timeline(now, &[], 20_900);
+        assert!(timeline.select_timestamp_ms() < 21_000);
+        assert_eq!(timeline.get_next_release_ms(), Some(20_950));
     }
 
     #[test]
@@ -254,8 +272,9 @@ mod tests {
             let mut windows = create_windows(stall_ms);
             let (deadline_ms, release_ms) = (20_000 + stall_ms, 21_000 + stall_ms - MIN_ALLOWANCE_MS);
             windows.record_header(&create_header(deadline_ms - 100, 20_200));
-            let select_timestamp_ms =
-                |clock_ms| windows.create_timeline(clock_ms, &[], deadline_ms - 100).select_timestamp_ms();
+            let select_timestamp_ms = |clock_ms| {
+                windows.create_timeline(create_now(clock_ms), &[], deadline_ms - 100).select_timestamp_ms()
+            };
             assert!(select_timestamp_ms(release_ms - 1) < deadline_ms);
             assert_eq!(select_timestamp_ms(release_ms), release_ms);
         }
@@ -302,7 +321,8 @@ mod tests {
     fn leave_room_for_every_block_below_a_held_deadline() {
         let (windows, mut timestamp_ms) = (create_windows(5_000), 20_900);
         for clock_ms in (21_000..25_850).step_by(100) {
-            let next_ms = windows.create_timeline(clock_ms, &[], timestamp_ms).select_timestamp_ms();
+            let next_ms =
+                windows.create_timeline(create_now(clock_ms), &[], timestamp_ms).select_timestamp_ms();
             assert!((timestamp_ms + 1..21_000).contains(&next_ms));
             timestamp_ms = next_ms;
         }

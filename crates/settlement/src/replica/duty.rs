@@ -165,11 +165,7 @@ impl Replica {
 
     fn create_timeline(&self, now: Now, parent: &Digest, ancestry: &Ancestry) -> Timeline<'_> {
         let uncertified_blocks = self.chain.list_uncertified(parent);
-        self.claim_windows.create_timeline(
-            now.wall_time_ms,
-            &uncertified_blocks,
-            ancestry.parent_wall_time_ms,
-        )
+        self.claim_windows.create_timeline(now, &uncertified_blocks, ancestry.parent_wall_time_ms)
     }
 
     fn resolve_parent(&mut self, now: Now, parent: Digest, effects: &mut Effects) -> Option<Step> {
@@ -194,7 +190,7 @@ impl Replica {
         }
         *deadline_ms = ancestry.parent_added_at_ms + IDLE_BLOCK_INTERVAL_MS;
         if let Some(release_ms) = self.create_timeline(now, parent, ancestry).get_next_release_ms() {
-            *deadline_ms = (*deadline_ms).min(now.monotonic_ms + release_ms.saturating_sub(now.wall_time_ms));
+            *deadline_ms = (*deadline_ms).min(release_ms);
         }
         let mut submissions = self.mempool.select_submissions(&ancestry.submissions);
         // A finalized block that this node has yet to fetch may name whatever it admitted before that height.

@@ -109,7 +109,7 @@ impl Replica {
             }
             Input::BlocksSynced(digests) => digests.iter().for_each(|digest| self.chain.mark_synced(digest)),
             Input::StoreSynced { executed, certified } => {
-                self.record_certified(now, &certified, effects);
+                self.record_certified(now_ms, &certified, effects);
                 let signatures: Vec<_> =
                     executed.into_iter().filter_map(|header| self.certifier.sign_header(header)).collect();
                 if !signatures.is_empty() {
@@ -125,11 +125,7 @@ impl Replica {
         let now_ms = now.monotonic_ms;
         if let Some(base) = self.unseen_base.take() {
             self.claim_windows.record_header(&base);
-            self.claim_windows.add_block(
-                now.wall_time_ms,
-                now.wall_time_ms.saturating_sub(base.wall_time_ms),
-                &base,
-            );
+            self.claim_windows.add_block(now_ms, now.wall_time_ms.saturating_sub(base.wall_time_ms), &base);
         }
         self.advance_duty(now, effects);
         self.apply_chain_changes(now_ms, effects);
@@ -187,8 +183,7 @@ impl Replica {
     }
 
     /// Releases what only uncertified heights need.
-    fn record_certified(&mut self, now: Now, headers: &[Header], effects: &mut Effects) {
-        let now_ms = now.monotonic_ms;
+    fn record_certified(&mut self, now_ms: u64, headers: &[Header], effects: &mut Effects) {
         let Some(last_header) = headers.last() else { return };
         self.certified_height = last_header.height;
         self.barrier.observe_header(last_header);
@@ -205,7 +200,7 @@ impl Replica {
                 if !block.submissions.is_empty() {
                     let delay_ms =
                         self.chain.get_block(&digest).map_or(0, |known| now_ms - known.added_at_ms);
-                    self.claim_windows.add_block(now.wall_time_ms, delay_ms, header);
+                    self.claim_windows.add_block(now_ms, delay_ms, header);
                 }
             }
         }
