@@ -3,6 +3,9 @@
 //! Between floods it reads only a header now and then. During one it follows every block, starting one challenge
 //! window back so that it also knows the claims that were already pending.
 //!
+//! A flood outlasts its duration until it has considered each claim of that duration: a stalled ledger delays it, and
+//! a late challenge waits for its claim's age.
+//!
 //! Settlement nodes throttle a peer that sends an invalid submission. Invalid challenges therefore go through a
 //! relay with a key of its own, so that they do not delay the valid ones.
 
@@ -91,6 +94,10 @@ struct ActiveFlood {
     next_claim_index: u64,
     next_burst_ms: u64,
     invalid_count: u64,
+    /// Once the duration has passed, the deadline of the last claim that was accepted within it.
+    last_deadline_ms: Option<u64>,
+    /// Whether the flood has considered every claim up to `last_deadline_ms`.
+    is_finished: bool,
 }
 
 /// The reading of blocks, which lasts as long as any flood.
@@ -195,6 +202,8 @@ impl ChallengerCore {
             next_claim_index: 0,
             next_burst_ms: now_ms,
             invalid_count: 0,
+            last_deadline_ms: None,
+            is_finished: false,
         };
         self.floods.insert(flood_id, active);
         Ok(())
@@ -253,19 +262,25 @@ impl ChallengerCore {
             return;
         }
         let ledger_time_ms = self.ledger.estimate_ledger_time_ms(now_ms);
-        let mut claims = Vec::new();
+        let (window_ms, mut claims) = (self.genesis.parameters.challenge_window_ms, Vec::new());
         for active in self.floods.values_mut() {
+            if now_ms >= active.started_ms + active.flood.duration_ms {
+                active.last_deadline_ms.get_or_insert(reader.read_time_ms + window_ms);
+            }
             let max_deadline_ms = match active.flood.timing {
                 FloodTiming::Immediate => u64::MAX,
-                FloodTiming::Bursts { .. } if now_ms < active.next_burst_ms => continue,
+                FloodTiming::Bursts { .. } if now_ms < active.next_burst_ms => {
+                    active.is_finished = active.last_deadline_ms.is_some();
+                    continue;
+                }
                 FloodTiming::Bursts { interval_ms } => {
                     active.next_burst_ms = now_ms.saturating_add(interval_ms);
                     u64::MAX
                 }
-                FloodTiming::AtAge { age_ms } => {
-                    (ledger_time_ms + self.genesis.parameters.challenge_window_ms).saturating_sub(age_ms)
-                }
+                FloodTiming::AtAge { age_ms } => (ledger_time_ms + window_ms).saturating_sub(age_ms),
             };
+            active.is_finished = active.last_deadline_ms.is_some_and(|last_ms| last_ms <= max_deadline_ms);
+            let max_deadline_ms = max_deadline_ms.min(active.last_deadline_ms.unwrap_or(u64::MAX));
             let (next_index, fraction) = (&mut active.next_claim_index, active.flood.fraction);
             claims.extend(reader.claims.take_claims(next_index, max_deadline_ms, fraction));
         }
@@ -322,7 +337,7 @@ impl Core for ChallengerCore {
             self.next_tick_ms = now_ms + TICK_MS;
             self.send_challenges(now_ms, &mut effects.outbox);
             self.send_invalid_challenges(now_ms, &mut effects.outbox);
-            self.floods.retain(|_, active| now_ms < active.started_ms + active.flood.duration_ms);
+            self.floods.retain(|_, active| !active.is_finished);
         }
         self.reader = if self.floods.is_empty() {
             None

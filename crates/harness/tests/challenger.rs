@@ -164,6 +164,18 @@ fn challenge_at_the_given_age() {
 }
 
 #[test]
+fn challenge_the_claims_of_a_flood_that_ends_before_they_reach_the_given_age() {
+    let mut fixture = Fixture::new();
+    let timing = FloodTiming::AtAge { age_ms: CHALLENGE_WINDOW_MS - 500 };
+    fixture.start_flood(Flood { duration_ms: 1_000, timing, ..FLOOD });
+    fixture.create_claims(2);
+    assert_eq!(fixture.count_challenges_after(1_500), 0);
+    fixture.create_claims(1);
+    assert_eq!(fixture.count_challenges_after(2 * CHALLENGE_WINDOW_MS), 2);
+    assert_eq!(fixture.call("operator", ChallengerCall::GetReport).unwrap().active_flood_count, 0);
+}
+
+#[test]
 fn send_invalid_challenges_at_the_given_rate_without_any_effect() {
     let mut fixture = Fixture::new();
     fixture.create_claims(1);
