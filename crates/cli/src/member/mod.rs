@@ -1,6 +1,7 @@
 //! The commands with which a member trades, pays and reconciles.
 
 mod order_file;
+mod order_tables;
 pub mod orders;
 pub mod statement;
 pub mod terms;

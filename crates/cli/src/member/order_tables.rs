@@ -1,0 +1,160 @@
+//! The tables in which `vireo order` shows orders and their statuses.
+
+use vireo_gateway::api::{
+    ApiError, Failure, NewOrder, OrderState, OrderStatus, TradeLine, TradeStage, TradeStatus,
+};
+use vireo_market::{Market, MemberId};
+use vireo_reports::{
+    format_thirty_seconds,
+    table::{
+        Column::{Decimal, Integer, Text},
+        Table,
+    },
+};
+use vireo_workload::table::Keyword;
+
+pub fn describe_state(state: &OrderState) -> (&'static str, String) {
+    match state {
+        OrderState::Open => ("open", "waiting for notes or for the auction".into()),
+        OrderState::Matched { quotes, .. } => {
+            ("matched", format!("provisional, best of {} quotes", quotes.len()))
+        }
+        OrderState::Failed { failure, is_final } => {
+            let (name, cause) = match failure {
+                Failure::NoTrade => ("no_trade", "no quote within the limit"),
+                Failure::Unfunded => ("unfunded", "the settled holdings do not cover the order"),
+                Failure::Refused => ("refused", "the venues refused every attempt"),
+                Failure::Duplicate => ("duplicate", "an earlier order with this id has traded"),
+            };
+            (name, if *is_final { cause.into() } else { format!("provisional, {cause}") })
+        }
+        OrderState::Traded(trade) => {
+            let describe_deadline = |name, deadline_ms: u64| {
+                let delay_ms = deadline_ms.saturating_sub(trade.accepted.ledger_time_ms);
+                format!(
+                    "{name} deadline {:.1} s after height {}",
+                    delay_ms as f64 / 1e3,
+                    trade.accepted.height
+                )
+            };
+            let challenge_deadline =
+                describe_deadline("challenge", trade.challenge_deadline_ledger_ms.unwrap_or(0));
+            match trade.stage {
+                TradeStage::Pending => ("pending", challenge_deadline),
+                TradeStage::Defended => ("defended", challenge_deadline),
+                TradeStage::Challenged { response_deadline_ledger_ms } => {
+                    ("challenged", describe_deadline("response", response_deadline_ledger_ms))
+                }
+                TradeStage::Settled(_) => ("settled", String::new()),
+                TradeStage::Rejected(_) => {
+                    ("rejected", "the claim lost its challenge, and was refunded".into())
+                }
+            }
+        }
+    }
+}
+
+pub fn create_order_table<'a>(orders: &'a [NewOrder], market: &'a Market) -> Table<'a> {
+    let columns = [
+        Text("order_id"),
+        Integer("line"),
+        Text("instrument"),
+        Text("side"),
+        Decimal("quantity"),
+        Decimal("limit_price"),
+        Text("mode"),
+        Text("dealers"),
+    ];
+    let rows = orders.iter().flat_map(move |order| {
+        order.lines.iter().zip(1u16..).map(move |(line, line_number)| {
+            let instrument = market.get_instrument(&line.instrument).expect("the order was validated");
+            [
+                order.order_id.clone(),
+                line_number.to_string(),
+                line.instrument.to_string(),
+                line.side.get_keyword().to_owned(),
+                instrument.format_quantity(line.quantity),
+                line.limit_price.map(|price| instrument.format_price(price)).unwrap_or_default(),
+                order.mode.get_keyword().to_owned(),
+                match &order.dealers[..] {
+                    [] => "all".to_owned(),
+                    dealers => dealers.iter().map(MemberId::as_str).collect::<Vec<_>>().join(", "),
+                },
+            ]
+        })
+    });
+    Table::new(columns, rows)
+}
+
+/// Returns the cells from `line` to `currency` of the status table.
+fn format_trade_line(line: &TradeLine, line_number: usize, market: &Market) -> Option<[String; 10]> {
+    let instrument = market.get_instrument(&line.instrument)?;
+    Some([
+        line_number.to_string(),
+        line.instrument.to_string(),
+        line.side.get_keyword().to_owned(),
+        instrument.format_quantity(line.quantity),
+        instrument.format_price(line.price),
+        format_thirty_seconds(instrument, line.price).unwrap_or_default(),
+        instrument.format_cash(line.principal),
+        instrument.format_cash(line.accrued),
+        instrument.format_cash(line.cash),
+        instrument.currency.to_string(),
+    ])
+}
+
+pub fn create_status_table<'a>(
+    results: &'a [(String, Result<OrderStatus, ApiError>)],
+    market: &'a Market,
+) -> Table<'a> {
+    let columns = [
+        Text("order_id"),
+        Text("status"),
+        Text("dealer"),
+        Integer("line"),
+        Text("instrument"),
+        Text("side"),
+        Decimal("quantity"),
+        Decimal("price"),
+        Decimal("price_32nds"),
+        Decimal("principal"),
+        Decimal("accrued"),
+        Decimal("net"),
+        Text("currency"),
+        Integer("final_height"),
+        Text("detail"),
+        Text("nullifier"),
+    ];
+    let rows = results.iter().flat_map(move |(order_id, result)| {
+        let ((name, detail), nullifier) = match result {
+            Ok(status) => (describe_state(&status.state), status.nullifier.to_string()),
+            Err(error) => (("not_accepted", error.message.clone()), String::new()),
+        };
+        let trade: Option<&TradeStatus> = match result {
+            Ok(OrderStatus { state: OrderState::Traded(trade), .. }) => Some(trade),
+            _ => None,
+        };
+        let dealer = trade.and_then(|trade| trade.counterparty.as_ref()).map(MemberId::to_string);
+        let final_height = match trade.map(|trade| trade.stage) {
+            Some(TradeStage::Settled(position) | TradeStage::Rejected(position)) => {
+                position.height.to_string()
+            }
+            _ => String::new(),
+        };
+        let head = [order_id.clone(), name.to_owned(), dealer.unwrap_or_default()];
+        let tail = [final_height, detail, nullifier];
+        let lines = trade.into_iter().flat_map(|trade| trade.lines.iter().zip(1..));
+        let mut lines: Vec<_> =
+            lines.filter_map(|(line, number)| format_trade_line(line, number, market)).collect();
+        if lines.is_empty() {
+            lines.push(Default::default());
+        }
+        lines.into_iter().map(move |line| {
+            [&head[..], &line, &tail]
+                .concat()
+                .try_into()
+                .expect("the three parts have a cell for each column")
+        })
+    });
+    Table::new(columns, rows)
+}
