@@ -127,10 +127,13 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
     if is_sandbox(endpoints) {
         fund_sandbox(&network).await?;
     }
+    let outcome = match (is_stored, endpoints.has_movable_ports) {
+        (false, _) => format!("Created the {} network", endpoints.profile),
+        (true, true) => format!("Resumed the {} network", endpoints.profile),
+        (true, false) => "Started this directory's nodes".to_owned(),
+    };
     print_text(&format!(
-        "{} the {} network: {} processes ready in {:.1} s\nEndpoints: {}",
-        if is_stored { "Resumed" } else { "Created" },
-        endpoints.profile,
+        "{outcome}: {} processes ready in {:.1} s\nEndpoints: {}",
         network.measure_usage().iter().filter(|usage| usage.process_id.is_some()).count(),
         started_at.elapsed().as_secs_f64(),
         network.get_layout().get_endpoints_file().display(),
