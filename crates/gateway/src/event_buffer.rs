@@ -24,8 +24,8 @@ struct WaitingPoll {
 pub(crate) struct EventBuffer {
     epoch: u64,
     first_sequence: u64,
-    /// Each event with its time and its account.
-    events: VecDeque<(u64, AccountIndex, MemberEvent)>,
+    /// Each event with its time and its account. It is boxed, since growing the queue copies every element at once.
+    events: VecDeque<(u64, AccountIndex, Box<MemberEvent>)>,
     /// At most one for each API key.
     polls: BTreeMap<PublicKey, WaitingPoll>,
     /// Whether an event or a poll has arrived since the polls were last served.
@@ -46,7 +46,7 @@ impl EventBuffer {
             self.events.pop_front();
             self.first_sequence += 1;
         }
-        self.events.push_back((now_ms, account, event));
+        self.events.push_back((now_ms, account, Box::new(event)));
         self.has_changed = true;
     }
 

@@ -4,7 +4,7 @@
 //! nullifiers, not this index, are what limit an id to one trade or payment.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     num::NonZeroU64,
     sync::Arc,
 };
@@ -69,7 +69,8 @@ fn create_key(nullifier: &Nullifier) -> Key {
 }
 
 pub(crate) struct FinishedIndex {
-    positions: HashMap<Key, u64>,
+    /// A hash map would stall the core whenever it grows.
+    positions: BTreeMap<Key, u64>,
     /// The front has position `dropped_count`.
     entries: FinishedEntries,
     dropped_count: u64,
@@ -83,7 +84,10 @@ impl Default for FinishedIndex {
 }
 
 impl FinishedIndex {
-    pub fn from_entries(entries: FinishedEntries) -> Self {
+    pub fn from_entries(mut entries: FinishedEntries) -> Self {
+        // Growing the queue would copy it. The reserved pages take no memory until they are used.
+        let spare_count = MAX_FINISHED_ENTRIES.saturating_sub(entries.len());
+        Arc::make_mut(&mut entries).reserve_exact(spare_count);
         let positions = entries.iter().map(|(key, ..)| *key).zip(0..).collect();
         Self { positions, entries, dropped_count: 0, max_entry_count: MAX_FINISHED_ENTRIES }
     }

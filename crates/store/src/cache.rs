@@ -5,17 +5,14 @@ use std::{
     sync::Arc,
 };
 
-use parking_lot::RwLock;
 use vireo_ledger::{Claim, Storage, VerifiedSubmission};
 use vireo_protocol::Nullifier;
 
 use crate::{
+    open_claims::OpenClaims,
     prefetch::Prefetch,
     tables::{Table, Tables, WriteBatch},
 };
-
-/// Every open claim. Readers share it for admission hints.
-pub(crate) type OpenClaims = Arc<RwLock<HashMap<Nullifier, Arc<Claim>>>>;
 
 struct RowChange<V> {
     /// Whether the row existed before the first change.
@@ -33,6 +30,12 @@ impl<V> Default for TableChanges<V> {
 }
 
 impl<V: borsh::BorshSerialize> TableChanges<V> {
+    /// Takes the changes, and leaves capacity for as many, so that the next ones cause no rehash.
+    fn take_rows(&mut self) -> Self {
+        let next = Self(HashMap::with_capacity(self.0.len()));
+        std::mem::replace(self, next)
+    }
+
     /// Adds the row `id`, which must be absent.
     fn insert(&mut self, id: Nullifier, value: V) {
         self.0.entry(id).or_insert(RowChange { did_exist: false, value: None }).value = Some(value);
@@ -79,13 +82,13 @@ pub(crate) struct Cache {
     active: Changes,
     frozen: Arc<Changes>,
     tables: Tables,
-    claims: OpenClaims,
+    claims: Arc<OpenClaims>,
     prefetched_notes: Prefetch,
     prefetched_nullifiers: Prefetch,
 }
 
 impl Cache {
-    pub fn new(tables: Tables, claims: OpenClaims) -> Self {
+    pub fn new(tables: Tables, claims: Arc<OpenClaims>) -> Self {
         let (active, frozen, prefetched_notes, prefetched_nullifiers) = Default::default();
         Self { active, frozen, tables, claims, prefetched_notes, prefetched_nullifiers }
     }
@@ -111,10 +114,15 @@ impl Cache {
         self.active.notes.0.len() + self.active.nullifiers.0.len() + self.active.claims.0.len()
     }
 
-    /// Hands the active changes to a checkpoint, and forgets those of the previous one, which must be complete.
-    pub fn freeze_changes(&mut self) -> Arc<Changes> {
-        self.frozen = Arc::new(std::mem::take(&mut self.active));
-        self.frozen.clone()
+    /// Returns the active changes for a checkpoint, and those of the previous one, which must be complete.
+    pub fn freeze_changes(&mut self) -> (Arc<Changes>, Arc<Changes>) {
+        let Changes { notes, nullifiers, claims } = &mut self.active;
+        let changes = Arc::new(Changes {
+            notes: notes.take_rows(),
+            nullifiers: nullifiers.take_rows(),
+            claims: claims.take_rows(),
+        });
+        (changes.clone(), std::mem::replace(&mut self.frozen, changes))
     }
 
     /// Returns whether the row `id` is present, or `None` if only the tables know.
@@ -155,16 +163,16 @@ impl Storage for Cache {
     }
 
     fn get_claim(&self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
-        self.claims.read().get(nullifier).cloned()
+        self.claims.get(nullifier)
     }
 
     fn insert_claim(&mut self, claim: Arc<Claim>) {
         self.active.claims.insert(claim.reference.nullifier, claim.clone());
-        self.claims.write().insert(claim.reference.nullifier, claim);
+        self.claims.insert(claim);
     }
 
     fn remove_claim(&mut self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
-        let claim = self.claims.write().remove(nullifier)?;
+        let claim = self.claims.remove(nullifier)?;
         self.active.claims.remove(*nullifier);
         Some(claim)
     }
@@ -175,6 +183,8 @@ impl Storage for Cache {
     }
 
     fn list_claims(&self) -> Vec<Arc<Claim>> {
-        self.claims.read().values().cloned().collect()
+        let mut claims = Vec::new();
+        self.claims.visit_claims(|claim| claims.push(claim.clone()));
+        claims
     }
 }

@@ -1,11 +1,11 @@
 //! Writes the state after one certified block to the tables, and loads it again.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use vireo_ledger::{Claim, LedgerState, SetHash, StateTree};
-use vireo_protocol::{CertifiedHeader, Configuration, Nullifier};
+use vireo_protocol::{CertifiedHeader, Configuration};
 use vireo_runtime::LogPosition;
 
 use crate::{
@@ -90,7 +90,7 @@ impl Checkpoint {
 pub(crate) struct LoadedCheckpoint {
     pub summary: Option<CheckpointSummary>,
     pub state: LedgerState,
-    pub claims: HashMap<Nullifier, Arc<Claim>>,
+    pub claims: Vec<Arc<Claim>>,
     pub backfill: BackfillProgress,
 }
 
@@ -101,7 +101,7 @@ impl LoadedCheckpoint {
             return Ok(Self {
                 summary: None,
                 state: LedgerState::from_genesis(genesis),
-                claims: HashMap::new(),
+                claims: Vec::new(),
                 backfill: BackfillProgress::default(),
             });
         };
@@ -121,12 +121,10 @@ impl LoadedCheckpoint {
             let message = format!("the checkpoint at height {} does not match its header", header.height);
             return Err(StoreError::Corrupt(message));
         }
-        let claims = tables.list_values::<Arc<Claim>>(Table::Claims)?;
-        let claims = claims.into_iter().map(|claim| (claim.reference.nullifier, claim)).collect();
         Ok(Self {
             summary: Some(summary),
             state: LedgerState { header, tree, set_hash },
-            claims,
+            claims: tables.list_values(Table::Claims)?,
             backfill: BackfillProgress::load(tables)?,
         })
     }

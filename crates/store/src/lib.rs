@@ -19,6 +19,7 @@ mod entry;
 mod error;
 mod history;
 mod metrics;
+mod open_claims;
 mod prefetch;
 mod query;
 mod reader;

@@ -38,7 +38,7 @@ impl RecordCounts {
 }
 
 impl StoreReader {
-    /// Reports the latest executed state. It scans the open claims, and execution waits meanwhile.
+    /// Reports the latest executed state. It scans the open claims while execution continues.
     pub fn report_metrics(&self, genesis: &Configuration, report: &mut Report) {
         let counts = self.shared.record_counts.lock().clone();
         report.add_counters("vireo_ledger_events", "Executed events", "kind", counts.events.iter());
@@ -84,7 +84,7 @@ impl StoreReader {
 
     fn report_claims(&self, ledger_time_ms: u64, report: &mut Report) {
         let mut groups = ["pending", "challenged", "defended"].map(|status| (status, 0u64, u64::MAX));
-        for claim in self.shared.claims.read().values() {
+        self.shared.claims.visit_claims(|claim| {
             let summary = claim.get_summary();
             let (_, count, deadline_ms) = &mut groups[match summary.status {
                 ClaimStatus::Pending => 0,
@@ -92,7 +92,7 @@ impl StoreReader {
                 ClaimStatus::Defended => 2,
             }];
             (*count, *deadline_ms) = (*count + 1, summary.deadline_ms.min(*deadline_ms));
-        }
+        });
         report.add_gauges(
             "vireo_claims",
             "Open claims",

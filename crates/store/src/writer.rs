@@ -14,11 +14,12 @@ use vireo_runtime::LogPosition;
 
 use crate::{
     StoreOptions,
-    cache::{Cache, Changes, OpenClaims},
+    cache::{Cache, Changes},
     checkpoint::{Checkpoint, CheckpointSummary, Extent, LoadedCheckpoint},
     entry::Format,
     error::{Result, StoreError},
     history::{BLOCK_OVERHEAD_BYTES, Block, BlockLocation, History},
+    open_claims::OpenClaims,
     tables::Tables,
 };
 
@@ -29,7 +30,7 @@ const MAX_CHECKPOINT_BACKLOG: usize = 3;
 pub(crate) struct SharedState {
     pub tables: Tables,
     pub history: RwLock<History>,
-    pub claims: OpenClaims,
+    pub claims: Arc<OpenClaims>,
     pub record_counts: parking_lot::Mutex<crate::metrics::RecordCounts>,
     /// The header and the state tree of the latest executed block.
     pub executed: RwLock<(Header, StateTree)>,
@@ -50,6 +51,8 @@ struct PendingBlock {
 /// Changes that wait for the certificate of their last block.
 struct FrozenChanges {
     changes: Arc<Changes>,
+    /// Those of the previous checkpoint, which this one's thread frees.
+    expired_changes: Option<Arc<Changes>>,
     state: LedgerState,
     /// Set once readers see that block.
     certificate: Option<(Arc<CertifiedHeader>, BlockLocation)>,
@@ -89,7 +92,7 @@ impl Writer {
                 summary.map(|summary| summary.certificate),
                 state.tree.clone(),
             )),
-            claims: Arc::new(RwLock::new(claims)),
+            claims: Arc::new(OpenClaims::new(claims)),
             snapshot_height: backfill.snapshot_height,
             backfilled_height: backfill.indexed_height.into(),
             executed: RwLock::new((state.header, state.tree.clone())),
@@ -134,10 +137,14 @@ impl Writer {
         let is_due =
             changed_rows >= self.options.checkpoint_rows || block_count >= self.options.checkpoint_blocks;
         if is_due && matches!(self.stage, CheckpointStage::Idle) {
-            let (changes, state) =
-                (self.ledger.get_storage_mut().freeze_changes(), self.ledger.get_state().clone());
-            self.stage =
-                CheckpointStage::Frozen(Box::new(FrozenChanges { changes, state, certificate: None }));
+            let (changes, expired_changes) = self.ledger.get_storage_mut().freeze_changes();
+            let (expired_changes, state) = (Some(expired_changes), self.ledger.get_state().clone());
+            self.stage = CheckpointStage::Frozen(Box::new(FrozenChanges {
+                changes,
+                expired_changes,
+                state,
+                certificate: None,
+            }));
         }
         Ok(())
     }
@@ -178,7 +185,7 @@ impl Writer {
 
     /// Starts writing the frozen changes if their last block is published, which must then be synced too.
     pub fn start_checkpoint(&mut self) {
-        let CheckpointStage::Frozen(frozen) = &self.stage else { return };
+        let CheckpointStage::Frozen(frozen) = &mut self.stage else { return };
         let Some((certificate, location)) = &frozen.certificate else { return };
         let LedgerState { header, tree, set_hash } = frozen.state.clone();
         let (previous_height, previous_tree) =
@@ -196,8 +203,9 @@ impl Writer {
             previous_height,
             previous_tree,
         };
-        let shared = self.shared.clone();
+        let (shared, expired_changes) = (self.shared.clone(), frozen.expired_changes.take());
         self.stage = CheckpointStage::Writing(std::thread::spawn(move || {
+            drop(expired_changes);
             checkpoint.write(&shared.tables, &shared.history)?;
             // The index of the blocks just written stays in memory, for readers that are slightly behind.
             shared.history.write().prune_index(previous_height);

@@ -83,8 +83,8 @@ pub(crate) struct Dealers {
     deferred_asks: VecDeque<Ask>,
     /// The quote calls of the current burst of inputs.
     callers: Vec<(Caller, Digest, AccountIndex)>,
-    /// By order digest.
-    requests: HashMap<Digest, OpenRequest>,
+    /// By order digest. They are boxed, since a rehash copies every value at once.
+    requests: HashMap<Digest, Box<OpenRequest>>,
     /// The open requests of each order.
     digests: HashMap<Nullifier, Vec<Digest>>,
     /// The requests in order of arrival, until their auctions must have ended.

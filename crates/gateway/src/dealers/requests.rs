@@ -155,7 +155,13 @@ impl Dealers {
             self.digests.entry(nullifier).or_default().push(digest);
             self.arrivals.push_back((context.now_ms, digest));
             self.expiries.insert((expiry_ms, digest));
-            OpenRequest { request, nullifier, received_ms: context.now_ms, expiry_ms, answers: Vec::new() }
+            Box::new(OpenRequest {
+                request,
+                nullifier,
+                received_ms: context.now_ms,
+                expiry_ms,
+                answers: Vec::new(),
+            })
         });
         let Some(answer) = open.answers.iter_mut().find(|answer| answer.dealer == dealer) else {
             open.answers.push(Answer {
