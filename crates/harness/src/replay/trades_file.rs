@@ -8,6 +8,9 @@ use vireo_workload::{Order, Workload};
 use super::outcome::Outcome;
 use crate::background_file::BackgroundFile;
 
+/// One late claim can hold back a whole window of proven trades, and writing those at once would stall the replay.
+const MAX_WRITES_PER_OUTCOME: usize = 4;
+
 const COLUMNS: [&str; 16] = [
     "order_id",
     "line",
@@ -46,14 +49,15 @@ impl<'a> TradesFile<'a> {
 
     pub fn add_outcome(&mut self, order_index: usize, outcome: Outcome) -> anyhow::Result<()> {
         self.waiting_outcomes.insert(order_index, outcome);
-        while let Some(outcome) = self.waiting_outcomes.remove(&self.next_order_index) {
+        for _ in 0..MAX_WRITES_PER_OUTCOME {
+            let Some(outcome) = self.waiting_outcomes.remove(&self.next_order_index) else { break };
             self.write_order(&self.workload.orders[self.next_order_index], &outcome)?;
             self.next_order_index += 1;
         }
         Ok(())
     }
 
-    /// Writes the outcomes that still wait, which only an incomplete run has, and closes the file.
+    /// Writes the outcomes that still wait, and closes the file.
     pub fn finish(mut self) -> anyhow::Result<()> {
         for (order_index, outcome) in std::mem::take(&mut self.waiting_outcomes) {
             self.write_order(&self.workload.orders[order_index], &outcome)?;
