@@ -115,10 +115,10 @@ impl Admission {
         }
     }
 
-    /// Until the first trade each match admits another attempt, so that a high rate does not start with a queue.
+    /// Until the first trade each match admits two more attempts, so that the rate of attempts grows to that of orders.
     pub fn record_match(&mut self) {
         if !self.has_traded && self.get_window() < MAX_INITIAL_WINDOW {
-            self.set_window(self.window + 1.0);
+            self.set_window(self.window + 2.0);
         }
     }
 
@@ -247,7 +247,7 @@ mod tests {
         admission.record_trade(0, TradeLatency { ledger_ms: 500, ..TradeLatency::default() }, 1);
         admission.record_match();
 
-        assert_eq!(admission.get_window(), INITIAL_WINDOW + 100);
+        assert_eq!(admission.get_window(), INITIAL_WINDOW + 200);
     }
 
     #[test]
