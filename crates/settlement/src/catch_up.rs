@@ -55,6 +55,12 @@ impl CatchUp {
         self.peer_heights[peer] = certified_height;
     }
 
+    /// Returns the greatest height that six peers claim, and so a correct one has certified.
+    pub fn compute_committee_height(&self) -> u64 {
+        let mut heights = self.peer_heights;
+        *heights.select_nth_unstable(SETTLEMENT_NODE_COUNT - 1 - SETTLEMENT_FAULT_BOUND).1
+    }
+
     /// Returns the request to send, if any, for a node whose certificates reach `height`.
     pub fn take_request(&mut self, now_ms: u64, height: u64) -> Option<BlockRequest> {
         match self.state {

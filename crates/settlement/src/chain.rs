@@ -47,6 +47,8 @@ pub(crate) struct KnownBlock {
     /// When this node learned of the block. The next leader paces its proposal from it.
     pub added_at_ms: u64,
     pub is_synced: bool,
+    /// Whether this node has proposed the block or found it valid, or may have before a restart.
+    pub is_accepted: bool,
 }
 
 /// What a child needs to know of the blocks before it.
@@ -105,7 +107,9 @@ impl Chain {
         };
         for (digest, block) in logged_blocks {
             chain.digests_by_height.insert((block.height, digest));
-            chain.blocks.insert(digest, KnownBlock { block, added_at_ms: 0, is_synced: true });
+            chain
+                .blocks
+                .insert(digest, KnownBlock { block, added_at_ms: 0, is_synced: true, is_accepted: true });
         }
         chain
     }
@@ -130,7 +134,8 @@ impl Chain {
         let height = block.height;
         self.digests_by_height.insert((height, digest));
         self.changes.added.push((digest, block.clone()));
-        self.blocks.insert(digest, KnownBlock { block, added_at_ms: now_ms, is_synced: false });
+        self.blocks
+            .insert(digest, KnownBlock { block, added_at_ms: now_ms, is_synced: false, is_accepted: false });
         self.missing_for_duty.take_if(|missing| *missing == digest);
         let is_tip = self.missing_tip.take_if(|missing| *missing == digest).is_some();
         if is_tip || self.missing_finalized.get(&height) == Some(&digest) {
@@ -216,6 +221,12 @@ impl Chain {
     /// Returns the greatest finalized height whose block is unknown, or 0.
     pub fn get_missing_height(&self) -> u64 {
         self.missing_finalized.last_key_value().map_or(0, |(&height, _)| height)
+    }
+
+    pub fn mark_accepted(&mut self, digest: &Digest) {
+        if let Some(known) = self.blocks.get_mut(digest) {
+            known.is_accepted = true;
+        }
     }
 
     pub fn mark_synced(&mut self, digest: &Digest) {

@@ -3,13 +3,18 @@
 //! A window runs from its block's timestamp, but nobody can see a claim until that block is certified, and consensus
 //! may run far ahead of certification. After a slow certification, leaders therefore keep their timestamps just below
 //! the deadline for as much longer, which keeps the claim open to challenges.
+//!
+//! Only the committee's delay counts. A node that was paused, cut off or behind its peers holds nothing for its own.
 
 use std::collections::VecDeque;
 
 use vireo_protocol::{Header, Parameters};
 
-use super::{BLOCK_INTERVAL_MS, Now};
-use crate::Block;
+use super::{BLOCK_INTERVAL_MS, Now, duty::MAX_TIMESTAMP_AGE_MS};
+use crate::{
+    Block,
+    chain::{KnownBlock, MAX_UNCERTIFIED_BLOCKS},
+};
 
 /// The delay between a block's timestamp and its certificate that is not made up for, unless the mean delay is
 /// longer. The block that settles a claim has the mean delay too.
@@ -46,6 +51,8 @@ pub(super) struct ClaimWindows {
     /// Those of the certified blocks that have submissions, in ascending order of deadline.
     windows: VecDeque<Window>,
     certified: BlockTime,
+    /// The heights that peers have certified ahead of this node, ascending, each with the time at which it learned so.
+    committee_heights: VecDeque<(u64, u64)>,
     /// The mean time from a block's arrival to its certificate, times [`MEAN_BLOCK_COUNT`].
     delay_sum_ms: u64,
 }
@@ -57,6 +64,7 @@ impl ClaimWindows {
             max_step_ms: parameters.max_time_step_ms,
             windows: VecDeque::new(),
             certified: BlockTime::default(),
+            committee_heights: VecDeque::new(),
             delay_sum_ms: 0,
         }
     }
@@ -68,7 +76,32 @@ impl ClaimWindows {
         self.windows.drain(..self.count_closed(header.ledger_time_ms));
     }
 
-    /// Records a block whose certificate this node obtained at the monotonic time `now_ms`, `delay_ms` after the block.
+    /// Records that a correct peer has certified `height`.
+    pub fn record_committee_height(&mut self, now_ms: u64, height: u64) {
+        if self.committee_heights.back().is_none_or(|&(last_height, _)| last_height < height) {
+            if self.committee_heights.len() as u64 == MAX_UNCERTIFIED_BLOCKS {
+                self.committee_heights.pop_front();
+            }
+            self.committee_heights.push_back((height, now_ms));
+        }
+    }
+
+    /// Records the certificate of a block with submissions.
+    pub fn record_certificate(&mut self, now: Now, known: &KnownBlock, header: &Header) {
+        let arrival_clock_ms = now.wall_time_ms.saturating_sub(now.monotonic_ms - known.added_at_ms);
+        if !known.is_accepted && arrival_clock_ms > header.wall_time_ms + MAX_TIMESTAMP_AGE_MS {
+            // The committee voted without this node, which cannot know when it certified the block.
+            return self
+                .windows
+                .push_back(Window { end_ms: 0, ..self.create_window(0, header.ledger_time_ms) });
+        }
+        let index = self.committee_heights.partition_point(|&(height, _)| height < header.height);
+        let certified_at_ms =
+            self.committee_heights.get(index).map_or(now.monotonic_ms, |&(_, time_ms)| time_ms);
+        self.add_block(certified_at_ms, certified_at_ms.saturating_sub(known.added_at_ms), header);
+    }
+
+    /// Records a block that was certified at the monotonic time `now_ms`, `delay_ms` after the block.
     pub fn add_block(&mut self, now_ms: u64, delay_ms: u64, header: &Header) {
         self.windows.push_back(self.create_window(now_ms, header.ledger_time_ms));
         self.delay_sum_ms =

@@ -242,6 +242,7 @@ impl Replica {
         let requirement = Requirement::Proposed { height: block.height, leader };
         self.mempool.require_submissions(now.monotonic_ms, &block.submissions, requirement);
         self.chain.add_block(now.monotonic_ms, digest, block.clone());
+        self.chain.mark_accepted(&digest);
         Step::AwaitSync { digest, block }
     }
 }

@@ -109,7 +109,7 @@ impl Replica {
             }
             Input::BlocksSynced(digests) => digests.iter().for_each(|digest| self.chain.mark_synced(digest)),
             Input::StoreSynced { executed, certified } => {
-                self.record_certified(now_ms, &certified, effects);
+                self.record_certified(now, &certified, effects);
                 let signatures: Vec<_> =
                     executed.into_iter().filter_map(|header| self.certifier.sign_header(header)).collect();
                 if !signatures.is_empty() {
@@ -183,7 +183,8 @@ impl Replica {
     }
 
     /// Releases what only uncertified heights need.
-    fn record_certified(&mut self, now_ms: u64, headers: &[Header], effects: &mut Effects) {
+    fn record_certified(&mut self, now: Now, headers: &[Header], effects: &mut Effects) {
+        let now_ms = now.monotonic_ms;
         let Some(last_header) = headers.last() else { return };
         self.certified_height = last_header.height;
         self.barrier.observe_header(last_header);
@@ -198,9 +199,8 @@ impl Replica {
             if let Some((digest, block)) = self.chain.get_finalized_block(header.height) {
                 self.mempool.drop_certified(&block.submissions);
                 if !block.submissions.is_empty() {
-                    let delay_ms =
-                        self.chain.get_block(&digest).map_or(0, |known| now_ms - known.added_at_ms);
-                    self.claim_windows.add_block(now_ms, delay_ms, header);
+                    let known = self.chain.get_block(&digest).expect("a finalized block is known");
+                    self.claim_windows.record_certificate(now, known, header);
                 }
             }
         }

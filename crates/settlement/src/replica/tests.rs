@@ -235,6 +235,49 @@ fn propose_and_accept_a_held_timestamp_while_a_claim_is_uncertified() {
     }
 }
 
+#[test]
+fn hold_a_window_for_the_committees_delay_and_not_for_its_own() {
+    const DELAY_MS: u64 = 5_000;
+    let window_ms = create_genesis().parameters.challenge_window_ms;
+    for (has_voted, leading_peer_count, is_held) in
+        [(true, 0, true), (true, 5, true), (true, 6, false), (false, 0, false)]
+    {
+        let (mut fixture, mut parent) = (Fixture::new(), create_first_block(vec![create_digest(0)]));
+        if has_voted {
+            fixture.validate_block(&parent);
+        }
+        for peer in 1..=leading_peer_count {
+            fixture.receive_message(
+                peer,
+                ReplicaMessage::Progress { certified_height: 1, signatures: Vec::new() },
+            );
+        }
+        let certify_block = |fixture: &mut Fixture, block: &Block| {
+            fixture.receive_message(LEADER, ReplicaMessage::Proposal(Arc::new(block.clone())));
+            let (block_digest, &Block { height, wall_time_ms, .. }) = (compute_digest(block), block);
+            let ledger_time_ms = wall_time_ms - START_WALL_TIME_MS;
+            let header = Header { height, block_digest, wall_time_ms, ledger_time_ms, ..Header::default() };
+            fixture.handle_inputs([Input::StoreSynced { executed: Vec::new(), certified: vec![header] }]);
+        };
+        fixture.advance_to(DELAY_MS);
+        certify_block(&mut fixture, &parent);
+        fixture.advance_to(window_ms - 400);
+        parent =
+            Block { wall_time_ms: START_WALL_TIME_MS + window_ms - 400, ..create_child(&parent, Vec::new()) };
+        certify_block(&mut fixture, &parent);
+
+        fixture.advance_to(window_ms + 100);
+        fixture.handle_inputs([Input::Propose { view: 3, parent: compute_digest(&parent) }]);
+
+        let wall_time_ms = fixture.take_proposal().unwrap().wall_time_ms;
+        assert_eq!(
+            wall_time_ms < START_WALL_TIME_MS + window_ms,
+            is_held,
+            "{has_voted}, {leading_peer_count}"
+        );
+    }
+}
+
 /// Returns a fixture with one proposable submission, and a first block that names it.
 fn create_proposable_submission() -> (Fixture, Block) {
     let (mut fixture, digest) = (Fixture::new(), create_candidate(0).digest);
