@@ -14,7 +14,7 @@ use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure, NewOrder, OrderStat
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
 
-use super::{Member, RETRY_DELAY_MS};
+use super::Member;
 use crate::{
     codec::{Body, FieldError, Message, tag},
     context::{Context, Purpose},
@@ -24,6 +24,8 @@ use crate::{
 };
 
 const MAX_OPEN_ORDERS: usize = 65_536;
+/// New orders are refused for at least this long after an overload, so it is short of what the gateway's queue holds.
+const SUBMISSION_RETRY_DELAY_MS: u64 = 20;
 
 /// What the member has last been told.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,7 +52,8 @@ pub(super) struct Orders {
     open: BTreeMap<Nullifier, OpenOrder>,
     /// In order of arrival.
     unsubmitted: Vec<Nullifier>,
-    /// Set while the gateway is overloaded.
+    /// The open orders whose last submission met an overload. New orders are refused meanwhile, which bounds them.
+    deferred: BTreeSet<Nullifier>,
     pub retry_ms: Option<u64>,
     /// The open orders that the gateway reports as traded. Each awaits its fill, or else repeats an old order.
     traded: BTreeMap<Nullifier, OrderState>,
@@ -135,7 +138,7 @@ impl Member {
                 (OrderRejectReason::DuplicateOrder, "ClOrdID is in use with other terms".to_owned())
             }
             (Ok(order), None) => {
-                if self.orders.retry_ms.is_some() || self.orders.open.len() >= MAX_OPEN_ORDERS {
+                if !self.orders.deferred.is_empty() || self.orders.open.len() >= MAX_OPEN_ORDERS {
                     self.refuse_request(context, message, "the gateway is overloaded");
                 } else {
                     self.store_order(context, nullifier, StoredOrder { order, phase: Phase::Unacknowledged });
@@ -198,6 +201,7 @@ impl Member {
             return;
         };
         open.call_id = None;
+        self.orders.deferred.remove(&nullifier);
         match reply {
             Ok(Reply::Order(report)) => self.update_order(context, nullifier, report.status.state),
             Err(ApiError {
@@ -219,7 +223,8 @@ impl Member {
             // A repeated copy of the call may yet be accepted, so the order cannot be reported as rejected.
             _ => {
                 self.orders.unsubmitted.push(nullifier);
-                self.orders.retry_ms.get_or_insert(context.time.monotonic_ms + RETRY_DELAY_MS);
+                self.orders.deferred.insert(nullifier);
+                self.orders.retry_ms.get_or_insert(context.time.monotonic_ms + SUBMISSION_RETRY_DELAY_MS);
             }
         }
     }
@@ -262,6 +267,7 @@ impl Member {
     pub(super) fn close_order(&mut self, context: &mut Context, nullifier: Nullifier) -> Option<String> {
         let open = self.orders.open.remove(&nullifier)?;
         self.orders.traded.remove(&nullifier);
+        self.orders.deferred.remove(&nullifier);
         context.log.append_change(&self.identity.member, Change::Order(nullifier, None));
         Some(open.stored.value.order.order_id.clone())
     }

@@ -258,8 +258,12 @@ fn retry_accepted_orders_and_refuse_new_ones_under_overload() {
     fixture.expect_messages(&client, &[]);
     fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2"));
     fixture.expect_messages(&client, &["35=j|379=A2|380=4"]);
+    // The repeated submission has no reply yet.
+    fixture.advance_time(20);
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2"));
+    fixture.expect_messages(&client, &["35=j|379=A2|380=4"]);
     fixture.gateway.order_error = None;
-    fixture.advance_time(250);
+    fixture.advance_time(20);
     fixture.expect_messages(&client, &["150=0|11=A1"]);
     fixture.gateway.order_error = Some(ErrorCode::Refused);
     fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2"));
