@@ -19,8 +19,11 @@ use vireo_protocol::{
 
 use crate::{
     HistoryError, HistoryReader, ProofGaps,
-    verification::{VerifiedBlock, verify_chunk},
+    verification::{VerifiedBlock, read_chunk, verify_chunk},
 };
+
+/// Bounds the memory of an audit. Chunks overlap, so that no core idles while another finishes a chunk's last batch.
+const MAX_QUEUED_CHUNKS: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
@@ -86,26 +89,28 @@ struct Auditor {
     report: AuditReport,
 }
 
-/// Verifies the next chunk on every core while it executes the previous one on the calling thread.
+/// Verifies the next chunks on every core while it executes the previous one on the calling thread.
 pub fn audit_history(
     genesis: &Arc<Configuration>,
     mut history: HistoryReader<impl Read + Send>,
 ) -> Result<AuditReport, AuditError> {
     let mut auditor = Auditor::new(genesis);
     thread::scope(|scope| {
-        let (sender, chunks) = mpsc::sync_channel(0);
+        let (sender, verifications) = mpsc::sync_channel(MAX_QUEUED_CHUNKS);
         scope.spawn(move || {
             let mut configuration = genesis.clone();
             loop {
-                let chunk = verify_chunk(&mut configuration, &mut history);
+                let chunk = read_chunk(&mut configuration, &mut history);
                 let is_last = chunk.as_ref().map_or(true, Vec::is_empty);
-                if sender.send(chunk).is_err() || is_last {
+                let configuration = configuration.clone();
+                let verification = scope.spawn(move || verify_chunk(&configuration, chunk?));
+                if sender.send(verification).is_err() || is_last {
                     return;
                 }
             }
         });
-        for chunk in chunks {
-            for block in chunk? {
+        for verification in verifications {
+            for block in verification.join().expect("verification does not panic")? {
                 let height = block.certified.certificate.header.height;
                 auditor
                     .audit_block(&block)
