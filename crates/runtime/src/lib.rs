@@ -37,4 +37,4 @@ pub use machine::*;
 pub use monitor::{MetricsSource, Monitor, Probe};
 pub use process::{initialize_node_process, raise_open_file_limit, wait_for_termination};
 pub use status::{Status, StatusRequest};
-pub use workers::Workers;
+pub use workers::{Workers, lower_thread_priority};

@@ -1,7 +1,5 @@
 //! Worker threads with two priorities.
 
-use std::io;
-
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use rustix::process::{getpriority_process, setpriority_process};
 use tokio::sync::mpsc::UnboundedSender;
@@ -21,9 +19,13 @@ pub struct Workers<C> {
     completion_sender: UnboundedSender<C>,
 }
 
-/// On Linux, niceness belongs to the calling thread.
-fn lower_thread_priority() -> io::Result<()> {
-    Ok(setpriority_process(None, getpriority_process(None)? + NORMAL_JOB_NICENESS)?)
+/// Gives the calling thread the priority of normal jobs. On Linux, niceness belongs to a thread.
+pub fn lower_thread_priority() {
+    let result = getpriority_process(None)
+        .and_then(|niceness| setpriority_process(None, niceness + NORMAL_JOB_NICENESS));
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot lower a thread's priority");
+    }
 }
 
 impl<C: Send + 'static> Workers<C> {
@@ -37,11 +39,7 @@ impl<C: Send + 'static> Workers<C> {
                 .num_threads(thread_count)
                 .thread_name(move |index| format!("{name}-{index}"))
         };
-        let normal_builder = create_builder("worker").start_handler(|_| {
-            if let Err(error) = lower_thread_priority() {
-                tracing::warn!(%error, "cannot lower a worker thread's priority");
-            }
-        });
+        let normal_builder = create_builder("worker").start_handler(|_| lower_thread_priority());
         Ok(Self {
             urgent_pool: create_builder("urgent").build()?,
             normal_pool: normal_builder.build()?,

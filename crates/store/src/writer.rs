@@ -205,6 +205,7 @@ impl Writer {
         };
         let (shared, expired_changes) = (self.shared.clone(), frozen.expired_changes.take());
         self.stage = CheckpointStage::Writing(std::thread::spawn(move || {
+            vireo_runtime::lower_thread_priority();
             drop(expired_changes);
             checkpoint.write(&shared.tables, &shared.history)?;
             // The index of the blocks just written stays in memory, for readers that are slightly behind.

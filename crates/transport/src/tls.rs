@@ -18,11 +18,14 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use tokio::net::TcpStream;
+use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use vireo_crypto::{PublicKey, SigningKey};
 
-pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
+/// rustls reads 4 KiB at a time, which without a buffer is as many system calls.
+const READ_BUFFER_BYTES: usize = 32 << 10;
+
+pub type TlsStream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
 
 /// The version of the framing and of every message. Peers of different versions refuse each other.
 const ALPN_PROTOCOL: &[u8] = b"vireo/1";
@@ -76,12 +79,14 @@ impl TlsIdentity {
     /// The failure precedes the client's authentication. Another server therefore neither learns the client's key,
     /// nor replaces a connection that it has with this client.
     pub async fn connect(&self, socket: TcpStream, expected_key: &PublicKey) -> io::Result<TlsStream> {
+        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
         let stream = self.connector.connect(create_server_name(expected_key), socket).await?.into();
         get_peer_key(&stream).map(|_| stream)
     }
 
     /// Completes a handshake as the server, and returns the key that the client holds.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(PublicKey, TlsStream)> {
+        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
         let stream = self.acceptor.accept(socket).await?.into();
         Ok((get_peer_key(&stream)?, stream))
     }

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use vireo_ledger::BlockInput;
 use vireo_protocol::Configuration;
-use vireo_store::{Backfill, Store, StoreReader};
+use vireo_store::{Backfill, Store, StoreOptions, StoreReader};
 
 use super::reads::ReadServices;
 use crate::{Input, StoreCommand, history::HistoryService};
@@ -19,7 +19,10 @@ pub(super) struct OpenStore {
 
 impl OpenStore {
     pub fn open(directory: &Path, genesis: Arc<Configuration>) -> anyhow::Result<Self> {
-        let (store, reader) = Store::open(directory, genesis)?;
+        // All nodes execute the same blocks, so with equal limits they would all be busy with a checkpoint at once.
+        let mut options = StoreOptions::default();
+        options.checkpoint_rows += rand::random_range(0..options.checkpoint_rows);
+        let (store, reader) = Store::open_with(directory, genesis, options)?;
         Ok(Self { store, reader, is_reusable: true })
     }
 
