@@ -40,8 +40,8 @@ COLUMNS = {
 CLIENT = "C1"
 DEALERS = ("D1", "D2", "D3")
 BURST_ORDER_COUNT = 200
-# The issuer deposits less than USD 2,000,000 of a client's cash as one note.
-ONE_NOTE_AMOUNT = 1_990_000
+# The client's only cash: one deposit, which arrives as four equal notes.
+DEPOSIT_AMOUNT = 1_990_000
 PACKAGE_LINE_COUNT = 100
 
 
@@ -94,7 +94,7 @@ def write_workload(directory: Path, orders: list[Order], holdings: Iterable[tupl
 
 
 def write_burst(directory: Path, duration_ms: int, dealer_percent: int) -> None:
-    """Write purchases that spend about 90% of one note. Each dealer holds `dealer_percent` of their sum."""
+    """Write purchases that spend about 90% of one deposit. Each dealer holds `dealer_percent` of their sum."""
     generator = random.Random(1)
     orders = [
         Order(
@@ -106,7 +106,7 @@ def write_burst(directory: Path, duration_ms: int, dealer_percent: int) -> None:
     ]
     dealer_amount = sum(order.lines[0][2] for order in orders) * dealer_percent // 100
     holdings = [
-        (CLIENT, "USD", ONE_NOTE_AMOUNT),
+        (CLIENT, "USD", DEPOSIT_AMOUNT),
         *((dealer_id, "BOND", dealer_amount) for dealer_id in DEALERS),
     ]
     write_workload(directory, orders, holdings)

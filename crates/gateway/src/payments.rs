@@ -123,7 +123,9 @@ impl Operation {
             expiry_ms,
         };
         let (keys, genesis, mut rng) = (account.keys.clone(), context.genesis.clone(), context.fork_rng());
-        context.effects.spawn_job(Priority::Normal, move || {
+        // Orders and quotes wait for the notes of a split.
+        let is_split = matches!(self.purpose, Purpose::PoolSplit { .. });
+        context.effects.spawn_job(if is_split { Priority::Urgent } else { Priority::Normal }, move || {
             Completion(Completed::Proved {
                 nullifier,
                 expiry_ms,
