@@ -41,3 +41,43 @@ Fault runs on an oversubscribed machine still showed windows that were 250 to 80
 
 What remains is the reader's own delay. In one run a gateway received three consecutive blocks at once, 400 ms after the first one's
 timestamp, and observed a window that was 317 ms short. Only holding back receipts in the gateway would hide that.
+
+## Without a cap
+
+Starved runs still failed the independent check. Comparing the clients' times with the times at which the nodes logged each certificate
+separated three causes.
+
+| run (`small`, 20 s window) | shortest window at a client | at the median node | cause |
+| --- | --- | --- | --- |
+| 2 cores beside 250 busy loops, capped holds | 14.5 s | 14.5 s | the ledger |
+| the same, without the cap | 20.2 s | 20.2 s | |
+| a leader's clock steps forward by 450 ms | 19.6 s | not logged | the ledger |
+| 1,200 orders/s on 2 cores, capped holds | 7.5 s | 20.0 s | the reader |
+| the same, without the cap | 14.7 s | 19.9 s | the reader |
+
+**The cap was wrong.** It assumed that a late certificate means a stall, which takes at most one step from a window. But consensus may run 256
+blocks, over a whole window, ahead of certification, and ledger time runs with it. A hold now lasts as long as the certificate was late, and
+covers blocks that are still uncertified, whose ledger times the leader computes itself. A voter accepts what it would stamp as leader,
+less 500 ms. Once timestamps trail by 2 s they stop, until one step can return to the clock; otherwise every later window would inherit the lag.
+The allowance for the mean delay is at most 400 ms. Refusing to propose during a hold would have been simpler, but would repeat each
+overload as a stall one window later. A field in the block that limits its step would be cleanest, and changes the ledger, the checker and the formats.
+
+**The first version without a cap held windows for a node's own delay.** Five nodes that resumed after a pause of 15 s took their own
+catch-up for the time of certification, and as leaders delayed those claims by 0.5 to 1.7 s (`full`, 2,500 orders/s). A node now holds nothing
+for a block that it neither voted for nor received in time, and takes the time at which six peers reported a height if that is earlier than its own.
+On `small` at 200 orders/s, claims accepted from 12 to 30 s then settled a median of -0.05 to 0.11 s after their window in each 3 s, against 0.6 to 2.1 s.
+
+**Holds were timed on the wall clock,** so a step of that clock ended them early. They now use the monotonic clock.
+
+**A starved reader still sees a short window.** The gateway had 5% of a core and refused 166,000 calls as overloaded, and its client saw
+acceptances up to 12 s after the nodes. Whether they waited in the gateway's input queue or in the client's was not traced.
+
+**Holds decay slowly when certificates are slow,** by 25 ms a window once the mean delay exceeds 125 ms. With 80 ms between sites, holds of 500 ms seemed
+to recur at 7, 27 and 47 s after one slow block of deposits. That was inferred from timing, and is not fixed.
+
+## The shortest safe window
+
+Five consecutive faulty leaders can hide a claim for 5.5 s, and later keep its challenge out for 9 s with their timestamps and a watcher's own
+delays. The same holds for a challenge and its evidence. The ceremony therefore refuses a window under 15 s, or under 15 steps if
+`max_time_step_ms` is above 1 s. These bounds are reasoning; they were not run. The check is on the plan, not the genesis file, so that the network id
+and the formats stay as they are. Test networks set `is_test_network` in their plans.

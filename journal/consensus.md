@@ -47,6 +47,39 @@ blocks and voted 2.8 s after its start. The independent checker flagged 47 claim
 accepted only 4.64 s before its settlement, with a 5 s window. The window counts from the block's timestamp, so a delay
 between proposal and receipt shortened the window that a client observed. `claim-windows.md` has the fix.
 
+## Timeouts under overload
+
+With fixed timeouts, a committee whose views took 1.2 to 3 s nullified every one: an independent run stalled for over 96 s
+([fault runs](fault-runs.md)). Simplex takes its timeouts as constants, and asserts leader < certification < skip.
+
+| option | why not |
+| --- | --- |
+| A long certification timeout | The skip timeout must be longer still, so each dead leader costs a leader timeout, and a leader that equivocates costs the whole long one. The leader timeout fails under overload too. |
+| Timeouts in the application | It can refuse a proposal, but cannot nullify a view after its vote, or before a proposal. |
+| Restart the engine with other constants | It takes the network's channels by value, and each restart replays the journal on a starved machine. |
+| Double after each failed view, and reset on a finalization | Five faulty leaders could hide a claim for 34 s, and a slow committee would fail several views for each block. |
+| **Give Simplex a slower clock** (built) | It needs a runtime context that forwards everything else, about 100 lines. |
+
+The factor is the sixth longest of the 16 leaders' latest views over 600 ms, from 1 to 32. One rule gives exponential backoff
+(a failed view lasts its timeout), growth before any view fails, and decay within 11 quick views. Five leaders cannot move it, so
+the gap after five failures (0.97 to 1.65 s in six runs of `small` with five nodes paused or cut off) and the bounds on liars are unchanged. The price is that six views fail after a sudden slowdown. A voter's
+tolerance for old timestamps grows by the same factor.
+
+`continue_while_every_view_outlasts_the_initial_timeouts` delays each step of all 16 replicas by 400 ms. With the factor fixed at 1 it
+fails at its 120 s timeout; with the clock the whole test takes about 50 s.
+
+On real processes (`small`, 30 orders/s, the development profile, all 49 processes on 2 cores beside 250 busy loops for 60 s, one run each):
+
+| | longest gaps, s | blocks in five 10 s periods of the load |
+| --- | --- | --- |
+| fixed timeouts | 15.0, 6.9, 6.4, 5.7, 5.4 | 4, 3, 3, 3, 1 |
+| scaled | 12.1 (at the onset), 6.7, 6.5, 3.1, 3.0 | 1, 3, 6, 4, 2 |
+
+So at this load the old build did not stop either, and the gain is within the noise. Overload by orders alone (1,200/s on 2 cores) gave
+no gap over 2.6 s in the old build, since the gateway saturated first. The stall of 96 s was not reproduced on a few cores.
+Not built: a view that outlasts its timeout by seconds proves slowness at once, which would shorten the first gap, but a partition
+looks the same.
+
 ## Hold-back
 
 A disk cannot show that it is old. The options:
@@ -78,7 +111,7 @@ The node has since learned to backfill old blocks behind a snapshot (`history.md
 ## Wall time
 
 A voter refuses a block whose wall time is more than 500 ms ahead of its own clock, or 1,350 ms behind it
-([claim windows](claim-windows.md) says why that is no longer 500 ms too). It refuses at once instead of waiting
+([claim windows](claim-windows.md) says why that is no longer 500 ms too, and when it is more). It refuses at once instead of waiting
 out the skew, so a skewed leader costs one block interval and no timeout. The tolerance plus the idle interval equals
 the cap on a ledger time step, so one skewed leader's accepted block loses no ledger time. Pacing uses the monotonic
 clock.

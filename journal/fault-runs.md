@@ -163,9 +163,37 @@ Run 5 of `separate-machines.md` lost 3,620 challenge bonds. Its logs were not re
 Verified claims are now synced (at most two syncs a second by default; the cost under load was not measured), requests continue, and the challenge waits for half the window.
 The latest safe time is 9 s before the deadline, but in a long window a short outage of the gateway would then let a false claim settle.
 A certified decision with another outcome does not trigger an earlier challenge: a takeover can certify one order twice, so it proves nothing.
-A gateway with an empty disk still challenges old claims after 1 s if their venue is down then.
 
 `vireo check` now limits each excuse to the claim's own decision committee or gateways, and to the claim's own time.
 
 After both changes, `scenarios/run.sh` passed `kill-all` (6,000 orders), `lose-witnesses` (3,000) and `false-claims` (100 of 100
 rejected) on the `small` profile, with the three running at once. The other scenarios and the `full` profile were not repeated.
+
+## After the review
+
+| finding | cause | change |
+| --- | --- | --- |
+| The ledger stalls on starved CPUs | fixed timeouts | they [grow with the views](consensus.md#timeouts-under-overload) |
+| Clients see short windows | a cap on holds, holds on the wall clock, and starved readers | the first two are [fixed](claim-windows.md#without-a-cap) |
+| Windows of a few seconds are accepted | | the ceremony [refuses them](claim-windows.md#the-shortest-safe-window) |
+| A wiped gateway challenges old claims after 1 s | requests to a venue that was down counted | with fewer than 5 decision nodes connected, it waits for half of the remaining time. A longer outage still costs the bonds: the alternative is to let a false claim settle. |
+| A few accounts fill the lane for challenges | memory was charged to connections, which are free | each bond account has a quota, charged after verification, and an account that holds nothing is always admitted |
+| A leader repeats an ancestor's submission | it skipped finalized ancestors, trusting a mempool that had not seen them: they were still missing, or had been found in the same step | it omits what it admitted before a missing block, and updates the mempool first. Only the first case has a test. |
+| The first flood of `overlapping-faults` landed nothing | probably the stall: the challenger waits until it has read up to its estimate of ledger time, and the flood ended first. Without a stall it challenged 50%. | a flood lasts until it has considered the claims of its duration |
+| The second flood challenged 0 of its 1,030 claims on `small` | it lasts 12 s and challenges at an age of 17 s, so it reached only older claims | the same; it now challenges 49% |
+| `settle_after_every_member_restarts_without_state` failed once | see below | none |
+
+That test is deterministic, and passed 20 of 20 runs. Of 300 other simulation seeds one failed: the test restarted a prover just after its batch
+had executed, and the next member, which had yet to read that block, correctly took the batch over. The trades settled once, but the test counts
+provers. Any change of an encoding moves the schedule, so the reported failure was either this or the 300 ms wait that `0ed403f` fixed. Its output was not kept.
+
+The three loosened tests are strict again:
+
+- `recover_from_a_checkpoint` applies every permitted pruning, requires the log to start with the checkpoint, and recovers from that. It fails if the gateway does not prune.
+- The store's test damages each entry of a segment in turn. Exactly that entry's block and the blocks that name it as a source must fail, and all others must equal
+  their originals. "Exactly one" no longer describes the format, in which blocks copy from earlier entries.
+- The oracle excuses a watcher's loss only on a claim that is forged and certified. Seeds 0 to 999 pass.
+
+Every wire message is fuzzed, and a test fails if a new one is not. `CertificateRequest` and `StatusRequest` were missing too. Of the disk formats, the
+ledger log, the submission log, proofs and snapshot chunks are fuzzed. The others are plain derived decoders, and are not.
+
