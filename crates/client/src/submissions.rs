@@ -37,7 +37,6 @@ struct Delivery {
     request: LedgerRequest,
     replies: [Reply; SETTLEMENT_NODE_COUNT],
     started_ms: u64,
-    first_index: usize,
     sent_ms: u64,
     retry_ms: u64,
 }
@@ -46,12 +45,6 @@ impl Delivery {
     /// The retry interval grows with the age, so that slow nodes are not sent ever more copies.
     fn send(&mut self, now_ms: u64, nodes: &[PublicKey], outbox: &mut Outbox) {
         let recipients = nodes.iter().zip(self.replies).filter(|(_, reply)| *reply == Reply::Missing);
-        let fanout = ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_FANOUT").map_or(16, |v| v.parse().unwrap())); *K }) as usize;
-        let first_index = self.first_index;
-        let recipients = recipients.filter(|(node, _)| {
-            let index = nodes.iter().position(|other| other == *node).unwrap_or(0);
-            now_ms > self.started_ms || (index + SETTLEMENT_NODE_COUNT - first_index) % SETTLEMENT_NODE_COUNT < fanout
-        });
         outbox.broadcast(recipients.map(|(node, _)| *node), &self.request);
         self.sent_ms = now_ms;
         self.retry_ms = now_ms + (now_ms - self.started_ms).clamp(FIRST_RETRY_MS, MAX_RETRY_MS);
@@ -82,7 +75,6 @@ impl Submissions {
             request: LedgerRequest::Submit(submission),
             replies: [Reply::Missing; SETTLEMENT_NODE_COUNT],
             started_ms: now_ms,
-            first_index: usize::from(digest.0[0]) % SETTLEMENT_NODE_COUNT,
             sent_ms: now_ms,
             retry_ms: now_ms,
         };

@@ -186,7 +186,7 @@ impl DecisionCore {
             if !entries.is_empty() && self.coordinator.queue.is_empty() {
                 let was_idle =
                     self.coordinator.next_batch_ms.is_none_or(|batch_ms| now_ms >= batch_ms + MIN_IDLE_MS);
-                let interval_ms = if was_idle { FIRST_BATCH_INTERVAL_MS } else { static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_DECISION").map_or(BATCH_INTERVAL_MS, |v| v.parse().unwrap())); *K };
+                let interval_ms = if was_idle { FIRST_BATCH_INTERVAL_MS } else { BATCH_INTERVAL_MS };
                 self.coordinator.next_batch_ms = Some(now_ms + interval_ms);
             }
             self.start_batch(now_ms, entries, false, effects);

@@ -121,7 +121,7 @@ impl Context {
         run: impl Fn(Vec<T>, &mut ChaCha12Rng) -> Completed + Clone + Send + 'static,
     ) {
         const MAX_INLINE_ITEM_COUNT: usize = 8;
-        let priority = if items.len() <= ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_INLINE").map_or(MAX_INLINE_ITEM_COUNT as u64, |v| v.parse().unwrap())); *K }) as usize { Priority::Inline } else { Priority::Urgent };
+        let priority = if items.len() <= MAX_INLINE_ITEM_COUNT { Priority::Inline } else { Priority::Urgent };
         let mut items = items.drain(..).peekable();
         while items.peek().is_some() {
             let (batch, run, mut rng) =

@@ -32,7 +32,7 @@ impl VenueRotation {
     /// Records that an order was matched in a batch of `batch_size`. A false size affects only efficiency.
     pub fn record_batch(&mut self, now_ms: u64, venue_count: usize, batch_size: u32) {
         let width = self.get_width(now_ms, venue_count) as f64;
-        let sample = (width * f64::from(batch_size) / ({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_BATCH").map_or(TARGET_BATCH_SIZE as u64, |v| v.parse().unwrap())); *K }) as f64).min(venue_count as f64);
+        let sample = (width * f64::from(batch_size) / TARGET_BATCH_SIZE).min(venue_count as f64);
         let mean = self.find_mean(now_ms).unwrap_or(width);
         let weight = if sample > mean { WIDENING_WEIGHT } else { NARROWING_WEIGHT };
         self.estimate = Some((mean + weight * (sample - mean), now_ms));

@@ -39,7 +39,7 @@ impl Linger {
     /// Returns how long the thread, which has nothing to do, sleeps before it waits on its sockets.
     pub fn take_delay(&mut self, now: Instant) -> Duration {
         let started_at = self.burst_started_at.take().filter(|_| self.was_busy);
-        started_at.map_or(Duration::ZERO, |started_at| Duration::from_millis({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_LINGER").map_or(BURST_INTERVAL.as_millis() as u64, |v| v.parse().unwrap())); *K }).saturating_sub(now - started_at))
+        started_at.map_or(Duration::ZERO, |started_at| BURST_INTERVAL.saturating_sub(now - started_at))
     }
 }
 

@@ -58,9 +58,6 @@ pub(super) fn create_command(
     let log_file = log_file.with_context(|| format!("cannot open {}", log_path.display()))?;
     let mut command = Command::new(executable);
     command.args(subcommand).arg("--config").arg(layout.get_config_file(name));
-    if std::env::var("K_THP").is_ok_and(|prefix| name.starts_with(&prefix)) {
-        command.env("MIMALLOC_ALLOW_THP", "1").env("MIMALLOC_PURGE_DELAY", "-1");
-    }
     if is_owned {
         command.arg("--parent-id").arg(std::process::id().to_string());
     }

@@ -59,7 +59,7 @@ impl WorkerGroup {
         let has_spare_cores = worker_count >= MIN_WORKERS_FOR_SHORT_ROUNDS;
         Self {
             idle_count: worker_count,
-            round_interval_ms: if has_spare_cores { SHORT_ROUND_INTERVAL_MS } else { static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_ROUND").map_or(ROUND_INTERVAL_MS, |v| v.parse().unwrap())); *K },
+            round_interval_ms: if has_spare_cores { SHORT_ROUND_INTERVAL_MS } else { ROUND_INTERVAL_MS },
             next_round_at_ms: 0,
             queued: BTreeMap::new(),
             urgent: BTreeMap::new(),

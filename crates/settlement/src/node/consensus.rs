@@ -85,7 +85,7 @@ const RUNTIME_THREAD_COUNT: usize = 2;
 
 pub(super) fn create_runtime_config(storage_directory: &Path) -> commonware_runtime::tokio::Config {
     commonware_runtime::tokio::Config::new()
-        .with_worker_threads(({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_RT").map_or(RUNTIME_THREAD_COUNT as u64, |v| v.parse().unwrap())); *K }) as usize)
+        .with_worker_threads(RUNTIME_THREAD_COUNT)
         .with_storage_directory(storage_directory)
         .with_connect_timeout(SOCKET_TIMEOUT)
         .with_read_write_timeout(SOCKET_TIMEOUT)

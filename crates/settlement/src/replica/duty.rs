@@ -184,7 +184,7 @@ impl Replica {
         ancestry: &Ancestry,
         deadline_ms: &mut u64,
     ) -> Option<Vec<Digest>> {
-        *deadline_ms = ancestry.parent_added_at_ms + { static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_BLOCK").map_or(BLOCK_INTERVAL_MS, |v| v.parse().unwrap())); *K };
+        *deadline_ms = ancestry.parent_added_at_ms + BLOCK_INTERVAL_MS;
         if now.monotonic_ms < *deadline_ms {
             return None;
         }

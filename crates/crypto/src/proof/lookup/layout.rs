@@ -69,7 +69,7 @@ impl Layout {
     }
 
     pub fn get_row_count(self) -> usize {
-        self.get_digit_count().div_ceil(({ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_ROW").map_or(1024, |v| v.parse().unwrap())); *K }) as usize)
+        self.get_digit_count().div_ceil(MAX_ROW_LENGTH)
     }
 
     /// Returns the length of every row but the last, which may be shorter. The relation must not be empty.
