@@ -120,7 +120,7 @@ impl Context {
         max_job_length: usize,
         run: impl Fn(Vec<T>, &mut ChaCha12Rng) -> Completed + Clone + Send + 'static,
     ) {
-        const MAX_INLINE_ITEM_COUNT: usize = 8;
+        const MAX_INLINE_ITEM_COUNT: usize = 16;
         let priority = if items.len() <= MAX_INLINE_ITEM_COUNT { Priority::Inline } else { Priority::Urgent };
         let mut items = items.drain(..).peekable();
         while items.peek().is_some() {
