@@ -197,3 +197,22 @@ The three loosened tests are strict again:
 Every wire message is fuzzed, and a test fails if a new one is not. `CertificateRequest` and `StatusRequest` were missing too. Of the disk formats, the
 ledger log, the submission log, proofs and snapshot chunks are fuzzed. The others are plain derived decoders, and are not.
 
+### Scenarios after these changes
+
+One at a time, on `small`, with a development build of `81d5dc2`. Benchmarks of `full` at a higher priority overlapped about half of the runs.
+`vireo check` found no violation in any. **Three failed the independent script,** all with `settled_before_window`, and were not repeated.
+
+| scenario | result |
+| --- | --- |
+| `partition-5-11`, `partition-8-8`, `kill-gateways`, `kill-settlement`, `wipe-five`, `clock-skew`, `lose-witnesses`, `dual-path-same-notes`, `dual-path-different-notes` | passed |
+| `paused-proposers` | passed |
+| `rollback` | **failed:** 14 windows were short, the least 19.43 s at clients and nodes alike. |
+| `kill-all` | **failed:** 562 were short at a starved gateway. None was under 19.84 s at the median node. |
+| `partition-coordinators` | **failed:** 13 were short, the least 19.74 s, or 19.85 s at the median node, under a benchmark. An earlier run was void, because its directory was deleted by mistake. |
+| `wipe-gateways`, `false-claims`, `every-fault`, `dual-path-partitioned` | not run on this build. They passed on one without the last change to holds, as did `rollback`, `kill-all` and a copy of `overlapping-faults` at 100 orders/s. |
+
+`kill-settlement` failed once on that earlier build, under a benchmark, with 426 windows as short as 19.27 s at the client. Its nodes logged no times.
+
+**`rollback` shows a defect that is not fixed.** The claims had held timestamps, about 700 ms old, and were accepted while five nodes were down. One block
+closed all their windows without a hold. Its leader was not identified, but a node that was down has no record of those windows, and voters do not check a hold.
+The fix would be for a voter to delay its vote until its own holds on the windows that a block closes have ended. Its cost at peak load has to be measured first.
