@@ -19,11 +19,8 @@ use vireo_protocol::{
 
 use crate::{
     HistoryError, HistoryReader, ProofGaps,
-    verification::{VerifiedBlock, read_chunk, verify_chunk},
+    verification::{VerifiedBlock, verify_chunk},
 };
-
-/// Bounds the memory of an audit. Chunks overlap, so that no core idles while another finishes a chunk's last batch.
-const MAX_QUEUED_CHUNKS: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
@@ -89,28 +86,26 @@ struct Auditor {
     report: AuditReport,
 }
 
-/// Verifies the next chunks on every core while it executes the previous one on the calling thread.
+/// Verifies the next chunk on every core while it executes the previous one on the calling thread.
 pub fn audit_history(
     genesis: &Arc<Configuration>,
     mut history: HistoryReader<impl Read + Send>,
 ) -> Result<AuditReport, AuditError> {
     let mut auditor = Auditor::new(genesis);
     thread::scope(|scope| {
-        let (sender, verifications) = mpsc::sync_channel(MAX_QUEUED_CHUNKS);
+        let (sender, chunks) = mpsc::sync_channel(0);
         scope.spawn(move || {
             let mut configuration = genesis.clone();
             loop {
-                let chunk = read_chunk(&mut configuration, &mut history);
+                let chunk = verify_chunk(&mut configuration, &mut history);
                 let is_last = chunk.as_ref().map_or(true, Vec::is_empty);
-                let configuration = configuration.clone();
-                let verification = scope.spawn(move || verify_chunk(&configuration, chunk?));
-                if sender.send(verification).is_err() || is_last {
+                if sender.send(chunk).is_err() || is_last {
                     return;
                 }
             }
         });
-        for verification in verifications {
-            for block in verification.join().expect("verification does not panic")? {
+        for chunk in chunks {
+            for block in chunk? {
                 let height = block.certified.certificate.header.height;
                 auditor
                     .audit_block(&block)

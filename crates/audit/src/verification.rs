@@ -8,8 +8,8 @@ use vireo_protocol::{CertifiedBlock, Configuration, Submission};
 
 use crate::{AuditError, HistoryBlock, HistoryError, HistoryReader, Violation};
 
-/// A chunk is what the parallel stage hands to the sequential one.
-const CHUNK_BYTES: usize = 16 << 20;
+/// A chunk is what the parallel stage hands to the sequential one. It bounds the memory of both.
+const CHUNK_BYTES: usize = 64 << 20;
 /// Submissions of about this total size share one batch verification, across blocks.
 const GROUP_BYTES: usize = 512 << 10;
 
@@ -28,14 +28,11 @@ struct LocatedSubmission {
     submission: Submission,
 }
 
-/// Consecutive blocks with their heights. An error keeps its position, so that the earliest one is reported.
-type Chunk = Vec<Result<(u64, HistoryBlock), AuditError>>;
-
-/// Reads the next blocks, and applies their changes to `genesis`. The result is empty at the end.
-pub(crate) fn read_chunk(
+/// Reads and verifies the next blocks, and applies their changes to `genesis`. The result is empty at the end.
+pub(crate) fn verify_chunk(
     genesis: &mut Arc<Configuration>,
     history: &mut HistoryReader<impl Read>,
-) -> Result<Chunk, AuditError> {
+) -> Result<Vec<VerifiedBlock>, AuditError> {
     let (mut frames, mut byte_count) = (Vec::new(), 0);
     while byte_count < CHUNK_BYTES
         && let Some((height, bytes)) = history.read_frame()?
@@ -43,13 +40,14 @@ pub(crate) fn read_chunk(
         byte_count += bytes.len();
         frames.push((height, bytes));
     }
+    let first_height = frames.first().map_or(0, |(height, _)| *height);
     // Collecting the results in order makes the error that is reported independent of thread timing.
     let decode_frame = |(height, bytes): (u64, Vec<u8>)| {
         let block =
             borsh::from_slice::<HistoryBlock>(&bytes).map_err(|_| HistoryError::Malformed { height })?;
         Ok((height, block))
     };
-    let mut decoded: Chunk = frames.into_par_iter().map(decode_frame).collect();
+    let mut decoded: Vec<Result<_, AuditError>> = frames.into_par_iter().map(decode_frame).collect();
     for result in &mut decoded {
         if let Ok((height, block)) = result
             && let Err(error) =
@@ -58,13 +56,8 @@ pub(crate) fn read_chunk(
             *result = Err(AuditError::Violation { height: *height, violation: error.into() });
         }
     }
-    Ok(decoded)
-}
-
-/// `genesis` must have the changes of every block of `chunk`.
-pub(crate) fn verify_chunk(genesis: &Configuration, chunk: Chunk) -> Result<Vec<VerifiedBlock>, AuditError> {
-    let first_height = chunk.iter().flatten().next().map_or(0, |(height, _)| *height);
-    let decoded: Vec<_> = (chunk.into_par_iter())
+    let genesis = &**genesis;
+    let decoded: Vec<_> = (decoded.into_par_iter())
         .map(|result| result.and_then(|(height, block)| check_block(genesis, height, block)))
         .collect();
     let (mut blocks, mut groups, mut group_bytes) = (Vec::new(), Vec::<Vec<_>>::new(), GROUP_BYTES);
