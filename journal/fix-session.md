@@ -37,5 +37,32 @@ QuickFIX's own acceptor test scripts were not run.
 | QuoteRequests and quote outcomes | Never resent | Stored like reports: the auction ends before a session recovers |
 | QuoteCancel | Refused, with the reason | Acknowledging it: the ledger honours a signed quote until it expires, so that would be false |
 
-An order takes two syncs of the FIX log, one before the gateway sees it and one before its acknowledgement leaves.
-[member-interfaces.md](member-interfaces.md) has what they cost.
+## Acknowledging an order after one sync
+
+**Problem.** An acknowledgement waited for three syncs in series: the FIX log's before the submission, the gateway's, and
+the FIX log's before the report. That added 6 to 21 ms at p99 on an idle machine, against a target of 5.
+
+| Option | Finding |
+| --- | --- |
+| Submit before the first sync | Tried: FIX still added 8.7 ms at the median on a busy machine. A crash and a sequence reset also leave an order whose failure no session reports. |
+| One log for the gateway and its sessions | Not built. It is the only option that also takes the first sync off the fill's path. But the two logs prune at unrelated times, so a quiet session would pin the gateway's segments, a backup must omit one and keep the other, and every API's sync would carry FIX's reports. |
+| **Check the order at once, and acknowledge it from the FIX log** | Chosen. No disk format changes. |
+
+The acceptor already logs each order and submits it again after a restart, so its log alone makes the order durable. The
+acknowledgement needs only the gateway's consent. `CheckOrder` obtains that without storing anything, so it starts while
+the order is being synced. The submission still waits for that sync, the report for its own, and the attempt for the
+gateway's. No sync is skipped, and the gateway still holds no order that the FIX log lacks. A known id or a failed check
+takes the submission's reply, as before.
+
+The cost is a second call for each order, and a window between the check and the submission in which the kill switch or
+a market change turns an acknowledged order into a rejected one. FIX permits that transition.
+
+**Checked with real processes.** QuickFIX sent about 250 orders/s while the client's gateway was killed ten times at random
+instants. In three such runs, each of 22,429 orders had exactly one fill and one Confirmation. One had no `150=0`.
+
+**An overload was amplified.** One overloaded reply made the session refuse new orders for 250 ms, which is 625 orders at
+2,500/s. One run lost 674 at a normal trade latency, which that would explain. A session now retries after 20 ms, and
+refuses orders only until the gateway has taken the deferred ones. Three later runs lost none, but did not show that
+they met an overload.
+
+[member-interfaces.md](member-interfaces.md) has the measurements.

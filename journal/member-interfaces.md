@@ -5,7 +5,7 @@ client. A statement of 400,000 trades takes under 10 s. An audit verifies 20,000
 
 Unless marked as release, figures are from the development profile (optimized, with debug assertions), on a 32-core
 virtual machine whose CPUs and disk were shared with compilers. The measured processes had priority on the CPUs, but not
-on the disk. No idle machine was measured.
+on the disk. The sections that say so used a release build on an idle machine.
 
 ## Order latency
 
@@ -45,7 +45,7 @@ failed one; the FIX run that lost orders had a trade latency of 2 s, which is wh
 
 ### The tail, and a second attempt at FIX
 
-**FIX still misses the target.** Each row is one run of `vireo bench-api --rounds 1 --seconds 6 --api API`, in the order
+**FIX still missed the target.** Each row is one run of `vireo bench-api --rounds 1 --seconds 6 --api API`, in the order
 of running; the four release rows in sequence are one command with `--rounds 2`. The first three ran for 7 s, without CPU
 priority. "Idle" is the machine's idle CPU during the run, of which the hypervisor took another 2 to 8%. Other
 compilers ran throughout, except in the two runs with 28% idle. "Before" also has timing probes, and lacks a few
@@ -98,9 +98,47 @@ one. They were not measured apart.
 In one run FIX still added 8.7 ms at the median. It also gives up the final report of an order that fails after a crash
 and a sequence reset.
 
-**Not tried.** Ledger responses hold the core for about a fifth of the time, so verifying and opening receipts on
-workers should shorten the tail most. One log for the gateway and its FIX sessions could commit an order and its
-acknowledgement in a single sync, which is the only design seen that removes both of FIX's.
+### Meeting the target
+
+Release builds on an idle 32-core AMD EPYC without AVX-512 ran `vireo bench-api --rounds 1 --seconds 12 --api fix,rest`
+alternately, three times each. Every order settled. "After" (`0cfcf10`) has three changes:
+
+- **FIX acknowledges after one sync:** [fix-session.md](fix-session.md).
+- **Ledger updates are applied in slices of 64,** and the driver polls the sockets between them. Workers were not used:
+  a slice needs no hand-over, and a quiet gateway's block is one slice.
+- **A worker encodes the checkpoint** from shared, copy-on-write state. Ledger updates wait for it, so nothing is copied,
+  and orders do not. Receipts are therefore still delayed by the encoding.
+
+| Build | API | p50 ms | p99 ms | Added p50 | Added p99 |
+| --- | --- | --- | --- | --- | --- |
+| before (`0c18122`) | FIX | 19.8, 18.3, 18.9 | 76.7, 59.6, 65.3 | 3.7, 3.1, 3.8 | 20.6, 6.4, 12.1 |
+| after | FIX | 8.5, 8.5, 8.6 | 37.7, 41.9, 41.0 | -5.2, -5.1, -5.3 | -2.8, -1.7, 0.4 |
+| before | REST | 14.6, 14.5, 14.7 | 49.6, 48.0, 57.1 | -0.6, -0.4, -0.7 | -1.9, -0.5, -2.1 |
+| after | REST | 13.6, 13.2, 13.3 | 44.2, 46.0, 40.5 | -0.2, -0.4, -0.3 | -0.9, 0.0, -4.3 |
+
+REST does not use the first change, so its rows are the gain of the other two, which were not measured apart: 1.3 ms at the
+median and about 5 ms at p99. FIX beats the native client because it passes through the core, and its sleep, once.
+**The fill is still later than the native client's,** by 5.8 to 8.6 ms of 480 at the median, and by 5 to 16 ms at p99,
+where REST's -7 to 10 ms shows the error.
+
+**Wrong guess: the core's stalls were most of the tail.** p99 is still 40 ms. Timing probes in two later runs of 22 s:
+
+| Step | Median ms | p99 ms | Longest ms | Count over 10 ms |
+| --- | --- | --- | --- | --- |
+| Verifying a ledger response | under 0.1 | 4.3, 4.7 | 8.7, 7.1 | 0, 0 |
+| Applying a slice | 1.0, 1.2 | 7.4, 7.6 | 29, 19 | 10, 8 |
+| A sync of the gateway's log | 0.6, 0.6 | 9.9, 11.4 | 35, 34 | 30, 33 |
+| A sync of the FIX log | 0.3, 0.3 | 5.3, 5.1 | 36, 43 | 41, 36 |
+
+Slow syncs take 3% of the time, which is enough to set p99. Both logs have about as many, although FIX syncs five times as
+often, which points to the disk that 50 processes share.
+
+**Quiet gateways cost the same.** `vireo bench --profile 2x40x16 --rate 1000 --seconds 12 --challenge-window-ms 2000`
+charged its 56 gateways 3.03, 2.93 and 2.87 ms a trade before the last two changes, and 2.94, 2.91 and 2.88 after.
+
+**The rate is near this machine's limit.** In three runs during which the host withheld 40 to 110 CPU-seconds, trade latency
+passed 1 s, 10 to 17% of the FIX orders and up to 8% of the REST orders did not settle, and FIX added 0.6, 4.2 and 18.2 ms
+at p99.
 
 ### Signing on worker threads
 
@@ -133,6 +171,8 @@ download, verification, opening, reconciliation and 450 MB of files.
 What remains is sequential: applying events to the wallet's maps, and then writing each file on one thread. On a real
 network (`scripts/bench-audit.sh 16`), a dealer's 36,046 trades in about 200 blocks took 1.0 to 1.1 s in six runs.
 
+A release build on the idle machine took 8.6, 9.2 and 8.5 s.
+
 A statement used to read the account's whole history, so the second day would have taken twice as long. It can now start
 from a checkpoint of the previous one. Reading and writing a checkpoint of this size was not timed.
 
@@ -144,6 +184,13 @@ from a checkpoint of the previous one. Reading and writing a checkpoint of this 
 | --- | --- |
 | 188 MB, with 746 payments | 34,669, 29,891, 29,160 |
 | 214 MB, with 1,571 payments, on a later build | 27,924, 26,684, 28,181 |
+
+A release build on the idle machine without AVX-512 audited 22,300 to 23,700 trades/s, and 19,917 to 22,143 on another
+occasion, when the host withheld CPU in two runs of three.
+
+**Tried and dropped: verifying several 16 MiB chunks at once** (`58c8803`). The guess was that cores idle at the end of each
+chunk. It gave 20,010 to 23,119 trades/s, alternating with the figures above. An audit keeps about 8 cores busy, so the
+limit is probably its sequential execution.
 
 Proofs and certificates are shared by the trades of a batch and a block. The history of a quiet day has more of both
 for each trade, so it audits fewer trades a second. That case was not measured.
