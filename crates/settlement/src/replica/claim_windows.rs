@@ -5,6 +5,7 @@
 //! the deadline for as much longer, which keeps the claim open to challenges.
 //!
 //! Only the committee's delay counts. A node that was paused, cut off or behind its peers holds nothing for its own.
+//! As leader it may therefore close a window early, and the voters then wait for the end of that window.
 
 use std::collections::VecDeque;
 
@@ -31,6 +32,10 @@ const MEAN_BLOCK_COUNT: u64 = 64;
 const MAX_LAG_MS: u64 = 2_000;
 /// How far below a deadline timestamps stop, besides the millisecond that each block of the hold must add.
 const HELD_MARGIN_MS: u64 = 16;
+/// How much earlier than a voter a leader may end a window without delaying the vote. Each measures its own.
+const VOTE_TOLERANCE_MS: u64 = 40;
+/// The longest that a voter waits, which leaves time to notarize the block within its view.
+const MAX_VOTE_DELAY_MS: u64 = 750;
 
 #[derive(Clone, Copy)]
 struct Window {
@@ -168,6 +173,15 @@ impl Timeline<'_> {
         Some(window.end_ms.max(self.now.monotonic_ms + delay_ms))
     }
 
+    /// Returns the monotonic time from which to vote for a child with `wall_time_ms`, which may close windows.
+    pub fn get_vote_time_ms(&self, wall_time_ms: u64) -> u64 {
+        let child = self.claim_windows.advance_time(self.parent, wall_time_ms);
+        let [start, end] =
+            [self.parent, child].map(|time| self.claim_windows.count_closed(time.ledger_time_ms));
+        let end_ms = self.claim_windows.windows.range(start..end).map(|window| window.end_ms).max();
+        end_ms.unwrap_or(0).saturating_sub(VOTE_TOLERANCE_MS).min(self.now.monotonic_ms + MAX_VOTE_DELAY_MS)
+    }
+
     pub fn select_timestamp_ms(&self) -> u64 {
         let ClaimWindows { window_ms, max_step_ms, .. } = *self.claim_windows;
         let Now { monotonic_ms, wall_time_ms: clock_ms } = self.now;
@@ -273,6 +287,18 @@ mod tests {
             Some(closing.proposed_ms.saturating_sub(block.certified_ms))
         };
         outcomes.iter().filter_map(measure_window).min().unwrap()
+    }
+
+    #[test]
+    fn delay_the_vote_only_for_a_block_that_closes_a_window_early() {
+        for (certification_delay_ms, wall_time_ms, expected_delay_ms) in
+            [(40, 21_000, 0), (700, 20_999, 0), (700, 21_000, 510), (5_000, 21_000, MAX_VOTE_DELAY_MS)]
+        {
+            let windows = create_windows(certification_delay_ms);
+            let vote_ms =
+                windows.create_timeline(create_now(21_000), &[], 20_900).get_vote_time_ms(wall_time_ms);
+            assert_eq!(vote_ms.saturating_sub(21_000), expected_delay_ms);
+        }
     }
 
     #[test]

@@ -41,6 +41,7 @@ pub(super) enum Step {
     ResolveParent { parent: Digest },
     AwaitInterval { parent: Digest, ancestry: Ancestry, deadline_ms: u64 },
     CheckProposal(Proposal),
+    AwaitWindows { digest: Digest, block: Arc<Block>, deadline_ms: u64 },
     AwaitSync { digest: Digest, block: Arc<Block> },
     Refuse(Refusal),
 }
@@ -86,13 +87,17 @@ fn check_wall_time(
 impl Duty {
     pub fn get_deadline_ms(&self) -> Option<u64> {
         match self.step {
-            Step::AwaitInterval { deadline_ms, .. } => Some(deadline_ms),
+            Step::AwaitInterval { deadline_ms, .. } | Step::AwaitWindows { deadline_ms, .. } => {
+                Some(deadline_ms)
+            }
             _ => None,
         }
     }
 
     pub fn handle_invalid_submission(&mut self, digest: Digest) {
-        if matches!(&self.step, Step::AwaitSync { block, .. } if block.submissions.contains(&digest)) {
+        if let Step::AwaitWindows { block, .. } | Step::AwaitSync { block, .. } = &self.step
+            && block.submissions.contains(&digest)
+        {
             self.step = Step::Refuse(Refusal::InvalidSubmission(digest));
         }
     }
@@ -117,10 +122,12 @@ impl Replica {
                         let block =
                             Arc::new(Block { view, parent: *parent, height, wall_time_ms, submissions });
                         self.broadcast(ReplicaMessage::Proposal(block.clone()), effects);
-                        self.accept_block(now, self.own_index, block)
+                        self.accept_block(now, self.own_index, block, 0)
                     })
                 }
                 Step::CheckProposal(proposal) => self.resolve_proposal(now, view, *proposal, effects),
+                Step::AwaitWindows { digest, block, deadline_ms } => (now.monotonic_ms >= *deadline_ms)
+                    .then(|| Step::AwaitSync { digest: *digest, block: block.clone() }),
                 Step::AwaitSync { digest, block } => {
                     match self.mempool.check_availability(&block.submissions) {
                         Availability::Stored
@@ -213,18 +220,19 @@ impl Replica {
             return Some(Step::Refuse(Refusal::WrongPosition));
         }
         Some(match self.check_content(now, &block, &ancestry, slowdown) {
-            Ok(()) => self.accept_block(now, leader, block),
+            Ok(vote_ms) => self.accept_block(now, leader, block, vote_ms),
             Err(refusal) => Step::Refuse(refusal),
         })
     }
 
+    /// Returns the monotonic time from which to vote for a valid `block`.
     fn check_content(
         &self,
         now: Now,
         block: &Block,
         ancestry: &Ancestry,
         slowdown: Slowdown,
-    ) -> Result<(), Refusal> {
+    ) -> Result<u64, Refusal> {
         self.check_lag(ancestry)?;
         let timeline = self.create_timeline(now, &block.parent, ancestry);
         check_wall_time(block.wall_time_ms, &timeline, now.wall_time_ms, slowdown)?;
@@ -234,15 +242,18 @@ impl Replica {
                 || ancestry.submissions.contains(digest)
                 || self.mempool.is_finalized(digest)
         });
-        repeated.map_or(Ok(()), |digest| Err(Refusal::RepeatedSubmission(*digest)))
+        match repeated {
+            Some(digest) => Err(Refusal::RepeatedSubmission(*digest)),
+            None => Ok(timeline.get_vote_time_ms(block.wall_time_ms)),
+        }
     }
 
-    fn accept_block(&mut self, now: Now, leader: NodeIndex, block: Arc<Block>) -> Step {
+    fn accept_block(&mut self, now: Now, leader: NodeIndex, block: Arc<Block>, vote_ms: u64) -> Step {
         let digest = block.compute_digest(self.genesis.get_network_id());
         let requirement = Requirement::Proposed { height: block.height, leader };
         self.mempool.require_submissions(now.monotonic_ms, &block.submissions, requirement);
         self.chain.add_block(now.monotonic_ms, digest, block.clone());
         self.chain.mark_accepted(&digest);
-        Step::AwaitSync { digest, block }
+        Step::AwaitWindows { digest, block, deadline_ms: vote_ms }
     }
 }
