@@ -14,7 +14,7 @@ case $case_name in
     peak) options=(--start-rate 2500) ;;
     peak-proven) options=(--start-rate 2500 --proven-fraction 1) ;;
     steady) options=(--rate 2500 --seconds 30 --min-holdings 150000) ;;
-    top-dealer) options=(--rate 2500 --seconds 30 --top-dealer-share 0.65) ;;
+    top-dealer) options=(--rate 2500 --seconds 30 --top-dealer-share 0.65 --proven-fraction 0) ;;
     overload) options=(--rate 6000 --seconds 60 --on-overload drop) ;;
     out-of-bond | kill-five | pause-five | challenge-immediately | challenge-in-bursts | challenge-late)
         options=(--rate 2500 --seconds 40 --scenario "$directory/$case_name.toml") ;;

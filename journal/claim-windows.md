@@ -75,6 +75,11 @@ acceptances up to 12 s after the nodes. Whether they waited in the gateway's inp
 **Holds decay slowly when certificates are slow,** by 25 ms a window once the mean delay exceeds 125 ms. With 80 ms between sites, holds of 500 ms seemed
 to recur at 7, 27 and 47 s after one slow block of deposits. That was inferred from timing, and is not fixed.
 
+**A leader that was down closed windows early.** It holds nothing for blocks that it missed, and voters did not check a timestamp against their
+own holds, so the `rollback` schedule had a window of 19.43 s at the nodes. Letting such a leader hold every unknown window for a fixed time
+would delay claims for a whole window after each restart. Voters now wait instead, for at most 750 ms, until each window that the block closes
+has ended by their own measurement. That costs nothing when no hold is due, and also covers a leader whose clock is ahead.
+
 ## The shortest safe window
 
 Five consecutive faulty leaders can hide a claim for 5.5 s, and later keep its challenge out for 9 s with their timestamps and a watcher's own

@@ -7,7 +7,7 @@ about 50 GB. Yet minting must take 11 corrupt nodes, so a voter must verify each
 
 ## Options
 
-None of the rejected options was built; the figures are arithmetic.
+The first two were rejected by arithmetic. The variants of the third are measured below.
 
 | option | writes a node | consequence |
 | --- | --- | --- |
@@ -19,11 +19,25 @@ Announcements are unsigned, and the transport authenticates them. A voter has sy
 for, and has verified it unless 11 others announced it (`cryptography-review.md` has the argument). A node that lacks an announced submission requests it after 150 ms, and at once if a
 block names it, so one correct recipient is enough for a dispute.
 
+## Who sends the copies
+
+Commit `158eb50` can send a submission to fewer nodes, from which the others then fetch it. One run each, of 10 s at 1,500 orders/s on the `full`
+profile; the last had 4 cores of other work beside it.
+
+| the prover sends to | CPU a trade | p50 | p99 | on time |
+| --- | --- | --- | --- | --- |
+| **all 16 nodes** | 11.9 ms | 414 ms | 588 ms | 100% |
+| the 12 that verify | 12.2 ms | 423 ms | 640 ms | 99.99% |
+| one node | 14.0 ms | 925 ms | 1,673 ms | 83.25% |
+
+Every node needs the bytes in the end, so fetching only adds requests and delay, and the prover's retry after 1 s adds copies: 208 KB were sent
+for each trade in the last row, and 116 KB in the second. Sending to one node would pay only if a prover's uplink were the limit.
+
 ## Verification rounds
 
-A round starts at most every 40 ms, and at once when the node has been idle, has a backlog, or needs a submission for
+A round starts at most every 70 ms (25 ms on a node with spare cores), and at once when the node has been idle, has a backlog, or needs a submission for
 a block. It takes about 1 MiB from each lane. Disputes have their own worker, queue, memory and share of each block, in
-deadline order. The 40 ms has not been tuned.
+deadline order. `system-cpu.md` compares intervals.
 
 A node that receives a submission only after its block is finalized does not check its proof: 11 nodes have. A slow
 node therefore gains on the others instead of falling further behind.

@@ -43,14 +43,57 @@ has no batched form and no way to build a point from coordinates. Considered and
 (about 0.3 cores by estimate), and checking listed change with `double_and_compress_batch`, which encodes twice the point and
 so does not apply.
 
+## From 1,500 to over 2,500 a second
+
+The same machine, 2,500 or 2,600 orders/s for 12 to 25 s. Other work and the host move CPU a trade by about 4% between equal runs.
+
+| change | result | kept |
+| --- | --- | --- |
+| A rotating window of venues (`gateway/src/rotation.rs`) | 11.46 to 10.28 ms; p99 766 to 657 ms | yes |
+| `subtle` with the standard library's optimization barrier | Proving 760 and 783 to 537 and 553 µs a trade, single-threaded | yes |
+| A package's ranking from its cash alone; checkpoints at a random size and low priority; a 32 KiB buffer under TLS; urgent split proofs | With the barrier, 10.1 to 9.3 ms. Not separated. | yes |
+| Core threads poll every 16 ms instead of 8, and run 24 items inline instead of 8 | Gateways 1.95 to 1.73 ms | only 16 items inline: distant sites and FIX have no latency to spare |
+| Huge pages without purging, in all nodes or in settlement nodes | No gain, and 97% and 83% on time | no |
+| Purging freed memory after 30 s | No gain | no |
+| `target-cpu=native` or `x86-64-v3` | No gain in any microbenchmark | no |
+| Proof rows of 512, with one consensus thread | No gain | no |
+
+**Fewer, larger batches.** A round robin over 12 venues gave each 20 auctions in 100 ms, and each batch costs five syncs, a certificate that
+about 50 processes verify, a threshold signature, and the fixed part of a proof. Networks of 12, 4 and 2 venues took 11.5, 10.0 (9.5 on
+repetition) and 9.1 ms a trade, and 4 had the lowest latency. Longer batch intervals would gain the same at the price of latency. Instead all
+gateways use the same few venues at a time, and move on every 400 ms, so each venue still gets an equal share of any challenge window.
+
+**The barrier.** `subtle::black_box` was a function call for each table entry of each constant-time lookup. It showed as only 0.3 cores; most
+of the gain is the vector registers that no longer spill around it. The valgrind check of `range-proof.md` was not repeated.
+
+### Batch interval against latency
+
+Commit `158eb50` reads the intervals from the environment. One run each, of 10 s at 1,500 orders/s; the first and last had about 4 cores of
+other work beside them.
+
+| decision batch, verification round, block | settlement CPU | total CPU a trade | p50 | p99 | on time |
+| --- | --- | --- | --- | --- | --- |
+| 50, 35, 50 ms | 7.55 ms | 14.6 ms | 274 ms | 422 ms | 100% |
+| **100, 70, 100 ms** | 5.55 ms | 11.9 ms | 414 ms | 588 ms | 100% |
+| 200, 140, 200 ms | 4.76 ms | 11.4 ms | 600 ms | 981 ms | 99.18% |
+
+At 2,600/s, blocks of 150 ms with rounds of 100 ms saved about 0.3 ms a trade and added up to 80 ms. The goal of 400 ms at p99 needs the first
+row, whose 4 extra cores one machine does not have at 2,500/s.
+
 ## Overload
 
-The first admission window shrank only after a trade took 1.5 s, and refused orders only after 2 s in the queue. Work then
-outlasted the venues' timeouts, and escalations multiplied it. The gateway now sizes its window to hold attempt latency at
-a target, and refuses at once when its queue has outlasted a burst. On a slower 32-core machine that saturates near
-1,750/s, three alternating runs at 7,000/s offered gave 1,792, 1,489 and 1,671/s before, and 835, 1,641 and 1,681/s after
-(the host starved the first of these). Median latency fell from 5.0 to 5.5 s to 4.0 and 4.5 s (10.8 s when starved), and
-throughput did not improve. Those runs include the signature change too.
+The first admission window shrank only after a trade took 1.5 s, and refused orders only after 2 s in the queue. The second held attempt latency
+at twice the lowest mean that the gateway had seen. It did not improve throughput: with 6,000/s offered to a network that could carry 3,100, it
+sustained 1,881/s. A profile showed three causes.
+
+- **The base latency contained the queue.** A gateway that starts under overload measured a base of about 2 s, and so aimed at 4 s. The target is
+  now 700 ms plus ten round trips, where the round trip is the median over venues of the fastest `Opened`, which no queue raises. The window also
+  corrects its whole error in one round instead of half.
+- **Timeouts were fixed when an order was sent,** so a backlog escalated every order in it, and each escalation of a match sent a whole batch
+  again. They now follow the mean latencies at the time at which they fire.
+- **Each escalated order rebuilt its batch's Merkle tree,** at 1.3 cores in all. A batch now keeps it.
+
+Together they gave 2,858/s in the same 24 s run, and about 3,150/s after its first 3 s.
 
 ## A rate that was lost
 
