@@ -10,7 +10,7 @@ use tokio::{
     sync::mpsc::Receiver,
     time::{sleep, timeout},
 };
-use vireo_crypto::{Secret, SigningKey};
+use vireo_crypto::SigningKey;
 use vireo_harness::network::{Network, NodeEndpoint, create_network};
 use vireo_protocol::{
     EncodedSubmission, StateKey, Stream,
@@ -33,7 +33,7 @@ const MESSAGES_PER_ROUND: usize = 12;
 const MAX_MEMORY_BYTES: u64 = 2 << 30;
 
 async fn start_unknown_peer(node: &NodeEndpoint) -> (Endpoint, Receiver<TransportEvent>) {
-    let config = EndpointConfig::new(SigningKey::from_secret(&Secret::generate(&mut rand::rng())));
+    let config = EndpointConfig::new(SigningKey::generate(&mut rand::rng()));
     let addresses = [(node.key, node.address.clone())].into();
     Endpoint::start(EndpointConfig { addresses, ..config }).await.unwrap()
 }

@@ -79,7 +79,7 @@ fn measure_proofs(scheme: ProofScheme, trade_count: usize, rng: &mut ChaCha20Rng
 }
 
 fn measure_signatures(rng: &mut ChaCha20Rng) {
-    let keys: Vec<_> = (0..256).map(|_| SigningKey::from_secret(&Secret::generate(rng))).collect();
+    let keys: Vec<_> = (0..256).map(|_| SigningKey::generate(rng)).collect();
     let digest = Digest(rng.random());
     let items: Vec<_> = keys.iter().map(|key| (key.get_public_key(), key.sign(&digest))).collect();
     measure("signature: sign", keys.len(), || keys.iter().map(|key| key.sign(&digest)).collect::<Vec<_>>());

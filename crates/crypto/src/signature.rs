@@ -130,6 +130,11 @@ impl SigningKey {
         Self(decode_bytes(secret.expose_bytes()))
     }
 
+    /// Draws a key whose secret is not kept.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self::from_secret(&Secret::generate(rng))
+    }
+
     /// Returns the public key, which is cached.
     pub fn get_public_key(&self) -> PublicKey {
         PublicKey(self.0.verifying_key().encode_fixed())

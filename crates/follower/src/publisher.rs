@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tokio::time::{Instant, interval, sleep_until};
-use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_market::Market;
 use vireo_protocol::{Configuration, wire::Outbox};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportError, TransportEvent};
@@ -23,7 +23,7 @@ pub async fn publish_updates(
     addresses: AddressBook,
     timeout: Duration,
 ) -> Result<BTreeSet<PublicKey>, TransportError> {
-    let signing_key = SigningKey::from_secret(&Secret::generate(&mut rand::rng()));
+    let signing_key = SigningKey::generate(&mut rand::rng());
     let (endpoint, mut events) =
         Endpoint::start(EndpointConfig { addresses, ..EndpointConfig::new(signing_key) }).await?;
     endpoint.add_changed_peers(configuration);

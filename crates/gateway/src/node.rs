@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use anyhow::Context;
 use tokio::{sync::watch, task::JoinSet};
-use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_follower::{MarketFollower, UpdatesFile};
 use vireo_market::Market;
 use vireo_runtime::{NodeConfig, NodeContext, read_secret_json, run_node_with_services};
@@ -84,7 +84,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
 
 /// Returns each configured front end with a new key. Its secret is discarded, so no socket can present it.
 fn list_front_ends(config: &NodeConfig) -> Vec<(Protocol, SocketAddr, PublicKey)> {
-    let generate_key = || SigningKey::from_secret(&Secret::generate(&mut rand::rng())).get_public_key();
+    let generate_key = || SigningKey::generate(&mut rand::rng()).get_public_key();
     [(Protocol::Rest, config.rest_listen_address), (Protocol::Fix, config.fix_listen_address)]
         .into_iter()
         .filter_map(|(protocol, address)| Some((protocol, address?, generate_key())))

@@ -6,10 +6,10 @@
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 
 /// Number of decimals by which an encoded price is scaled.
-pub const PRICE_SCALE_DIGITS: u32 = 12;
+pub const PRICE_SCALE_DIGITS: u32 = PRICE_SCALE.ilog10();
 
 /// An encoded price is the number of cash minor units paid for this many minor units of the traded asset.
-pub const PRICE_SCALE: u64 = 10u64.pow(PRICE_SCALE_DIGITS);
+pub const PRICE_SCALE: u64 = vireo_crypto::PRICE_SCALE;
 
 /// The reason why an amount or a price has no exact integer representation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

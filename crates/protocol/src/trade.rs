@@ -27,6 +27,8 @@ pub enum Party {
 }
 
 impl Party {
+    pub const ALL: [Self; 2] = [Self::Client, Self::Dealer];
+
     pub fn get_counterparty(self) -> Self {
         match self {
             Self::Client => Self::Dealer,

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, timeout_at};
-use vireo_crypto::{Secret, SigningKey};
+use vireo_crypto::SigningKey;
 use vireo_protocol::{
     Configuration, Header,
     rpc::{LedgerRequest, LedgerResponse},
@@ -25,7 +25,7 @@ pub async fn fetch_epoch(
     if has_epoch(configuration) {
         return Ok(());
     }
-    let signing_key = SigningKey::from_secret(&Secret::generate(&mut rand::rng()));
+    let signing_key = SigningKey::generate(&mut rand::rng());
     let (endpoint, mut events) =
         Endpoint::start(EndpointConfig { addresses, ..EndpointConfig::new(signing_key) }).await?;
     let deadline = Instant::now() + timeout;

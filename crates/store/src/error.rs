@@ -4,15 +4,15 @@ use std::{io, path::PathBuf};
 
 use vireo_ledger::LedgerError;
 use vireo_protocol::NetworkId;
-use vireo_runtime::LogError;
+use vireo_runtime::{FileError, LogError};
 
 /// After an error from a method of [`crate::Store`], the node must stop.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("cannot access {path}")]
     Io { path: PathBuf, source: io::Error },
-    #[error("{path} is in use by another process")]
-    Locked { path: PathBuf },
+    #[error(transparent)]
+    File(#[from] FileError),
     #[error("the ledger log failed")]
     Log(#[from] LogError),
     #[error("the ledger tables failed")]

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lsm_tree::Slice;
 use vireo_ledger::{Claim, SetElement, SetHash, StateTree};
 use vireo_protocol::{CertifiedHeader, Configuration, Nullifier, StateKey, StateValue, wire::encode};
-use vireo_runtime::Log;
+use vireo_runtime::{DirectoryLock, Log, lock_directory};
 
 use crate::{
     Store, StoreReader,
@@ -22,7 +22,7 @@ use crate::{
     entry::{Entry, Format},
     error::{Result, StoreError, decode},
     query::MAX_RESULT_BYTES,
-    store::{LOG_DIRECTORY, TABLES_DIRECTORY, lock_directory},
+    store::{LOG_DIRECTORY, TABLES_DIRECTORY},
     tables::{Table, Tables, WriteBatch},
 };
 
@@ -106,7 +106,7 @@ pub struct SnapshotImport {
     tree: StateTree,
     /// The last claim, note and nullifier so far.
     last_ids: [Option<Nullifier>; 3],
-    _directory_lock: File,
+    _directory_lock: DirectoryLock,
 }
 
 impl SnapshotImport {

@@ -1,14 +1,10 @@
 //! The writing side of a store, and its recovery.
 
-use std::{
-    fs::{File, TryLockError},
-    path::Path,
-    sync::Arc,
-};
+use std::{path::Path, sync::Arc};
 
 use vireo_ledger::{BlockInput, ExecutedBlock};
 use vireo_protocol::{CertifiedBlock, CertifiedHeader, Configuration, Header, wire::encode};
-use vireo_runtime::{Log, LogOptions, LogPosition, LogReader, create_private_directory};
+use vireo_runtime::{DirectoryLock, Log, LogOptions, LogPosition, LogReader, lock_directory};
 
 use crate::{
     Backfill, StoreReader,
@@ -47,7 +43,7 @@ pub struct Store {
     encoder: RecordEncoder,
     backfill: Option<Backfill>,
     /// Declared last, so that it is released last.
-    _directory_lock: File,
+    _directory_lock: DirectoryLock,
 }
 
 impl Store {
@@ -240,17 +236,5 @@ fn replay_entry(
             writer.publish_blocks();
             Ok(())
         }
-    }
-}
-
-/// Creates `directory` if necessary, and locks it for as long as the returned file is open.
-pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
-    let create_error = |source| StoreError::Io { path: directory.to_owned(), source };
-    create_private_directory(directory).map_err(create_error)?;
-    let file = File::open(directory).map_err(create_error)?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => Err(StoreError::Locked { path: directory.to_owned() }),
-        Err(TryLockError::Error(source)) => Err(create_error(source)),
     }
 }

@@ -26,7 +26,7 @@ impl OpenedEvent<'_> {
 
 /// Returns the side that `account` takes in a trade.
 pub(crate) fn find_party(reference: &TradeReference, account: PublicKey) -> Option<Party> {
-    [Party::Client, Party::Dealer].into_iter().find(|party| reference.get_account(*party) == account)
+    Party::ALL.into_iter().find(|party| reference.get_account(*party) == account)
 }
 
 fn decrypt_trade(

@@ -25,8 +25,6 @@ use crate::{
     report::{require, violate},
 };
 
-pub(crate) const PARTIES: [Party; 2] = [Party::Client, Party::Dealer];
-
 pub(crate) struct LedgerModel<'a> {
     context: Context<'a>,
     /// The header of the block that is being applied.
@@ -239,7 +237,7 @@ impl<'a> LedgerModel<'a> {
         let nullifier = effects.reference.nullifier;
         self.trade_count += 1;
         self.consume_nullifier(nullifier);
-        for party in PARTIES {
+        for party in Party::ALL {
             let side = effects.get_party(party);
             let has_change = |line: &LineLegs| {
                 let (asset, ()) = line.assets.select_leg(party, (), ());
@@ -259,7 +257,7 @@ impl<'a> LedgerModel<'a> {
 
     /// Gives every leg to its payee if `is_settled`, and otherwise back to its payer.
     fn release_legs(&mut self, reference: &TradeReference, lines: &[LineLegs], is_settled: bool) {
-        for payer in PARTIES {
+        for payer in Party::ALL {
             let owner = if is_settled { payer.get_counterparty() } else { payer };
             self.create_notes(list_leg_notes(reference, lines, payer, owner));
         }

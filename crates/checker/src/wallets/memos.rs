@@ -11,8 +11,6 @@ use vireo_protocol::{Event, Party, Payout, Record, TradeEffects};
 use vireo_prover::{AccountKeys, LineAmounts, TradeMemo, ViewingKey, open_payout_memo};
 use vireo_runtime::read_secret_json;
 
-use crate::model::PARTIES;
-
 /// The number of records whose openings share one batch verification.
 const RECORDS_PER_BATCH: usize = 256;
 
@@ -72,7 +70,7 @@ fn decrypt_payout(keys: &ViewingKeys, payout: &Payout) -> Candidate {
 fn decrypt_memos(keys: &ViewingKeys, event: &Event) -> Vec<Candidate> {
     match event {
         Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } => {
-            PARTIES.map(|party| decrypt_trade(keys, effects, party)).into()
+            Party::ALL.map(|party| decrypt_trade(keys, effects, party)).into()
         }
         Event::PaymentApplied(effects) => {
             effects.list_payout_notes().map(|(payout, _)| decrypt_payout(keys, payout)).collect()

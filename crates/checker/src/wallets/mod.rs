@@ -22,7 +22,6 @@ pub(crate) use self::memos::{OpenedMemos, ViewingKeys, load_viewing_keys, open_m
 use crate::{
     Context, Promise,
     block::PreparedBlock,
-    model::PARTIES,
     observations::{Fingerprint, Observations, compute_deposit_fingerprint},
     report::require,
 };
@@ -190,12 +189,12 @@ impl<'a> WalletModel<'a> {
             }
         }
         if let Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } = event {
-            for (party, memo) in PARTIES.into_iter().zip(&memos.0) {
+            for (party, memo) in Party::ALL.into_iter().zip(&memos.0) {
                 self.start_trade(effects, party, memo.as_ref());
             }
         }
         if let Some((reference, is_settled)) = crate::observations::get_final_outcome(event) {
-            for party in PARTIES {
+            for party in Party::ALL {
                 self.finish_trade(reference.get_account(party), reference.nullifier, is_settled);
             }
         }

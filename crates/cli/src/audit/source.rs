@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::mpsc::sync_channel, thread, time::Duratio
 use anyhow::Result;
 use tokio::runtime::Runtime;
 use vireo_audit::HistoryBlock;
-use vireo_crypto::{Secret, SigningKey};
+use vireo_crypto::SigningKey;
 use vireo_protocol::{CertifiedBlock, Header};
 use vireo_settlement::{BlockProofs, HistoryClient, needs_proofs};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
@@ -33,8 +33,7 @@ impl HistorySource {
     pub fn connect(network: &NetworkFiles, signing_key: Option<SigningKey>) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let ledger = runtime.block_on(network.connect_to_ledger())?;
-        let signing_key =
-            signing_key.unwrap_or_else(|| SigningKey::from_secret(&Secret::generate(&mut rand::rng())));
+        let signing_key = signing_key.unwrap_or_else(|| SigningKey::generate(&mut rand::rng()));
         let config = EndpointConfig {
             addresses: network.endpoints.create_address_book(),
             ..EndpointConfig::new(signing_key)

@@ -23,7 +23,7 @@ use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
-use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_harness::network::{Endpoints, Layout, Network};
 use vireo_protocol::Configuration;
 use vireo_runtime::{Addresses, NodeConfig, Role, read_json, write_json};
@@ -126,7 +126,7 @@ impl Taps {
         [&inbound, &outbound].iter().try_for_each(|socket| socket.set_nodelay(true))?;
         let (dialer, inbound) = TlsIdentity::new(&self.keys[&target])?.accept(inbound).await?;
         // A challenger also dials under a key that nobody knows, for which any other such key can stand.
-        let generate_key = || SigningKey::from_secret(&Secret::generate(&mut rand::rng()));
+        let generate_key = || SigningKey::generate(&mut rand::rng());
         let dialer_key = self.keys.get(&dialer).cloned().unwrap_or_else(generate_key);
         let outbound = TlsIdentity::new(&dialer_key)?.connect(outbound, &target).await?;
         let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =

@@ -34,7 +34,7 @@ impl InvalidChallenges {
     pub fn new(genesis: Arc<Configuration>, funded_key: SigningKey, seed: &Secret) -> Self {
         let mut rng =
             ChaCha12Rng::from_seed(*seed.derive_secret("vireo/invalid-challenges", &()).expose_bytes());
-        let unfunded_key = SigningKey::from_secret(&Secret::generate(&mut rng));
+        let unfunded_key = SigningKey::generate(&mut rng);
         Self { genesis, funded_key, unfunded_key, rng, batch_count: 0 }
     }
 

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use tokio::{sync::mpsc::Receiver, time::timeout};
-use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_protocol::{
     Configuration, Receipt, Stream,
     rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
@@ -37,7 +37,7 @@ impl SettlementNode {
     pub async fn connect(network: &Network) -> Result<Self> {
         let name = NodeId::Settlement(0).to_string();
         let node = network.get_endpoints().get_node(&name)?;
-        let config = EndpointConfig::new(SigningKey::from_secret(&Secret::generate(&mut rand::rng())));
+        let config = EndpointConfig::new(SigningKey::generate(&mut rand::rng()));
         let addresses = [(node.key, node.address.clone())].into();
         let (endpoint, events) = Endpoint::start(EndpointConfig { addresses, ..config }).await?;
         let (directory, genesis) = (network.get_layout().get_node_directory(&name), network.load_genesis()?);

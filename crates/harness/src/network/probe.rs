@@ -7,7 +7,7 @@ use tokio::{
     sync::mpsc::Receiver,
     time::{Instant, timeout_at},
 };
-use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_protocol::wire::Envelope;
 use vireo_runtime::{Status, StatusRequest};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
@@ -20,7 +20,7 @@ pub(super) struct StatusProbe {
 
 impl StatusProbe {
     pub(super) async fn start(addresses: AddressBook) -> Result<Self> {
-        let signing_key = SigningKey::from_secret(&Secret::generate(&mut rand::rng()));
+        let signing_key = SigningKey::generate(&mut rand::rng());
         let (endpoint, events) =
             Endpoint::start(EndpointConfig { addresses, ..EndpointConfig::new(signing_key) }).await?;
         Ok(Self { endpoint, events, statuses: HashMap::new() })

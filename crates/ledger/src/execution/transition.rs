@@ -21,8 +21,6 @@ type Contradiction = &'static str;
 
 const UNKNOWN_CLAIM: Contradiction = "a claim is not open";
 
-const PARTIES: [Party; 2] = [Party::Client, Party::Dealer];
-
 /// One block in progress.
 pub(super) struct Transition<'a, S> {
     pub ledger: &'a mut Ledger<S>,
@@ -192,7 +190,7 @@ impl<'a, S: Storage> Transition<'a, S> {
     /// Consumes the order's nullifier and both parties' inputs, and returns their change.
     fn consume_inputs(&mut self, effects: &TradeEffects) {
         self.consume_nullifier(effects.reference.nullifier);
-        for party in PARTIES {
+        for party in Party::ALL {
             self.spend_notes(&effects.get_party(party).spent_notes);
             self.create_notes(effects.list_change_notes(party));
         }
@@ -205,7 +203,7 @@ impl<'a, S: Storage> Transition<'a, S> {
         lines: &[LineLegs],
         select_owner: fn(Party) -> Party,
     ) {
-        for payer in PARTIES {
+        for payer in Party::ALL {
             self.create_notes(list_leg_notes(reference, lines, payer, select_owner(payer)));
         }
     }

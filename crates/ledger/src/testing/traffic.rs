@@ -19,8 +19,6 @@ use vireo_protocol::{
 use super::{BOND_ASSET, CASH_ASSET, SubmissionBuilder};
 use crate::{BlockInput, VerifiedSubmission};
 
-const PARTIES: [Party; 2] = [Party::Client, Party::Dealer];
-
 #[derive(Clone, Copy, Debug)]
 pub struct TrafficOptions {
     pub client_count: usize,
@@ -160,11 +158,11 @@ impl Traffic {
         for record in records {
             match &record.event {
                 Event::TradeSettled(effects) => {
-                    self.add_notes(PARTIES.into_iter().flat_map(|party| effects.list_change_notes(party)));
+                    self.add_notes(Party::ALL.into_iter().flat_map(|party| effects.list_change_notes(party)));
                     self.add_legs(&effects.reference, &effects.lines, Party::get_counterparty);
                 }
                 Event::ClaimAccepted { effects, ranking, .. } => {
-                    self.add_notes(PARTIES.into_iter().flat_map(|party| effects.list_change_notes(party)));
+                    self.add_notes(Party::ALL.into_iter().flat_map(|party| effects.list_change_notes(party)));
                     let TradeReference { nullifier, trade_digest, venue, .. } = effects.reference;
                     let decision = Decision { trade_digest, ranking: *ranking, rivals: Vec::new() };
                     self.escrows.insert(nullifier, (venue, effects.lines.clone(), decision));
@@ -261,7 +259,7 @@ impl Traffic {
     }
 
     fn add_legs(&mut self, reference: &TradeReference, lines: &[LineLegs], select_owner: fn(Party) -> Party) {
-        for payer in PARTIES {
+        for payer in Party::ALL {
             self.add_notes(list_leg_notes(reference, lines, payer, select_owner(payer)));
         }
     }

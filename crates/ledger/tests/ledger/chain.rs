@@ -123,7 +123,7 @@ impl Chain {
     /// Returns the owners of the unspent notes that hold the leg of `payer`.
     pub fn list_leg_owners(&self, effects: &TradeEffects, payer: Party) -> Vec<PublicKey> {
         let list_notes = |owner| list_leg_notes(&effects.reference, &effects.lines, payer, owner);
-        let notes = [Party::Client, Party::Dealer].into_iter().flat_map(list_notes);
+        let notes = Party::ALL.into_iter().flat_map(list_notes);
         notes.filter(|note| self.is_unspent(note)).map(|note| note.owner).collect()
     }
 }

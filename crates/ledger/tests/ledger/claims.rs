@@ -22,7 +22,7 @@ fn create_free_balance(available: u64) -> BondBalance {
 fn return_change_at_once_and_hold_legs_in_escrow() {
     let mut chain = Chain::new();
     let (trade, effects) = chain.accept_claim();
-    for party in [Party::Client, Party::Dealer] {
+    for party in Party::ALL {
         assert!(!chain.is_unspent(&get_input(&trade, party)));
         assert_eq!(effects.list_change_notes(party).filter(|note| chain.is_unspent(note)).count(), 1);
         assert_eq!(chain.list_leg_owners(&effects, party), []);

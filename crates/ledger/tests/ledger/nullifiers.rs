@@ -23,7 +23,7 @@ fn refuse_a_second_attempt_in_one_batch_one_block_or_a_later_block() {
         ]);
         events.extend(chain.execute_now(&[chain.builder.create_batch(1, &attempts[3..], second_mode)]));
         assert_eq!(list_refusals(&events), [Refusal::DuplicateNullifier; 3]);
-        for party in [Party::Client, Party::Dealer] {
+        for party in Party::ALL {
             let are_unspent: Vec<_> =
                 attempts.iter().map(|trade| chain.is_unspent(&get_input(trade, party))).collect();
             assert_eq!(are_unspent, [false, true, true, true]);
@@ -61,7 +61,7 @@ fn keep_escrow_unspendable_and_the_nullifier_consumed_after_rejection() {
     let (trade, effects) = chain.accept_claim();
     let get_leg =
         |payer, owner| list_leg_notes(&effects.reference, &effects.lines, payer, owner).next().unwrap();
-    for owner in [Party::Client, Party::Dealer] {
+    for owner in Party::ALL {
         let withdrawal = chain.builder.create_withdrawal(get_leg(Party::Client, owner));
         assert_eq!(list_refusals(&chain.execute_now(&[withdrawal])), [Refusal::InputSpent]);
     }
@@ -69,7 +69,7 @@ fn keep_escrow_unspendable_and_the_nullifier_consumed_after_rejection() {
     chain.execute_at(30_000, &[]);
     assert_eq!(chain.execute_now(&[chain.create_batch(&trade, Mode::Optimistic)]), []);
 
-    let refunds = [Party::Client, Party::Dealer].map(|party| get_leg(party, party));
+    let refunds = Party::ALL.map(|party| get_leg(party, party));
     let new_order = chain.builder.create_trade(&refunds[..1], &refunds[1..]);
     let mut same_order = new_order.clone();
     same_order.order.body.order_tag = trade.order.body.order_tag;

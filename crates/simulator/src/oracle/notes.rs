@@ -217,7 +217,7 @@ impl Notes {
             trade.cash.push(values.cash.value as u64);
             trade.openings.push((values.quantity, values.cash));
         }
-        for party in [Party::Client, Party::Dealer] {
+        for party in Party::ALL {
             let mut change =
                 self.spend_notes(&reference.get_account(party), &effects.get_party(party).spent_notes)?;
             for (legs, &(quantity, cash)) in trade.legs.iter().zip(&trade.openings) {
@@ -240,7 +240,7 @@ impl Notes {
             .ok_or((Promise::P3, format!("claim {:.8} is unknown or already final", reference.nullifier)))?;
         trade.was_refunded = Some(is_refund);
         let mut notes = Vec::new();
-        for payer in [Party::Client, Party::Dealer] {
+        for payer in Party::ALL {
             let owner = if is_refund { payer } else { payer.get_counterparty() };
             let openings = (trade.legs.iter().zip(&trade.openings))
                 .map(|(legs, &(quantity, cash))| legs.assets.select_leg(payer, quantity, cash).1);

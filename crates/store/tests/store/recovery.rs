@@ -237,7 +237,10 @@ fn refuse_a_second_writer_and_another_network() {
             Err(StoreError::WrongNetwork { .. })
         ));
         let _first_writer = model.open_store(&directory);
-        assert!(matches!(model.try_open_store(&directory), Err(StoreError::Locked { .. })));
+        assert!(matches!(
+            model.try_open_store(&directory),
+            Err(StoreError::File(vireo_runtime::FileError::Locked { .. }))
+        ));
     }
 }
 

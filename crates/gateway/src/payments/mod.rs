@@ -3,28 +3,25 @@
 //! They are not logged. A caller gets its reply only with the final receipt and repeats the call until then, and
 //! all attempts of an operation share its nullifier.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+mod operation;
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use rand::RngExt;
 use vireo_client::SubmissionOutcome;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_issuer::api::{IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse};
-use vireo_market::{Address, MAX_AMOUNT};
 use vireo_protocol::{
-    AssetId, BondChange, BondOperation, Nullifier, Payment, PaymentAuthorization, PaymentKind, Receipt,
-    Refusal, Signed, Submission, check_count, compute_payment_nullifier, limits::MAX_OUTPUTS_PER_PAYMENT,
+    AssetId, Nullifier, Payment, PaymentAuthorization, PaymentKind, Receipt, Refusal, Signed, Submission,
 };
-use vireo_prover::{PaymentDraft, PaymentError, PayoutDraft, create_payment};
-use vireo_runtime::Priority;
+use vireo_prover::PaymentError;
 use vireo_wallet::{GroupId, Need};
 
+use self::operation::{ATTEMPT_LIFETIME_MS, Attempt, Operation, Purpose, create_payout, validate_payment};
 use crate::{
     accounts::{AccountIndex, BOND_ACCOUNT, Holder},
-    api::{ApiError, ErrorCode, NewPayment, PaymentAction, Reply},
-    context::{CallResult, Caller, Completed, Completion, Context, check_id, create_argument_error},
+    api::{ApiError, ErrorCode, NewPayment, Reply},
+    context::{CallResult, Caller, Context, check_id, create_argument_error},
     finished::{Fingerprint, Finished, Outcome},
     reads::Reads,
     storage::Change,
@@ -33,139 +30,6 @@ use crate::{
 const MAX_OPERATIONS: usize = 4_096;
 const MAX_CALLERS_PER_OPERATION: usize = 16;
 const MAX_ATTEMPTS: u32 = 4;
-const ATTEMPT_LIFETIME_MS: u64 = 10_000;
-
-enum Purpose {
-    /// A member's payment of `amounts` to `payee`. The change is added to each attempt.
-    Payment {
-        kind: PaymentKind,
-        asset: AssetId,
-        payee: Address,
-        amounts: Vec<u64>,
-    },
-    /// A split that the allocator has asked for. It has one attempt.
-    PoolSplit {
-        asset: AssetId,
-        inputs: Vec<GroupId>,
-    },
-    BondWithdrawal(u64),
-}
-
-#[derive(Default)]
-struct Attempt {
-    expiry_ms: u64,
-    /// The signed digest, once the attempt is proved.
-    digest: Option<Digest>,
-    /// A withdrawal that waits for its issuer's signature, with the id of the request for it.
-    unsigned_withdrawal: Option<(u64, Payment)>,
-}
-
-struct Operation {
-    account: AccountIndex,
-    tag: Digest,
-    purpose: Purpose,
-    fingerprint: Option<Fingerprint>,
-    callers: BTreeSet<Caller>,
-    attempt_count: u32,
-    /// `None` while the operation waits for notes.
-    attempt: Option<Attempt>,
-    /// The payments that this pool split must precede, because they may spend its outputs.
-    waiting_payments: Vec<Nullifier>,
-}
-
-impl Operation {
-    fn new(account: AccountIndex, tag: Digest, purpose: Purpose, fingerprint: Option<Fingerprint>) -> Self {
-        let (callers, waiting_payments) = Default::default();
-        Self {
-            account,
-            tag,
-            purpose,
-            fingerprint,
-            callers,
-            attempt_count: 0,
-            attempt: None,
-            waiting_payments,
-        }
-    }
-
-    fn compute_nullifier(&self, context: &Context) -> Nullifier {
-        let (network_id, account) =
-            (context.genesis.get_network_id(), context.accounts[self.account].keys.get_account());
-        match self.purpose {
-            Purpose::BondWithdrawal(amount) => {
-                self.create_bond_operation(account, amount, 0).compute_nullifier(network_id)
-            }
-            _ => compute_payment_nullifier(network_id, &account, &self.tag),
-        }
-    }
-
-    fn create_bond_operation(&self, account: PublicKey, amount: u64, expiry_ms: u64) -> BondOperation {
-        BondOperation { account, change: BondChange::Withdrawal(amount), operation_tag: self.tag, expiry_ms }
-    }
-
-    /// Starts an attempt by proving, on a worker thread, the payment of `inputs` as `payouts`.
-    fn prove_payment(
-        &mut self,
-        context: &mut Context,
-        kind: PaymentKind,
-        inputs: &[GroupId],
-        payouts: Vec<PayoutDraft>,
-    ) {
-        let (nullifier, expiry_ms) =
-            (self.compute_nullifier(context), context.estimate_ledger_time_ms() + ATTEMPT_LIFETIME_MS);
-        self.attempt = Some(Attempt { expiry_ms, ..Attempt::default() });
-        let account = &context.accounts[self.account];
-        let draft = PaymentDraft {
-            kind,
-            payment_tag: self.tag,
-            funding: account.create_funding(inputs),
-            payouts,
-            expiry_ms,
-        };
-        let (keys, genesis, mut rng) = (account.keys.clone(), context.genesis.clone(), context.fork_rng());
-        // Orders and quotes wait for the notes of a split.
-        let is_split = matches!(self.purpose, Purpose::PoolSplit { .. });
-        context.effects.spawn_job(if is_split { Priority::Urgent } else { Priority::Normal }, move || {
-            Completion(Completed::Proved {
-                nullifier,
-                expiry_ms,
-                result: create_payment(&keys, &genesis, draft, &mut rng),
-            })
-        });
-    }
-}
-
-fn create_payout(payee: Address, asset: AssetId, amounts: &[u64]) -> PayoutDraft {
-    PayoutDraft { payee, amounts: amounts.iter().map(|amount| (asset, *amount)).collect() }
-}
-
-fn validate_payment(
-    context: &Context,
-    account: AccountIndex,
-    payment: &NewPayment,
-) -> Result<Purpose, ApiError> {
-    let (market, own_address) = (&context.market, context.accounts[account].keys.address);
-    let asset = (market.get_asset_id(&payment.asset))
-        .ok_or_else(|| create_argument_error(format!("asset {} is not listed", payment.asset)))?;
-    let (kind, payee, amounts) = match &payment.action {
-        PaymentAction::Split { amounts } => (PaymentKind::Transfer, own_address, amounts.clone()),
-        PaymentAction::Transfer { payee, amount } => {
-            let member = (market.get_member(payee).filter(|member| member.address != own_address))
-                .ok_or_else(|| create_argument_error(format!("payee {payee} is not another member")))?;
-            (PaymentKind::Transfer, member.address, vec![*amount])
-        }
-        PaymentAction::Withdraw { amount } => {
-            (PaymentKind::Withdrawal, market.issuers[asset.get_issuer_index()], vec![*amount])
-        }
-    };
-    check_count("amounts", amounts.len(), 1, MAX_OUTPUTS_PER_PAYMENT - 1).map_err(create_argument_error)?;
-    if amounts.contains(&0) || amounts.iter().copied().map(u128::from).sum::<u128>() > MAX_AMOUNT.into() {
-        return Err(create_argument_error(format!(
-            "each amount must be positive, and their total at most {MAX_AMOUNT}"
-        )));
-    }
-    Ok(Purpose::Payment { kind, asset, payee, amounts })
-}
 
 #[derive(Default)]
 pub(crate) struct Payments {

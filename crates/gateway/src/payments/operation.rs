@@ -1,0 +1,159 @@
+//! One operation: what it pays, and how an attempt at it is built.
+
+use std::collections::BTreeSet;
+
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{Address, MAX_AMOUNT};
+use vireo_protocol::{
+    AssetId, BondChange, BondOperation, Nullifier, Payment, PaymentKind, check_count,
+    compute_payment_nullifier, limits::MAX_OUTPUTS_PER_PAYMENT,
+};
+use vireo_prover::{PaymentDraft, PayoutDraft, create_payment};
+use vireo_runtime::Priority;
+use vireo_wallet::GroupId;
+
+use crate::{
+    accounts::AccountIndex,
+    api::{ApiError, NewPayment, PaymentAction},
+    context::{Caller, Completed, Completion, Context, create_argument_error},
+    finished::Fingerprint,
+};
+
+pub(super) const ATTEMPT_LIFETIME_MS: u64 = 10_000;
+
+pub(super) enum Purpose {
+    /// A member's payment of `amounts` to `payee`. The change is added to each attempt.
+    Payment {
+        kind: PaymentKind,
+        asset: AssetId,
+        payee: Address,
+        amounts: Vec<u64>,
+    },
+    /// A split that the allocator has asked for. It has one attempt.
+    PoolSplit {
+        asset: AssetId,
+        inputs: Vec<GroupId>,
+    },
+    BondWithdrawal(u64),
+}
+
+#[derive(Default)]
+pub(super) struct Attempt {
+    pub expiry_ms: u64,
+    /// The signed digest, once the attempt is proved.
+    pub digest: Option<Digest>,
+    /// A withdrawal that waits for its issuer's signature, with the id of the request for it.
+    pub unsigned_withdrawal: Option<(u64, Payment)>,
+}
+
+pub(super) struct Operation {
+    pub account: AccountIndex,
+    pub tag: Digest,
+    pub purpose: Purpose,
+    pub fingerprint: Option<Fingerprint>,
+    pub callers: BTreeSet<Caller>,
+    pub attempt_count: u32,
+    /// `None` while the operation waits for notes.
+    pub attempt: Option<Attempt>,
+    /// The payments that this pool split must precede, because they may spend its outputs.
+    pub waiting_payments: Vec<Nullifier>,
+}
+
+impl Operation {
+    pub fn new(
+        account: AccountIndex,
+        tag: Digest,
+        purpose: Purpose,
+        fingerprint: Option<Fingerprint>,
+    ) -> Self {
+        let (callers, waiting_payments) = Default::default();
+        Self {
+            account,
+            tag,
+            purpose,
+            fingerprint,
+            callers,
+            attempt_count: 0,
+            attempt: None,
+            waiting_payments,
+        }
+    }
+
+    pub fn compute_nullifier(&self, context: &Context) -> Nullifier {
+        let (network_id, account) =
+            (context.genesis.get_network_id(), context.accounts[self.account].keys.get_account());
+        match self.purpose {
+            Purpose::BondWithdrawal(amount) => {
+                self.create_bond_operation(account, amount, 0).compute_nullifier(network_id)
+            }
+            _ => compute_payment_nullifier(network_id, &account, &self.tag),
+        }
+    }
+
+    pub fn create_bond_operation(&self, account: PublicKey, amount: u64, expiry_ms: u64) -> BondOperation {
+        BondOperation { account, change: BondChange::Withdrawal(amount), operation_tag: self.tag, expiry_ms }
+    }
+
+    /// Starts an attempt by proving, on a worker thread, the payment of `inputs` as `payouts`.
+    pub fn prove_payment(
+        &mut self,
+        context: &mut Context,
+        kind: PaymentKind,
+        inputs: &[GroupId],
+        payouts: Vec<PayoutDraft>,
+    ) {
+        let (nullifier, expiry_ms) =
+            (self.compute_nullifier(context), context.estimate_ledger_time_ms() + ATTEMPT_LIFETIME_MS);
+        self.attempt = Some(Attempt { expiry_ms, ..Attempt::default() });
+        let account = &context.accounts[self.account];
+        let draft = PaymentDraft {
+            kind,
+            payment_tag: self.tag,
+            funding: account.create_funding(inputs),
+            payouts,
+            expiry_ms,
+        };
+        let (keys, genesis, mut rng) = (account.keys.clone(), context.genesis.clone(), context.fork_rng());
+        // Orders and quotes wait for the notes of a split.
+        let is_split = matches!(self.purpose, Purpose::PoolSplit { .. });
+        context.effects.spawn_job(if is_split { Priority::Urgent } else { Priority::Normal }, move || {
+            Completion(Completed::Proved {
+                nullifier,
+                expiry_ms,
+                result: create_payment(&keys, &genesis, draft, &mut rng),
+            })
+        });
+    }
+}
+
+pub(super) fn create_payout(payee: Address, asset: AssetId, amounts: &[u64]) -> PayoutDraft {
+    PayoutDraft { payee, amounts: amounts.iter().map(|amount| (asset, *amount)).collect() }
+}
+
+pub(super) fn validate_payment(
+    context: &Context,
+    account: AccountIndex,
+    payment: &NewPayment,
+) -> Result<Purpose, ApiError> {
+    let (market, own_address) = (&context.market, context.accounts[account].keys.address);
+    let asset = (market.get_asset_id(&payment.asset))
+        .ok_or_else(|| create_argument_error(format!("asset {} is not listed", payment.asset)))?;
+    let (kind, payee, amounts) = match &payment.action {
+        PaymentAction::Split { amounts } => (PaymentKind::Transfer, own_address, amounts.clone()),
+        PaymentAction::Transfer { payee, amount } => {
+            let member = (market.get_member(payee).filter(|member| member.address != own_address))
+                .ok_or_else(|| create_argument_error(format!("payee {payee} is not another member")))?;
+            (PaymentKind::Transfer, member.address, vec![*amount])
+        }
+        PaymentAction::Withdraw { amount } => {
+            (PaymentKind::Withdrawal, market.issuers[asset.get_issuer_index()], vec![*amount])
+        }
+    };
+    check_count("amounts", amounts.len(), 1, MAX_OUTPUTS_PER_PAYMENT - 1).map_err(create_argument_error)?;
+    if amounts.contains(&0) || amounts.iter().copied().map(u128::from).sum::<u128>() > MAX_AMOUNT.into() {
+        return Err(create_argument_error(format!(
+            "each amount must be positive, and their total at most {MAX_AMOUNT}"
+        )));
+    }
+    Ok(Purpose::Payment { kind, asset, payee, amounts })
+}
