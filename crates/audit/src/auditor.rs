@@ -88,14 +88,14 @@ struct Auditor {
 
 /// Verifies the next chunk on every core while it executes the previous one on the calling thread.
 pub fn audit_history(
-    genesis: &Arc<Configuration>,
+    configuration: &Arc<Configuration>,
     mut history: HistoryReader<impl Read + Send>,
 ) -> Result<AuditReport, AuditError> {
-    let mut auditor = Auditor::new(genesis);
+    let mut auditor = Auditor::new(configuration);
     thread::scope(|scope| {
         let (sender, chunks) = mpsc::sync_channel(0);
         scope.spawn(move || {
-            let mut configuration = genesis.clone();
+            let mut configuration = configuration.clone();
             loop {
                 let chunk = verify_chunk(&mut configuration, &mut history);
                 let is_last = chunk.as_ref().map_or(true, Vec::is_empty);
@@ -117,10 +117,10 @@ pub fn audit_history(
 }
 
 impl Auditor {
-    fn new(genesis: &Arc<Configuration>) -> Self {
-        let bond_total = genesis.opening_bonds.iter().map(|bond| i128::from(bond.amount)).sum();
+    fn new(configuration: &Arc<Configuration>) -> Self {
+        let bond_total = configuration.opening_bonds.iter().map(|bond| i128::from(bond.amount)).sum();
         let mut auditor = Self {
-            ledger: Ledger::new(genesis.clone(), MemoryStorage::default()),
+            ledger: Ledger::new(configuration.clone(), MemoryStorage::default()),
             nullifiers: HashSet::new(),
             bond_balances: HashMap::new(),
             state_bond_total: 0,

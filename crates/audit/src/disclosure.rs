@@ -103,11 +103,11 @@ impl Disclosure {
     /// `market` supplies the names and terms of the assets, so the verifier must trust its own copy of it.
     pub fn verify(
         &self,
-        genesis: &Configuration,
+        configuration: &Configuration,
         market: &Market,
     ) -> Result<DisclosedTrade, DisclosureError> {
         for receipt in [&self.first_receipt].into_iter().chain(&self.final_receipt) {
-            receipt.verify(genesis, &mut rand::rng())?;
+            receipt.verify(configuration, &mut rand::rng())?;
         }
         let (effects, claim_ranking) = get_trade(&self.first_receipt).ok_or(DisclosureError::NotATrade)?;
         let accepted = BlockTime::from(self.first_receipt.get_header());
@@ -127,7 +127,7 @@ impl Disclosure {
         let lines = self.open_lines(effects, market)?;
         let quotes = match &self.auction {
             Some(auction) => {
-                auction.verify_decision(genesis, &effects.reference, claim_ranking)?;
+                auction.verify_decision(configuration, &effects.reference, claim_ranking)?;
                 auction.open_quotes(&lines)?
             }
             None => Vec::new(),
@@ -167,7 +167,7 @@ impl CertifiedAuction {
 
     fn verify_decision(
         &self,
-        genesis: &Configuration,
+        configuration: &Configuration,
         reference: &TradeReference,
         claim_ranking: Option<&Ranking>,
     ) -> Result<(), DisclosureError> {
@@ -176,7 +176,7 @@ impl CertifiedAuction {
             && decision.trade_digest == reference.trade_digest
             && claim_ranking.is_none_or(|ranking| *ranking == decision.ranking)
             && self.decision.compute_root() == Some(self.certificate.root)
-            && self.certificate.add_signatures(genesis, &mut signatures).is_ok()
+            && self.certificate.add_signatures(configuration, &mut signatures).is_ok()
             && signatures.verify(&mut rand::rng()).is_ok();
         if is_certified { Ok(()) } else { Err(DisclosureError::UncertifiedDecision) }
     }

@@ -28,9 +28,9 @@ struct LocatedSubmission {
     submission: Submission,
 }
 
-/// Reads and verifies the next blocks, and applies their changes to `genesis`. The result is empty at the end.
+/// Reads and verifies the next blocks, and applies their changes to `configuration`. The result is empty at the end.
 pub(crate) fn verify_chunk(
-    genesis: &mut Arc<Configuration>,
+    configuration: &mut Arc<Configuration>,
     history: &mut HistoryReader<impl Read>,
 ) -> Result<Vec<VerifiedBlock>, AuditError> {
     let (mut frames, mut byte_count) = (Vec::new(), 0);
@@ -51,14 +51,14 @@ pub(crate) fn verify_chunk(
     for result in &mut decoded {
         if let Ok((height, block)) = result
             && let Err(error) =
-                genesis.apply_receipts(block.certified.list_change_receipts(), &mut rand::rng())
+                configuration.apply_receipts(block.certified.list_change_receipts(), &mut rand::rng())
         {
             *result = Err(AuditError::Violation { height: *height, violation: error.into() });
         }
     }
-    let genesis = &**genesis;
+    let configuration = &**configuration;
     let decoded: Vec<_> = (decoded.into_par_iter())
-        .map(|result| result.and_then(|(height, block)| check_block(genesis, height, block)))
+        .map(|result| result.and_then(|(height, block)| check_block(configuration, height, block)))
         .collect();
     let (mut blocks, mut groups, mut group_bytes) = (Vec::new(), Vec::<Vec<_>>::new(), GROUP_BYTES);
     for result in decoded {
@@ -74,7 +74,7 @@ pub(crate) fn verify_chunk(
         }
     }
     let verified: Vec<_> =
-        groups.into_par_iter().with_max_len(1).map(|group| verify_group(genesis, group)).collect();
+        groups.into_par_iter().with_max_len(1).map(|group| verify_group(configuration, group)).collect();
     for result in verified {
         for (height, submission) in result? {
             blocks[(height - first_height) as usize].submissions.push(submission);
@@ -85,7 +85,7 @@ pub(crate) fn verify_chunk(
 
 /// Checks the certificate and the records, and that the certified header commits to each submission.
 fn check_block(
-    genesis: &Configuration,
+    configuration: &Configuration,
     height: u64,
     block: HistoryBlock,
 ) -> Result<(VerifiedBlock, Vec<LocatedSubmission>), AuditError> {
@@ -94,13 +94,13 @@ fn check_block(
     if header.height != height {
         return Err(create_error(Violation::WrongHeight(header.height)));
     }
-    block.certified.verify(genesis, &mut rand::rng()).map_err(|error| create_error(error.into()))?;
+    block.certified.verify(configuration, &mut rand::rng()).map_err(|error| create_error(error.into()))?;
     let digests = block.consensus.as_ref().map_or(&[][..], |consensus| &consensus.submissions);
     if digests.len() != block.submissions.len() {
         return Err(HistoryError::Malformed { height }.into());
     }
     let block_digest =
-        block.consensus.as_ref().map(|consensus| consensus.compute_digest(genesis.get_network_id()));
+        block.consensus.as_ref().map(|consensus| consensus.compute_digest(configuration.get_network_id()));
     if block_digest.is_some_and(|digest| digest != header.block_digest) {
         return Err(create_error(Violation::WrongConsensusBlock));
     }
@@ -116,12 +116,12 @@ fn check_block(
 }
 
 fn verify_group(
-    genesis: &Configuration,
+    configuration: &Configuration,
     group: Vec<LocatedSubmission>,
 ) -> Result<Vec<(u64, Arc<VerifiedSubmission>)>, AuditError> {
     let (locations, submissions): (Vec<_>, Vec<_>) =
         group.into_iter().map(|located| ((located.height, located.index), located.submission)).unzip();
-    let results = verify_submissions(genesis, &submissions, &mut rand::rng());
+    let results = verify_submissions(configuration, &submissions, &mut rand::rng());
     (locations.into_iter().zip(results))
         .map(|((height, index), result)| match result {
             Ok(verified) => Ok((height, Arc::new(verified))),

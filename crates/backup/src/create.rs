@@ -145,7 +145,7 @@ fn open_if_present(path: &Path) -> Result<Option<File>> {
 pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Manifest> {
     let signing_key = SigningKey::from_secret(&config.load_secret()?);
     let (network_id, started_at_ms) =
-        (*config.load_genesis()?.get_network_id(), SystemClock.get_unix_time_ms());
+        (*config.load_configuration()?.get_network_id(), SystemClock.get_unix_time_ms());
     let source =
         fs::canonicalize(&config.data_directory).map_err(BackupError::from_io(&config.data_directory))?;
     if output_directory.symlink_metadata().is_ok() {

@@ -55,7 +55,7 @@ impl StagedRestore {
     pub fn new(config: &NodeConfig, backup_directory: &Path) -> Result<Self> {
         let manifest = Manifest::read(backup_directory)?;
         check_field("role", config.role, manifest.role)?;
-        check_field("network_id", *config.load_genesis()?.get_network_id(), manifest.network_id)?;
+        check_field("network_id", *config.load_configuration()?.get_network_id(), manifest.network_id)?;
         check_field(
             "node_key",
             SigningKey::from_secret(&config.load_secret()?).get_public_key(),

@@ -23,8 +23,8 @@ fn create_config(directory: &Path) -> NodeConfig {
     std::fs::write(directory.join("config.toml"), text).unwrap();
     std::fs::create_dir(directory.join("data")).unwrap();
     write_key_file(directory.join("data/node.key"), &Secret::from_bytes([1; 32])).unwrap();
-    let genesis = Configuration::try_from(create_genesis_spec(Parameters::default())).unwrap();
-    write_json(directory.join("genesis.json"), &genesis).unwrap();
+    let configuration = Configuration::try_from(create_genesis_spec(Parameters::default())).unwrap();
+    write_json(directory.join("genesis.json"), &configuration).unwrap();
     NodeConfig::load(directory.join("config.toml")).unwrap()
 }
 

@@ -39,7 +39,7 @@ pub(crate) fn check_chain_times(context: Context, logs: &Logs, observations: &Ob
         let (height, step_ms) = (header.height, header.ledger_time_ms.checked_sub(previous.ledger_time_ms));
         let wall_step_ms = header.wall_time_ms.checked_sub(previous.wall_time_ms);
         let max_step_ms =
-            wall_step_ms.map(|step_ms| step_ms.min(context.genesis.parameters.max_time_step_ms));
+            wall_step_ms.map(|step_ms| step_ms.min(context.configuration.parameters.max_time_step_ms));
         let is_bounded = step_ms.is_some() && step_ms <= max_step_ms;
         require!(context, P4, is_bounded, "ledger time goes back or outruns wall time at height {height}");
         previous = header;

@@ -39,7 +39,7 @@ pub use self::{
 #[derive(Clone, Copy)]
 struct Context<'a> {
     /// With every change that a settlement node has saved.
-    genesis: &'a Configuration,
+    configuration: &'a Configuration,
     market: &'a Market,
     findings: &'a Findings,
 }
@@ -56,13 +56,13 @@ pub fn check_run(output_directory: &Path, network_directory: &Path) -> Result<Re
         network_directory.display()
     );
     let layout = Layout::new(network_directory)?;
-    let mut genesis = read_configuration(network_directory.join("genesis.json"))?;
+    let mut configuration = read_configuration(network_directory.join("genesis.json"))?;
     for name in (0..logs::count_settlement_nodes(&layout)).map(logs::get_settlement_node_name) {
-        read_changes(&layout.get_data_directory(&name).join(CHANGES_FILE), &mut genesis)?;
+        read_changes(&layout.get_data_directory(&name).join(CHANGES_FILE), &mut configuration)?;
     }
     let market = vireo_follower::read_market(&layout.get_market_file())?;
     let findings = Findings::default();
-    let context = Context { genesis: &genesis, market: &market, findings: &findings };
+    let context = Context { configuration: &configuration, market: &market, findings: &findings };
 
     let (observations, logs) = pipeline::run_concurrently(
         || Observations::read(context, &history_path),

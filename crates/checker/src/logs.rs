@@ -33,10 +33,10 @@ pub(crate) fn count_settlement_nodes(layout: &Layout) -> usize {
 }
 
 /// Returns whether at least 11 distinct settlement nodes of its height's epoch have signed the header.
-pub(crate) fn is_certified(genesis: &Configuration, certificate: &CertifiedHeader) -> bool {
+pub(crate) fn is_certified(configuration: &Configuration, certificate: &CertifiedHeader) -> bool {
     let CertifiedHeader { header, signatures } = certificate;
-    let (digest, mut batch) = (header.compute_digest(genesis.get_network_id()), SignatureBatch::new());
-    let epoch = genesis.find_epoch(header.height);
+    let (digest, mut batch) = (header.compute_digest(configuration.get_network_id()), SignatureBatch::new());
+    let epoch = configuration.find_epoch(header.height);
     for (signer_index, signature) in signatures {
         let Some(key) = epoch.settlement_nodes.get(usize::from(*signer_index)) else { return false };
         batch.add(key, &digest, signature);
@@ -118,7 +118,8 @@ impl NodeLogs {
             }
         }
         logs.certificates.par_iter().for_each(|certificate| {
-            let (is_valid, height) = (is_certified(context.genesis, certificate), certificate.header.height);
+            let (is_valid, height) =
+                (is_certified(context.configuration, certificate), certificate.header.height);
             require!(context, P1, is_valid, "{name} logged an invalid certificate at height {height}");
         });
         context.findings.add_count(Promise::P1, "logged certificates", logs.certificates.len());
@@ -130,7 +131,7 @@ impl NodeLogs {
         let (reader, name) = (LogReader::default(), get_settlement_node_name(node_index));
         reader.scan_directory(directory, |entry| {
             match LedgerLogEntry::decode(&entry.bytes)? {
-                LedgerLogEntry::Format(format) => format.check(context.genesis)?,
+                LedgerLogEntry::Format(format) => format.check(context.configuration)?,
                 LedgerLogEntry::Dictionary(_) => {}
                 LedgerLogEntry::Block { header, records } => {
                     let (height, previous) = (header.height, self.copies.last());
@@ -166,7 +167,8 @@ impl NodeLogs {
                 let Some(block) = pack.read_proofs(height)?.map(|proofs| Arc::new(proofs.block)) else {
                     continue;
                 };
-                self.consensus_blocks.push((block.compute_digest(context.genesis.get_network_id()), block));
+                self.consensus_blocks
+                    .push((block.compute_digest(context.configuration.get_network_id()), block));
                 self.packed_heights.push((height, shared_directory.clone()));
             }
         }
@@ -182,7 +184,7 @@ impl NodeLogs {
                 }
                 SubmissionLogEntry::Block(block) => {
                     self.consensus_blocks
-                        .push((block.compute_digest(context.genesis.get_network_id()), block));
+                        .push((block.compute_digest(context.configuration.get_network_id()), block));
                 }
             }
             Ok(())
@@ -235,8 +237,10 @@ impl Logs {
                 "no log certifies height {next_height}, below {height}"
             )
         {
-            let parent =
-                self.chain.last().map(|block| block.header.compute_digest(context.genesis.get_network_id()));
+            let parent = self
+                .chain
+                .last()
+                .map(|block| block.header.compute_digest(context.configuration.get_network_id()));
             let is_child = header.parent == parent.unwrap_or_default();
             require!(context, P6, is_child, "the header at height {height} does not extend its predecessor");
             self.chain.push(ChainBlock { header, copies });

@@ -36,7 +36,7 @@ impl<'a> OrderAudit<'a> {
         Self {
             context,
             observations,
-            min_window_ms: context.genesis.parameters.challenge_window_ms.saturating_sub(tolerance_ms),
+            min_window_ms: context.configuration.parameters.challenge_window_ms.saturating_sub(tolerance_ms),
             earlier_claims: HashSet::new(),
             final_orders: HashSet::new(),
             priced_line_count: 0,

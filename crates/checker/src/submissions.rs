@@ -83,7 +83,7 @@ impl Verifier<'_> {
     fn verify_submission(context: Context, submission: Submission) -> Result<Authorization, Defect> {
         let (owner_signatures, relation) = (SignatureBatch::new(), Relation::default());
         let mut verifier = Verifier { context, owner_signatures, owner_signature_count: 0, relation };
-        let (genesis, network_id) = (context.genesis, context.genesis.get_network_id());
+        let (configuration, network_id) = (context.configuration, context.configuration.get_network_id());
         let authorization = match submission {
             Submission::Instructions(batch) => verifier.verify_instructions(&batch)?,
             Submission::Payment(payment) => verifier.verify_payment(payment)?,
@@ -98,7 +98,7 @@ impl Verifier<'_> {
             }
             Submission::Change(_) => Authorization::Change,
             Submission::Bond(signed) => {
-                let (operation, bond_issuer) = (signed.body, genesis.bond_issuer);
+                let (operation, bond_issuer) = (signed.body, configuration.bond_issuer);
                 let (digest, account, change) =
                     (operation.compute_digest(network_id), operation.account, operation.change);
                 let signer = if matches!(change, BondChange::TopUp(_)) { bond_issuer } else { account };
@@ -120,7 +120,7 @@ impl Verifier<'_> {
     }
 
     fn verify_proof(&self, proof_context: &Digest, proof: &Proof) -> Result<(), Defect> {
-        let mut batch = ProofBatch::new(self.context.genesis.parameters.proof_scheme);
+        let mut batch = ProofBatch::new(self.context.configuration.parameters.proof_scheme);
         let result =
             batch.add(proof_context, &self.relation, proof).and_then(|()| batch.verify(&mut rand::rng()));
         self.context.findings.add_count(Promise::P9, "proofs", 1);
@@ -133,11 +133,12 @@ impl Verifier<'_> {
         certificates: &[DecisionCertificate],
     ) -> Result<HashMap<Digest, KeySet>, Defect> {
         const INVALID: Defect = (Promise::P9, "has an invalid decision certificate");
-        let (genesis, mut batch) = (self.context.genesis, SignatureBatch::new());
+        let (configuration, mut batch) = (self.context.configuration, SignatureBatch::new());
         for certificate @ DecisionCertificate { venue, revision, root, signatures } in certificates {
-            let members = &genesis.get_key_set(&certificate.get_key_set()).ok_or(INVALID)?.decision_nodes;
+            let members =
+                &configuration.get_key_set(&certificate.get_key_set()).ok_or(INVALID)?.decision_nodes;
             let digest = DecisionCertificate::compute_signing_digest(
-                genesis.get_network_id(),
+                configuration.get_network_id(),
                 *venue,
                 *revision,
                 root,
@@ -174,11 +175,12 @@ impl Verifier<'_> {
     }
 
     fn verify_instructions(&mut self, batch: &InstructionBatch) -> Result<Authorization, Defect> {
-        let (genesis, venue) = (self.context.genesis, batch.venue);
+        let (configuration, venue) = (self.context.configuration, batch.venue);
         let summaries: Vec<_> = batch.instructions.iter().map(Instruction::compute_summary).collect();
-        let batch_digest = compute_batch_digest(genesis.get_network_id(), venue, batch.revisions, &summaries);
+        let batch_digest =
+            compute_batch_digest(configuration.get_network_id(), venue, batch.revisions, &summaries);
         let [_, key_set] = batch.revisions.list_key_sets(venue);
-        let quorum_key = genesis.get_key_set(&key_set).map(|venue| venue.instruction_key);
+        let quorum_key = configuration.get_key_set(&key_set).map(|venue| venue.instruction_key);
         let is_signed = quorum_key.is_some_and(|key| key.verify(&batch_digest, &batch.signature).is_ok());
         check_condition(is_signed, Promise::P9, "has an invalid threshold signature")?;
         self.context.findings.add_count(Promise::P9, "threshold signatures", 1);
@@ -186,7 +188,7 @@ impl Verifier<'_> {
         let (venues, mut trades) = (self.verify_certificates(&batch.certificates)?, Vec::new());
         for (Instruction { trade, backing }, summary) in batch.instructions.iter().zip(summaries) {
             let (order, quote) = (&trade.order.body, &trade.quote.body);
-            let order_digest = order.compute_digest(genesis.get_network_id());
+            let order_digest = order.compute_digest(configuration.get_network_id());
             self.add_owner_signature(&order.client, &order_digest, &trade.order.signature);
             self.add_owner_signature(
                 &quote.dealer,
@@ -225,7 +227,7 @@ impl Verifier<'_> {
                 }
             };
             let reference = TradeReference {
-                nullifier: order.compute_nullifier(genesis.get_network_id()),
+                nullifier: order.compute_nullifier(configuration.get_network_id()),
                 trade_digest: summary.trade_digest,
                 client: order.client,
                 dealer: quote.dealer,
@@ -252,17 +254,18 @@ impl Verifier<'_> {
                 weight: decision.get_evidence_weight(),
             });
         }
-        let network_id = self.context.genesis.get_network_id();
+        let network_id = self.context.configuration.get_network_id();
         self.verify_proof(&compute_evidence_context(network_id, &batch.evidence), &batch.proof)?;
         Ok(Authorization::Evidence(items))
     }
 
     fn verify_payment(&mut self, payment: Payment) -> Result<Authorization, Defect> {
-        let (genesis, body) = (self.context.genesis, payment.body);
-        let digest = body.compute_digest(genesis.get_network_id());
+        let (configuration, body) = (self.context.configuration, payment.body);
+        let digest = body.compute_digest(configuration.get_network_id());
         self.add_owner_signature(&body.sender, &digest, &payment.signature);
-        let is_issuer =
-            |account, output: &Output| genesis.issuers.get(output.asset.get_issuer_index()) == Some(account);
+        let is_issuer = |account, output: &Output| {
+            configuration.issuers.get(output.asset.get_issuer_index()) == Some(account)
+        };
         let outputs = || body.payouts.iter().flat_map(|payout| &payout.outputs);
 
         let mut residues = BTreeMap::<_, Point>::new();
@@ -293,7 +296,7 @@ impl Verifier<'_> {
         self.verify_proof(&digest, &payment.proof)?;
         let effects = PaymentEffects {
             kind: body.kind,
-            nullifier: body.compute_nullifier(genesis.get_network_id()),
+            nullifier: body.compute_nullifier(configuration.get_network_id()),
             digest,
             sender: body.sender,
             spent_notes: list_input_nullifiers(body.sender, &body.inputs).collect(),

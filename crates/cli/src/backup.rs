@@ -107,14 +107,15 @@ pub fn run_command(command: BackupCommand) -> Result<()> {
 }
 
 fn restore_node(config: &NodeConfig, backup_directory: &Path) -> Result<Manifest> {
-    let (staged, genesis) = (StagedRestore::new(config, backup_directory)?, config.load_genesis()?);
+    let (staged, configuration) =
+        (StagedRestore::new(config, backup_directory)?, config.load_configuration()?);
     match config.role {
         Role::Settlement => {
-            Store::open(staged.get_directory().join("ledger"), genesis)
+            Store::open(staged.get_directory().join("ledger"), configuration)
                 .context("the backup's ledger does not recover")?;
         }
         Role::Gateway => {
-            vireo_gateway::abandon_open_orders(staged.get_directory(), *genesis.get_network_id())?;
+            vireo_gateway::abandon_open_orders(staged.get_directory(), *configuration.get_network_id())?;
             eprintln!(
                 "Orders that were open at the backup are not sent again. Kill switches and dealer limits are as they \
                  were then. FIX sessions must log on with ResetSeqNumFlag."

@@ -31,8 +31,8 @@ impl NetworkArguments {
     pub fn load_network(&self) -> Result<NetworkFiles> {
         let endpoints = Endpoints::load(&self.network)?;
         let layout = Layout::new(&self.network)?;
-        let genesis = vireo_runtime::read_configuration(layout.get_genesis_file())?;
-        Ok(NetworkFiles { endpoints, layout, genesis, timeout: Duration::from_secs(self.timeout) })
+        let configuration = vireo_runtime::read_configuration(layout.get_genesis_file())?;
+        Ok(NetworkFiles { endpoints, layout, configuration, timeout: Duration::from_secs(self.timeout) })
     }
 }
 
@@ -73,7 +73,7 @@ impl ViewerArguments {
 pub struct NetworkFiles {
     pub endpoints: Endpoints,
     pub layout: Layout,
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     pub timeout: Duration,
 }
 
@@ -102,14 +102,15 @@ impl NetworkFiles {
     }
 
     pub async fn connect_to_ledger(&self) -> Result<LedgerReader> {
-        LedgerReader::start(self.genesis.clone(), self.endpoints.create_address_book(), self.timeout).await
+        LedgerReader::start(self.configuration.clone(), self.endpoints.create_address_book(), self.timeout)
+            .await
     }
 
-    /// Adds the changes up to the latest certified header to `genesis`, and returns the connection.
+    /// Adds the changes up to the latest certified header to `configuration`, and returns the connection.
     pub async fn update_configuration(&mut self) -> Result<LedgerReader> {
         let mut ledger = self.connect_to_ledger().await?;
         ledger.read_latest_header().await?;
-        self.genesis = ledger.get_configuration().clone();
+        self.configuration = ledger.get_configuration().clone();
         Ok(ledger)
     }
 

@@ -37,6 +37,6 @@ pub fn run_console(arguments: &ConsoleArguments) -> Result<()> {
 /// Starts the console if `config` has a `console_listen_address`.
 pub fn start_hosted_console(config: &NodeConfig) -> Result<Option<HttpServer>> {
     let Some(address) = config.console_listen_address else { return Ok(None) };
-    let server = start_console(address, config.load_genesis()?, config.load_addresses()?.rpc);
+    let server = start_console(address, config.load_configuration()?, config.load_addresses()?.rpc);
     server.map(Some).context("cannot serve console_listen_address")
 }

@@ -149,7 +149,8 @@ async fn call_issuer<T>(
 }
 
 fn find_bond_account(network: &NetworkFiles, name: &str) -> Result<PublicKey, InvalidArgument> {
-    let venue = name.strip_prefix("venue-").and_then(|index| network.genesis.get_venue(index.parse().ok()?));
+    let venue =
+        name.strip_prefix("venue-").and_then(|index| network.configuration.get_venue(index.parse().ok()?));
     let node = network.endpoints.get_node(name).ok().filter(|node| node.operator_key_file.is_some());
     (venue.map(|venue| venue.bond_account).or(node.map(|node| node.key)).or(name.parse().ok())).ok_or_else(
         || {

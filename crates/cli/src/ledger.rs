@@ -48,7 +48,7 @@ pub struct LedgerReader {
 
 impl LedgerReader {
     pub async fn start(
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         addresses: AddressBook,
         timeout: Duration,
     ) -> Result<Self> {
@@ -58,8 +58,8 @@ impl LedgerReader {
             ..EndpointConfig::new(SigningKey::from_secret(&secret))
         };
         let (endpoint, events) = Endpoint::start(config).await?;
-        endpoint.add_changed_peers(&genesis);
-        let client = LedgerClient::new(genesis, &secret, CLIENT_OPTIONS);
+        endpoint.add_changed_peers(&configuration);
+        let client = LedgerClient::new(configuration, &secret, CLIENT_OPTIONS);
         Ok(Self {
             addresses,
             endpoint,

@@ -135,12 +135,13 @@ fn refuse_every_mutation_of_a_submission() {
         let (draft, defences) = network.create_batch_draft(0, &auctions, mode);
         submissions.push(Submission::Instructions(network.complete_batch(draft)));
         submissions.push(Submission::Evidence(
-            create_evidence_batch(&network.genesis, &defences, &mut network.rng).unwrap(),
+            create_evidence_batch(&network.configuration, &defences, &mut network.rng).unwrap(),
         ));
     }
     for submission in submissions {
-        let mut verify =
-            |submission| verify_submissions(&network.genesis, &[submission], &mut network.rng)[0].is_ok();
+        let mut verify = |submission| {
+            verify_submissions(&network.configuration, &[submission], &mut network.rng)[0].is_ok()
+        };
         assert!(!list_mutants(&submission, 600).into_iter().any(&mut verify));
         assert!(verify(submission));
     }
@@ -151,7 +152,7 @@ fn refuse_every_mutation_of_an_auction() {
     let mut network = TestNetwork::default();
     let auction = network.create_bond_auction("order");
     let mut verify = |auction: &Auction| {
-        let mut verifier = Verifier::new(&network.genesis, &network.market);
+        let mut verifier = Verifier::new(&network.configuration, &network.market);
         verifier.add_auction(auction, 0).is_ok() && verifier.verify(&mut network.rng).is_ok()
     };
     assert!(verify(&auction));
@@ -180,7 +181,7 @@ fn open_no_mutated_memo() {
 
 #[test]
 fn load_mutated_genesis_and_market_files_without_a_panic() {
-    let (genesis, mut rng) = (TestNetwork::default().genesis, ChaCha12Rng::seed_from_u64(1));
+    let (genesis, mut rng) = (TestNetwork::default().configuration, ChaCha12Rng::seed_from_u64(1));
     let (genesis_text, market_text) =
         (serde_json::to_vec(&*genesis).unwrap(), serde_json::to_vec(&create_market_spec()).unwrap());
     let mut loaded_count = 0;

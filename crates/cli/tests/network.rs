@@ -173,12 +173,12 @@ async fn write_private_key_files_and_spread_members_over_gateways() {
     let directory = NetworkDirectory::new();
     directory.create_network().await;
     let network = Network::attach(directory.get_path()).unwrap();
-    let (endpoints, genesis) = (network.get_endpoints(), network.load_genesis().unwrap());
+    let (endpoints, configuration) = (network.get_endpoints(), network.load_configuration().unwrap());
     let gateways: Vec<_> =
         endpoints.members.iter().map(|member| &member.gateway["gateway-".len()..]).collect();
     assert_eq!(gateways, ["dealer-0", "dealer-1", "dealer-0", "client-0", "client-0"]);
-    assert_ne!(genesis.venues[0].instruction_key, genesis.venues[1].instruction_key);
-    assert_eq!([genesis.issuers[0], genesis.bond_issuer], [endpoints.get_issuer().key; 2]);
+    assert_ne!(configuration.venues[0].instruction_key, configuration.venues[1].instruction_key);
+    assert_eq!([configuration.issuers[0], configuration.bond_issuer], [endpoints.get_issuer().key; 2]);
 
     let mut secret_files: Vec<_> =
         endpoints.members.iter().map(|member| member.api_key_file.clone()).collect();

@@ -61,7 +61,7 @@ async fn settle_once_each_order_that_two_venues_fund_with_different_notes() {
     let start = HistoryRecord::Start {
         version: HISTORY_VERSION,
         unix_time_ms: SystemClock.get_unix_time_ms(),
-        genesis: Box::new(Arc::unwrap_or_clone(network.load_genesis().unwrap())),
+        genesis: Box::new(Arc::unwrap_or_clone(network.load_configuration().unwrap())),
         accounts: Default::default(),
     };
     history.append_record(start).unwrap();

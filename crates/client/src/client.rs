@@ -91,10 +91,10 @@ pub struct LedgerClient {
 
 impl LedgerClient {
     /// `seed` must be unpredictable to settlement nodes, and fresh for each process.
-    pub fn new(genesis: Arc<Configuration>, seed: &Secret, options: ClientOptions) -> Self {
+    pub fn new(configuration: Arc<Configuration>, seed: &Secret, options: ClientOptions) -> Self {
         let mut rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/ledger-client", &()).expose_bytes());
         let mut client = Self {
-            verifier: Verifier::new(genesis, ChaCha12Rng::from_rng(&mut rng)),
+            verifier: Verifier::new(configuration, ChaCha12Rng::from_rng(&mut rng)),
             // A random first id keeps a response to an earlier process from matching a request of this one.
             next_id: u64::from(rand::RngExt::random::<u32>(&mut rng)) << 31,
             change_source: None,
@@ -126,7 +126,7 @@ impl LedgerClient {
 
     /// Sends `submission` to every node until a [`LedgerUpdate::Submission`] reports the returned digest.
     pub fn submit(&mut self, now_ms: u64, submission: EncodedSubmission, outbox: &mut Outbox) -> Digest {
-        self.submissions.submit(now_ms, submission, &self.verifier.genesis.settlement_nodes, outbox)
+        self.submissions.submit(now_ms, submission, &self.verifier.configuration.settlement_nodes, outbox)
     }
 
     /// Starts a read that a [`LedgerUpdate::Read`] with the returned id answers.
@@ -150,7 +150,7 @@ impl LedgerClient {
 
     /// Returns the genesis file with every change up to [`Self::get_header`], and possibly later ones.
     pub fn get_configuration(&self) -> &Arc<Configuration> {
-        &self.verifier.genesis
+        &self.verifier.configuration
     }
 
     /// Returns the highest header that the client has verified.
@@ -163,7 +163,7 @@ impl LedgerClient {
     /// The addition is capped at what an audit interval can hide, since ledger time stops during a halt.
     pub fn estimate_ledger_time_ms(&self, now_ms: u64) -> u64 {
         let max_addition_ms =
-            self.options.audit_interval_ms + self.verifier.genesis.parameters.max_time_step_ms;
+            self.options.audit_interval_ms + self.verifier.configuration.parameters.max_time_step_ms;
         let estimate = |(header, received_ms): &(Header, u64)| {
             header.ledger_time_ms + now_ms.saturating_sub(*received_ms).min(max_addition_ms)
         };
@@ -207,22 +207,24 @@ impl LedgerClient {
     /// Sends due requests and reports timeouts. The embedding core calls it from its own `advance`.
     pub fn advance(&mut self, now_ms: u64, outbox: &mut Outbox) -> Vec<LedgerUpdate> {
         if std::mem::take(&mut self.is_configuration_new) {
-            outbox.configuration = Some(self.verifier.genesis.clone());
+            outbox.configuration = Some(self.verifier.configuration.clone());
         }
         if let Some(node) = self.change_source.take() {
             outbox.send(
                 node,
-                &LedgerRequest::GetChanges { change_count: self.verifier.genesis.get_change_count() },
+                &LedgerRequest::GetChanges { change_count: self.verifier.configuration.get_change_count() },
             );
         }
-        let expired_digests =
-            self.submissions.advance(now_ms, &self.verifier.genesis.settlement_nodes, outbox).into_iter();
+        let expired_digests = self
+            .submissions
+            .advance(now_ms, &self.verifier.configuration.settlement_nodes, outbox)
+            .into_iter();
         let outcome = SubmissionOutcome::TimedOut;
         let mut updates: Vec<_> = expired_digests
             .map(|digest| LedgerUpdate::Submission { digest, outcome: outcome.clone() })
             .collect();
         if let Some(survey) = &mut self.survey {
-            survey.advance(now_ms, &self.verifier.genesis.settlement_nodes, outbox);
+            survey.advance(now_ms, &self.verifier.configuration.settlement_nodes, outbox);
         }
         let due_tasks = self.tasks.iter().filter(|(_, task)| task.due_ms <= now_ms);
         for purpose in due_tasks.map(|(purpose, _)| *purpose).collect::<Vec<_>>() {
@@ -264,25 +266,25 @@ impl LedgerClient {
         receipts: Vec<Arc<Receipt>>,
         node_change_count: u32,
     ) -> Option<LedgerUpdate> {
-        let previous_count = self.verifier.genesis.get_change_count();
-        let node = self.verifier.genesis.settlement_nodes[node_index];
+        let previous_count = self.verifier.configuration.get_change_count();
+        let node = self.verifier.configuration.settlement_nodes[node_index];
         if let Err(error) = self.verifier.apply_changes(receipts) {
             tracing::warn!(node_index, %error, "a settlement node returned an invalid change");
             self.nodes.record_failure(now_ms, node_index);
         }
-        let change_count = self.verifier.genesis.get_change_count();
+        let change_count = self.verifier.configuration.get_change_count();
         (change_count > previous_count).then(|| {
             self.is_configuration_new = true;
             if let Some(survey) = &mut self.survey {
                 *survey = Survey::new(survey.request_id);
             }
             self.change_source = (node_change_count > change_count).then_some(node);
-            LedgerUpdate::Configuration(self.verifier.genesis.clone())
+            LedgerUpdate::Configuration(self.verifier.configuration.clone())
         })
     }
 
     fn find_node(&self, peer: &PublicKey) -> Option<usize> {
-        self.verifier.genesis.settlement_nodes.iter().position(|node| node == peer)
+        self.verifier.configuration.settlement_nodes.iter().position(|node| node == peer)
     }
 
     fn allocate_id(&mut self) -> u64 {
@@ -314,7 +316,7 @@ impl LedgerClient {
         task.due_ms = now_ms + u64::from(max_wait_ms) + RESPONSE_TIMEOUT_MS;
         let request = ReadRequest { request_id, min_height: self.verifier.get_height(), max_wait_ms, query };
         outbox.send(
-            self.verifier.genesis.settlement_nodes[task.node_index],
+            self.verifier.configuration.settlement_nodes[task.node_index],
             &LedgerRequest::Read(request.clone()),
         );
         self.sent_requests.insert(
@@ -330,7 +332,7 @@ impl LedgerClient {
                 self.add_task(now_ms, Purpose::Audit, None);
             }
             Err(ResponseError::UnknownChange) => {
-                self.change_source = Some(self.verifier.genesis.settlement_nodes[node_index]);
+                self.change_source = Some(self.verifier.configuration.settlement_nodes[node_index]);
             }
             _ => {}
         }
@@ -362,7 +364,7 @@ impl LedgerClient {
         match &verified {
             Ok(()) => {}
             Err(ResponseError::UnknownChange) => {
-                self.change_source = Some(self.verifier.genesis.settlement_nodes[node_index]);
+                self.change_source = Some(self.verifier.configuration.settlement_nodes[node_index]);
             }
             Err(error) => tracing::warn!(node_index, %error, "a settlement node returned an invalid result"),
         }

@@ -33,7 +33,7 @@ pub(crate) enum ResponseError {
 }
 
 pub(crate) struct Verifier {
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     rng: ChaCha12Rng,
     cached_certificates: VecDeque<Arc<CertifiedHeader>>,
     /// The highest verified header, and the local time at which it arrived.
@@ -41,8 +41,8 @@ pub(crate) struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(genesis: Arc<Configuration>, rng: ChaCha12Rng) -> Self {
-        Self { genesis, rng, cached_certificates: VecDeque::new(), latest: None }
+    pub fn new(configuration: Arc<Configuration>, rng: ChaCha12Rng) -> Self {
+        Self { configuration, rng, cached_certificates: VecDeque::new(), latest: None }
     }
 
     pub fn get_latest(&self) -> Option<&(Header, u64)> {
@@ -98,7 +98,7 @@ impl Verifier {
                 return Err(ResponseError::Mismatch);
             }
             self.check_changes_known(&block.certificate.header)?;
-            block.verify(&self.genesis, &mut self.rng)?;
+            block.verify(&self.configuration, &mut self.rng)?;
             self.record_header(now_ms, block.certificate.header);
         }
         Ok(())
@@ -116,7 +116,7 @@ impl Verifier {
             return Ok(cached.clone());
         }
         self.check_changes_known(&certificate.header)?;
-        certificate.verify(&self.genesis, &mut self.rng)?;
+        certificate.verify(&self.configuration, &mut self.rng)?;
         self.record_header(now_ms, certificate.header);
         let certificate = Arc::new(certificate);
         self.cached_certificates.truncate(CACHED_CERTIFICATE_COUNT - 1);
@@ -126,11 +126,11 @@ impl Verifier {
 
     /// Applies the valid prefix of `receipts`.
     pub fn apply_changes(&mut self, receipts: Vec<Arc<Receipt>>) -> Result<bool, ChangeError> {
-        self.genesis.apply_receipts(receipts.into_iter().take(MAX_CHANGES_PER_RESPONSE), &mut self.rng)
+        self.configuration.apply_receipts(receipts.into_iter().take(MAX_CHANGES_PER_RESPONSE), &mut self.rng)
     }
 
     fn check_changes_known(&self, header: &Header) -> Result<(), ResponseError> {
-        (header.change_count <= self.genesis.get_change_count())
+        (header.change_count <= self.configuration.get_change_count())
             .then_some(())
             .ok_or(ResponseError::UnknownChange)
     }

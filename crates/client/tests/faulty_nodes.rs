@@ -30,11 +30,13 @@ struct Fixture {
 
 impl Fixture {
     fn new(seed: u8, fault: Fault) -> Self {
-        let (genesis, spec) = (TestNetwork::default().genesis, create_genesis_spec(Parameters::default()));
+        let (configuration, spec) =
+            (TestNetwork::default().configuration, create_genesis_spec(Parameters::default()));
         let committee = MemoryCommittee::new(spec);
-        let nodes = genesis.settlement_nodes.iter().map(|key| (*key, committee.create_node())).collect();
+        let nodes =
+            configuration.settlement_nodes.iter().map(|key| (*key, committee.create_node())).collect();
         let client =
-            LedgerClient::new(genesis, &Secret::from_bytes([seed; 32]), ClientOptions::for_gateway());
+            LedgerClient::new(configuration, &Secret::from_bytes([seed; 32]), ClientOptions::for_gateway());
         Self { committee, client, nodes, fault, outbox: Outbox::default(), now_ms: 0, updates: Vec::new() }
     }
 
@@ -129,7 +131,7 @@ fn deliver_every_record_once_and_in_order_before_reporting_completeness() {
     let mut expected_nullifiers: Vec<_> = network
         .deposits
         .iter()
-        .map(|deposit| deposit.body.compute_nullifier(network.genesis.get_network_id()))
+        .map(|deposit| deposit.body.compute_nullifier(network.configuration.get_network_id()))
         .collect();
     expected_nullifiers.sort();
     for (name, seed) in FAULT_NAMES.into_iter().flat_map(|name| (0..8).map(move |seed| (name, seed))) {
@@ -207,8 +209,8 @@ fn report_no_stale_state_as_complete_after_a_restart() {
         let mut fixture = Fixture::new(seed, repeat_first_counts);
         fixture.run_for(5_000);
         let held_height = fixture.client.get_header().unwrap().height;
-        let (genesis, seed) = (TestNetwork::default().genesis, Secret::from_bytes([!seed; 32]));
-        fixture.client = LedgerClient::new(genesis, &seed, ClientOptions::for_gateway());
+        let (configuration, seed) = (TestNetwork::default().configuration, Secret::from_bytes([!seed; 32]));
+        fixture.client = LedgerClient::new(configuration, &seed, ClientOptions::for_gateway());
         fixture.updates.clear();
         fixture.run_for(1_000);
         let first_update = fixture.updates.first();

@@ -61,8 +61,8 @@ pub(crate) struct NullifierSearch {
 }
 
 fn create_page(session: &Session, block: &CertifiedBlock, indexes: impl Iterator<Item = usize>) -> BlockPage {
-    let (genesis, header) = (session.state.lock().genesis.clone(), block.certificate.header);
-    let keys = &genesis.find_epoch(header.height).settlement_nodes;
+    let (configuration, header) = (session.state.lock().configuration.clone(), block.certificate.header);
+    let keys = &configuration.find_epoch(header.height).settlement_nodes;
     let create_signer = |&(index, signature): &(u8, _)| Signer {
         index,
         key: keys.get(usize::from(index)).copied(),
@@ -75,7 +75,7 @@ fn create_page(session: &Session, block: &CertifiedBlock, indexes: impl Iterator
     BlockPage {
         certificate: Certificate {
             header,
-            digest: header.compute_digest(genesis.get_network_id()),
+            digest: header.compute_digest(configuration.get_network_id()),
             signers: block.certificate.signatures.iter().map(create_signer).collect(),
         },
         record_count: block.records.len(),

@@ -55,27 +55,29 @@ struct NodeReport {
 pub(crate) struct NodeReports(HashMap<PublicKey, NodeReport>);
 
 /// Returns the members of every committee that a change has not replaced.
-pub(crate) fn list_committee_keys(genesis: &Configuration) -> impl Iterator<Item = PublicKey> {
-    let venue_nodes =
-        genesis.venues.iter().flat_map(|venue| venue.decision_nodes.iter().chain(&venue.instruction_nodes));
-    genesis.settlement_nodes.iter().chain(venue_nodes).copied()
+pub(crate) fn list_committee_keys(configuration: &Configuration) -> impl Iterator<Item = PublicKey> {
+    let venue_nodes = configuration
+        .venues
+        .iter()
+        .flat_map(|venue| venue.decision_nodes.iter().chain(&venue.instruction_nodes));
+    configuration.settlement_nodes.iter().chain(venue_nodes).copied()
 }
 
 /// Returns the gateways, issuers and challengers: the nodes with an address that have never been in a committee.
-pub(crate) fn list_other_keys(genesis: &Configuration, addresses: &AddressBook) -> Vec<PublicKey> {
-    let original = genesis.get_genesis_spec();
+pub(crate) fn list_other_keys(configuration: &Configuration, addresses: &AddressBook) -> Vec<PublicKey> {
+    let original = configuration.get_genesis_spec();
     let original_venue_nodes =
         original.venues.iter().flat_map(|venue| venue.decision_nodes.iter().chain(&venue.instruction_nodes));
     let mut members: BTreeSet<_> =
         original.settlement_nodes.iter().chain(original_venue_nodes).copied().collect();
-    members.extend(list_committee_keys(genesis));
+    members.extend(list_committee_keys(configuration));
     let mut keys: Vec<_> = addresses.keys().filter(|key| !members.contains(key)).copied().collect();
     keys.sort_unstable();
     keys
 }
 
-pub(crate) fn list_node_keys(genesis: &Configuration, addresses: &AddressBook) -> Vec<PublicKey> {
-    list_committee_keys(genesis).chain(list_other_keys(genesis, addresses)).collect()
+pub(crate) fn list_node_keys(configuration: &Configuration, addresses: &AddressBook) -> Vec<PublicKey> {
+    list_committee_keys(configuration).chain(list_other_keys(configuration, addresses)).collect()
 }
 
 impl NodeReports {

@@ -126,8 +126,8 @@ pub(crate) struct LedgerView {
 
 impl LedgerView {
     /// Every open claim has had an event within this much ledger time.
-    pub fn get_required_span_ms(genesis: &Configuration) -> u64 {
-        genesis.parameters.challenge_window_ms.max(genesis.parameters.response_window_ms)
+    pub fn get_required_span_ms(configuration: &Configuration) -> u64 {
+        configuration.parameters.challenge_window_ms.max(configuration.parameters.response_window_ms)
     }
 
     /// Applies the block after the previous one.
@@ -191,10 +191,10 @@ impl LedgerView {
     }
 
     /// Returns whether the view reaches back far enough to hold every open claim.
-    pub fn has_every_claim(&self, genesis: &Configuration) -> bool {
+    pub fn has_every_claim(&self, configuration: &Configuration) -> bool {
         self.span.is_some_and(|(first, latest)| {
             first.height == 1
-                || first.ledger_time_ms + Self::get_required_span_ms(genesis) <= latest.ledger_time_ms
+                || first.ledger_time_ms + Self::get_required_span_ms(configuration) <= latest.ledger_time_ms
         })
     }
 

@@ -20,8 +20,8 @@ use vireo_transport::AddressBook;
 /// async runtime.
 pub fn start_console(
     listen_address: SocketAddr,
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     addresses: AddressBook,
 ) -> anyhow::Result<HttpServer> {
-    HttpServer::start("console", listen_address, routes::create_router(genesis, addresses))
+    HttpServer::start("console", listen_address, routes::create_router(configuration, addresses))
 }

@@ -60,13 +60,13 @@ pub(crate) struct Overview {
 }
 
 pub(crate) fn create_overview(session: &Session) -> Overview {
-    let NetworkState { genesis, head, venues, ledger, reports } = &*session.state.lock();
+    let NetworkState { configuration, head, venues, ledger, reports } = &*session.state.lock();
     let (now_ms, is_synchronized) = (SystemClock.get_unix_time_ms(), *session.is_synchronized.borrow());
     let list_health = |keys: &[PublicKey]| keys.iter().map(|key| reports.get_health(*key, ledger)).collect();
-    let (claims, venue_claims) = ledger.count_claims(genesis.venues.len());
+    let (claims, venue_claims) = ledger.count_claims(configuration.venues.len());
     let create_venue = |((id, venue), claims): ((VenueId, &vireo_protocol::Venue), _)| VenueOverview {
         id,
-        is_retired: !genesis.is_venue_active(id),
+        is_retired: !configuration.is_venue_active(id),
         decision: Committee { threshold: DECISION_QUORUM, nodes: list_health(&venue.decision_nodes) },
         instruction: Committee {
             threshold: INSTRUCTION_THRESHOLD,
@@ -74,26 +74,29 @@ pub(crate) fn create_overview(session: &Session) -> Overview {
         },
         claims,
         collateral: venues.get(usize::from(id)).map(|(bond, status)| Collateral {
-            free_claims: bond.available / genesis.parameters.claim_bond,
-            locked_claims: bond.locked / genesis.parameters.claim_bond,
+            free_claims: bond.available / configuration.parameters.claim_bond,
+            locked_claims: bond.locked / configuration.parameters.claim_bond,
             evidence_weight_ratio: status.pending_weight as f64
-                / genesis.get_venue_weight_cap().max(1) as f64,
+                / configuration.get_venue_weight_cap().max(1) as f64,
             is_suspended: head.is_some_and(|header| header.ledger_time_ms < status.suspended_until_ms),
         }),
     };
     Overview {
-        network_id: *genesis.get_network_id(),
-        challenge_window_ms: genesis.parameters.challenge_window_ms,
-        response_window_ms: genesis.parameters.response_window_ms,
+        network_id: *configuration.get_network_id(),
+        challenge_window_ms: configuration.parameters.challenge_window_ms,
+        response_window_ms: configuration.parameters.response_window_ms,
         height: head.map(|header| header.height),
         block_age_ms: head.map(|header| now_ms.saturating_sub(header.wall_time_ms)),
         is_synchronized,
-        has_every_claim: is_synchronized && ledger.has_every_claim(genesis),
+        has_every_claim: is_synchronized && ledger.has_every_claim(configuration),
         claims,
         series: ledger.list_samples(is_synchronized.then(|| now_ms.saturating_sub(SERIES_DELAY_MS))),
-        settlement: Committee { threshold: SETTLEMENT_QUORUM, nodes: list_health(&genesis.settlement_nodes) },
-        venues: (0..=VenueId::MAX).zip(&genesis.venues).zip(venue_claims).map(create_venue).collect(),
-        other_nodes: list_health(&list_other_keys(genesis, &session.addresses)),
+        settlement: Committee {
+            threshold: SETTLEMENT_QUORUM,
+            nodes: list_health(&configuration.settlement_nodes),
+        },
+        venues: (0..=VenueId::MAX).zip(&configuration.venues).zip(venue_claims).map(create_venue).collect(),
+        other_nodes: list_health(&list_other_keys(configuration, &session.addresses)),
         records: ledger.list_recent_records(),
     }
 }

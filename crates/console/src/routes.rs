@@ -68,12 +68,12 @@ struct Console {
 
 impl Console {
     async fn open_session(&self) -> Result<Arc<Session>, ApiError> {
-        let (current, genesis) = &mut *self.current.lock().await;
+        let (current, configuration) = &mut *self.current.lock().await;
         if let Some(session) = current.upgrade().filter(|session| session.record_use()) {
-            *genesis = session.state.lock().genesis.clone();
+            *configuration = session.state.lock().configuration.clone();
             return Ok(session);
         }
-        let session = Session::start(genesis.clone(), self.addresses.clone()).await;
+        let session = Session::start(configuration.clone(), self.addresses.clone()).await;
         let session =
             session.map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
         *current = Arc::downgrade(&session);
@@ -90,10 +90,10 @@ impl Console {
     }
 }
 
-pub(crate) fn create_router(genesis: Arc<Configuration>, addresses: AddressBook) -> Router {
+pub(crate) fn create_router(configuration: Arc<Configuration>, addresses: AddressBook) -> Router {
     let lookup_permits = Semaphore::new(MAX_CONCURRENT_LOOKUPS);
     let console =
-        Arc::new(Console { addresses, current: Mutex::new((Weak::new(), genesis)), lookup_permits });
+        Arc::new(Console { addresses, current: Mutex::new((Weak::new(), configuration)), lookup_permits });
     let mut router = Router::new()
         .route("/api/overview", get(serve_overview))
         .route("/api/blocks/{height}", get(serve_block))

@@ -39,7 +39,7 @@ pub(crate) struct LedgerUnavailable;
 type Read = (Query, oneshot::Sender<VerifiedRead>);
 
 pub(crate) struct NetworkState {
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     /// The highest verified header.
     pub head: Option<Header>,
     /// By venue id.
@@ -59,17 +59,20 @@ pub(crate) struct Session {
 
 impl Session {
     /// Starts a task that follows the network until [`Self::record_use`] has not been called for a while.
-    pub async fn start(genesis: Arc<Configuration>, addresses: AddressBook) -> anyhow::Result<Arc<Self>> {
+    pub async fn start(
+        configuration: Arc<Configuration>,
+        addresses: AddressBook,
+    ) -> anyhow::Result<Arc<Self>> {
         let secret = Secret::generate(&mut rand::rng());
         let config = EndpointConfig::new(SigningKey::from_secret(&secret));
         let (endpoint, events) =
             Endpoint::start(EndpointConfig { addresses: addresses.clone(), ..config }).await?;
-        endpoint.add_changed_peers(&genesis);
-        let client = LedgerClient::new(genesis.clone(), &secret, CLIENT_OPTIONS);
+        endpoint.add_changed_peers(&configuration);
+        let client = LedgerClient::new(configuration.clone(), &secret, CLIENT_OPTIONS);
         let (reads, read_receiver) = mpsc::channel(MAX_QUEUED_READS);
         let (venues, ledger, reports) = Default::default();
         let session = Arc::new(Self {
-            state: Mutex::new(NetworkState { genesis, head: None, venues, ledger, reports }),
+            state: Mutex::new(NetworkState { configuration, head: None, venues, ledger, reports }),
             is_synchronized: watch::Sender::new(false),
             addresses,
             reads,
@@ -167,7 +170,7 @@ impl Session {
                 }
                 _ = status_timer.tick() => {
                     let state = &mut *self.state.lock();
-                    let keys = list_node_keys(&state.genesis, &self.addresses);
+                    let keys = list_node_keys(&state.configuration, &self.addresses);
                     keys.iter().for_each(|key| state.reports.record_request(*key, state.head));
                     outbox.broadcast(keys, &StatusRequest);
                 }
@@ -185,7 +188,7 @@ impl Session {
                     }
                     LedgerUpdate::Configuration(configuration) => {
                         endpoint.add_changed_peers(&configuration);
-                        self.state.lock().genesis = configuration;
+                        self.state.lock().configuration = configuration;
                     }
                     _ => {}
                 }
@@ -196,7 +199,7 @@ impl Session {
 
     /// Starts early enough to see every claim that is still open.
     async fn follow_blocks(&self) {
-        let window_ms = LedgerView::get_required_span_ms(&self.state.lock().genesis);
+        let window_ms = LedgerView::get_required_span_ms(&self.state.lock().configuration);
         let mut backfill_count =
             (2 * window_ms / BUSY_BLOCK_INTERVAL_MS).clamp(MIN_BACKFILL_BLOCKS, MAX_INDEXED_BLOCKS as u64);
         loop {
@@ -237,11 +240,11 @@ impl Session {
 
     async fn follow_venues(&self) {
         loop {
-            let genesis = self.state.lock().genesis.clone();
+            let configuration = self.state.lock().configuration.clone();
             let list_keys = |(id, venue): (VenueId, &vireo_protocol::Venue)| {
                 [StateKey::Bond(venue.bond_account), StateKey::Venue(id)]
             };
-            let keys = (0..=VenueId::MAX).zip(&genesis.venues).flat_map(list_keys).collect();
+            let keys = (0..=VenueId::MAX).zip(&configuration.venues).flat_map(list_keys).collect();
             if let Ok((_, values)) = self.read_state(keys).await {
                 let decode_venue = |values: &[Option<StateValue>]| {
                     let bond = if let Some(StateValue::Bond(bond)) = values[0] { Some(bond) } else { None };

@@ -187,7 +187,7 @@ pub(crate) fn is_valid_response(
     response: &Response,
     rng: &mut impl CryptoRng,
 ) -> bool {
-    let mut verifier = Verifier::new(&committee.genesis, &committee.market);
+    let mut verifier = Verifier::new(&committee.configuration, &committee.market);
     verifier.add_response(&entry.auction.order, &entry.order_digest, response).is_ok()
         && verifier.verify(rng).is_ok()
 }
@@ -217,7 +217,7 @@ fn verify_parts(
     parts: &[(&BatchEntry, Part)],
     rng: &mut impl CryptoRng,
 ) -> Result<(), VerificationError> {
-    let mut verifier = Verifier::new(&committee.genesis, &committee.market);
+    let mut verifier = Verifier::new(&committee.configuration, &committee.market);
     for (entry, part) in parts {
         let order = &entry.auction.order;
         match part {

@@ -20,7 +20,7 @@ impl DecisionCore {
         effects: &mut Effects,
     ) {
         let previous_revision = self.committee.get_revision();
-        Arc::make_mut(&mut self.committee).genesis = configuration;
+        Arc::make_mut(&mut self.committee).configuration = configuration;
         let revision = self.committee.get_revision();
         if revision == previous_revision {
             return;
@@ -39,13 +39,13 @@ impl DecisionCore {
     /// A member that has caught up once keeps voting while it fetches a later update, so that trading goes on.
     pub(crate) fn check_catch_up(&mut self) {
         self.has_caught_up = self.has_caught_up
-            || (self.disputes.is_complete && !self.committee.market.is_behind(&self.committee.genesis));
+            || (self.disputes.is_complete && !self.committee.market.is_behind(&self.committee.configuration));
     }
 }
 
 impl MarketCore for DecisionCore {
     fn get_configuration(&self) -> &Arc<Configuration> {
-        &self.committee.genesis
+        &self.committee.configuration
     }
 
     fn set_market(&mut self, _now_ms: u64, market: Arc<Market>, _effects: &mut Effects) {

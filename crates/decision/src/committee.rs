@@ -46,7 +46,7 @@ pub(crate) type Signatures = BTreeMap<MemberIndex, Signature>;
 
 #[derive(Clone)]
 pub(crate) struct Committee {
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     pub market: Arc<Market>,
     pub venue: VenueId,
     pub own_index: MemberIndex,
@@ -56,15 +56,16 @@ pub(crate) struct Committee {
 
 impl Committee {
     pub fn new(
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         market: Arc<Market>,
         signing_key: SigningKey,
     ) -> Result<Self, StartError> {
         let own_key = signing_key.get_public_key();
-        let seat = genesis.find_seat(&own_key).filter(|seat| seat.committee == VenueCommittee::Decision);
+        let seat =
+            configuration.find_seat(&own_key).filter(|seat| seat.committee == VenueCommittee::Decision);
         let seat = seat.ok_or(StartError::NotAMember(own_key))?;
         Ok(Self {
-            genesis,
+            configuration,
             market,
             venue: seat.venue,
             own_index: seat.index as MemberIndex,
@@ -79,11 +80,11 @@ impl Committee {
     }
 
     pub fn get_revision(&self) -> Revision {
-        self.genesis.get_revisions(self.venue).decision
+        self.configuration.get_revisions(self.venue).decision
     }
 
     pub fn get_venue(&self) -> &Venue {
-        &self.genesis.venues[usize::from(self.venue)]
+        &self.configuration.venues[usize::from(self.venue)]
     }
 
     pub fn get_key(&self, member: MemberIndex) -> PublicKey {
@@ -141,13 +142,18 @@ impl Committee {
     pub fn is_valid_certificate(&self, certificate: &DecisionCertificate, rng: &mut impl CryptoRng) -> bool {
         let mut batch = SignatureBatch::new();
         certificate.venue == self.venue
-            && certificate.add_signatures(&self.genesis, &mut batch).is_ok()
+            && certificate.add_signatures(&self.configuration, &mut batch).is_ok()
             && batch.verify(rng).is_ok()
     }
 
     fn compute_signing_digest(&self, root: &Digest) -> Digest {
         let revision = self.get_revision();
-        DecisionCertificate::compute_signing_digest(self.genesis.get_network_id(), self.venue, revision, root)
+        DecisionCertificate::compute_signing_digest(
+            self.configuration.get_network_id(),
+            self.venue,
+            revision,
+            root,
+        )
     }
 }
 

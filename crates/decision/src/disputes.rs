@@ -59,10 +59,10 @@ pub(crate) struct Disputes {
 
 impl Disputes {
     pub fn new(committee: &Committee, seed: &Secret) -> Self {
-        let (genesis, own_key) = (&committee.genesis, committee.own_key);
+        let (configuration, own_key) = (&committee.configuration, committee.own_key);
         Self {
-            ledger: LedgerClient::new(genesis.clone(), seed, ClientOptions::for_venue()),
-            defender: Defender::new(genesis.clone(), committee.venue, &own_key, seed)
+            ledger: LedgerClient::new(configuration.clone(), seed, ClientOptions::for_venue()),
+            defender: Defender::new(configuration.clone(), committee.venue, &own_key, seed)
                 .expect("a committee holds its member's key"),
             is_complete: false,
             fetch_timers: BTreeSet::new(),
@@ -163,7 +163,7 @@ impl DecisionCore {
                     let root = build_decision_tree(&trades).get_root();
                     if self.store.get(&root).is_none() {
                         let batch = self.store.insert(root, coordinator, trades);
-                        let retention_ms = batch.get_retention_ms(&self.committee.genesis.parameters);
+                        let retention_ms = batch.get_retention_ms(&self.committee.configuration.parameters);
                         self.disputes.max_retention_ms = self.disputes.max_retention_ms.max(retention_ms);
                         self.disputes.schedule_certificate_fetch(0, root);
                     }
@@ -219,7 +219,7 @@ impl DecisionCore {
         self.disputes
             .defender
             .insert_batch(now_ms, DefenceBatch::new(certificate, leaves, batch.get_expiry_ms()));
-        Some(batch.get_retention_ms(&self.committee.genesis.parameters))
+        Some(batch.get_retention_ms(&self.committee.configuration.parameters))
     }
 
     /// Asks the venue's other 13 nodes for the certificate of `root`, if this member lacks it.
@@ -315,7 +315,7 @@ impl DecisionCore {
                 }
                 LedgerUpdate::Complete(header) => {
                     self.disputes.is_complete = true;
-                    let response_window_ms = self.committee.genesis.parameters.response_window_ms;
+                    let response_window_ms = self.committee.configuration.parameters.response_window_ms;
                     self.store.remove_expired(header.ledger_time_ms);
                     self.disputes.defender.prune_witnesses(header.ledger_time_ms);
                     self.disputes.prune_log(header.ledger_time_ms, response_window_ms, effects);

@@ -95,7 +95,8 @@ impl DecisionCore {
         is_escalated: bool,
         effects: &mut Effects,
     ) {
-        let order_digest = order.get_authorization().compute_digest(self.committee.genesis.get_network_id());
+        let order_digest =
+            order.get_authorization().compute_digest(self.committee.configuration.get_network_id());
         if self.repeat_certified_outcome(now_ms, gateway, order_digest, effects) {
             return;
         }
@@ -122,7 +123,7 @@ impl DecisionCore {
         let is_overloaded = !is_escalated && self.coordinator.is_overloaded(now_ms);
         // A retired venue completes the auctions that it has opened, also by a takeover.
         let is_closed = !self.committee.has_seat()
-            || !(is_escalated || self.committee.genesis.is_venue_active(self.committee.venue));
+            || !(is_escalated || self.committee.configuration.is_venue_active(self.committee.venue));
         if is_overloaded || is_closed || self.book.is_full() || !self.has_caught_up {
             return Err(OrderRefusal::Busy { retry_after_ms: BUSY_RETRY_MS });
         }

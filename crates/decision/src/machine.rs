@@ -57,17 +57,17 @@ pub struct DecisionCore {
 impl DecisionCore {
     /// `seed` must be fresh at every start, and `entries` are those of the member's log, oldest first.
     pub fn new(
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         market: Arc<Market>,
         signing_key: SigningKey,
         seed: &Secret,
         entries: impl IntoIterator<Item = Vec<u8>>,
     ) -> Result<Self, StartError> {
-        let committee = Arc::new(Committee::new(genesis, market, signing_key)?);
+        let committee = Arc::new(Committee::new(configuration, market, signing_key)?);
         let mut rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/decision", &()).expose_bytes());
         let mut core = Self {
             book: Book::new(committee.market.quote_timeout_ms),
-            store: Store::new(committee.genesis.parameters.clone()),
+            store: Store::new(committee.configuration.parameters.clone()),
             coordinator: Coordinator::new(&committee, &mut rng),
             signer: Signer::default(),
             disputes: Disputes::new(&committee, seed),

@@ -13,22 +13,27 @@ pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
     let (store, market) = UpdatesFile::open(config)?;
     let market = Arc::new(market);
     let gateways: Vec<_> = market.members.iter().map(|member| member.gateway).collect();
-    run_node(config, gateways, |NodeContext { genesis, signing_key, seed, entries, .. }| {
+    run_node(config, gateways, |NodeContext { configuration, signing_key, seed, entries, .. }| {
         let own_key = signing_key.get_public_key();
         let joining_seed = seed.clone();
-        let create_core = move |genesis: &Arc<Configuration>, entries: Vec<Vec<u8>>| {
-            let core =
-                DecisionCore::new(genesis.clone(), market.clone(), signing_key.clone(), &seed, entries)?;
+        let create_core = move |configuration: &Arc<Configuration>, entries: Vec<Vec<u8>>| {
+            let core = DecisionCore::new(
+                configuration.clone(),
+                market.clone(),
+                signing_key.clone(),
+                &seed,
+                entries,
+            )?;
             anyhow::Ok(MarketFollower::new(core, market.clone(), store.clone(), own_key, &seed))
         };
-        if genesis.find_seat(&own_key).is_some() {
-            return Ok(Joining::from_core(create_core(&genesis, entries.collect())?));
+        if configuration.find_seat(&own_key).is_some() {
+            return Ok(Joining::from_core(create_core(&configuration, entries.collect())?));
         }
         tracing::info!(key = %own_key, "waiting for a change that gives this key a seat");
         let entries: Vec<_> = entries.collect();
-        Ok(Joining::new(genesis, &joining_seed, move |genesis| {
-            genesis.find_seat(&own_key)?;
-            create_core(genesis, entries.clone())
+        Ok(Joining::new(configuration, &joining_seed, move |configuration| {
+            configuration.find_seat(&own_key)?;
+            create_core(configuration, entries.clone())
                 .inspect_err(|error| tracing::error!("cannot start: {error}"))
                 .ok()
         }))

@@ -106,7 +106,7 @@ impl DecisionCore {
         let review = Review { received_ms: now_ms, byte_count, held_batch: None };
         self.signer.reviews.insert((coordinator, batch_id), review);
         let create_entry = |auction: Arc<Auction>| {
-            let network_id = self.committee.genesis.get_network_id();
+            let network_id = self.committee.configuration.get_network_id();
             let order_digest = auction.order.get_authorization().compute_digest(network_id);
             let mut entry = BatchEntry::new(order_digest, auction);
             if let Some(tracked) = self.book.get(&order_digest) {
@@ -252,7 +252,7 @@ impl DecisionCore {
             let entry = encode(&LogEntry::Batch { coordinator, trades: trades.clone() });
             let signed = self.store.insert(root, coordinator, trades);
             signed.sync_waiters = Some(BTreeSet::new());
-            let retention_ms = signed.get_retention_ms(&self.committee.genesis.parameters);
+            let retention_ms = signed.get_retention_ms(&self.committee.configuration.parameters);
             self.disputes.append_entry(
                 entry,
                 retention_ms,

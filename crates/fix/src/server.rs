@@ -28,10 +28,10 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Serves FIX on `front_end` until its log fails.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
-    let FrontEnd { mut listener, client, mut directory, genesis, data_directory, .. } = front_end;
+    let FrontEnd { mut listener, client, mut directory, configuration, data_directory, .. } = front_end;
     let Directory { market, credentials } = directory.borrow_and_update().clone();
     let config = AcceptorConfig {
-        network_id: *genesis.get_network_id(),
+        network_id: *configuration.get_network_id(),
         market,
         credentials,
         generation_bytes: GENERATION_BYTES,

@@ -73,7 +73,7 @@ pub(crate) struct Context {
     pub now_ms: u64,
     /// The driver's effects, for the duration of one call of the core.
     pub effects: Effects<Completion>,
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     pub market: Arc<Market>,
     pub rng: ChaCha12Rng,
     pub ledger: LedgerClient,

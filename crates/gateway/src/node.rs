@@ -39,7 +39,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         .build()?;
     let run_services = async |endpoint: Endpoint| {
         let tls_files = config.tls_certificate_file.as_deref().zip(config.tls_key_file.as_deref());
-        let (genesis, mut tasks) = (config.load_genesis()?, JoinSet::new());
+        let (configuration, mut tasks) = (config.load_configuration()?, JoinSet::new());
         let mut metrics_sources = Vec::new();
         for (protocol, address, key) in front_ends {
             let peer = endpoint.connect_local_peer(key).await;
@@ -51,7 +51,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
                 listener,
                 client: GatewayClient::start_local(peer),
                 directory: directory.clone(),
-                genesis: genesis.clone(),
+                configuration: configuration.clone(),
                 data_directory: config.data_directory.clone(),
             }));
         }

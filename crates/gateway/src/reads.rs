@@ -126,7 +126,7 @@ impl Reads {
     }
 
     pub fn read_venue(&mut self, context: &mut Context, caller: Caller, venue: VenueId) -> CallResult {
-        let listed = (context.genesis.get_venue(venue)).ok_or_else(|| {
+        let listed = (context.configuration.get_venue(venue)).ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, format!("venue {venue} is not in the genesis file"))
         })?;
         let keys = vec![StateKey::Bond(listed.bond_account), StateKey::Venue(venue)];

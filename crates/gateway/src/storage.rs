@@ -145,7 +145,7 @@ impl LogWriter {
 }
 
 fn create_header(context: &Context, kind: EntryKind) -> EntryHeader {
-    let network_id = *context.genesis.get_network_id();
+    let network_id = *context.configuration.get_network_id();
     EntryHeader { version: LOG_VERSION, network_id, generation: context.log.generation, kind }
 }
 
@@ -244,7 +244,7 @@ pub(crate) fn recover_state(
             "log version {} is not supported, expected {LOG_VERSION}",
             header.version
         );
-        let network_id = *context.genesis.get_network_id();
+        let network_id = *context.configuration.get_network_id();
         ensure!(
             header.network_id == network_id,
             "the log is of network {}, expected {network_id}",

@@ -92,7 +92,7 @@ pub(crate) struct Venues {
 }
 
 impl Venues {
-    pub fn new(genesis: &Configuration, first_index: usize) -> Self {
+    pub fn new(configuration: &Configuration, first_index: usize) -> Self {
         let mut venues = Self {
             nodes: HashMap::new(),
             venues: Vec::new(),
@@ -103,18 +103,18 @@ impl Venues {
             ledger_latency: MeanLatency::default(),
             round_trip_ms: 0,
         };
-        venues.set_configuration(genesis, None);
+        venues.set_configuration(configuration, None);
         venues
     }
 
     /// A venue or a node that has only just got its seat, at `start_ms`, is avoided while it catches up.
     ///
     /// The nodes of a retired venue stay known, since they hold the decisions behind its pending claims.
-    pub fn set_configuration(&mut self, genesis: &Configuration, start_ms: Option<u64>) {
+    pub fn set_configuration(&mut self, configuration: &Configuration, start_ms: Option<u64>) {
         let previous_nodes = std::mem::take(&mut self.nodes);
         let previous_count = self.venues.len();
-        self.venues.resize(genesis.venues.len(), VenueHealth::default());
-        for ((committee, venue), state) in genesis.venues.iter().zip(0..).zip(&mut self.venues) {
+        self.venues.resize(configuration.venues.len(), VenueHealth::default());
+        for ((committee, venue), state) in configuration.venues.iter().zip(0..).zip(&mut self.venues) {
             for (index, key) in committee.decision_nodes.into_iter().enumerate() {
                 self.nodes.insert(key, DecisionNode { venue, index });
                 if let Some(start_ms) = start_ms.filter(|_| !previous_nodes.contains_key(&key)) {
@@ -125,8 +125,9 @@ impl Venues {
                 }
             }
         }
-        self.active_venues =
-            (0..genesis.venues.len() as VenueId).filter(|venue| genesis.is_venue_active(*venue)).collect();
+        self.active_venues = (0..configuration.venues.len() as VenueId)
+            .filter(|venue| configuration.is_venue_active(*venue))
+            .collect();
     }
 
     pub fn find_node(&self, key: &PublicKey) -> Option<DecisionNode> {

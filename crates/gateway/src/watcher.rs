@@ -110,13 +110,13 @@ pub(crate) struct Watcher {
 
 /// Returns the valid ones of `certificates`, which it finds by bisection.
 fn select_valid_certificates<'a>(
-    genesis: &Configuration,
+    configuration: &Configuration,
     certificates: &[&'a DecisionCertificate],
     rng: &mut ChaCha12Rng,
 ) -> Vec<&'a DecisionCertificate> {
     let mut batch = SignatureBatch::new();
     let is_well_formed =
-        certificates.iter().all(|certificate| certificate.add_signatures(genesis, &mut batch).is_ok());
+        certificates.iter().all(|certificate| certificate.add_signatures(configuration, &mut batch).is_ok());
     if is_well_formed && batch.verify(rng).is_ok() {
         return certificates.to_vec();
     }
@@ -124,19 +124,23 @@ fn select_valid_certificates<'a>(
         return Vec::new();
     }
     let (left, right) = certificates.split_at(certificates.len() / 2);
-    [select_valid_certificates(genesis, left, rng), select_valid_certificates(genesis, right, rng)].concat()
+    [
+        select_valid_certificates(configuration, left, rng),
+        select_valid_certificates(configuration, right, rng),
+    ]
+    .concat()
 }
 
 /// Returns the claims among `candidates` whose notice is valid.
 fn verify_notices(
-    genesis: &Configuration,
+    configuration: &Configuration,
     candidates: &[(Nullifier, Notice)],
     rng: &mut ChaCha12Rng,
 ) -> Vec<Nullifier> {
     let mut certificates: Vec<_> = candidates.iter().map(|(_, notice)| &*notice.certificate).collect();
     certificates.sort_by_key(|certificate| certificate.root);
     certificates.dedup();
-    let valid_roots: HashSet<_> = (select_valid_certificates(genesis, &certificates, rng).into_iter())
+    let valid_roots: HashSet<_> = (select_valid_certificates(configuration, &certificates, rng).into_iter())
         .map(|certificate| (certificate.venue, Some(certificate.root)))
         .collect();
     let is_valid =
@@ -148,7 +152,7 @@ fn submit_challenges(context: &mut Context, claims: Vec<Nullifier>) -> Digest {
     let keys = &context.accounts[BOND_ACCOUNT].keys;
     let expiry_ms = context.estimate_ledger_time_ms() + CHALLENGE_LIFETIME_MS;
     let body = ChallengeBatch { challenger: keys.get_account(), claims, expiry_ms };
-    let signature = keys.signing_key.sign(&body.compute_digest(context.genesis.get_network_id()));
+    let signature = keys.signing_key.sign(&body.compute_digest(context.configuration.get_network_id()));
     context.submit(&Submission::Challenges(Signed { body, signature }))
 }
 
@@ -228,7 +232,7 @@ impl Watcher {
             return;
         }
         self.backed_claims = HashSet::new();
-        let window_ms = context.genesis.parameters.challenge_window_ms;
+        let window_ms = context.configuration.parameters.challenge_window_ms;
         let check_ms = context.now_ms + (window_ms / MIN_CHECKS_PER_WINDOW).clamp(1, MAX_CHECK_INTERVAL_MS);
         self.next_check_ms = (!self.claims.is_empty()).then(|| self.next_check_ms.unwrap_or(check_ms));
         if self.next_check_ms.take_if(|due_ms| *due_ms <= context.now_ms).is_none() {
@@ -241,9 +245,9 @@ impl Watcher {
             candidates.extend(notices.into_iter().map(|notice| (nullifier, notice)));
         }
         self.is_verifying = true;
-        let (genesis, mut rng) = (context.genesis.clone(), context.fork_rng());
+        let (configuration, mut rng) = (context.configuration.clone(), context.fork_rng());
         context.effects.spawn_job(Priority::Urgent, move || {
-            Completion(Completed::Verified(verify_notices(&genesis, &candidates, &mut rng)))
+            Completion(Completed::Verified(verify_notices(&configuration, &candidates, &mut rng)))
         });
     }
 
@@ -260,7 +264,7 @@ impl Watcher {
             context.log.request_sync();
         }
         let (ledger_time_ms, window_ms) =
-            (context.estimate_ledger_time_ms(), context.genesis.parameters.challenge_window_ms);
+            (context.estimate_ledger_time_ms(), context.configuration.parameters.challenge_window_ms);
         let mut unbacked: Vec<_> =
             self.claims.iter_mut().filter(|(_, watched)| watched.initial_remaining_ms.is_some()).collect();
         let mut challenges = Vec::new();
@@ -278,7 +282,7 @@ impl Watcher {
         for (&nullifier, watched) in unbacked.into_iter().take(MAX_FETCHES_PER_CHECK) {
             fetches.entry(watched.claim.venue).or_default().push((nullifier, watched.claim.trade_digest));
             watched.fetch_count += 1;
-            let members = &context.genesis.venues[usize::from(watched.claim.venue)].decision_nodes;
+            let members = &context.configuration.venues[usize::from(watched.claim.venue)].decision_nodes;
             let connected_count =
                 members.iter().filter(|member| self.connected_peers.contains(member)).count();
             watched.connected_fetch_count =
@@ -286,7 +290,7 @@ impl Watcher {
         }
         for (venue, claims) in fetches {
             for claims in claims.chunks(MAX_CLAIMS_PER_FETCH) {
-                let members = context.genesis.venues[usize::from(venue)].decision_nodes;
+                let members = context.configuration.venues[usize::from(venue)].decision_nodes;
                 context
                     .effects
                     .outbox

@@ -50,20 +50,21 @@ pub fn run_challenger_node(config: &NodeConfig) -> anyhow::Result<()> {
         addresses: config.load_addresses()?.rpc,
         ..EndpointConfig::new(SigningKey::from_secret(&relay_secret))
     };
-    let (relay_key, genesis) = (relay_config.signing_key.get_public_key(), config.load_genesis()?);
+    let (relay_key, configuration) =
+        (relay_config.signing_key.get_public_key(), config.load_configuration()?);
     run_node_with_services(
         config,
         [operator_key, relay_key],
         |context| {
             Ok(ChallengerCore::new(
-                context.genesis,
+                context.configuration,
                 context.signing_key,
                 operator_key,
                 relay_key,
                 &context.seed,
             ))
         },
-        async |endpoint| run_relay(endpoint, relay_config, &genesis).await,
+        async |endpoint| run_relay(endpoint, relay_config, &configuration).await,
     )
 }
 
@@ -71,14 +72,14 @@ pub fn run_challenger_node(config: &NodeConfig) -> anyhow::Result<()> {
 async fn run_relay(
     node_endpoint: Endpoint,
     config: EndpointConfig,
-    genesis: &Configuration,
+    configuration: &Configuration,
 ) -> anyhow::Result<()> {
     let (relay_endpoint, mut replies) = Endpoint::start(config).await?;
     let core = node_endpoint.connect_local_peer(relay_endpoint.get_public_key()).await;
     loop {
         tokio::select! {
             envelopes = core.receive() => {
-                for peer in genesis.settlement_nodes {
+                for peer in configuration.settlement_nodes {
                     envelopes.iter().for_each(|envelope| relay_endpoint.send(Envelope { peer, ..envelope.clone() }));
                 }
             }
@@ -112,7 +113,7 @@ struct BlockReader {
 }
 
 pub struct ChallengerCore {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     /// Also the key of the bond account.
     signing_key: SigningKey,
     operator_key: PublicKey,
@@ -130,27 +131,27 @@ pub struct ChallengerCore {
 }
 
 fn sign_challenges(
-    genesis: &Configuration,
+    configuration: &Configuration,
     signing_key: &SigningKey,
     claims: Vec<Nullifier>,
     expiry_ms: u64,
 ) -> Signed<ChallengeBatch> {
     let body = ChallengeBatch { challenger: signing_key.get_public_key(), claims, expiry_ms };
-    Signed { signature: signing_key.sign(&body.compute_digest(genesis.get_network_id())), body }
+    Signed { signature: signing_key.sign(&body.compute_digest(configuration.get_network_id())), body }
 }
 
 impl ChallengerCore {
     pub fn new(
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         signing_key: SigningKey,
         operator_key: PublicKey,
         relay_key: PublicKey,
         seed: &Secret,
     ) -> Self {
         Self {
-            ledger: LedgerClient::new(genesis.clone(), seed, ClientOptions::for_venue()),
-            invalid: InvalidChallenges::new(genesis.clone(), signing_key.clone(), seed),
-            genesis,
+            ledger: LedgerClient::new(configuration.clone(), seed, ClientOptions::for_venue()),
+            invalid: InvalidChallenges::new(configuration.clone(), signing_key.clone(), seed),
+            configuration,
             signing_key,
             operator_key,
             relay_key,
@@ -233,7 +234,7 @@ impl ChallengerCore {
             self.recent_heights.push_back((header.ledger_time_ms, header.height));
         }
         let window_start_ms =
-            header.ledger_time_ms.saturating_sub(self.genesis.parameters.challenge_window_ms);
+            header.ledger_time_ms.saturating_sub(self.configuration.parameters.challenge_window_ms);
         while self.recent_heights.get(1).is_some_and(|(time_ms, _)| *time_ms <= window_start_ms) {
             self.recent_heights.pop_front();
         }
@@ -244,7 +245,7 @@ impl ChallengerCore {
         let (header, &(oldest_time_ms, oldest_height)) =
             self.ledger.get_header().zip(self.recent_heights.front())?;
         let window_start_ms =
-            header.ledger_time_ms.saturating_sub(self.genesis.parameters.challenge_window_ms);
+            header.ledger_time_ms.saturating_sub(self.configuration.parameters.challenge_window_ms);
         let unknown_block_count =
             oldest_time_ms.saturating_sub(window_start_ms).div_ceil(MIN_BLOCK_INTERVAL_MS);
         Some(BlockReader {
@@ -262,7 +263,7 @@ impl ChallengerCore {
             return;
         }
         let ledger_time_ms = self.ledger.estimate_ledger_time_ms(now_ms);
-        let (window_ms, mut claims) = (self.genesis.parameters.challenge_window_ms, Vec::new());
+        let (window_ms, mut claims) = (self.configuration.parameters.challenge_window_ms, Vec::new());
         for active in self.floods.values_mut() {
             if now_ms >= active.started_ms + active.flood.duration_ms {
                 active.last_deadline_ms.get_or_insert(reader.read_time_ms + window_ms);
@@ -287,7 +288,7 @@ impl ChallengerCore {
         self.report.challenge_count += claims.len() as u64;
         for chunk in claims.chunks(MAX_CHALLENGES_PER_BATCH) {
             let expiry_ms = ledger_time_ms + CHALLENGE_LIFETIME_MS;
-            let batch = sign_challenges(&self.genesis, &self.signing_key, chunk.to_vec(), expiry_ms);
+            let batch = sign_challenges(&self.configuration, &self.signing_key, chunk.to_vec(), expiry_ms);
             self.ledger.submit(now_ms, EncodedSubmission::new(&Submission::Challenges(batch)), outbox);
         }
     }

@@ -42,15 +42,15 @@ impl Fixture {
         });
         let (network, ledger) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
         let mut simulation = Simulation::new(1);
-        for key in network.genesis.settlement_nodes {
+        for key in network.configuration.settlement_nodes {
             let ledger = ledger.clone();
             simulation.add_node(key, move |_| ledger.create_node());
         }
-        let genesis = network.genesis.clone();
+        let configuration = network.configuration.clone();
         simulation.add_node(derive_test_key("challenger"), move |startup| {
             let signing_key = SigningKey::from_secret(&derive_test_secret("challenger"));
             ChallengerCore::new(
-                genesis.clone(),
+                configuration.clone(),
                 signing_key,
                 derive_test_key("operator"),
                 derive_test_key("relay"),

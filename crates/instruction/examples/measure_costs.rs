@@ -32,20 +32,24 @@ fn main() -> anyhow::Result<()> {
     let certificate = (*network.certify_decisions(0, decisions.clone())[0].certificate).clone();
     let cash = auctions.iter().flat_map(derive_trade).map(|derived| derived.trade.cash).collect();
     let batch = CertifiedBatch { certificate, decisions, auctions, cash };
-    let (genesis, encoded) = (network.genesis.clone(), encode(&batch));
-    let verified = VerifiedBatch::new(&genesis, 0, &batch, &mut network.rng)?;
+    let (configuration, encoded) = (network.configuration.clone(), encode(&batch));
+    let verified = VerifiedBatch::new(&configuration, 0, &batch, &mut network.rng)?;
     let create_draft = |()| {
         BatchDraft::new(
-            &genesis,
+            &configuration,
             0,
             (0..TRADE_COUNT).map(|index| verified.create_draft(index, Mode::Optimistic)).collect(),
         )
     };
-    let digest = create_draft(()).compute_digest(&genesis);
+    let digest = create_draft(()).compute_digest(&configuration);
 
     println!("a batch of {TRADE_COUNT} auctions with three quotes, {} bytes", encoded.len());
     measure_step("decode (7 members)", || (), |()| borsh::from_slice::<CertifiedBatch>(&encoded));
-    measure_step("verify (3 members)", || (), |()| VerifiedBatch::new(&genesis, 0, &batch, &mut network.rng));
+    measure_step(
+        "verify (3 members)",
+        || (),
+        |()| VerifiedBatch::new(&configuration, 0, &batch, &mut network.rng),
+    );
     measure_step(
         "  of which derive_trade",
         || (),
@@ -54,8 +58,10 @@ fn main() -> anyhow::Result<()> {
     measure_step("extract witnesses (4 members)", || (), |()| DefenceBatch::from_certified(&batch));
     measure_step("draft (1 member)", || (), create_draft);
 
-    let shares =
-        simulate_key_generation(genesis.venues[0].instruction_nodes, &derive_test_secret("key generation"))?;
+    let shares = simulate_key_generation(
+        configuration.venues[0].instruction_nodes,
+        &derive_test_secret("key generation"),
+    )?;
     let mut generator = NonceGenerator::new(&derive_test_secret("nonces"));
     measure_step("create nonces (3 members)", || (), |()| generator.create_nonces(&shares[0]));
     let mut create_signers = || {

@@ -59,7 +59,7 @@ struct Entry {
 }
 
 pub struct Backlog {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     venue: VenueId,
     rng: ChaCha12Rng,
     entries: BTreeMap<BatchId, Entry>,
@@ -77,9 +77,9 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(genesis: Arc<Configuration>, venue: VenueId, seed: &Secret) -> Self {
+    pub fn new(configuration: Arc<Configuration>, venue: VenueId, seed: &Secret) -> Self {
         Self {
-            genesis,
+            configuration,
             venue,
             rng: ChaCha12Rng::from_seed(*seed.derive_secret("vireo/backlog", &()).expose_bytes()),
             entries: BTreeMap::new(),
@@ -95,8 +95,8 @@ impl Backlog {
         }
     }
 
-    pub fn set_configuration(&mut self, genesis: Arc<Configuration>) {
-        self.genesis = genesis;
+    pub fn set_configuration(&mut self, configuration: Arc<Configuration>) {
+        self.configuration = configuration;
     }
 
     pub fn take_events(&mut self) -> Vec<BacklogEvent> {
@@ -155,7 +155,7 @@ impl Backlog {
         let entry = self.entries.get(&id)?;
         let trades = entry.verified.as_ref()?.get_trades();
         // One certificate under expired keys would make the ledger ignore a whole merged batch.
-        let key_expiry_ms = self.genesis.find_expiry_ms(&entry.batch.certificate.get_key_set());
+        let key_expiry_ms = self.configuration.find_expiry_ms(&entry.batch.certificate.get_key_set());
         let expired = (0..trades.len())
             .filter(|&index| get_expiry_ms(&trades[index]).min(key_expiry_ms) <= ledger_time_ms);
         for index in expired.collect::<Vec<_>>() {
@@ -261,7 +261,7 @@ impl Backlog {
         if entry.verified.is_some() {
             return true;
         }
-        match VerifiedBatch::new(&self.genesis, self.venue, &entry.batch, &mut self.rng) {
+        match VerifiedBatch::new(&self.configuration, self.venue, &entry.batch, &mut self.rng) {
             Ok(verified) => {
                 self.events.push(BacklogEvent::Verified(verified.create_defences()));
                 entry.verified = Some(verified);

@@ -43,7 +43,7 @@ impl Capacity {
     /// Returns the claims that fit besides `in_flight`, which the ledger has not executed yet.
     pub fn compute_headroom(
         &self,
-        genesis: &Configuration,
+        configuration: &Configuration,
         ledger_time_ms: u64,
         in_flight: ClaimLoad,
     ) -> ClaimLoad {
@@ -51,17 +51,18 @@ impl Capacity {
             return ClaimLoad::default();
         }
         ClaimLoad {
-            count: (self.bond.available / genesis.parameters.claim_bond).saturating_sub(in_flight.count),
-            weight: genesis
+            count: (self.bond.available / configuration.parameters.claim_bond)
+                .saturating_sub(in_flight.count),
+            weight: configuration
                 .get_venue_weight_cap()
                 .saturating_sub(self.status.pending_weight + in_flight.weight),
         }
     }
 
     /// Returns whether bond or weight is nearly used up. Both come back without any event on the venue's streams.
-    pub fn is_low(&self, genesis: &Configuration) -> bool {
+    pub fn is_low(&self, configuration: &Configuration) -> bool {
         const LOW_CLAIM_COUNT: u64 = MAX_QUOTES_PER_ORDER as u64;
-        let headroom = self.compute_headroom(genesis, u64::MAX, ClaimLoad::default());
+        let headroom = self.compute_headroom(configuration, u64::MAX, ClaimLoad::default());
         headroom.count < LOW_CLAIM_COUNT || headroom.weight < 4 * LOW_CLAIM_COUNT
     }
 }

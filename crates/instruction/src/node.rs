@@ -18,10 +18,11 @@ pub fn run_instruction_node(config: &NodeConfig) -> anyhow::Result<()> {
         let shares = KeyShare::load_all(&path).inspect_err(|error| tracing::error!("{error}")).ok()?;
         shares.into_iter().find(|share| share.get_group_key() == *group_key)
     };
-    run_node(config, [], |NodeContext { genesis, signing_key, seed, .. }| {
+    run_node(config, [], |NodeContext { configuration, signing_key, seed, .. }| {
         let (node_key, core_seed) = (signing_key.get_public_key(), seed.clone());
-        let create_core = move |genesis: &Arc<Configuration>| {
-            let Some(venue) = genesis.venues.iter().find(|venue| venue.instruction_nodes.contains(&node_key))
+        let create_core = move |configuration: &Arc<Configuration>| {
+            let Some(venue) =
+                configuration.venues.iter().find(|venue| venue.instruction_nodes.contains(&node_key))
             else {
                 return Ok(None);
             };
@@ -29,15 +30,15 @@ pub fn run_instruction_node(config: &NodeConfig) -> anyhow::Result<()> {
                 tracing::warn!(group_key = %venue.instruction_key, "this member has no share of the venue's group key");
                 return Ok(None);
             };
-            let core = InstructionCore::new(genesis.clone(), node_key, key_share, &core_seed)?;
+            let core = InstructionCore::new(configuration.clone(), node_key, key_share, &core_seed)?;
             anyhow::Ok(Some(core.with_key_share_source(find_key_share.clone())))
         };
-        if let Some(core) = create_core(&genesis)? {
+        if let Some(core) = create_core(&configuration)? {
             return Ok(Joining::from_core(core));
         }
         tracing::info!(key = %node_key, "waiting for a change that gives this key a seat and names its group key");
-        Ok(Joining::new(genesis, &seed, move |genesis| {
-            create_core(genesis).inspect_err(|error| tracing::error!("cannot start: {error}")).ok()?
+        Ok(Joining::new(configuration, &seed, move |configuration| {
+            create_core(configuration).inspect_err(|error| tracing::error!("cannot start: {error}")).ok()?
         }))
     })
 }

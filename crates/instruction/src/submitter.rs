@@ -113,16 +113,16 @@ pub enum Step {
 }
 
 pub struct Submitter {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     rng: ChaCha12Rng,
     assemblies: BTreeMap<Digest, Assembly>,
     is_proving: bool,
 }
 
 impl Submitter {
-    pub fn new(genesis: Arc<Configuration>, seed: &Secret) -> Self {
+    pub fn new(configuration: Arc<Configuration>, seed: &Secret) -> Self {
         let rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/submitter", &()).expose_bytes());
-        Self { genesis, rng, assemblies: BTreeMap::new(), is_proving: false }
+        Self { configuration, rng, assemblies: BTreeMap::new(), is_proving: false }
     }
 
     /// One proof runs at a time, on all worker threads. The batches that arrive meanwhile are merged.
@@ -142,8 +142,8 @@ impl Submitter {
             Assembly { sources, proved: None, signature: None, started_ms: now_ms, is_forwarded: false };
         self.assemblies.insert(batch_digest, assembly);
         self.is_proving = true;
-        let (genesis, mut rng) = (self.genesis.clone(), ChaCha12Rng::from_rng(&mut self.rng));
-        move || ProofResult { batch_digest, proof: draft.create_proof(&genesis, &mut rng), draft }
+        let (configuration, mut rng) = (self.configuration.clone(), ChaCha12Rng::from_rng(&mut self.rng));
+        move || ProofResult { batch_digest, proof: draft.create_proof(&configuration, &mut rng), draft }
     }
 
     pub fn add_proof(&mut self, ProofResult { batch_digest, draft, proof }: ProofResult) -> Option<Step> {

@@ -47,7 +47,7 @@ fn has_signed_terms(auction: &Auction) -> bool {
 
 impl VerifiedBatch {
     pub fn new(
-        genesis: &Configuration,
+        configuration: &Configuration,
         venue: VenueId,
         batch: &CertifiedBatch,
         rng: &mut impl CryptoRng,
@@ -67,7 +67,7 @@ impl VerifiedBatch {
             return Err(BatchError::WrongRoot);
         }
         let mut signatures = SignatureBatch::new();
-        certificate.add_signatures(genesis, &mut signatures)?;
+        certificate.add_signatures(configuration, &mut signatures)?;
         signatures.verify(rng).map_err(|_| QuorumError::InvalidSignature)?;
 
         let (mut trades, mut openings) = (Vec::with_capacity(auctions.len()), OpeningBatch::new());

@@ -18,8 +18,8 @@ pub fn run_issuer_node(config: &NodeConfig) -> anyhow::Result<()> {
     let market = Arc::new(market);
     let operator = config.operator_key.context("role issuer requires operator_key")?;
     run_node(config, [operator], |context| {
-        let NodeContext { secret, signing_key, genesis, seed, entries, .. } = context;
-        let core = IssuerCore::new(&secret, genesis, market.clone(), operator, &seed, entries)?;
+        let NodeContext { secret, signing_key, configuration, seed, entries, .. } = context;
+        let core = IssuerCore::new(&secret, configuration, market.clone(), operator, &seed, entries)?;
         Ok(MarketFollower::new(core, market, store, signing_key.get_public_key(), &seed))
     })
 }

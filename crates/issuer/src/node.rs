@@ -56,7 +56,7 @@ struct PendingOperation {
 
 pub struct IssuerCore {
     keys: Arc<AccountKeys>,
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     market: Arc<Market>,
     operator: PublicKey,
     rng: ChaCha12Rng,
@@ -76,19 +76,19 @@ pub struct IssuerCore {
 impl IssuerCore {
     pub fn new(
         secret: &Secret,
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         market: Arc<Market>,
         operator: PublicKey,
         seed: &Secret,
         entries: impl IntoIterator<Item = Vec<u8>>,
     ) -> anyhow::Result<Self> {
         let keys = Arc::new(AccountKeys::from_seed(secret));
-        let mut ledger = LedgerClient::new(genesis.clone(), seed, ClientOptions::for_gateway());
+        let mut ledger = LedgerClient::new(configuration.clone(), seed, ClientOptions::for_gateway());
         ledger.subscribe(Cursor { stream: Stream::Account(keys.get_account()), sequence: 0 });
         ledger.subscribe_to_changes();
         let mut core = Self {
             keys,
-            genesis,
+            configuration,
             market,
             operator,
             rng: ChaCha12Rng::from_seed(*seed.expose_bytes()),
@@ -110,7 +110,7 @@ impl IssuerCore {
     }
 
     fn compute_nullifier(&self, operation_tag: Digest, issuance: &Issuance) -> Nullifier {
-        let network_id = self.genesis.get_network_id();
+        let network_id = self.configuration.get_network_id();
         match *issuance {
             Issuance::Deposit { .. } => {
                 compute_payment_nullifier(network_id, &self.keys.get_account(), &operation_tag)
@@ -130,8 +130,9 @@ impl IssuerCore {
 
     /// Returns the id of `asset` if this issuer issues it.
     fn get_own_asset_id(&self, asset: &Asset) -> Result<AssetId, IssuerError> {
-        let is_own =
-            |id: &AssetId| self.genesis.issuers.get(id.get_issuer_index()) == Some(&self.keys.get_account());
+        let is_own = |id: &AssetId| {
+            self.configuration.issuers.get(id.get_issuer_index()) == Some(&self.keys.get_account())
+        };
         let asset_id = self.market.get_asset_id(asset).filter(is_own);
         asset_id.ok_or_else(|| IssuerError::Invalid(format!("asset {asset} is not listed under this issuer")))
     }
@@ -148,7 +149,7 @@ impl IssuerCore {
     }
 
     fn check_top_up(&self, amount: u64) -> Result<(), IssuerError> {
-        if self.genesis.bond_issuer != self.keys.get_account() {
+        if self.configuration.bond_issuer != self.keys.get_account() {
             return Err(IssuerError::Invalid("this issuer is not the genesis file's bond_issuer".to_owned()));
         }
         if !(1..=MAX_TOP_UP).contains(&amount) {
@@ -223,7 +224,7 @@ impl IssuerCore {
             ));
         }
         Ok(IssuerReply::Countersigned(
-            self.keys.signing_key.sign(&payment.compute_digest(self.genesis.get_network_id())),
+            self.keys.signing_key.sign(&payment.compute_digest(self.configuration.get_network_id())),
         ))
     }
 
@@ -258,7 +259,7 @@ impl IssuerCore {
                 let body =
                     BondOperation { account, change: BondChange::TopUp(amount), operation_tag, expiry_ms };
                 let signature =
-                    self.keys.signing_key.sign(&body.compute_digest(self.genesis.get_network_id()));
+                    self.keys.signing_key.sign(&body.compute_digest(self.configuration.get_network_id()));
                 let submission = EncodedSubmission::new(&Submission::Bond(Signed { body, signature }));
                 self.ledger.submit(now_ms, submission, &mut effects.outbox);
             }
@@ -274,10 +275,10 @@ impl IssuerCore {
                     payouts: vec![payout],
                     expiry_ms,
                 };
-                let (keys, genesis, mut rng) =
-                    (self.keys.clone(), self.genesis.clone(), ChaCha12Rng::from_rng(&mut self.rng));
+                let (keys, configuration, mut rng) =
+                    (self.keys.clone(), self.configuration.clone(), ChaCha12Rng::from_rng(&mut self.rng));
                 effects.spawn_job(Priority::Normal, move || {
-                    let payment = create_payment(&keys, &genesis, draft, &mut rng)
+                    let payment = create_payment(&keys, &configuration, draft, &mut rng)
                         .expect("a deposit's amounts are in range");
                     Completion::Signed(EncodedSubmission::new(&Submission::Payment(payment)))
                 });

@@ -37,18 +37,20 @@ fn main() {
             optimistic.push(Submission::Instructions(network.complete_batch(draft)));
             let (draft, _) = network.create_batch_draft(0, &auctions, Mode::Proven);
             proven.push(Submission::Instructions(network.complete_batch(draft)));
-            let batch = create_evidence_batch(&network.genesis, &defences, &mut network.rng).unwrap();
+            let batch = create_evidence_batch(&network.configuration, &defences, &mut network.rng).unwrap();
             evidence.push(Submission::Evidence(batch));
         }
         for (name, submissions) in [("optimistic", optimistic), ("proven", proven), ("evidence", evidence)] {
-            let genesis = &network.genesis;
+            let configuration = &network.configuration;
             let total_us = measure_trade_us(|| {
                 assert!(
-                    verify_submissions(genesis, &submissions, &mut network.rng).iter().all(Result::is_ok)
+                    verify_submissions(configuration, &submissions, &mut network.rng)
+                        .iter()
+                        .all(Result::is_ok)
                 );
             });
             let derivation_us = measure_trade_us(|| {
-                assert!(submissions.iter().all(|item| derive_submission(genesis, item).is_ok()))
+                assert!(submissions.iter().all(|item| derive_submission(configuration, item).is_ok()))
             });
             let byte_count = borsh::object_length(&submissions).unwrap() / (TRADES_PER_BATCH * BATCH_COUNT);
             println!(

@@ -45,7 +45,7 @@ pub enum VerificationError {
 
 /// Nothing that was added is valid until [`Verifier::verify`] succeeds.
 pub struct Verifier<'a> {
-    genesis: &'a Configuration,
+    configuration: &'a Configuration,
     market: &'a Market,
     signatures: SignatureBatch,
     openings: OpeningBatch,
@@ -127,8 +127,8 @@ impl Auction {
 }
 
 impl<'a> Verifier<'a> {
-    pub fn new(genesis: &'a Configuration, market: &'a Market) -> Self {
-        Self { genesis, market, signatures: SignatureBatch::new(), openings: OpeningBatch::new() }
+    pub fn new(configuration: &'a Configuration, market: &'a Market) -> Self {
+        Self { configuration, market, signatures: SignatureBatch::new(), openings: OpeningBatch::new() }
     }
 
     /// Adds what a dealer checks, and returns the order's digest.
@@ -209,7 +209,7 @@ impl<'a> Verifier<'a> {
             self.openings.add(&signed.quantity, &quantity);
             self.openings.add(&signed.accrued, &accrued);
         }
-        let order_digest = body.compute_digest(self.genesis.get_network_id());
+        let order_digest = body.compute_digest(self.configuration.get_network_id());
         self.signatures.add(&body.client, &order_digest, signature);
         order_digest
     }

@@ -40,7 +40,7 @@ pub(crate) fn list_certificates<'a>(
 }
 
 pub fn create_evidence_batch(
-    genesis: &Configuration,
+    configuration: &Configuration,
     defences: &[Defence],
     rng: &mut impl CryptoRng,
 ) -> Result<EvidenceBatch, ProofError> {
@@ -50,9 +50,9 @@ pub fn create_evidence_batch(
         defence.witness.append_to(&mut relation);
         evidence.push(Evidence { claim: defence.claim, decision: defence.decision.proved.clone() });
     }
-    let context = compute_evidence_context(genesis.get_network_id(), &evidence);
+    let context = compute_evidence_context(configuration.get_network_id(), &evidence);
     Ok(EvidenceBatch {
-        proof: prove(genesis.parameters.proof_scheme, &context, &relation, rng)?,
+        proof: prove(configuration.parameters.proof_scheme, &context, &relation, rng)?,
         certificates: list_certificates(defences.iter().map(|defence| &defence.decision)),
         evidence,
     })

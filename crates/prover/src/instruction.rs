@@ -26,9 +26,9 @@ pub struct BatchDraft {
 }
 
 impl BatchDraft {
-    /// Drafts a batch for the venue's latest instruction quorum in `genesis` to sign.
-    pub fn new(genesis: &Configuration, venue: VenueId, drafts: Vec<InstructionDraft>) -> Self {
-        let latest = genesis.get_revisions(venue);
+    /// Drafts a batch for the venue's latest instruction quorum in `configuration` to sign.
+    pub fn new(configuration: &Configuration, venue: VenueId, drafts: Vec<InstructionDraft>) -> Self {
+        let latest = configuration.get_revisions(venue);
         let decision = drafts.iter().map(|draft| draft.decision.certificate.revision).min();
         let revisions = VenueRevisions { decision: decision.unwrap_or(latest.decision), ..latest };
         let proven_drafts = drafts.iter().filter(|draft| draft.mode == Mode::Proven);
@@ -52,19 +52,19 @@ impl BatchDraft {
     }
 
     /// Returns the digest that the instruction quorum signs.
-    pub fn compute_digest(&self, genesis: &Configuration) -> Digest {
+    pub fn compute_digest(&self, configuration: &Configuration) -> Digest {
         let summaries: Vec<InstructionSummary> =
             self.instructions.iter().map(Instruction::compute_summary).collect();
-        compute_batch_digest(genesis.get_network_id(), self.venue, self.revisions, &summaries)
+        compute_batch_digest(configuration.get_network_id(), self.venue, self.revisions, &summaries)
     }
 
     pub fn create_proof(
         &self,
-        genesis: &Configuration,
+        configuration: &Configuration,
         rng: &mut impl CryptoRng,
     ) -> Result<Proof, ProofError> {
-        let context = compute_batch_context(&self.compute_digest(genesis), &self.instructions);
-        prove(genesis.parameters.proof_scheme, &context, &self.relation, rng)
+        let context = compute_batch_context(&self.compute_digest(configuration), &self.instructions);
+        prove(configuration.parameters.proof_scheme, &context, &self.relation, rng)
     }
 
     pub fn into_batch(self, proof: Proof, signature: Signature) -> InstructionBatch {

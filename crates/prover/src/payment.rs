@@ -66,7 +66,7 @@ fn create_output_openings(
 /// The outputs of each payout are shuffled, so that an index reveals neither the change nor the rank of an amount.
 pub fn create_payment(
     keys: &AccountKeys,
-    genesis: &Configuration,
+    configuration: &Configuration,
     mut draft: PaymentDraft,
     rng: &mut impl CryptoRng,
 ) -> Result<Payment, PaymentError> {
@@ -91,8 +91,8 @@ pub fn create_payment(
         payouts,
         expiry_ms: draft.expiry_ms,
     };
-    let digest = body.compute_digest(genesis.get_network_id());
+    let digest = body.compute_digest(configuration.get_network_id());
     let relation = Relation { values: openings, products: Vec::new() };
-    let proof = prove(genesis.parameters.proof_scheme, &digest, &relation, rng)?;
+    let proof = prove(configuration.parameters.proof_scheme, &digest, &relation, rng)?;
     Ok(Payment { body, signature: keys.signing_key.sign(&digest), issuer_signature: None, proof })
 }

@@ -134,7 +134,7 @@ pub fn create_market_spec() -> MarketSpec {
 
 /// Every method panics on invalid arguments.
 pub struct TestNetwork {
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     pub market: Arc<Market>,
     pub rng: ChaCha12Rng,
     /// Every deposit that a builder has created. A test applies them before the trades that they fund.
@@ -146,7 +146,7 @@ pub struct TestNetwork {
 impl TestNetwork {
     pub fn new(spec: GenesisSpec) -> Self {
         Self {
-            genesis: Arc::new(spec.try_into().expect("the genesis is valid")),
+            configuration: Arc::new(spec.try_into().expect("the genesis is valid")),
             market: Arc::new(create_market_spec().try_into().expect("the market is valid")),
             rng: ChaCha12Rng::seed_from_u64(1),
             deposits: Vec::new(),
@@ -171,10 +171,10 @@ impl TestNetwork {
             payouts: vec![PayoutDraft { payee: keys.address, amounts }],
             expiry_ms: self.expiry_ms,
         };
-        let deposit = create_payment(&derive_test_keys("issuer"), &self.genesis, draft, &mut self.rng);
+        let deposit = create_payment(&derive_test_keys("issuer"), &self.configuration, draft, &mut self.rng);
         let deposit = deposit.expect("the deposit is valid");
         let (payout, nullifier) =
-            (&deposit.body.payouts[0], deposit.body.compute_nullifier(self.genesis.get_network_id()));
+            (&deposit.body.payouts[0], deposit.body.compute_nullifier(self.configuration.get_network_id()));
         let openings = open_payout_memo(&payout.memo, &keys.viewing_key).expect("the memo is for the member");
         let mut funding = Funding::default();
         for (index, (output, opening)) in payout.outputs.iter().zip(openings).enumerate() {
@@ -225,8 +225,13 @@ impl TestNetwork {
     /// Returns the auction of `draft` in which `dealer-<i>` quotes `prices[i]`, in market units for each line.
     pub fn create_auction(&mut self, draft: OrderDraft, prices: &[&[&str]]) -> Auction {
         let (client_keys, lines) = (derive_test_keys("client-0"), draft.lines.clone());
-        let created =
-            create_order(&client_keys, self.genesis.get_network_id(), &self.market, draft, &mut self.rng);
+        let created = create_order(
+            &client_keys,
+            self.configuration.get_network_id(),
+            &self.market,
+            draft,
+            &mut self.rng,
+        );
         let (order, order_digest) = created.expect("the draft is valid");
         let mut responses = Vec::new();
         for (index, dealer_prices) in prices.iter().enumerate() {
@@ -262,14 +267,14 @@ impl TestNetwork {
     pub fn certify_decisions(&self, venue: VenueId, decisions: Vec<Decision>) -> Vec<CertifiedDecision> {
         let tree = MerkleTree::new(decisions.iter().map(Decision::compute_digest).collect());
         let root = tree.get_root();
-        let revision = self.genesis.get_revisions(venue).decision;
+        let revision = self.configuration.get_revisions(venue).decision;
         let digest = DecisionCertificate::compute_signing_digest(
-            self.genesis.get_network_id(),
+            self.configuration.get_network_id(),
             venue,
             revision,
             &root,
         );
-        let members = &self.genesis.venues[usize::from(venue)].decision_nodes;
+        let members = &self.configuration.venues[usize::from(venue)].decision_nodes;
         let signatures = sign_as_committee(&format!("decision-{venue}"), members, DECISION_QUORUM, &digest);
         let certificate = Arc::new(DecisionCertificate { venue, revision, root, signatures });
         let certify = |(index, decision)| CertifiedDecision {
@@ -292,37 +297,37 @@ impl TestNetwork {
             self.certify_decisions(venue, trades.iter().map(|trade| trade.decision.clone()).collect());
         let (drafts, defences) = (trades.into_iter().zip(decisions))
             .map(|(derived, decision)| {
-                let claim = derived.trade.order.body.compute_nullifier(self.genesis.get_network_id());
+                let claim = derived.trade.order.body.compute_nullifier(self.configuration.get_network_id());
                 let defence = Defence { claim, decision: decision.clone(), witness: derived.witness.clone() };
                 (InstructionDraft { derived, decision, mode }, defence)
             })
             .unzip();
-        (BatchDraft::new(&self.genesis, venue, drafts), defences)
+        (BatchDraft::new(&self.configuration, venue, drafts), defences)
     }
 
     pub fn complete_batch(&mut self, draft: BatchDraft) -> InstructionBatch {
-        let proof = draft.create_proof(&self.genesis, &mut self.rng).expect("the relation holds");
+        let proof = draft.create_proof(&self.configuration, &mut self.rng).expect("the relation holds");
         let quorum_keys = derive_test_keys(&format!("quorum-{}", draft.venue));
-        let signature = quorum_keys.signing_key.sign(&draft.compute_digest(&self.genesis));
+        let signature = quorum_keys.signing_key.sign(&draft.compute_digest(&self.configuration));
         draft.into_batch(proof, signature)
     }
 
     pub fn certify_header(&self, header: Header) -> CertifiedHeader {
-        let digest = header.compute_digest(self.genesis.get_network_id());
-        let nodes = &self.genesis.find_epoch(header.height).settlement_nodes;
+        let digest = header.compute_digest(self.configuration.get_network_id());
+        let nodes = &self.configuration.find_epoch(header.height).settlement_nodes;
         let signatures = sign_as_committee("settlement", nodes, SETTLEMENT_QUORUM, &digest);
         CertifiedHeader { header, signatures }
     }
 
-    /// Applies the configuration changes of `block` to `genesis`.
+    /// Applies the configuration changes of `block` to `configuration`.
     pub fn apply_changes(&mut self, block: &CertifiedBlock) {
-        let result = self.genesis.apply_receipts(block.list_change_receipts(), &mut self.rng);
+        let result = self.configuration.apply_receipts(block.list_change_receipts(), &mut self.rng);
         result.expect("the ledger has executed the changes");
     }
 
     /// Returns the next change, with the signatures of a threshold of the genesis file's operators.
     pub fn sign_change(&self, action: ChangeAction, addresses: Vec<NodeAddress>) -> SignedChange {
-        let change = self.genesis.create_change(action, addresses).expect("the action applies");
+        let change = self.configuration.create_change(action, addresses).expect("the action applies");
         let mut signed = SignedChange::new(change);
         for index in 0..OPERATOR_THRESHOLD {
             signed.add_signature(&derive_test_keys(&format!("operator-{index}")).signing_key);

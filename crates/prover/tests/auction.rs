@@ -8,7 +8,7 @@ use vireo_prover::{
 };
 
 fn verify_auction(network: &mut TestNetwork, auction: &Auction) -> Result<(), VerificationError> {
-    let mut verifier = Verifier::new(&network.genesis, &network.market);
+    let mut verifier = Verifier::new(&network.configuration, &network.market);
     verifier.add_auction(auction, 0)?;
     verifier.verify(&mut network.rng)
 }

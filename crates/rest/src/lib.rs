@@ -28,8 +28,8 @@ const MAX_HEADER_BYTES: usize = 64 << 10;
 
 /// Serves the API until the future is dropped.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
-    let FrontEnd { mut listener, client, directory, genesis, .. } = front_end;
-    let router = routes::create_router(Arc::new(Service::new(client, directory, genesis)))?;
+    let FrontEnd { mut listener, client, directory, configuration, .. } = front_end;
+    let router = routes::create_router(Arc::new(Service::new(client, directory, configuration)))?;
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     loop {

@@ -32,7 +32,7 @@ pub(crate) struct Service {
     /// May act for every hosted member, so each call must name the member of a [`crate::extract::Caller`].
     pub client: GatewayClient,
     pub directory: watch::Receiver<Directory>,
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     pub hub: Arc<Hub>,
     /// For each hosted member that has made a request.
     quotas: Mutex<HashMap<MemberId, Quota>>,
@@ -48,11 +48,11 @@ impl Service {
     pub fn new(
         client: GatewayClient,
         directory: watch::Receiver<Directory>,
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
     ) -> Self {
         let client = client.with_call_timeout(CALL_TIMEOUT);
         let hub = Arc::new(Hub::new(client.clone(), directory.clone()));
-        Self { client, directory, genesis, hub, quotas: Mutex::default() }
+        Self { client, directory, configuration, hub, quotas: Mutex::default() }
     }
 
     pub fn get_market(&self) -> Arc<Market> {

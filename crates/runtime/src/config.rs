@@ -179,7 +179,7 @@ impl NodeConfig {
             reason: format!("{key}: {cause:#}"),
         };
         self.load_secret().map_err(|error| create_error("key_file", error.into()))?;
-        self.load_genesis().map_err(|error| create_error("genesis_file", error.into()))?;
+        self.load_configuration().map_err(|error| create_error("genesis_file", error.into()))?;
         self.load_addresses().map_err(|error| create_error("addresses_file", error.into()))?;
         for (key, path) in [
             ("market_file", &self.market_file),
@@ -250,7 +250,7 @@ impl NodeConfig {
     }
 
     /// Reads the genesis file, the changes beside it, and the changes that this node has saved.
-    pub fn load_genesis(&self) -> Result<Arc<Configuration>, FileError> {
+    pub fn load_configuration(&self) -> Result<Arc<Configuration>, FileError> {
         let mut configuration = crate::read_configuration(&self.genesis_file)?;
         crate::read_changes(&self.get_changes_file(), &mut configuration)?;
         Ok(configuration)

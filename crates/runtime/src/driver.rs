@@ -37,7 +37,7 @@ const MAX_DEADLINE_MS: u64 = 1 << 40;
 pub struct NodeContext {
     pub secret: Secret,
     pub signing_key: SigningKey,
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     /// Fresh entropy, different at every start.
     pub seed: Secret,
     /// The entries of the node's log, oldest first.
@@ -73,13 +73,19 @@ pub fn run_node_with_services<C: Core + 'static>(
         trusted_peers: trusted_peers.into_iter().collect(),
         ..EndpointConfig::new(signing_key.clone())
     };
-    let genesis = config.load_genesis()?;
+    let configuration = config.load_configuration()?;
     let _data_lock = config.lock_data_directory()?;
     let monitor = Monitor::start(config)?;
     let (log, entries) = Log::open(config.data_directory.join("log"))?;
     tracing::info!(name = config.name, address = %config.listen_address, entry_count = entries.len(), "starting");
     let seed = Secret::generate(&mut rand::rng());
-    let core = create_core(NodeContext { secret, signing_key, genesis: genesis.clone(), seed, entries })?;
+    let core = create_core(NodeContext {
+        secret,
+        signing_key,
+        configuration: configuration.clone(),
+        seed,
+        entries,
+    })?;
 
     let linger = Arc::new(Mutex::new(Linger::new(std::time::Instant::now())));
     let sleep_if_busy = {
@@ -92,7 +98,7 @@ pub fn run_node_with_services<C: Core + 'static>(
     runtime.block_on(async {
         let termination = wait_for_termination()?;
         let (endpoint, event_receiver) = Endpoint::start(endpoint_config).await?;
-        endpoint.add_changed_peers(&genesis);
+        endpoint.add_changed_peers(&configuration);
         let monitored_endpoint = endpoint.clone();
         let _source = MetricsSource::register(move |report| monitored_endpoint.report_metrics(report));
         let (completion_sender, completion_receiver) = mpsc::unbounded_channel();
@@ -110,7 +116,7 @@ pub fn run_node_with_services<C: Core + 'static>(
             workers,
             log_sender,
             linger,
-            undialed_peers: list_trading_peers(&genesis, config.role, own_key),
+            undialed_peers: list_trading_peers(&configuration, config.role, own_key),
         };
         // As a task, the driver queues behind the sockets that are already readable, which lengthens its bursts.
         let mut driver_task = spawn_local(driver.run());
@@ -133,9 +139,11 @@ pub fn run_node_with_services<C: Core + 'static>(
 /// Returns the peers on an order's path from the node with `own_key`, to which it connects before the first order.
 ///
 /// A dial takes three round trips, which between distant sites outlasts the timeouts that escalate an order.
-fn list_trading_peers(genesis: &Configuration, role: Role, own_key: PublicKey) -> Vec<PublicKey> {
+fn list_trading_peers(configuration: &Configuration, role: Role, own_key: PublicKey) -> Vec<PublicKey> {
     let mut peers = Vec::new();
-    for (venue, _) in genesis.venues.iter().zip(0..).filter(|(_, id)| genesis.is_venue_active(*id)) {
+    for (venue, _) in
+        configuration.venues.iter().zip(0..).filter(|(_, id)| configuration.is_venue_active(*id))
+    {
         let nodes = [venue.decision_nodes, venue.instruction_nodes].concat();
         if role == Role::Gateway {
             peers.extend(venue.decision_nodes);
@@ -145,7 +153,7 @@ fn list_trading_peers(genesis: &Configuration, role: Role, own_key: PublicKey) -
         }
     }
     if role == Role::Instruction {
-        peers.extend(genesis.settlement_nodes);
+        peers.extend(configuration.settlement_nodes);
     }
     peers
 }

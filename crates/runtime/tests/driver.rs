@@ -48,7 +48,7 @@ fn create_node(directory: &Path) -> NodeConfig {
         instruction_key: key,
         bond_account: key,
     };
-    let genesis = GenesisSpec {
+    let configuration = GenesisSpec {
         version: GENESIS_VERSION,
         parameters: Parameters::default(),
         operators: Operators { keys: vec![key], threshold: 1 },
@@ -58,7 +58,7 @@ fn create_node(directory: &Path) -> NodeConfig {
         bond_issuer: key,
         opening_bonds: Vec::new(),
     };
-    write_json(directory.join("genesis.json"), &genesis).unwrap();
+    write_json(directory.join("genesis.json"), &configuration).unwrap();
     write_json(directory.join("addresses.json"), &Addresses::default()).unwrap();
     write_key_file(directory.join("node.key"), &Secret::from_bytes([1; 32])).unwrap();
     fs::write(directory.join("config.toml"), CONFIG).unwrap();

@@ -22,9 +22,9 @@ pub trait LedgerHints {
 }
 
 /// Decodes `encoded` and ranks it, or returns the answer if this node cannot verify it: it is malformed, or it
-/// relies on a change that `genesis` lacks.
+/// relies on a change that `configuration` lacks.
 pub fn parse_submission(
-    genesis: &Configuration,
+    configuration: &Configuration,
     hints: &impl LedgerHints,
     encoded: &EncodedSubmission,
 ) -> Result<Candidate, SubmitStatus> {
@@ -37,14 +37,14 @@ pub fn parse_submission(
     }
     let submission =
         encoded.decode().map_err(|_| reject(format!("{byte_count} bytes do not encode a submission")))?;
-    check_shape(genesis, &submission).map_err(|error| match error {
+    check_shape(configuration, &submission).map_err(|error| match error {
         ValidationError::UnknownChange { .. } => BUSY,
         _ => reject(error.to_string()),
     })?;
     let priority = check_expiry(&submission, hints.get_ledger_time_ms()).and_then(|()| match &submission {
         Submission::Evidence(batch) => prioritize_evidence(hints, batch),
-        Submission::Challenges(batch) => prioritize_challenges(genesis, hints, &batch.body),
-        Submission::Change(signed) if signed.change.number <= genesis.get_change_count() => {
+        Submission::Challenges(batch) => prioritize_challenges(configuration, hints, &batch.body),
+        Submission::Change(signed) if signed.change.number <= configuration.get_change_count() => {
             Err(reject(format!("the ledger already has a change with number {}", signed.change.number)))
         }
         _ => Ok((u64::MAX, Vec::new())),
@@ -87,13 +87,13 @@ fn prioritize_evidence(hints: &impl LedgerHints, batch: &EvidenceBatch) -> Prior
 }
 
 fn prioritize_challenges(
-    genesis: &Configuration,
+    configuration: &Configuration,
     hints: &impl LedgerHints,
     batch: &ChallengeBatch,
 ) -> Priority {
     let claims = batch.claims.iter().map(|claim| hints.get_claim(claim));
     let deadline_ms = find_earliest_deadline(claims, ClaimStatus::Pending)?;
-    if hints.get_bond(&batch.challenger).available < genesis.parameters.challenge_bond {
+    if hints.get_bond(&batch.challenger).available < configuration.parameters.challenge_bond {
         return Err(BUSY);
     }
     Ok((deadline_ms, vec![DisputeSubject::Challenger(batch.challenger)]))
@@ -182,12 +182,12 @@ mod tests {
 
     /// Returns the deadline and the refusal of a challenge of the claims at `claim_indexes` of `hints`.
     fn parse_challenge(hints: &TestHints, claim_indexes: &[u8]) -> (u64, Option<SubmitStatus>) {
-        let (genesis, signing_key) = (create_genesis(), create_node_key(99));
+        let (configuration, signing_key) = (create_genesis(), create_node_key(99));
         let claims = claim_indexes.iter().map(|&index| Nullifier([index; 32])).collect();
         let body = ChallengeBatch { challenger: signing_key.get_public_key(), claims, expiry_ms: EXPIRY_MS };
-        let signature = signing_key.sign(&body.compute_digest(genesis.get_network_id()));
+        let signature = signing_key.sign(&body.compute_digest(configuration.get_network_id()));
         let encoded = EncodedSubmission::new(&Submission::Challenges(Signed { body, signature }));
-        let candidate = parse_submission(&genesis, hints, &encoded).unwrap();
+        let candidate = parse_submission(&configuration, hints, &encoded).unwrap();
         (candidate.deadline_ms, candidate.refusal)
     }
 

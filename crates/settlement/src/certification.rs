@@ -24,7 +24,7 @@ struct Tally {
 }
 
 pub(crate) struct Certifier {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     signing_key: SigningKey,
     own_index: NodeIndex,
     /// The height of the last certificate that was built here or received.
@@ -34,12 +34,12 @@ pub(crate) struct Certifier {
 
 impl Certifier {
     pub fn new(
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         signing_key: SigningKey,
         own_index: NodeIndex,
         certified_height: u64,
     ) -> Self {
-        Self { genesis, signing_key, own_index, certified_height, tallies: BTreeMap::new() }
+        Self { configuration, signing_key, own_index, certified_height, tallies: BTreeMap::new() }
     }
 
     pub fn get_certified_height(&self) -> u64 {
@@ -54,10 +54,12 @@ impl Certifier {
 
     /// Signs `header`, which the store has synced, unless it has a certificate or belongs to another epoch.
     pub fn sign_header(&mut self, header: Header) -> Option<(u64, Signature)> {
-        if header.height <= self.certified_height || header.epoch != self.genesis.get_current_epoch().number {
+        if header.height <= self.certified_height
+            || header.epoch != self.configuration.get_current_epoch().number
+        {
             return None;
         }
-        let digest = header.compute_digest(self.genesis.get_network_id());
+        let digest = header.compute_digest(self.configuration.get_network_id());
         let signature = self.signing_key.sign(&digest);
         let tally = self.tallies.entry(header.height).or_default();
         tally.header = Some((header, digest));
@@ -91,14 +93,14 @@ impl Certifier {
             if certificate.signatures.len() < SETTLEMENT_QUORUM {
                 return None;
             }
-            if certificate.verify(&self.genesis, rng).is_ok() {
+            if certificate.verify(&self.configuration, rng).is_ok() {
                 self.skip_to(header.height);
                 return Some(certificate);
             }
             let mut has_invalid_signature = false;
             for (index, signature) in certificate.signatures {
                 let signer = NodeIndex::from(index);
-                if self.genesis.settlement_nodes[signer].verify(&digest, &signature).is_err() {
+                if self.configuration.settlement_nodes[signer].verify(&digest, &signature).is_err() {
                     tracing::warn!(
                         signer,
                         height = header.height,
@@ -132,7 +134,7 @@ mod tests {
         signers: impl IntoIterator<Item = NodeIndex>,
         header: &Header,
     ) {
-        let digest = header.compute_digest(certifier.genesis.get_network_id());
+        let digest = header.compute_digest(certifier.configuration.get_network_id());
         for signer in signers {
             certifier.add_signature(signer, header.height, create_node_key(signer).sign(&digest));
         }

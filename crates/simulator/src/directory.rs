@@ -29,7 +29,7 @@ pub const OPERATOR: &str = "operator";
 pub const CHALLENGER: &str = "challenger";
 
 pub struct Directory {
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     pub market: Arc<Market>,
     /// By venue and member index.
     pub key_shares: Vec<Vec<KeyShare>>,
@@ -73,9 +73,9 @@ impl Directory {
         // Short windows keep a run short. They still exceed every fault that cuts a party off from the ledger.
         let parameters =
             Parameters { challenge_window_ms: 8_000, response_window_ms: 10_000, ..Parameters::default() };
-        let mut genesis = create_genesis_spec(parameters);
+        let mut spec = create_genesis_spec(parameters);
         let mut key_shares = Vec::new();
-        for venue in &mut genesis.venues {
+        for venue in &mut spec.venues {
             let shares =
                 simulate_key_generation(venue.instruction_nodes, &derive_test_secret("key-generation"))
                     .expect("all members follow the protocol");
@@ -95,7 +95,7 @@ impl Directory {
         let keys: BTreeMap<_, _> =
             names.chain(list_nodes()).map(|name| (name.clone(), derive_test_keys(&name))).collect();
         Self {
-            genesis: Arc::new(genesis.try_into().expect("the genesis is valid")),
+            configuration: Arc::new(spec.try_into().expect("the genesis is valid")),
             market: Arc::new(market.try_into().expect("the market is valid")),
             key_shares,
             names: keys.iter().map(|(name, keys)| (keys.get_account(), name.clone())).collect(),

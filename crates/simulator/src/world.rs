@@ -54,13 +54,13 @@ pub struct World {
 }
 
 fn start_trading_nodes(simulation: &mut Simulation) {
-    let (genesis, market, operator) = (&DIRECTORY.genesis, &DIRECTORY.market, get_key(OPERATOR));
-    for (venue, key_shares) in genesis.venues.iter().zip(&DIRECTORY.key_shares) {
+    let (configuration, market, operator) = (&DIRECTORY.configuration, &DIRECTORY.market, get_key(OPERATOR));
+    for (venue, key_shares) in configuration.venues.iter().zip(&DIRECTORY.key_shares) {
         for key in venue.decision_nodes {
             simulation.add_node(key, move |startup| {
                 let signing_key = get_keys(get_name(&key)).signing_key.clone();
                 DecisionCore::new(
-                    genesis.clone(),
+                    configuration.clone(),
                     market.clone(),
                     signing_key,
                     &startup.seed,
@@ -71,15 +71,22 @@ fn start_trading_nodes(simulation: &mut Simulation) {
         }
         for (key, key_share) in venue.instruction_nodes.into_iter().zip(key_shares) {
             simulation.add_node(key, move |startup| {
-                InstructionCore::new(genesis.clone(), key, key_share.clone(), &startup.seed)
+                InstructionCore::new(configuration.clone(), key, key_share.clone(), &startup.seed)
                     .expect("the key share is the node's")
             });
         }
     }
     simulation.add_node(get_key(ISSUER), move |startup| {
         let secret = derive_test_secret(ISSUER);
-        IssuerCore::new(&secret, genesis.clone(), market.clone(), operator, &startup.seed, startup.entries)
-            .expect("the issuer recovers from its log")
+        IssuerCore::new(
+            &secret,
+            configuration.clone(),
+            market.clone(),
+            operator,
+            &startup.seed,
+            startup.entries,
+        )
+        .expect("the issuer recovers from its log")
     });
     for gateway in GATEWAYS {
         simulation.add_node(get_key(gateway), move |startup| {
@@ -93,7 +100,7 @@ fn start_trading_nodes(simulation: &mut Simulation) {
                         may_challenge: false,
                     }
                 });
-            let node = startup.into_context(derive_test_secret(gateway), genesis.clone());
+            let node = startup.into_context(derive_test_secret(gateway), configuration.clone());
             GatewayCore::new(node, market.clone(), MembersFile::new(members.collect(), Vec::new()))
                 .expect("a gateway recovers from its log")
         });
@@ -101,7 +108,7 @@ fn start_trading_nodes(simulation: &mut Simulation) {
 }
 
 fn find_settlement_index(key: &PublicKey) -> Option<usize> {
-    DIRECTORY.genesis.settlement_nodes.iter().position(|node| node == key)
+    DIRECTORY.configuration.settlement_nodes.iter().position(|node| node == key)
 }
 
 impl World {
@@ -143,8 +150,13 @@ impl World {
                 )
             })
         };
-        let nodes =
-            DIRECTORY.genesis.settlement_nodes.into_iter().enumerate().map(start_settlement_node).collect();
+        let nodes = DIRECTORY
+            .configuration
+            .settlement_nodes
+            .into_iter()
+            .enumerate()
+            .map(start_settlement_node)
+            .collect();
         start_trading_nodes(&mut simulation);
         let consensus_rng = create_rng(seed, "consensus");
         Self {
@@ -296,7 +308,7 @@ impl World {
             }
         }
         sides.sort_by_key(|side| side.iter().filter_map(find_settlement_index).count());
-        self.is_cut_off = DIRECTORY.genesis.settlement_nodes.map(|key| sides[0].contains(&key));
+        self.is_cut_off = DIRECTORY.configuration.settlement_nodes.map(|key| sides[0].contains(&key));
         self.simulation.set_partition(&[&sides[0], &sides[1]]);
     }
 
@@ -329,7 +341,8 @@ impl World {
         let connected: Vec<_> = (0..SETTLEMENT_NODE_COUNT).filter(is_connected).collect();
         self.consensus.run_step(&mut self.simulation, &connected);
         self.application.run_step(&mut self.simulation);
-        self.adversary.borrow_mut().leader = DIRECTORY.genesis.settlement_nodes[self.consensus.get_leader()];
+        self.adversary.borrow_mut().leader =
+            DIRECTORY.configuration.settlement_nodes[self.consensus.get_leader()];
         let requests = self.simulation.take_messages(get_member(LYING_DEALER).gateway);
         let messages = self.adversary.borrow_mut().run_step(requests);
         messages.into_iter().for_each(|(sender, envelope)| self.simulation.send_message(sender, envelope));

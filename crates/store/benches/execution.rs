@@ -49,9 +49,9 @@ fn measure_poll(reader: &StoreReader, name: &str, height: u64, max_cursor_count:
 
 fn main() {
     let Arguments { trade_count, report_interval, .. } = Arguments::parse();
-    let (directory, genesis) = (tempfile::tempdir().unwrap(), create_genesis());
-    let (mut store, reader) = Store::open(&directory, genesis.clone()).unwrap();
-    let mut traffic = Traffic::new(genesis.clone(), 1, TRAFFIC_OPTIONS);
+    let (directory, configuration) = (tempfile::tempdir().unwrap(), create_genesis());
+    let (mut store, reader) = Store::open(&directory, configuration.clone()).unwrap();
+    let mut traffic = Traffic::new(configuration.clone(), 1, TRAFFIC_OPTIONS);
 
     println!("   trades  writer us  checkpoint us  slowest block ms  log B  tables B  written B  peak MB");
     let (mut writer_time, mut slowest_block) = (Duration::ZERO, Duration::ZERO);
@@ -91,7 +91,7 @@ fn main() {
     measure_poll(&reader, "page of old records", height / 2, 200);
     drop((store, reader, traffic));
     let start = Instant::now();
-    let (store, _) = Store::open(&directory, genesis).unwrap();
+    let (store, _) = Store::open(&directory, configuration).unwrap();
     assert_eq!(store.get_certified_height(), height);
     println!("restart: {:.0?} of wall time", start.elapsed());
 }

@@ -96,16 +96,16 @@ pub(crate) struct LoadedCheckpoint {
 
 impl LoadedCheckpoint {
     /// Loads the latest checkpoint, or the state at genesis if there is none.
-    pub fn load(tables: &Tables, genesis: &Configuration) -> Result<Self> {
+    pub fn load(tables: &Tables, configuration: &Configuration) -> Result<Self> {
         let Some(format) = tables.get_row::<Format>(Table::Summary, &FORMAT_KEY)? else {
             return Ok(Self {
                 summary: None,
-                state: LedgerState::from_genesis(genesis),
+                state: LedgerState::from_genesis(configuration),
                 claims: Vec::new(),
                 backfill: BackfillProgress::default(),
             });
         };
-        format.check(genesis)?;
+        format.check(configuration)?;
         let summary: CheckpointSummary = tables
             .get_row(Table::Summary, &SUMMARY_KEY)?
             .ok_or_else(|| StoreError::Corrupt("the tables have no checkpoint summary".to_owned()))?;

@@ -19,12 +19,12 @@ pub struct Format {
 }
 
 impl Format {
-    pub fn new(genesis: &Configuration) -> Self {
-        Self { version: FORMAT_VERSION, network_id: *genesis.get_network_id() }
+    pub fn new(configuration: &Configuration) -> Self {
+        Self { version: FORMAT_VERSION, network_id: *configuration.get_network_id() }
     }
 
-    pub fn check(&self, genesis: &Configuration) -> Result<()> {
-        let expected = Self::new(genesis);
+    pub fn check(&self, configuration: &Configuration) -> Result<()> {
+        let expected = Self::new(configuration);
         if self.version != expected.version {
             return Err(StoreError::UnsupportedVersion { expected: expected.version, actual: self.version });
         }

@@ -39,7 +39,7 @@ impl RecordCounts {
 
 impl StoreReader {
     /// Reports the latest executed state. It scans the open claims while execution continues.
-    pub fn report_metrics(&self, genesis: &Configuration, report: &mut Report) {
+    pub fn report_metrics(&self, configuration: &Configuration, report: &mut Report) {
         let counts = self.shared.record_counts.lock().clone();
         report.add_counters("vireo_ledger_events", "Executed events", "kind", counts.events.iter());
         report.add_counters(
@@ -52,8 +52,8 @@ impl StoreReader {
         let (header, tree) = self.shared.executed.read().clone();
         report.add_gauge("vireo_ledger_executed_height", "The latest executed height", header.height);
         self.report_claims(header.ledger_time_ms, report);
-        let venues = || (0..=VenueId::MAX).zip(&genesis.venues);
-        let claim_bond = genesis.parameters.claim_bond;
+        let venues = || (0..=VenueId::MAX).zip(&configuration.venues);
+        let claim_bond = configuration.parameters.claim_bond;
         report.add_gauges(
             "vireo_venue_bond_free_claims",
             "The further claims that the venue's available bond covers",
@@ -66,7 +66,7 @@ impl StoreReader {
             "venue",
             venues().map(|(id, venue)| (id, tree.get_bond(&venue.bond_account).locked / claim_bond)),
         );
-        let weight_cap = genesis.get_venue_weight_cap().max(1) as f64;
+        let weight_cap = configuration.get_venue_weight_cap().max(1) as f64;
         report.add_gauges(
             "vireo_venue_evidence_weight_ratio",
             "The venue's pending evidence weight over its cap",

@@ -99,7 +99,7 @@ impl SnapshotExport {
 /// Only the end reveals a false snapshot, so the caller must bound the time and the bytes that it gives a peer.
 pub struct SnapshotImport {
     directory: PathBuf,
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     certificate: CertifiedHeader,
     tables: Tables,
     set_hash: SetHash,
@@ -113,7 +113,7 @@ impl SnapshotImport {
     /// Starts an import into `directory`, which must hold no store. The caller must have verified `certificate`.
     pub fn begin(
         directory: impl AsRef<Path>,
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         certificate: CertifiedHeader,
     ) -> Result<Self> {
         let directory = directory.as_ref().to_owned();
@@ -129,7 +129,7 @@ impl SnapshotImport {
         }
         Ok(Self {
             directory,
-            genesis,
+            configuration,
             certificate,
             tables: Tables::open(&path)?,
             set_hash: SetHash::default(),
@@ -175,7 +175,7 @@ impl SnapshotImport {
             return Err(self.create_error("the claims, notes and nullifiers do not match set_digest"));
         }
         // A crash before the rename leaves a valid empty store.
-        let format = Format::new(&self.genesis);
+        let format = Format::new(&self.configuration);
         let (mut log, _) = Log::open(self.directory.join(LOG_DIRECTORY))?;
         let position = log.append(&encode(&Entry::Format(format)), 0)?;
         log.sync()?;

@@ -53,24 +53,27 @@ impl Store {
     }
 
     /// Opens or creates the store in `directory`. Everything that it recovers is durable.
-    pub fn open(directory: impl AsRef<Path>, genesis: Arc<Configuration>) -> Result<(Self, StoreReader)> {
-        Self::open_with(directory, genesis, StoreOptions::default())
+    pub fn open(
+        directory: impl AsRef<Path>,
+        configuration: Arc<Configuration>,
+    ) -> Result<(Self, StoreReader)> {
+        Self::open_with(directory, configuration, StoreOptions::default())
     }
 
     pub fn open_with(
         directory: impl AsRef<Path>,
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         options: StoreOptions,
     ) -> Result<(Self, StoreReader)> {
         let directory = directory.as_ref();
         let directory_lock = lock_directory(directory)?;
         let tables = Tables::open(&directory.join(TABLES_DIRECTORY))?;
-        let checkpoint = LoadedCheckpoint::load(&tables, &genesis)?;
+        let checkpoint = LoadedCheckpoint::load(&tables, &configuration)?;
         let checkpoint_height = checkpoint.state.header.height;
         let summary = checkpoint.summary.as_ref();
         let replay_position = summary.map(|summary| summary.replay_position);
         let synced_position = Extent::load(&tables)?.map(|extent| extent.synced_position);
-        let mut writer = Writer::new(genesis.clone(), options, tables, checkpoint);
+        let mut writer = Writer::new(configuration.clone(), options, tables, checkpoint);
 
         let mut last_position: Option<LogPosition> = None;
         let log_options =
@@ -98,7 +101,7 @@ impl Store {
             return Err(StoreError::Corrupt(message));
         }
         if last_position.is_none() {
-            log.append(&encode(&Entry::Format(Format::new(&genesis))), 0)?;
+            log.append(&encode(&Entry::Format(Format::new(&configuration))), 0)?;
             log.sync()?;
         }
         let (backfill_log, backfill) = Backfill::open(directory, writer.shared.clone(), options)?;
@@ -218,7 +221,7 @@ fn replay_entry(
     position: LogPosition,
 ) -> Result<()> {
     match entry {
-        Entry::Format(format) => format.check(writer.ledger.get_genesis()),
+        Entry::Format(format) => format.check(writer.ledger.get_configuration()),
         Entry::Dictionary(_) => Ok(()),
         Entry::Block { header: Header { height, .. }, .. } | Entry::Certificate { height, .. }
             if height <= checkpoint_height =>

@@ -78,7 +78,7 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn new(
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         options: StoreOptions,
         tables: Tables,
         loaded: LoadedCheckpoint,
@@ -99,7 +99,7 @@ impl Writer {
         });
         Self {
             checkpoint: (state.header.height, stored_tree),
-            ledger: Ledger::restore(genesis, Cache::new(tables, shared.claims.clone()), state),
+            ledger: Ledger::restore(configuration, Cache::new(tables, shared.claims.clone()), state),
             shared,
             options,
             uncertified_blocks: VecDeque::new(),
@@ -191,7 +191,7 @@ impl Writer {
         let (previous_height, previous_tree) =
             std::mem::replace(&mut self.checkpoint, (header.height, tree.clone()));
         let checkpoint = Checkpoint {
-            format: Format::new(self.ledger.get_genesis()),
+            format: Format::new(self.ledger.get_configuration()),
             summary: CheckpointSummary {
                 certificate: CertifiedHeader::clone(certificate),
                 set_hash,

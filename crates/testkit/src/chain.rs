@@ -23,7 +23,7 @@ pub struct TestChain {
 
 impl TestChain {
     pub fn new(network: TestNetwork) -> Self {
-        let ledger = Ledger::new(network.genesis.clone(), MemoryStorage::default());
+        let ledger = Ledger::new(network.configuration.clone(), MemoryStorage::default());
         Self { network, blocks: Vec::new(), ledger }
     }
 
@@ -42,7 +42,7 @@ impl TestChain {
 
     /// Executes and certifies a block one second after the last. It checks neither signatures nor proofs.
     pub fn execute_block(&mut self, block_digest: Digest, submissions: &[Submission]) {
-        let derive = |submission| derive_submission(&self.network.genesis, submission).map(Arc::new);
+        let derive = |submission| derive_submission(&self.network.configuration, submission).map(Arc::new);
         let submissions: Vec<_> =
             submissions.iter().map(derive).collect::<Result<_, _>>().expect("the shape is valid");
         let input = BlockInput {
@@ -65,7 +65,8 @@ impl TestChain {
             claims: vec![claim],
             expiry_ms: self.network.expiry_ms,
         };
-        let signature = keys.signing_key.sign(&body.compute_digest(self.network.genesis.get_network_id()));
+        let signature =
+            keys.signing_key.sign(&body.compute_digest(self.network.configuration.get_network_id()));
         Submission::Challenges(Signed { body, signature })
     }
 

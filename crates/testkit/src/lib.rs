@@ -36,7 +36,7 @@ impl Chain {
         if !self.stored_digests.contains(&digest) {
             let verified = encoded.decode().map_err(|error| error.to_string()).and_then(|submission| {
                 let mut results =
-                    verify_submissions(&self.network.genesis, &[submission], &mut self.network.rng);
+                    verify_submissions(&self.network.configuration, &[submission], &mut self.network.rng);
                 results.remove(0).map_err(|error| error.to_string())
             });
             match verified {
@@ -54,7 +54,7 @@ impl Chain {
         let input = BlockInput { block_digest, wall_time_ms, submissions: &submissions };
         let executed = self.ledger.execute_block(input).expect("memory storage cannot fail");
         let certificate = self.network.certify_header(executed.header);
-        if executed.header.change_count > self.network.genesis.get_change_count() {
+        if executed.header.change_count > self.network.configuration.get_change_count() {
             let block =
                 CertifiedBlock { certificate: certificate.clone(), records: executed.records.clone() };
             self.network.apply_changes(&block);
@@ -70,7 +70,7 @@ pub struct MemoryCommittee(Rc<RefCell<Chain>>);
 impl MemoryCommittee {
     pub fn new(spec: GenesisSpec) -> Self {
         let network = TestNetwork::new(spec);
-        let ledger = Ledger::new(network.genesis.clone(), MemoryStorage::default());
+        let ledger = Ledger::new(network.configuration.clone(), MemoryStorage::default());
         let chain = Chain {
             network,
             ledger,
@@ -94,7 +94,7 @@ impl MemoryCommittee {
 
     /// Returns the genesis file with the changes that the ledger has executed.
     pub fn get_configuration(&self) -> Arc<Configuration> {
-        self.0.borrow().network.genesis.clone()
+        self.0.borrow().network.configuration.clone()
     }
 
     /// Stops or resumes the creation of blocks, as the loss of a quorum would.

@@ -32,7 +32,7 @@ impl Fixture {
         let create_event = |Payment { body, .. }: &Payment| {
             Event::PaymentApplied(PaymentEffects {
                 kind: body.kind,
-                nullifier: body.compute_nullifier(self.network.genesis.get_network_id()),
+                nullifier: body.compute_nullifier(self.network.configuration.get_network_id()),
                 digest: Digest::default(),
                 sender: body.sender,
                 spent_notes: list_input_nullifiers(body.sender, &body.inputs).collect(),
@@ -66,8 +66,8 @@ impl Fixture {
             }],
             expiry_ms: 1,
         };
-        let split = create_payment(&keys, &self.network.genesis, draft, &mut self.network.rng).unwrap();
-        let nullifier = split.body.compute_nullifier(self.network.genesis.get_network_id());
+        let split = create_payment(&keys, &self.network.configuration, draft, &mut self.network.rng).unwrap();
+        let nullifier = split.body.compute_nullifier(self.network.configuration.get_network_id());
         self.funds.add_split(nullifier, &inputs, &split.body.payouts[0], &keys.viewing_key);
         let granted_inputs =
             self.funds.allocator.advance(0).into_iter().flat_map(|allocation| match allocation {
@@ -78,8 +78,10 @@ impl Fixture {
     }
 
     fn finish_split(&mut self, split: &Payment) {
-        self.funds
-            .finish_split(&split.body.compute_nullifier(self.network.genesis.get_network_id()), self.asset);
+        self.funds.finish_split(
+            &split.body.compute_nullifier(self.network.configuration.get_network_id()),
+            self.asset,
+        );
     }
 
     /// Returns the available and the reserved amount, and the allocator's total.

@@ -37,7 +37,7 @@ fn disclose_bond_trade(chain: &mut TestChain, order_id: &str, mode: Mode) -> Dis
 }
 
 fn verify_disclosure(chain: &TestChain, disclosure: &Disclosure) -> Result<DisclosedTrade, DisclosureError> {
-    disclosure.verify(&chain.network.genesis, &chain.network.market)
+    disclosure.verify(&chain.network.configuration, &chain.network.market)
 }
 
 fn list_scores(trade: &DisclosedTrade) -> Vec<i128> {
@@ -50,10 +50,10 @@ fn show_a_trade_with_its_losing_quotes() {
         let (mut chain, directory) = (TestChain::new(TestNetwork::default()), tempfile::tempdir().unwrap());
         let path = directory.path().join("trade.json");
         let disclosure = disclose_bond_trade(&mut chain, "A1", mode);
-        write_disclosure_file(&path, &disclosure, &chain.network.genesis).unwrap();
+        write_disclosure_file(&path, &disclosure, &chain.network.configuration).unwrap();
         let trade = verify_disclosure(
             &chain,
-            &read_disclosure_file(&path, &mut chain.network.genesis.clone()).unwrap(),
+            &read_disclosure_file(&path, &mut chain.network.configuration.clone()).unwrap(),
         )
         .unwrap();
         assert!(matches!(trade.state, TradeState::Settled(_)));

@@ -38,13 +38,14 @@ impl History {
         let auctions = ["defended", "rejected"].map(|order_id| network.create_bond_auction(order_id));
         let (draft, defences) = network.create_batch_draft(0, &auctions, Mode::Optimistic);
         let batch = Submission::Instructions(network.complete_batch(draft));
-        let evidence = create_evidence_batch(&network.genesis, &defences[..1], &mut network.rng).unwrap();
+        let evidence =
+            create_evidence_batch(&network.configuration, &defences[..1], &mut network.rng).unwrap();
         let (account, change) = (derive_test_key("challenger"), BondChange::TopUp(500));
         let body =
             BondOperation { account, change, operation_tag: Digest::default(), expiry_ms: network.expiry_ms };
         let signature = derive_test_keys("issuer")
             .signing_key
-            .sign(&body.compute_digest(network.genesis.get_network_id()));
+            .sign(&body.compute_digest(network.configuration.get_network_id()));
         history.add_block(vec![batch]);
         history.add_block(
             defences.iter().map(|defence| history.chain.create_challenge(defence.claim)).collect(),
@@ -72,7 +73,7 @@ impl History {
             submissions: encoded.iter().map(EncodedSubmission::compute_digest).collect(),
         };
         self.chain.execute_block(
-            consensus.compute_digest(self.chain.network.genesis.get_network_id()),
+            consensus.compute_digest(self.chain.network.configuration.get_network_id()),
             &submissions,
         );
         self.blocks.push(HistoryBlock {
@@ -91,15 +92,15 @@ impl History {
     }
 
     fn encode_file(&self) -> Vec<u8> {
-        let (mut bytes, network_id) = (Vec::new(), *self.chain.network.genesis.get_network_id());
+        let (mut bytes, network_id) = (Vec::new(), *self.chain.network.configuration.get_network_id());
         let mut writer = HistoryWriter::new(&mut bytes, network_id, self.blocks.len() as u64).unwrap();
         self.blocks.iter().for_each(|block| writer.write_block(block).unwrap());
         bytes
     }
 
     fn audit_file(&self, bytes: &[u8]) -> Result<AuditReport, AuditError> {
-        let genesis = &self.chain.network.genesis;
-        audit_history(genesis, HistoryReader::new(bytes, *genesis.get_network_id())?)
+        let configuration = &self.chain.network.configuration;
+        audit_history(configuration, HistoryReader::new(bytes, *configuration.get_network_id())?)
     }
 
     fn find_violation(&self) -> (u64, Violation) {
@@ -114,7 +115,8 @@ impl History {
 fn verify_an_honest_history() {
     let history = History::with_trading_day();
     let report = history.audit_file(&history.encode_file()).unwrap();
-    let opening_total: u64 = history.chain.network.genesis.opening_bonds.iter().map(|bond| bond.amount).sum();
+    let opening_total: u64 =
+        history.chain.network.configuration.opening_bonds.iter().map(|bond| bond.amount).sum();
     assert_eq!([report.trade_count, report.challenged_claim_count, report.rejected_claim_count], [3, 2, 1]);
     assert_eq!(
         [report.payment_count, report.verified_submission_count, report.nullifier_count],
@@ -231,7 +233,7 @@ fn refuse_every_damaged_or_truncated_file() {
 #[test]
 fn continue_an_archive_after_a_torn_write_and_refuse_a_block_that_does_not_extend_it() {
     let (history, directory) = (History::with_trading_day(), tempfile::tempdir().unwrap());
-    let network_id = *history.chain.network.genesis.get_network_id();
+    let network_id = *history.chain.network.configuration.get_network_id();
     let mut writer = ArchiveWriter::open(directory.path(), network_id).unwrap();
     history.blocks[..2].iter().for_each(|block| writer.append_block(block).unwrap());
     writer.sync().unwrap();

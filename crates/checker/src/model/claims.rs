@@ -25,8 +25,9 @@ pub(super) struct OpenClaim {
 impl LedgerModel<'_> {
     fn has_evidence(&self, moves: &Moves, claim: &Claim) -> bool {
         let TradeReference { nullifier, venue, trade_digest, .. } = claim.reference;
-        let accepted_at_ms =
-            claim.challenge_deadline_ms.saturating_sub(self.context.genesis.parameters.challenge_window_ms);
+        let accepted_at_ms = claim
+            .challenge_deadline_ms
+            .saturating_sub(self.context.configuration.parameters.challenge_window_ms);
         moves.evidence.get(&nullifier).into_iter().flatten().any(|evidence| {
             (evidence.key_set.venue, evidence.trade_digest, evidence.ranking)
                 == (venue, trade_digest, claim.ranking)
@@ -81,7 +82,7 @@ impl LedgerModel<'_> {
     ) {
         let (context, now_ms, reference) = (self.context, self.header.ledger_time_ms, effects.reference);
         let (nullifier, venue, parameters) =
-            (reference.nullifier, reference.venue, &context.genesis.parameters);
+            (reference.nullifier, reference.venue, &context.configuration.parameters);
         let Some(proposer) = self.find_bond_account(venue) else {
             return violate!(context, P5, "claim {nullifier:.16} names the unknown venue {venue}");
         };
@@ -127,7 +128,7 @@ impl LedgerModel<'_> {
     ) {
         let Some(mut open) = self.take_claim(reference) else { return };
         let (context, now_ms, nullifier) = (self.context, self.header.ledger_time_ms, reference.nullifier);
-        let parameters = &context.genesis.parameters;
+        let parameters = &context.configuration.parameters;
         let is_allowed =
             open.claim.dispute == Dispute::Unchallenged && now_ms < open.claim.challenge_deadline_ms;
         require!(context, P5, is_allowed, "the challenge of claim {nullifier:.16} is late or not the first");
@@ -158,7 +159,7 @@ impl LedgerModel<'_> {
     pub(super) fn defend_claim(&mut self, reference: &TradeReference, payer: PublicKey, moves: &Moves) {
         let Some(mut open) = self.take_claim(reference) else { return };
         let (context, now_ms, nullifier) = (self.context, self.header.ledger_time_ms, reference.nullifier);
-        let parameters = &context.genesis.parameters;
+        let parameters = &context.configuration.parameters;
         match open.claim.dispute {
             Dispute::Open { challenger, response_deadline_ms } if challenger == payer => {
                 require!(
@@ -212,7 +213,7 @@ impl LedgerModel<'_> {
             self.release_weight(&claim);
         }
         self.release_legs(reference, &claim.lines, true);
-        self.pay_locked_bond(proposer, proposer, context.genesis.parameters.claim_bond);
+        self.pay_locked_bond(proposer, proposer, context.configuration.parameters.claim_bond);
         self.situations.record_settlement(reference, accepted_wall_ms..=self.header.wall_time_ms);
     }
 
@@ -223,7 +224,7 @@ impl LedgerModel<'_> {
             return;
         };
         let (context, now_ms, nullifier) = (self.context, self.header.ledger_time_ms, reference.nullifier);
-        let parameters = &context.genesis.parameters;
+        let parameters = &context.configuration.parameters;
         let is_due = matches!(claim.dispute, Dispute::Open { challenger, response_deadline_ms }
             if challenger == payee && now_ms >= response_deadline_ms);
         require!(
@@ -249,8 +250,9 @@ impl LedgerModel<'_> {
     /// Checks, after a block's challenges and defences, that no valid move of the block was without effect.
     pub(super) fn check_ignored_moves(&self, moves: &Moves) {
         let (context, now_ms) = (self.context, self.header.ledger_time_ms);
-        let is_funded =
-            |challenger| self.get_bond(challenger).available >= context.genesis.parameters.challenge_bond;
+        let is_funded = |challenger| {
+            self.get_bond(challenger).available >= context.configuration.parameters.challenge_bond
+        };
         for (nullifier, challengers) in &moves.challenges {
             let is_ignored = self.claims.get(nullifier).is_some_and(|OpenClaim { claim, .. }| {
                 claim.dispute == Dispute::Unchallenged

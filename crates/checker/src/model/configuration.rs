@@ -102,7 +102,7 @@ impl ConfigurationModel {
         SignedChange { change, signatures }: &SignedChange,
     ) {
         let (number, digest, height) = (change.number, change.compute_digest(), header.height);
-        let expected = (*context.genesis.get_network_id(), self.change_count + 1, self.last_digest);
+        let expected = (*context.configuration.get_network_id(), self.change_count + 1, self.last_digest);
         let is_next = (change.network_id, number, change.parent) == expected;
         require!(context, P6, is_next, "change {number} at height {height} is not the network's next change");
         let signers: HashSet<_> = (signatures.iter())

@@ -57,7 +57,7 @@ impl<'a> LedgerModel<'a> {
         let mut model = Self {
             context,
             header: Header::default(),
-            configuration: ConfigurationModel::new(context.genesis.get_genesis_spec()),
+            configuration: ConfigurationModel::new(context.configuration.get_genesis_spec()),
             notes: HashMap::new(),
             spent_notes: HashSet::new(),
             consumed_nullifiers: HashSet::new(),
@@ -72,7 +72,7 @@ impl<'a> LedgerModel<'a> {
             situations: Situations::new(context, observations),
             trade_count: 0,
         };
-        for bond in &context.genesis.opening_bonds {
+        for bond in &context.configuration.opening_bonds {
             model.change_collateral(bond.account, bond.amount.into());
         }
         model

@@ -158,7 +158,7 @@ impl<'a> Situations<'a> {
             let remark = format!(
                 "slowest answer {} ms of {} ms; honest bonds lost: {} by venues, {} by watchers",
                 counts.max_answer_ms,
-                self.context.genesis.parameters.response_window_ms,
+                self.context.configuration.parameters.response_window_ms,
                 counts.forfeited_by_honest_venues,
                 counts.forfeited_by_watchers,
             );

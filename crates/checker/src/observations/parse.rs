@@ -204,12 +204,12 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
                     let expected = vireo_harness::history::HISTORY_VERSION;
                     ensure!(*version == expected, "version {version} is not supported, expected {expected}");
                     ensure!(
-                        genesis.get_network_id() == context.genesis.get_network_id(),
+                        genesis.get_network_id() == context.configuration.get_network_id(),
                         "the history belongs to another network"
                     );
                 }
                 HistoryRecord::Certificate { height, certificate } => {
-                    let is_valid = is_certified(context.genesis, &certificate.0)
+                    let is_valid = is_certified(context.configuration, &certificate.0)
                         && certificate.0.header.height == *height;
                     require!(
                         context,

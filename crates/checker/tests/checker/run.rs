@@ -97,8 +97,8 @@ impl Run {
         let parameters =
             Parameters { challenge_window_ms: 3_000, response_window_ms: 4_000, ..Parameters::default() };
         let mut network = TestNetwork::new(create_genesis_spec(parameters));
-        let (genesis, auctions) =
-            (network.genesis.clone(), ORDER_IDS.map(|id| network.create_bond_auction(id)));
+        let (configuration, auctions) =
+            (network.configuration.clone(), ORDER_IDS.map(|id| network.create_bond_auction(id)));
         let mut create_batch = |venue, auctions, mode| {
             let (draft, defences) = network.create_batch_draft(venue, auctions, mode);
             (Submission::Instructions(network.complete_batch(draft)), defences)
@@ -110,8 +110,8 @@ impl Run {
         let challenged = vec![defences[1].claim, defences[2].claim];
         let body =
             ChallengeBatch { challenger: challenger.get_account(), claims: challenged, expiry_ms: 60_000 };
-        let signature = challenger.signing_key.sign(&body.compute_digest(genesis.get_network_id()));
-        let evidence = create_evidence_batch(&genesis, &defences[1..2], &mut network.rng).unwrap();
+        let signature = challenger.signing_key.sign(&body.compute_digest(configuration.get_network_id()));
+        let evidence = create_evidence_batch(&configuration, &defences[1..2], &mut network.rng).unwrap();
         let schedule = [
             network.deposits.drain(..).map(Submission::Payment).collect(),
             vec![proven, claims],
@@ -122,9 +122,9 @@ impl Run {
             Vec::new(),
         ];
 
-        let mut ledger = Ledger::new(genesis.clone(), MemoryStorage::default());
+        let mut ledger = Ledger::new(configuration.clone(), MemoryStorage::default());
         let execute_block = |(submissions, height): (Vec<Submission>, u64)| {
-            let verified = verify_submissions(&genesis, &submissions, &mut network.rng);
+            let verified = verify_submissions(&configuration, &submissions, &mut network.rng);
             let verified: Vec<_> = verified.into_iter().map(|result| Arc::new(result.unwrap())).collect();
             let wall_time_ms = START_UNIX_MS + height * BLOCK_INTERVAL_MS;
             let input = BlockInput { block_digest: Digest::default(), wall_time_ms, submissions: &verified };
@@ -143,12 +143,12 @@ impl Run {
     pub fn compute_nullifier(&self, order_id: &str) -> Nullifier {
         let keys = derive_test_keys("client-0");
         let order_tag = keys.viewing_key.derive_order_tag(order_id);
-        compute_order_nullifier(self.network.genesis.get_network_id(), &keys.get_account(), &order_tag)
+        compute_order_nullifier(self.network.configuration.get_network_id(), &keys.get_account(), &order_tag)
     }
 
     /// Numbers the events and chains the headers, as a committee of 11 corrupt nodes would.
     fn seal_blocks(&self) -> Vec<SealedBlock> {
-        let (network_id, mut parent) = (self.network.genesis.get_network_id(), Digest::default());
+        let (network_id, mut parent) = (self.network.configuration.get_network_id(), Digest::default());
         let mut counts = HashMap::<Stream, u64>::new();
         let mut allocate_sequence =
             |stream| *counts.entry(stream).and_modify(|count| *count += 1).or_default();
@@ -176,7 +176,7 @@ impl Run {
         let start = HistoryRecord::Start {
             version: HISTORY_VERSION,
             unix_time_ms: START_UNIX_MS,
-            genesis: Box::new((*self.network.genesis).clone()),
+            genesis: Box::new((*self.network.configuration).clone()),
             accounts: members.map(|member| (member.id.clone(), member.address.account)).collect(),
         };
         let mut records = vec![start, HistoryRecord::TimeZero { speed: 1.0 }];
@@ -383,8 +383,8 @@ impl Output {
     }
 
     pub fn write_files(&self) -> &Path {
-        let (directory, genesis) = (self.directory.path(), &self.network.genesis);
-        write_json(directory.join("genesis.json"), &**genesis).unwrap();
+        let (directory, configuration) = (self.directory.path(), &self.network.configuration);
+        write_json(directory.join("genesis.json"), &**configuration).unwrap();
         write_json(directory.join("market.json"), &create_market_spec()).unwrap();
         let lines = self.history.iter().map(|entry| serde_json::to_string(entry).unwrap() + "\n");
         fs::write(directory.join(HISTORY_FILE_NAME), lines.collect::<String>()).unwrap();
@@ -405,7 +405,7 @@ impl Output {
                 let block = LedgerLogEntry::Block { header, records: CompressedRecords::compress(records) };
                 [block, LedgerLogEntry::Certificate { height: header.height, signatures }]
             });
-            let entries = [LedgerLogEntry::Format(Format::new(genesis))].into_iter().chain(entries);
+            let entries = [LedgerLogEntry::Format(Format::new(configuration))].into_iter().chain(entries);
             let data_directory = directory.join(format!("nodes/settlement-{node_index}/data"));
             write_log(&data_directory.join("ledger/log"), entries.map(|entry| encode(&entry)));
         }

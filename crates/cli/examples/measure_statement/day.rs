@@ -71,7 +71,7 @@ pub fn generate_day(
     ensure!(trade_count <= block_count * 40, "--blocks must be at least {}", trade_count.div_ceil(40));
     let mut payers = [Payer::new(network, CLIENT, "USD"), Payer::new(network, DEALER, BOND_ID)];
     let deposits = std::mem::take(&mut network.deposits).into_iter().map(Submission::Payment);
-    let deposits = deposits.map(|deposit| derive_submission(&network.genesis, &deposit).map(Arc::new));
+    let deposits = deposits.map(|deposit| derive_submission(&network.configuration, &deposit).map(Arc::new));
     let mut blocks = vec![deposits.collect::<Result<_, _>>()?];
     for first_index in (0..trade_count).step_by(NOTE_COUNT as usize) {
         let events = append_blocks(network, store, reader, &blocks)?;
@@ -92,7 +92,7 @@ pub fn generate_day(
         let claims: Vec<_> = indexes.clone().into_par_iter().map(create_claim).collect::<Result<_>>()?;
         indexes.zip(claims).for_each(|(index, claim)| blocks[get_block_index(index)].push(Arc::new(claim)));
     }
-    let window_block_count = network.genesis.parameters.challenge_window_ms / BLOCK_INTERVAL_MS;
+    let window_block_count = network.configuration.parameters.challenge_window_ms / BLOCK_INTERVAL_MS;
     blocks.resize(blocks.len() + window_block_count as usize + 1, Vec::new());
     append_blocks(network, store, reader, &blocks).map(drop)
 }
@@ -117,13 +117,13 @@ fn create_claim(
         funding: client_funding,
     };
     let (order, digest) =
-        create_order(&client.keys, network.genesis.get_network_id(), &network.market, draft, &mut rng)?;
+        create_order(&client.keys, network.configuration.get_network_id(), &network.market, draft, &mut rng)?;
     let prices = vec![rng.random_range(95_000..105_000) * 10_000_000];
     let quote = create_quote(&dealer.keys, &digest, prices, dealer_funding, expiry_ms, &mut rng);
     let auction = Auction { order, responses: vec![Response::Quote(quote)] };
     let (draft, _) = network.create_batch_draft(venue, &[auction], Mode::Optimistic);
     let batch = draft.into_batch(Proof::default(), dealer.keys.signing_key.sign(&digest));
-    Ok(derive_submission(&network.genesis, &Submission::Instructions(batch))?)
+    Ok(derive_submission(&network.configuration, &Submission::Instructions(batch))?)
 }
 
 /// Executes, certifies and syncs `blocks`, and returns the events that change notes which the payers spend.

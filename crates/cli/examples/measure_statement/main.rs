@@ -50,7 +50,7 @@ async fn main() -> Result<()> {
     let (arguments, temporary_directory) = (Arguments::parse(), tempfile::tempdir()?);
     let directory = arguments.directory.as_deref().unwrap_or(temporary_directory.path());
     let mut network = TestNetwork::default();
-    let (mut store, reader) = Store::open(directory.join("ledger"), network.genesis.clone())?;
+    let (mut store, reader) = Store::open(directory.join("ledger"), network.configuration.clone())?;
     if store.get_certified_height() == 0 {
         eprintln!("Generating {} trades in {} blocks", arguments.trades, arguments.blocks);
         day::generate_day(&mut network, &mut store, &reader, arguments.trades, arguments.blocks)?;
@@ -128,7 +128,7 @@ fn write_network_files(directory: &Path, network: &TestNetwork, nodes: Vec<NodeE
         console_url: None,
     };
     write_json(layout.get_endpoints_file(), &endpoints)?;
-    write_json(layout.get_genesis_file(), &*network.genesis)?;
+    write_json(layout.get_genesis_file(), &*network.configuration)?;
     write_json(layout.get_market_file(), &create_market_spec())?;
     Ok(Viewer::from_seed(&derive_test_secret(day::DEALER)).write_file(&directory.join("dealer.json"))?)
 }

@@ -142,7 +142,7 @@ pub fn run_archiver(arguments: ArchiveArguments) -> Result<()> {
         .map(read_or_create_key)
         .transpose()?
         .map(|secret| SigningKey::from_secret(&secret));
-    let archive = ArchiveWriter::open(&output, *network.genesis.get_network_id())
+    let archive = ArchiveWriter::open(&output, *network.configuration.get_network_id())
         .with_context(|| format!("cannot open the archive {}", output.display()))?;
     let first_height = archive.get_height() + 1;
     let mut archiver = Archiver {

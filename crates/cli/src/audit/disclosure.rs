@@ -65,12 +65,12 @@ pub async fn disclose_trade(
     });
     let mut disclosure = Disclosure::new(&viewer, receipts[0].clone(), final_receipt.cloned())
         .context("it is not a trade of this account, or is a false claim whose memo cannot be decrypted")?;
-    let mut trade = disclosure.verify(&network.genesis, &market)?;
+    let mut trade = disclosure.verify(&network.configuration, &market)?;
     if trade.reference.client == viewer.account && !without_quotes {
         (disclosure, trade) = add_auction(&network, auctions, &market, &disclosure, &trade)
             .context("cannot add the losing quotes; --without-quotes discloses the trade alone")?;
     }
-    write_disclosure_file(&output, &disclosure, &network.genesis)?;
+    write_disclosure_file(&output, &disclosure, &network.configuration)?;
     print_text(&format!(
         "Wrote a {} trade with {} quotes to {}",
         trade.state.get_name(),
@@ -97,7 +97,7 @@ fn add_auction(
     for (certificate, notice) in find_match_notices(&directory, &trade.reference.trade_digest)? {
         let auction = Some(CertifiedAuction::new(certificate, notice.decision, notice.quotes));
         let candidate = Disclosure { auction, ..disclosure.clone() };
-        match candidate.verify(&network.genesis, market) {
+        match candidate.verify(&network.configuration, market) {
             Ok(trade) => return Ok((candidate, trade)),
             Err(error) => result = Err(error.into()),
         }
@@ -106,8 +106,8 @@ fn add_auction(
 }
 
 pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: VerifyArguments) -> Result<()> {
-    let (mut genesis, market) = (genesis.load_genesis()?, vireo_follower::read_market(&market)?);
-    let trade = (read_disclosure_file(&file, &mut genesis)?.verify(&genesis, &market))
+    let (mut configuration, market) = (genesis.load_configuration()?, vireo_follower::read_market(&market)?);
+    let trade = (read_disclosure_file(&file, &mut configuration)?.verify(&configuration, &market))
         .with_context(|| format!("{} is NOT a valid disclosure", file.display()))?;
     let (trades, order_ids) = ([create_client_trade(&trade)], OrderIds::new());
     let lines = create_blotter_table(&trade.reference.client, &trades, &market, &order_ids)

@@ -92,7 +92,7 @@ fn export_history(
     check_absent(&output)?;
     let network = network.load_network()?;
     let (network_id, mut source) =
-        (*network.genesis.get_network_id(), HistorySource::connect(&network, None)?);
+        (*network.configuration.get_network_id(), HistorySource::connect(&network, None)?);
     let archive = archive.map(|directory| ArchiveReader::open(&directory, network_id)).transpose()?;
     let latest_height = source.read_latest_height()?;
     let last_height = height.unwrap_or(latest_height);
@@ -143,21 +143,24 @@ fn export_history(
     )
 }
 
-fn audit_stream(genesis: &Arc<Configuration>, input: impl Read + Send) -> Result<AuditReport, AuditError> {
+fn audit_stream(
+    configuration: &Arc<Configuration>,
+    input: impl Read + Send,
+) -> Result<AuditReport, AuditError> {
     let input = BufReader::with_capacity(BUFFER_BYTES, input);
-    audit_history(genesis, HistoryReader::new(input, *genesis.get_network_id())?)
+    audit_history(configuration, HistoryReader::new(input, *configuration.get_network_id())?)
 }
 
 /// Audits the history file that the archive in `directory` would export, without writing that file.
-fn audit_archive(genesis: &Arc<Configuration>, directory: &Path) -> Result<AuditReport> {
+fn audit_archive(configuration: &Arc<Configuration>, directory: &Path) -> Result<AuditReport> {
     raise_open_file_limit()?;
-    let network_id = *genesis.get_network_id();
+    let network_id = *configuration.get_network_id();
     let (archive, (input, output)) = (ArchiveReader::open(directory, network_id)?, io::pipe()?);
     let export = thread::spawn(move || {
         let mut writer = HistoryWriter::new(output, network_id, archive.get_height())?;
         archive.visit_blocks(archive.get_height(), |block| anyhow::Ok(writer.write_block(&block)?))
     });
-    match (audit_stream(genesis, input), export.join().expect("the export does not panic")) {
+    match (audit_stream(configuration, input), export.join().expect("the export does not panic")) {
         // A failed export truncates the stream, and a violation closes it.
         (Err(AuditError::History(_)) | Ok(_), Err(error)) => Err(error),
         (result, _) => Ok(result?),
@@ -165,19 +168,19 @@ fn audit_archive(genesis: &Arc<Configuration>, directory: &Path) -> Result<Audit
 }
 
 pub fn run_audit(AuditArguments { file, genesis, format }: AuditArguments) -> Result<ExitCode> {
-    let (genesis, started_at) = (genesis.load_genesis()?, Instant::now());
+    let (configuration, started_at) = (genesis.load_configuration()?, Instant::now());
     let input = File::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let report = if file.is_dir() {
-        audit_archive(&genesis, &file)
+        audit_archive(&configuration, &file)
     } else {
-        audit_stream(&genesis, input).map_err(Into::into)
+        audit_stream(&configuration, input).map_err(Into::into)
     };
     let report = report.with_context(|| format!("{} is NOT verified", file.display()))?;
     let (seconds, header) = (started_at.elapsed().as_secs_f64(), &report.last_header);
     let is_complete = report.proof_gaps.ranges.is_empty();
     let json = json!({
         "verdict": if is_complete { "verified" } else { "incomplete" },
-        "network_id": genesis.get_network_id(),
+        "network_id": configuration.get_network_id(),
         "height": header.height,
         "time": format_time(header.wall_time_ms),
         "trade_count": report.trade_count,

@@ -20,7 +20,7 @@ pub struct GenesisArgument {
 }
 
 impl GenesisArgument {
-    pub fn load_genesis(&self) -> Result<Arc<Configuration>> {
+    pub fn load_configuration(&self) -> Result<Arc<Configuration>> {
         Ok(read_configuration(&self.genesis)?)
     }
 }

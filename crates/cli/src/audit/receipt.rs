@@ -122,7 +122,7 @@ impl Subject {
         network: &mut NetworkFiles,
         viewer: &Viewer,
     ) -> Result<Vec<Arc<Receipt>>> {
-        let network_id = network.genesis.get_network_id();
+        let network_id = network.configuration.get_network_id();
         let order = self.order.as_ref().map(|id| viewer.compute_order_nullifier(network_id, id));
         let payment = self.payment.as_ref().map(|id| viewer.compute_payment_nullifier(network_id, id));
         let nullifier = order.or(payment).or(self.nullifier).expect("clap requires one of the three");
@@ -132,7 +132,7 @@ impl Subject {
         };
         let mut ledger = network.connect_to_ledger().await?;
         let (height, mut receipts) = (ledger.read_latest_header().await?.height, Vec::new());
-        network.genesis = ledger.get_configuration().clone();
+        network.configuration = ledger.get_configuration().clone();
         let collect_receipts = |batch: &[Arc<Receipt>]| {
             receipts.extend(batch.iter().filter(is_selected).cloned());
             Ok(())
@@ -160,7 +160,7 @@ async fn export_receipt(ExportArguments { subject, output, account }: ExportArgu
     let viewer = account.load_viewer(&network)?;
     let receipts = subject.read_receipts(&mut network, &viewer).await?;
     let receipt = receipts.last().expect("there is at least one");
-    write_receipt_file(&output, receipt, &network.genesis)?;
+    write_receipt_file(&output, receipt, &network.configuration)?;
     let EventSummary { name, is_final, .. } = summarize_event(receipt.get_event());
     let (finality, height) = (if is_final { "final" } else { "not yet final" }, receipt.get_header().height);
     print_text(&format!(
@@ -170,10 +170,10 @@ async fn export_receipt(ExportArguments { subject, output, account }: ExportArgu
 }
 
 fn verify_receipt(VerifyArguments { file, genesis, format }: VerifyArguments) -> Result<()> {
-    let mut genesis = genesis.load_genesis()?;
-    let receipt = read_receipt_file(&file, &mut genesis)?;
-    let network_id = genesis.get_network_id();
-    (receipt.verify(&genesis, &mut rand::rng()))
+    let mut configuration = genesis.load_configuration()?;
+    let receipt = read_receipt_file(&file, &mut configuration)?;
+    let network_id = configuration.get_network_id();
+    (receipt.verify(&configuration, &mut rand::rng()))
         .with_context(|| format!("{} is NOT a valid receipt of network {network_id}", file.display()))?;
     let EventSummary { name, is_final, nullifier, accounts } = summarize_event(receipt.get_event());
     let (height, time) = (receipt.get_header().height, format_time(receipt.get_header().wall_time_ms));

@@ -47,7 +47,7 @@ impl HistorySource {
                 }
             }
         });
-        let client = HistoryClient::new(&network.genesis, endpoint, inbox);
+        let client = HistoryClient::new(&network.configuration, endpoint, inbox);
         Ok(Self {
             ledger,
             client,

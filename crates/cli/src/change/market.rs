@@ -51,7 +51,7 @@ pub enum MarketProposal {
 /// Returns the directory's market, which must have every update of the changes up to `change_count`.
 fn load_market_at(network: &NetworkFiles, change_count: u32) -> Result<(Market, u64)> {
     let market = network.load_market()?;
-    let earlier_changes = network.genesis.list_changes().iter().take(change_count as usize);
+    let earlier_changes = network.configuration.list_changes().iter().take(change_count as usize);
     let numbers: Vec<_> = (earlier_changes.map(|certified| certified.get_change()))
         .filter(|change| matches!(change.action, ChangeAction::ChangeMarket { .. }))
         .map(|change| change.number)
@@ -106,7 +106,7 @@ fn create_listings(market: &Market, instruments: Vec<Instrument>, issuer_index: 
 
 impl MarketProposal {
     pub(super) fn create_update(self, network: &NetworkFiles) -> Result<MarketUpdate> {
-        let (market, _) = load_market_at(network, network.genesis.get_change_count())?;
+        let (market, _) = load_market_at(network, network.configuration.get_change_count())?;
         let changes = match self {
             Self::AdmitMember { ids, gateway } => create_admissions(network, &market, &gateway, &ids)?,
             Self::SuspendMember { id } => vec![MarketChange::SuspendMember(id)],
@@ -170,7 +170,7 @@ pub(super) fn describe_update(update: &MarketUpdate) -> String {
 /// Fails if change `number` with `update` would have no effect, or if this directory could not publish it.
 pub(super) fn check_update(network: &NetworkFiles, number: u32, update: &MarketUpdate) -> Result<()> {
     let (market, index) = load_market_at(network, number.saturating_sub(1))?;
-    if number > network.genesis.get_change_count() && market.get_sequence() == index {
+    if number > network.configuration.get_change_count() && market.get_sequence() == index {
         market.check_update(update)?;
     }
     Ok(())
@@ -184,7 +184,7 @@ pub(super) async fn publish_update(
     number: u32,
     update: MarketUpdate,
 ) -> Result<(usize, usize)> {
-    let (configuration, (mut market, index)) = (&network.genesis, load_market_at(network, number - 1)?);
+    let (configuration, (mut market, index)) = (&network.configuration, load_market_at(network, number - 1)?);
     if market.get_sequence() == index {
         let commitment = list_market_commitments(configuration).nth(index as usize);
         let (_, ledger_time_ms) = commitment.expect("the change is final");

@@ -131,7 +131,10 @@ fn describe_file(
 }
 
 fn save_changes(network: &NetworkFiles) -> Result<()> {
-    Ok(write_changes(&network.layout.get_genesis_file().with_file_name(CHANGES_FILE), &network.genesis)?)
+    Ok(write_changes(
+        &network.layout.get_genesis_file().with_file_name(CHANGES_FILE),
+        &network.configuration,
+    )?)
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -156,16 +159,18 @@ async fn propose_change(ProposeArguments { output, network, kind }: ProposeArgum
             ((ChangeAction::ChangeMarket { digest: update.compute_digest() }, Vec::new()), Some(update))
         }
     };
-    let change = (network.genesis.create_change(action, addresses))
+    let change = (network.configuration.create_change(action, addresses))
         .map_err(|error| InvalidArgument::new("change", error))?;
-    let (description, threshold) =
-        (describe_file(&network.genesis, &change, update.as_ref()), network.genesis.operators.threshold);
+    let (description, threshold) = (
+        describe_file(&network.configuration, &change, update.as_ref()),
+        network.configuration.operators.threshold,
+    );
     write_change_file(&output, SignedChange::new(change), update)?;
     print_text(&format!("{description}\nWrote {}, which {threshold} operators must sign", output.display()))
 }
 
 fn sign_change(SignArguments { file, key, genesis, yes }: SignArguments) -> Result<()> {
-    let (configuration, (mut signed, update)) = (genesis.load_genesis()?, read_change_file(&file)?);
+    let (configuration, (mut signed, update)) = (genesis.load_configuration()?, read_change_file(&file)?);
     let (number, change_count) = (signed.change.number, configuration.get_change_count());
     ensure!(
         signed.change.network_id != *configuration.get_network_id() || number <= change_count + 1,
@@ -213,12 +218,12 @@ fn merge_change_files(files: &[PathBuf]) -> Result<(SignedChange, Option<MarketU
 async fn submit_change(SubmitArguments { files, network, format }: SubmitArguments) -> Result<()> {
     let (mut network, (signed, update)) = (network.load_network()?, merge_change_files(&files)?);
     let (number, mut ledger) = (signed.change.number, network.update_configuration().await?);
-    (network.genesis.check_signed_change(&signed))
+    (network.configuration.check_signed_change(&signed))
         .with_context(|| format!("{} is invalid", files[0].display()))?;
     update.iter().try_for_each(|update| check_update(&network, number, update))?;
-    network.genesis = ledger.submit_change(&signed).await?;
+    network.configuration = ledger.submit_change(&signed).await?;
     save_changes(&network)?;
-    let certified = &network.genesis.list_changes()[number as usize - 1];
+    let certified = &network.configuration.list_changes()[number as usize - 1];
     ensure!(
         *certified.get_change() == signed.change,
         "another change has taken number {number}: {}; propose this one again",
@@ -239,7 +244,7 @@ async fn list_changes(ListArguments { network, format }: ListArguments) -> Resul
     let mut network = network.load_network()?;
     network.update_configuration().await?;
     save_changes(&network)?;
-    format.print_table(create_change_table(&network.genesis), &["digest"])
+    format.print_table(create_change_table(&network.configuration), &["digest"])
 }
 
 fn create_change_table(configuration: &Configuration) -> Table<'_> {

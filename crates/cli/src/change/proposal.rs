@@ -113,7 +113,7 @@ fn read_group_key(files: &[PathBuf], quorum: [PublicKey; VENUE_COMMITTEE_SIZE]) 
 impl Proposal {
     /// Returns the action, and the addresses of the nodes that it introduces.
     pub(super) fn create_action(self, network: &NetworkFiles) -> Result<(ChangeAction, Vec<NodeAddress>)> {
-        let (layout, configuration) = (&network.layout, &network.genesis);
+        let (layout, configuration) = (&network.layout, &network.configuration);
         Ok(match self {
             Self::ReplaceSettlementNode(Replacement { index, node }) => {
                 let node = read_node(layout, &node, Role::Settlement)?;

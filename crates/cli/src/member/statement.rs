@@ -70,7 +70,7 @@ impl OrderSources {
                 );
             }
         }
-        let network_id = network.genesis.get_network_id();
+        let network_id = network.configuration.get_network_id();
         Ok(order_ids
             .into_iter()
             .map(|order_id| (viewer.compute_order_nullifier(network_id, &order_id), order_id))
@@ -122,7 +122,7 @@ async fn read_period<'a>(
     viewer: &'a Viewer,
     period: &Period,
 ) -> Result<StatementBuilder<'a>> {
-    let read_checkpoint = |path| Checkpoint::read_file(path, network.genesis.get_network_id());
+    let read_checkpoint = |path| Checkpoint::read_file(path, network.configuration.get_network_id());
     let checkpoint = period.after_checkpoint.as_deref().map(read_checkpoint).transpose()?;
     let (opening_option, opening_height) = match &checkpoint {
         Some(checkpoint) => ("--after-checkpoint", checkpoint.get_block().height),
@@ -212,7 +212,7 @@ pub async fn write_statement(arguments: StatementArguments) -> Result<()> {
     let file_count =
         write_statement_files(&statement, &market, &order_ids, arguments.confirmations, output_directory)?;
     if let Some((path, checkpoint)) = checkpoint {
-        checkpoint.write_file(path, network.genesis.get_network_id())?;
+        checkpoint.write_file(path, network.configuration.get_network_id())?;
     }
 
     let (account, balances) =

@@ -175,7 +175,7 @@ async fn submit_payment(
     let client = network.connect_as_member(&caller.member).await?;
     let receipt =
         retry_call(async || client.submit_payment(caller.member.clone(), payment.clone()).await).await?;
-    let mut configuration = network.genesis.clone();
+    let mut configuration = network.configuration.clone();
     let addresses = network.endpoints.create_address_book();
     vireo_runtime::fetch_epoch(&mut configuration, receipt.get_header(), addresses, network.timeout).await?;
     receipt.verify(&configuration, &mut rand::rng())?;

@@ -153,7 +153,7 @@ fn write_checkpoints(layout: &Layout) {
         let config = NodeConfig::load(layout.get_config_file(&name)).unwrap();
         let options = StoreOptions { checkpoint_blocks: 1, ..StoreOptions::default() };
         let directory = config.data_directory.join("ledger");
-        Store::open_with(directory, config.load_genesis().unwrap(), options).unwrap().0.sync().unwrap();
+        Store::open_with(directory, config.load_configuration().unwrap(), options).unwrap().0.sync().unwrap();
     }
 }
 

@@ -57,7 +57,7 @@ impl Taps {
     /// Starts a relay for each listener of the stopped network in `layout`.
     pub async fn start(context: &Context, layout: &Layout) -> Result<Arc<Self>> {
         let nodes = Endpoints::load(layout.get_directory())?.nodes;
-        let genesis: Configuration = read_json(layout.get_directory().join("genesis.json"))?;
+        let configuration: Configuration = read_json(layout.get_directory().join("genesis.json"))?;
         let mut keys = HashMap::new();
         for node in &nodes {
             let secret = NodeConfig::load(layout.get_config_file(&node.name))?.load_secret()?;
@@ -67,7 +67,7 @@ impl Taps {
             keys,
             consensus_namespace: [
                 b"vireo/simplex/",
-                &genesis.get_network_id().0[..],
+                &configuration.get_network_id().0[..],
                 &0u32.to_le_bytes(),
                 b"_STREAM",
             ]

@@ -31,7 +31,7 @@ impl Ledger {
         let config = EndpointConfig { addresses, ..EndpointConfig::new(SigningKey::from_secret(&secret)) };
         let (endpoint, messages) = Endpoint::start(config).await.unwrap();
         let mut client =
-            LedgerClient::new(network.load_genesis().unwrap(), &secret, ClientOptions::for_gateway());
+            LedgerClient::new(network.load_configuration().unwrap(), &secret, ClientOptions::for_gateway());
         client.subscribe(Cursor { stream: Stream::Account(account), sequence: 0 });
         let (events, unstored_digests) = Default::default();
         Self { client, endpoint, messages, started_at: Instant::now(), events, unstored_digests }

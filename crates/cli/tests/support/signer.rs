@@ -32,11 +32,11 @@ impl Signer {
         };
         let issuer_secret = load_config(&network.get_endpoints().get_issuer().name).load_secret().unwrap();
         let mut builder = TestNetwork::new(create_genesis_spec(Parameters::default()));
-        (builder.genesis, builder.expiry_ms) = (network.load_genesis().unwrap(), 3_600_000);
+        (builder.configuration, builder.expiry_ms) = (network.load_configuration().unwrap(), 3_600_000);
         Self {
             client,
             issuer: AccountKeys::from_seed(&issuer_secret),
-            key_shares: (0..builder.genesis.venues.len())
+            key_shares: (0..builder.configuration.venues.len())
                 .map(|venue| [0, 1, 2].map(|index| load_key_share(venue, index)))
                 .collect(),
             builder,
@@ -58,10 +58,10 @@ impl Signer {
             payouts: vec![PayoutDraft { payee: owner.address, amounts }],
             expiry_ms: self.builder.expiry_ms,
         };
-        let TestNetwork { genesis, rng, .. } = &mut self.builder;
-        let deposit = create_payment(&self.issuer, genesis, draft, rng).unwrap();
+        let TestNetwork { configuration, rng, .. } = &mut self.builder;
+        let deposit = create_payment(&self.issuer, configuration, draft, rng).unwrap();
         let (payout, nullifier) =
-            (&deposit.body.payouts[0], deposit.body.compute_nullifier(genesis.get_network_id()));
+            (&deposit.body.payouts[0], deposit.body.compute_nullifier(configuration.get_network_id()));
         let openings = open_payout_memo(&payout.memo, &owner.viewing_key).unwrap();
         let notes = payout.outputs.iter().zip(openings).enumerate().map(|(index, (output, opening))| {
             let mut funding = Funding::default();
@@ -78,7 +78,7 @@ impl Signer {
         let (cash_deposit, cash_notes) = self.create_deposit(&client, "USD", order_ids.len());
         let (bond_deposit, bond_notes) = self.create_deposit(&dealer, BOND_ID, order_ids.len());
         let line = self.builder.create_line(BOND_ID, Side::Buy, "1000000", Some("99.75"));
-        let TestNetwork { genesis, market, rng, expiry_ms, .. } = &mut self.builder;
+        let TestNetwork { configuration, market, rng, expiry_ms, .. } = &mut self.builder;
         let create_auction = |((cash, bonds), order_id): (_, &String)| {
             let draft = OrderDraft {
                 order_tag: client.viewing_key.derive_order_tag(order_id),
@@ -92,7 +92,7 @@ impl Signer {
                 funding: cash,
             };
             let (order, digest) =
-                create_order(&client, genesis.get_network_id(), market, draft, rng).unwrap();
+                create_order(&client, configuration.get_network_id(), market, draft, rng).unwrap();
             let quote =
                 create_quote(&dealer, &digest, vec![line.limit_price.unwrap()], bonds, *expiry_ms, rng);
             Auction { order, responses: vec![Response::Quote(quote)] }
@@ -100,12 +100,12 @@ impl Signer {
         let auctions: Vec<_> =
             cash_notes.into_iter().zip(bond_notes).zip(order_ids).map(create_auction).collect();
         let (draft, _) = self.builder.create_batch_draft(venue, &auctions, Mode::Optimistic);
-        let TestNetwork { genesis, rng, .. } = &mut self.builder;
+        let TestNetwork { configuration, rng, .. } = &mut self.builder;
         let key_shares = self.key_shares[usize::from(venue)].each_ref();
         let mut nonces = NonceGenerator::new(&Secret::generate(rng));
         let signature =
-            sign_with_key_shares(&key_shares, &draft.compute_digest(genesis), &mut nonces).unwrap();
-        let proof = draft.create_proof(genesis, rng).unwrap();
+            sign_with_key_shares(&key_shares, &draft.compute_digest(configuration), &mut nonces).unwrap();
+        let proof = draft.create_proof(configuration, rng).unwrap();
         ([cash_deposit, bond_deposit], Submission::Instructions(draft.into_batch(proof, signature)))
     }
 }

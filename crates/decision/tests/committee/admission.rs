@@ -58,7 +58,7 @@ fn treat_a_dealer_with_an_invalid_quote_as_silent() {
 /// Gives the dealer's quote a funding total that its notes do not open to, under a valid signature.
 fn inflate_funding(fixture: &Fixture, auction: &mut Auction, dealer: &str) {
     let order_digest =
-        auction.order.get_authorization().compute_digest(fixture.network.genesis.get_network_id());
+        auction.order.get_authorization().compute_digest(fixture.network.configuration.get_network_id());
     let Quote { authorization, terms } = get_quote_mut(auction, dealer);
     terms.funding[0].value += 1;
     authorization.body.terms_digest = terms.compute_digest();

@@ -142,8 +142,11 @@ fn serve_a_decision_only_to_the_gateways_of_its_parties() {
     let order_digest = fixture.submit_bond_order(PROMPT_DEALERS);
     fixture.wait_for_outcomes(100);
     let order = &fixture.orders[&order_digest];
-    let nullifier =
-        order.auction.order.get_authorization().compute_nullifier(fixture.network.genesis.get_network_id());
+    let nullifier = order
+        .auction
+        .order
+        .get_authorization()
+        .compute_nullifier(fixture.network.configuration.get_network_id());
     let fetch =
         ToVenue::FetchDecisions { claims: vec![(nullifier, derive_decision(&order.auction).trade_digest)] };
 

@@ -27,7 +27,7 @@ fn create_claim(fixture: &mut Fixture) {
 
 fn challenge_claim(fixture: &mut Fixture) {
     let (network_id, key) = (
-        fixture.network.genesis.get_network_id(),
+        fixture.network.configuration.get_network_id(),
         SigningKey::from_secret(&derive_test_secret("challenger")),
     );
     let orders = fixture.orders.values().map(|order| order.auction.order.get_authorization());
@@ -126,7 +126,7 @@ fn refuse_to_start_on_an_unknown_log_entry() {
     let network = vireo_prover::testing::TestNetwork::default();
     let secret = derive_test_secret("decision-0-0");
     let result = DecisionCore::new(
-        network.genesis,
+        network.configuration,
         network.market,
         SigningKey::from_secret(&secret),
         &secret,

@@ -104,16 +104,16 @@ impl Fixture {
         });
         let (network, ledger) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
         let mut simulation = Simulation::new(seed);
-        for key in network.genesis.settlement_nodes {
+        for key in network.configuration.settlement_nodes {
             let ledger = ledger.clone();
             simulation.add_node(key, move |_| ledger.create_node());
         }
         let add_member = |member| {
-            let (genesis, market) = (network.genesis.clone(), network.market.clone());
+            let (configuration, market) = (network.configuration.clone(), network.market.clone());
             let signing_key = SigningKey::from_secret(&derive_test_secret(&format!("decision-0-{member}")));
             simulation.add_node(signing_key.get_public_key(), move |startup| {
                 DecisionCore::new(
-                    genesis.clone(),
+                    configuration.clone(),
                     market.clone(),
                     signing_key.clone(),
                     &startup.seed,
@@ -207,7 +207,7 @@ impl Fixture {
     /// Makes the dealers answer requests for `auction`, whose client sends nothing.
     pub fn script_dealers(&mut self, auction: &Auction, think_times_ms: &[u64]) -> Digest {
         let order_digest =
-            auction.order.get_authorization().compute_digest(self.network.genesis.get_network_id());
+            auction.order.get_authorization().compute_digest(self.network.configuration.get_network_id());
         let dealers = (0..).map(|index| derive_test_key(&format!("dealer-{index}")));
         let order = ScriptedOrder {
             auction: auction.clone(),
@@ -293,7 +293,9 @@ impl Fixture {
 
     fn verify_certificate(&mut self, certificate: &DecisionCertificate) {
         let mut signatures = SignatureBatch::new();
-        certificate.add_signatures(&self.network.genesis, &mut signatures).expect("the signers are a quorum");
+        certificate
+            .add_signatures(&self.network.configuration, &mut signatures)
+            .expect("the signers are a quorum");
         signatures.verify(&mut self.network.rng).expect("the signatures are valid");
     }
 
@@ -308,7 +310,9 @@ impl Fixture {
                 );
             }
         }
-        for envelope in self.simulation.take_messages(self.network.genesis.venues[0].instruction_nodes[0]) {
+        for envelope in
+            self.simulation.take_messages(self.network.configuration.venues[0].instruction_nodes[0])
+        {
             if envelope.channel == Channel::CertificateRequest {
                 continue;
             }
@@ -366,7 +370,7 @@ impl Fixture {
             }
             ToMember::Request { dealer, request } => {
                 let order_digest =
-                    request.authorization.body.compute_digest(self.network.genesis.get_network_id());
+                    request.authorization.body.compute_digest(self.network.configuration.get_network_id());
                 let order = self.get_order_mut(&order_digest);
                 order.ready_times_ms.entry(dealer).or_insert(now_ms + order.think_times_ms[&dealer]);
                 order.open_requests.push((dealer, member));

@@ -71,7 +71,7 @@ impl Fixture {
         let credentials = Arc::new(
             Credentials::new(&network.market, &MembersFile::new(members.into(), Vec::new())).unwrap(),
         );
-        let (network_id, market) = (*network.genesis.get_network_id(), network.market.clone());
+        let (network_id, market) = (*network.configuration.get_network_id(), network.market.clone());
         let certificate = network.certify_header(Header { wall_time_ms: START_TIME_MS, ..Header::default() });
         let gateway = ModelGateway::new(network_id, market.clone(), credentials.clone(), certificate);
         let config = AcceptorConfig {

@@ -28,13 +28,13 @@ pub(crate) struct VerifiedAsks {
 }
 
 struct VerificationInputs<'a> {
-    genesis: &'a Configuration,
+    configuration: &'a Configuration,
     market: &'a Market,
     rng: &'a mut ChaCha12Rng,
 }
 
 fn verify_asks(inputs: &mut VerificationInputs, asks: &[Ask]) -> Result<(), VerificationError> {
-    let mut verifier = Verifier::new(inputs.genesis, inputs.market);
+    let mut verifier = Verifier::new(inputs.configuration, inputs.market);
     for (index, ask) in asks.iter().enumerate() {
         let is_repeated =
             index > 0 && asks[index - 1].venue == ask.venue && asks[index - 1].request == ask.request;
@@ -100,7 +100,7 @@ impl Dealers {
         if !is_live || is_self_trade || !authorization.venues.contains(&venue) {
             return;
         }
-        let digest = authorization.compute_digest(context.genesis.get_network_id());
+        let digest = authorization.compute_digest(context.configuration.get_network_id());
         let ask = Ask { sender, venue, dealer, digest, request };
         if self.requests.contains_key(&digest) {
             self.add_ask(context, ask);
@@ -128,10 +128,10 @@ impl Dealers {
     pub fn spawn_verification_jobs(&mut self, context: &mut Context) {
         self.unverified_asks.sort_by_key(|ask| (ask.digest, ask.venue));
         self.verifying_ask_count += self.unverified_asks.len();
-        let (genesis, market) = (context.genesis.clone(), context.market.clone());
+        let (configuration, market) = (context.configuration.clone(), context.market.clone());
         context.spawn_jobs(&mut self.unverified_asks, MAX_ASKS_PER_JOB, move |asks, rng| {
             let ask_count = asks.len();
-            let mut inputs = VerificationInputs { genesis: &genesis, market: &market, rng };
+            let mut inputs = VerificationInputs { configuration: &configuration, market: &market, rng };
             Completed::VerifiedAsks(VerifiedAsks {
                 ask_count,
                 valid_asks: select_valid_asks(&mut inputs, asks),
@@ -151,7 +151,7 @@ impl Dealers {
             let max_expiry_ms =
                 context.estimate_ledger_time_ms() + context.get_order_lifetime_ms() + EXPIRY_TOLERANCE_MS;
             let expiry_ms = authorization.expiry_ms.min(max_expiry_ms);
-            let nullifier = authorization.compute_nullifier(context.genesis.get_network_id());
+            let nullifier = authorization.compute_nullifier(context.configuration.get_network_id());
             self.digests.entry(nullifier).or_default().push(digest);
             self.arrivals.push_back((context.now_ms, digest));
             self.expiries.insert((expiry_ms, digest));

@@ -38,7 +38,7 @@ pub struct FrontEnd {
     pub client: GatewayClient,
     /// It changes before the core emits any event that depends on the change.
     pub directory: watch::Receiver<Directory>,
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     /// The gateway's locked data directory, in which a front end may keep a subdirectory.
     pub data_directory: PathBuf,
 }

@@ -28,15 +28,15 @@ impl MarketCore for GatewayCore {
 impl GatewayCore {
     pub(super) fn apply_configuration(&mut self) {
         let context = &mut self.context;
-        context.genesis = context.ledger.get_configuration().clone();
+        context.configuration = context.ledger.get_configuration().clone();
         let start_ms = context.complete.map(|_| context.now_ms);
-        context.venues.set_configuration(&context.genesis, start_ms);
+        context.venues.set_configuration(&context.configuration, start_ms);
     }
 
     /// After a start, receipts may name instruments and members of a market update that the gateway lacks, so
     /// they wait for it. A gateway that has caught up once needs no such update: it signed every new trade.
     pub(super) fn is_waiting_for_market(&self) -> bool {
-        self.context.complete.is_none() && self.context.market.is_behind(&self.context.genesis)
+        self.context.complete.is_none() && self.context.market.is_behind(&self.context.configuration)
     }
 
     /// Returns whether `market` lists a member at this gateway that it does not host.

@@ -54,11 +54,11 @@ impl GatewayCore {
         let mut context = Context {
             now_ms: 0,
             effects: Effects::default(),
-            ledger: LedgerClient::new(node.genesis.clone(), &node.seed, ClientOptions::for_gateway()),
+            ledger: LedgerClient::new(node.configuration.clone(), &node.seed, ClientOptions::for_gateway()),
             complete: None,
             complete_account_count: 0,
             accounts: Accounts::new(&node.secret, &market, members)?,
-            venues: Venues::new(&node.genesis, rng.random::<u16>().into()),
+            venues: Venues::new(&node.configuration, rng.random::<u16>().into()),
             auctions: Default::default(),
             finished: Default::default(),
             failures: Default::default(),
@@ -66,7 +66,7 @@ impl GatewayCore {
             events: EventBuffer::new(rng.random()),
             metrics: Default::default(),
             responses: BTreeMap::new(),
-            genesis: node.genesis,
+            configuration: node.configuration,
             market,
             rng,
         };

@@ -100,7 +100,7 @@ impl Attempt {
     pub fn send_order(&mut self, context: &mut Context) {
         let message = ToVenue::Order { order: self.order.clone(), age_ms: 0, is_escalated: false };
         let coordinators = self.paths.iter().map(|Path { coordinator, .. }| {
-            context.genesis.venues[usize::from(coordinator.venue)].decision_nodes[coordinator.index]
+            context.configuration.venues[usize::from(coordinator.venue)].decision_nodes[coordinator.index]
         });
         context.effects.outbox.broadcast(coordinators, &message);
         self.sent_ms = context.now_ms;
@@ -239,7 +239,7 @@ impl Path {
         let max_age_ms = context.market.quote_timeout_ms * ESCALATION_PERCENT / 100;
         let age_ms =
             *self.escalated_age_ms.get_or_insert(open_time_ms.min(max_age_ms).try_into().unwrap_or(u32::MAX));
-        let members = context.genesis.venues[usize::from(self.coordinator.venue)].decision_nodes;
+        let members = context.configuration.venues[usize::from(self.coordinator.venue)].decision_nodes;
         context
             .effects
             .outbox

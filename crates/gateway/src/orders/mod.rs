@@ -105,7 +105,7 @@ pub(crate) struct Orders {
 fn compute_nullifier(context: &Context, account: AccountIndex, order_id: &str) -> Nullifier {
     let keys = &context.accounts[account].keys;
     let order_tag = keys.viewing_key.derive_order_tag(order_id);
-    compute_order_nullifier(context.genesis.get_network_id(), &keys.get_account(), &order_tag)
+    compute_order_nullifier(context.configuration.get_network_id(), &keys.get_account(), &order_tag)
 }
 
 impl Orders {

@@ -88,7 +88,7 @@ impl Orders {
 
     /// Must follow [`Self::start_attempt`] before the market changes, since the attempts were checked against it.
     pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
-        let (network_id, market) = (*context.genesis.get_network_id(), context.market.clone());
+        let (network_id, market) = (*context.configuration.get_network_id(), context.market.clone());
         context.spawn_jobs(&mut self.unsigned_attempts, ATTEMPTS_PER_JOB, move |attempts, rng| {
             let sign_attempt = |UnsignedAttempt { nullifier, keys, draft }| {
                 let id = (nullifier, draft.attempt);

@@ -128,7 +128,7 @@ impl Payments {
         let Some(attempt) = attempt.filter(|attempt| attempt.expiry_ms == expiry_ms) else { return };
         match result {
             Ok(payment) => {
-                attempt.digest = Some(payment.body.compute_digest(context.genesis.get_network_id()));
+                attempt.digest = Some(payment.body.compute_digest(context.configuration.get_network_id()));
                 if payment.body.kind == PaymentKind::Withdrawal {
                     attempt.unsigned_withdrawal = Some((context.rng.random(), payment));
                     request_countersignature(context, attempt);
@@ -155,7 +155,7 @@ impl Payments {
     /// anything that is signed from now on.
     pub fn handle_submission(&mut self, context: &mut Context, digest: &Digest, outcome: &SubmissionOutcome) {
         let Some(split) = self.unstored_splits.remove(digest) else { return };
-        let nullifier = split.compute_nullifier(context.genesis.get_network_id());
+        let nullifier = split.compute_nullifier(context.configuration.get_network_id());
         match (outcome, self.operations.get(&nullifier)) {
             (
                 SubmissionOutcome::Stored,
@@ -185,7 +185,9 @@ impl Payments {
         let is_answered = |(request_id, payment): &mut (u64, Payment)| {
             *request_id == response.request_id && get_issuer(payment) == *sender
         };
-        if matches!(response.result, Err(IssuerError::Busy)) || !context.genesis.issuers.contains(sender) {
+        if matches!(response.result, Err(IssuerError::Busy))
+            || !context.configuration.issuers.contains(sender)
+        {
             return;
         }
         let withdrawal = self.operations.iter_mut().find_map(|(nullifier, operation)| {
@@ -336,7 +338,7 @@ impl Payments {
                     context.estimate_ledger_time_ms() + ATTEMPT_LIFETIME_MS,
                 );
                 let body = operation.create_bond_operation(keys.get_account(), amount, expiry_ms);
-                let digest = body.compute_digest(context.genesis.get_network_id());
+                let digest = body.compute_digest(context.configuration.get_network_id());
                 operation.attempt =
                     Some(Attempt { expiry_ms, digest: Some(digest), unsigned_withdrawal: None });
                 context.submit(&Submission::Bond(Signed { body, signature: keys.signing_key.sign(&digest) }));

@@ -81,7 +81,7 @@ impl Operation {
 
     pub fn compute_nullifier(&self, context: &Context) -> Nullifier {
         let (network_id, account) =
-            (context.genesis.get_network_id(), context.accounts[self.account].keys.get_account());
+            (context.configuration.get_network_id(), context.accounts[self.account].keys.get_account());
         match self.purpose {
             Purpose::BondWithdrawal(amount) => {
                 self.create_bond_operation(account, amount, 0).compute_nullifier(network_id)
@@ -113,14 +113,15 @@ impl Operation {
             payouts,
             expiry_ms,
         };
-        let (keys, genesis, mut rng) = (account.keys.clone(), context.genesis.clone(), context.fork_rng());
+        let (keys, configuration, mut rng) =
+            (account.keys.clone(), context.configuration.clone(), context.fork_rng());
         // Orders and quotes wait for the notes of a split.
         let is_split = matches!(self.purpose, Purpose::PoolSplit { .. });
         context.effects.spawn_job(if is_split { Priority::Urgent } else { Priority::Normal }, move || {
             Completion(Completed::Proved {
                 nullifier,
                 expiry_ms,
-                result: create_payment(&keys, &genesis, draft, &mut rng),
+                result: create_payment(&keys, &configuration, draft, &mut rng),
             })
         });
     }

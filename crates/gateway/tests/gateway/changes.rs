@@ -27,7 +27,7 @@ fn commit_change(fixture: &mut Fixture, action: ChangeAction, new_keys: &[Public
     let signed = fixture.network.sign_change(action, new_keys.iter().map(create_address).collect());
     let number = signed.change.number;
     assert_eq!(fixture.committee.submit(&Submission::Change(Box::new(signed))), SubmitStatus::Stored);
-    fixture.run_until(|fixture| fixture.network.genesis.get_change_count() == number);
+    fixture.run_until(|fixture| fixture.network.configuration.get_change_count() == number);
 }
 
 /// Commits to `change` on the ledger, and returns the message that holds its plaintext.
@@ -35,7 +35,8 @@ fn commit_update(fixture: &mut Fixture, change: MarketChange) -> MarketMessage {
     let first_index = fixture.network.market.get_sequence();
     let update = MarketUpdate { salt: hash("test", &first_index), changes: vec![change] };
     commit_change(fixture, ChangeAction::ChangeMarket { digest: update.compute_digest() }, &[]);
-    let ledger_time_ms = fixture.network.genesis.list_changes().last().unwrap().get_header().ledger_time_ms;
+    let ledger_time_ms =
+        fixture.network.configuration.list_changes().last().unwrap().get_header().ledger_time_ms;
     fixture.network.market =
         Arc::new(fixture.network.market.apply_update(&CommittedUpdate { ledger_time_ms, update }));
     fixture.run_for(100);

@@ -23,7 +23,7 @@ fn settle_while_two_members_of_each_venue_and_five_settlement_nodes_are_paused()
             fixture.simulation.pause_node(get_decision_node(venue, usize::from(venue) + offset))
         });
     }
-    fixture.network.genesis.settlement_nodes[..5]
+    fixture.network.configuration.settlement_nodes[..5]
         .iter()
         .for_each(|node| fixture.simulation.pause_node(*node));
 
@@ -34,7 +34,7 @@ fn settle_while_two_members_of_each_venue_and_five_settlement_nodes_are_paused()
 fn keep_the_best_quote_if_a_venue_reads_an_order_after_the_quote_timeout() {
     let mut fixture = Fixture::new_funded(9);
     let nodes: Vec<_> =
-        fixture.network.genesis.venues.iter().flat_map(|venue| venue.decision_nodes).collect();
+        fixture.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes).collect();
     nodes.iter().for_each(|node| fixture.simulation.pause_node(*node));
     fixture.simulation.pause_node(get_gateway(DEALERS[1]));
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();

@@ -54,14 +54,14 @@ impl MarketStore for NoStore {
 
 /// Adds the node with the test key `name`, which waits for its seat if it has none.
 pub fn add_decision_node(simulation: &mut Simulation, network: &TestNetwork, name: &str) {
-    let (genesis, market) = (network.genesis.clone(), network.market.clone());
+    let (configuration, market) = (network.configuration.clone(), network.market.clone());
     let (key, signing_key) = (derive_test_key(name), derive_test_keys(name).signing_key);
     simulation.add_node(key, move |startup| {
         let (market, signing_key, seed) = (market.clone(), signing_key.clone(), startup.seed.clone());
         let entries: Vec<_> = startup.entries.collect();
-        let create_core = move |genesis: &Arc<Configuration>| {
+        let create_core = move |configuration: &Arc<Configuration>| {
             let core = DecisionCore::new(
-                genesis.clone(),
+                configuration.clone(),
                 market.clone(),
                 signing_key.clone(),
                 &seed,
@@ -69,9 +69,9 @@ pub fn add_decision_node(simulation: &mut Simulation, network: &TestNetwork, nam
             );
             Some(MarketFollower::new(core.ok()?, market.clone(), NoStore, key, &seed))
         };
-        match create_core(&genesis) {
+        match create_core(&configuration) {
             Some(core) => Joining::from_core(core),
-            None => Joining::new(genesis.clone(), &startup.seed, create_core),
+            None => Joining::new(configuration.clone(), &startup.seed, create_core),
         }
     });
 }
@@ -116,7 +116,7 @@ impl Fixture {
         let (network, committee) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
         let api_key = derive_test_key("api");
         let mut simulation = Simulation::new(seed);
-        for key in network.genesis.settlement_nodes {
+        for key in network.configuration.settlement_nodes {
             let committee = committee.clone();
             simulation.add_node(key, move |_| committee.create_node());
         }
@@ -125,12 +125,12 @@ impl Fixture {
         {
             add_decision_node(&mut simulation, &network, &name);
         }
-        let (genesis, market) = (network.genesis.clone(), network.market.clone());
+        let (configuration, market) = (network.configuration.clone(), network.market.clone());
         simulation.add_node(derive_test_key("issuer"), move |startup| {
             let secret = derive_test_secret("issuer");
             let core = IssuerCore::new(
                 &secret,
-                genesis.clone(),
+                configuration.clone(),
                 market.clone(),
                 api_key,
                 &startup.seed,
@@ -145,15 +145,15 @@ impl Fixture {
             )
         });
         let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(|member| {
-            let (genesis, market) = (network.genesis.clone(), network.market.clone());
+            let (configuration, market) = (network.configuration.clone(), network.market.clone());
             simulation.add_node(get_gateway(member), move |startup| {
                 let host =
                     |name| HostedMember::new(parse_member(name), derive_test_secret(name), vec![api_key]);
                 let names = [member].into_iter().chain((member == CLIENT).then_some(NEW_CLIENT));
                 let (file, seed) =
                     (MembersFile::new(names.map(host).collect(), vec![api_key]), startup.seed.clone());
-                let node =
-                    startup.into_context(derive_test_secret(&format!("gateway-{member}")), genesis.clone());
+                let node = startup
+                    .into_context(derive_test_secret(&format!("gateway-{member}")), configuration.clone());
                 let core = GatewayCore::new(node, market.clone(), file.clone()).unwrap();
                 MarketFollower::new(core, market.clone(), NoStore, get_gateway(member), &seed).with_observer(
                     move |core, now_ms, market| core.add_members(now_ms, market, file.clone()).unwrap(),
@@ -162,7 +162,7 @@ impl Fixture {
         });
         let mut fixture = Self {
             instruction_nodes: network
-                .genesis
+                .configuration
                 .venues
                 .iter()
                 .flat_map(|venue| venue.instruction_nodes)
@@ -358,7 +358,7 @@ impl Fixture {
             self.simulation.send_message(self.api_key, Envelope::new(get_gateway(pending.member), &request));
         }
         self.simulation.run_for(STEP_MS);
-        self.network.genesis = self.committee.get_configuration();
+        self.network.configuration = self.committee.get_configuration();
         for envelope in self.simulation.take_messages(self.api_key) {
             let GatewayResponse(replies) = envelope.decode().unwrap();
             replies.into_iter().for_each(|(call_id, reply)| self.handle_reply(call_id, reply));
@@ -428,7 +428,7 @@ impl Fixture {
             }
         });
         if self.is_instructing {
-            self.submit_batch(BatchDraft::new(&self.network.genesis, venue, drafts.collect()));
+            self.submit_batch(BatchDraft::new(&self.network.configuration, venue, drafts.collect()));
         }
         self.auctions.extend(auctions.into_iter().map(|auction| (venue, auction)));
     }

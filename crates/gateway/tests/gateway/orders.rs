@@ -30,7 +30,7 @@ fn settle_claim_at_best_quote_with_exact_balances() {
         matches!(&fixture.list_order_statuses("a")[0].state, OrderState::Matched { quotes, .. } if quotes.len() == 2)
     );
     for receipt in fixture.events.iter().filter_map(|event| event.receipt.as_ref()) {
-        receipt.verify(&fixture.network.genesis, &mut fixture.network.rng).unwrap();
+        receipt.verify(&fixture.network.configuration, &mut fixture.network.rng).unwrap();
     }
     assert_eq!(fixture.get_balance(CLIENT, BOND_ID), [MILLION, 0, 0, 0]);
     assert_eq!(fixture.get_balance(DEALERS[1], "USD"), [cash, 0, 0, 0]);

@@ -58,7 +58,7 @@ fn create_pending_claim(seed: u64) -> Fixture {
 /// Crashes the decision nodes, which it returns, and restarts the winner's gateway from its synced entries.
 fn simulate_power_loss(fixture: &mut Fixture) -> Vec<PublicKey> {
     let nodes: Vec<_> =
-        fixture.network.genesis.venues.iter().flat_map(|venue| venue.decision_nodes).collect();
+        fixture.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes).collect();
     nodes.iter().for_each(|node| fixture.simulation.crash_node(*node));
     let gateway = get_gateway(DEALERS[1]);
     let synced_count = fixture.simulation.list_synced_entries(gateway).len();
@@ -111,7 +111,7 @@ fn challenge_a_false_claim_after_a_wipe_at_once_unless_its_venue_is_down() {
         [CLIENT, DEALERS[0]].into_iter().for_each(|member| fixture.simulation.wipe_node(get_gateway(member)));
         fixture.submit_batch(claim);
         fixture.run_for(10_000);
-        for venue in &fixture.network.genesis.venues {
+        for venue in &fixture.network.configuration.venues {
             venue.decision_nodes[..crashed_count]
                 .iter()
                 .for_each(|node| fixture.simulation.crash_node(*node));

@@ -106,7 +106,7 @@ impl BenchPlan {
             let network = Network::attach(directory).map_err(InvalidBench::Network)?;
             options.profile = network.get_endpoints().profile;
             options.proof_scheme =
-                network.load_genesis().map_err(InvalidBench::Network)?.parameters.proof_scheme;
+                network.load_configuration().map_err(InvalidBench::Network)?.parameters.proof_scheme;
         }
         let mut scenario = None;
         if let Some(path) = &options.scenario_file {

@@ -164,14 +164,14 @@ impl<'a> Monitor<'a> {
 
     /// Leaves a gap in the series while the ledger or the gateway does not answer.
     async fn sample_bonds(&self, session: &Session<'_>, clock: ReplayClock) -> anyhow::Result<Infallible> {
-        let (mut timer, genesis) = (create_sample_timer(), &session.genesis);
+        let (mut timer, configuration) = (create_sample_timer(), &session.configuration);
         let gateway = session.gateways[session.gateways.len() - 1].clone().with_call_timeout(SAMPLE_INTERVAL);
         loop {
             timer.tick().await;
-            let reads = genesis.venues.iter().map(|venue| gateway.get_bond(venue.bond_account, 0));
+            let reads = configuration.venues.iter().map(|venue| gateway.get_bond(venue.bond_account, 0));
             let Ok(reports) = future::try_join_all(reads).await else { continue };
             let claim_counts =
-                reports.iter().map(|report| report.balance.available / genesis.parameters.claim_bond);
+                reports.iter().map(|report| report.balance.available / configuration.parameters.claim_bond);
             self.state.borrow_mut().bonds.push(BondSample {
                 time_seconds: round_to_digits(
                     clock.compute_replay_ms(session.history.get_time_us()) / 1000.0,

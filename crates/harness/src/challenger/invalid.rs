@@ -22,7 +22,7 @@ enum Defect {
 const DEFECTS: [Defect; 4] = [Defect::Duplicate, Defect::Unfunded, Defect::Late, Defect::BadSignature];
 
 pub(super) struct InvalidChallenges {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     funded_key: SigningKey,
     /// It has no bond account.
     unfunded_key: SigningKey,
@@ -31,11 +31,11 @@ pub(super) struct InvalidChallenges {
 }
 
 impl InvalidChallenges {
-    pub fn new(genesis: Arc<Configuration>, funded_key: SigningKey, seed: &Secret) -> Self {
+    pub fn new(configuration: Arc<Configuration>, funded_key: SigningKey, seed: &Secret) -> Self {
         let mut rng =
             ChaCha12Rng::from_seed(*seed.derive_secret("vireo/invalid-challenges", &()).expose_bytes());
         let unfunded_key = SigningKey::generate(&mut rng);
-        Self { genesis, funded_key, unfunded_key, rng, batch_count: 0 }
+        Self { configuration, funded_key, unfunded_key, rng, batch_count: 0 }
     }
 
     /// Returns a batch with the next defect in turn. It names unknown claims while no claim suits that defect.
@@ -60,7 +60,7 @@ impl InvalidChallenges {
         let claims = (0..claim_count).map(select_claim).collect();
         let signing_key = if defect == Defect::Unfunded { &self.unfunded_key } else { &self.funded_key };
         let mut batch = sign_challenges(
-            &self.genesis,
+            &self.configuration,
             signing_key,
             claims,
             expiry_ms + self.batch_count % EXPIRY_SPREAD_MS,

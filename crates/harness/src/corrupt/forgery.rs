@@ -21,7 +21,7 @@ pub(super) fn derive_losing_trade(mut auction: Auction) -> Option<DerivedTrade> 
 }
 
 pub(super) fn create_claim_draft(
-    genesis: &Configuration,
+    configuration: &Configuration,
     venue: VenueId,
     trades: Vec<DerivedTrade>,
 ) -> BatchDraft {
@@ -33,7 +33,7 @@ pub(super) fn create_claim_draft(
     };
     let instructions = trades.into_iter().map(create_claim).collect();
     BatchDraft {
-        revisions: genesis.get_revisions(venue),
+        revisions: configuration.get_revisions(venue),
         venue,
         instructions,
         certificates: Vec::new(),
@@ -42,14 +42,14 @@ pub(super) fn create_claim_draft(
 }
 
 pub(super) fn prove_and_sign(
-    genesis: &Configuration,
+    configuration: &Configuration,
     draft: BatchDraft,
     key_shares: &[KeyShare],
 ) -> Result<EncodedSubmission> {
     let mut rng = rand::rng();
     let mut nonces = NonceGenerator::new(&Secret::generate(&mut rng));
     let signature =
-        sign_with_key_shares(&Vec::from_iter(key_shares), &draft.compute_digest(genesis), &mut nonces)?;
-    let proof = draft.create_proof(genesis, &mut rng)?;
+        sign_with_key_shares(&Vec::from_iter(key_shares), &draft.compute_digest(configuration), &mut nonces)?;
+    let proof = draft.create_proof(configuration, &mut rng)?;
     Ok(EncodedSubmission::new(&Submission::Instructions(draft.into_batch(proof, signature))))
 }

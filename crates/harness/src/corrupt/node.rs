@@ -38,7 +38,7 @@ struct PendingBatch {
 
 struct ForgingCore {
     honest_core: InstructionCore,
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     venue: VenueId,
     key_shares: Arc<[KeyShare]>,
     client: LedgerClient,
@@ -55,13 +55,13 @@ pub(crate) fn run_forging_node(config: &NodeConfig, forger: &ForgerConfig) -> Re
     let key_shares = key_shares.collect::<Result<Arc<[_]>, _>>()?;
     let own_key_share = key_shares.first().context("key_share_files is empty")?.clone();
     run_node(config, [], |context| {
-        let (genesis, node_key) = (context.genesis, context.signing_key.get_public_key());
+        let (configuration, node_key) = (context.configuration, context.signing_key.get_public_key());
         let seed = context.seed.derive_secret("vireo/forger", &());
-        let mut client = LedgerClient::new(genesis.clone(), &seed, ClientOptions::for_venue());
+        let mut client = LedgerClient::new(configuration.clone(), &seed, ClientOptions::for_venue());
         client.subscribe(Cursor { stream: Stream::Batches(forger.venue), sequence: 0 });
         Ok(ForgingCore {
-            honest_core: InstructionCore::new(genesis.clone(), node_key, own_key_share, &context.seed)?,
-            genesis,
+            honest_core: InstructionCore::new(configuration.clone(), node_key, own_key_share, &context.seed)?,
+            configuration,
             venue: forger.venue,
             key_shares,
             client,
@@ -94,16 +94,16 @@ impl ForgingCore {
         };
         let claims = trades.iter().map(|derived| FalseClaim {
             venue: self.venue,
-            nullifier: derived.trade.order.body.compute_nullifier(self.genesis.get_network_id()),
+            nullifier: derived.trade.order.body.compute_nullifier(self.configuration.get_network_id()),
             trade_digest: derived.decision.trade_digest,
             height: 0,
         });
         let batch = PendingBatch { claims: claims.collect(), expiry_ms };
-        let draft = create_claim_draft(&self.genesis, self.venue, trades);
-        if self.pending_batches.insert(draft.compute_digest(&self.genesis), batch).is_none() {
-            let (genesis, key_shares) = (self.genesis.clone(), self.key_shares.clone());
+        let draft = create_claim_draft(&self.configuration, self.venue, trades);
+        if self.pending_batches.insert(draft.compute_digest(&self.configuration), batch).is_none() {
+            let (configuration, key_shares) = (self.configuration.clone(), self.key_shares.clone());
             effects.spawn_job(Priority::Urgent, move || {
-                Completion::Forged(prove_and_sign(&genesis, draft, &key_shares))
+                Completion::Forged(prove_and_sign(&configuration, draft, &key_shares))
             });
         }
     }

@@ -108,7 +108,7 @@ struct Holdings {
 pub(super) struct Demo<'a> {
     network: &'a Network,
     workload: &'a Workload,
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     market: Arc<Market>,
     members: Members<'a>,
     node: SettlementNode,
@@ -129,12 +129,12 @@ impl<'a> Demo<'a> {
         forgers: Vec<Forger>,
         show_event: &'a dyn Fn(DemoEvent),
     ) -> Result<Self> {
-        let (genesis, market, stored_receipts) =
-            (network.load_genesis()?, network.load_market()?, Vec::new());
+        let (configuration, market, stored_receipts) =
+            (network.load_configuration()?, network.load_market()?, Vec::new());
         Ok(Self {
             network,
             workload,
-            genesis,
+            configuration,
             market,
             members,
             node,
@@ -210,7 +210,7 @@ impl<'a> Demo<'a> {
 
     async fn read_holdings(&self, client: &MemberId, min_height: u64) -> Result<Holdings> {
         let mut bonds = BTreeMap::new();
-        for bond in &self.genesis.opening_bonds {
+        for bond in &self.configuration.opening_bonds {
             let balance = self.members.get_gateway(client).get_bond(bond.account, min_height).await?.balance;
             bonds.insert(bond.account, i128::from(balance.available + balance.locked));
         }
@@ -257,7 +257,7 @@ impl<'a> Demo<'a> {
         if let (Some(deadline_ms), TradeStage::Settled(position)) =
             (trade.challenge_deadline_ledger_ms, trade.stage)
         {
-            let window_ms = self.genesis.parameters.challenge_window_ms;
+            let window_ms = self.configuration.parameters.challenge_window_ms;
             self.show_check(
                 deadline_ms == trade.accepted.ledger_time_ms + window_ms
                     && position.ledger_time_ms >= deadline_ms,
@@ -281,14 +281,14 @@ impl<'a> Demo<'a> {
             });
             challenger.is_some_and(|challenger| {
                 let mut expected_bonds = before.bonds.clone();
-                let venue_account = self.genesis.venues[usize::from(trade.venue)].bond_account;
+                let venue_account = self.configuration.venues[usize::from(trade.venue)].bond_account;
                 *expected_bonds.entry(venue_account).or_default() += amount;
                 *expected_bonds.entry(challenger).or_default() -= amount;
                 after.bonds == expected_bonds
             })
         };
         let (claim_bond, challenge_bond) =
-            (self.genesis.parameters.claim_bond, self.genesis.parameters.challenge_bond);
+            (self.configuration.parameters.claim_bond, self.configuration.parameters.challenge_bond);
         let format_bond = |amount: u64| group_digits(&amount.to_string());
         match attack {
             Attack::None => {}
@@ -321,7 +321,8 @@ impl<'a> Demo<'a> {
             (stored.get_header(), &stored.proved) == (receipt.get_header(), &receipt.proved)
         };
         self.show_check(
-            receipt.verify(&self.genesis, &mut rand::rng()).is_ok() && stored_receipts.iter().any(is_stored),
+            receipt.verify(&self.configuration, &mut rand::rng()).is_ok()
+                && stored_receipts.iter().any(is_stored),
             format!(
                 "The client's receipt is the node's record, signed by {} of {SETTLEMENT_NODE_COUNT} nodes",
                 receipt.certificate.signatures.len()

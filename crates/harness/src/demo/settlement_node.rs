@@ -27,7 +27,7 @@ pub(super) struct SettlementNode {
     pub name: String,
     key: PublicKey,
     directory: PathBuf,
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     endpoint: Endpoint,
     events: Receiver<TransportEvent>,
 }
@@ -40,8 +40,9 @@ impl SettlementNode {
         let config = EndpointConfig::new(SigningKey::generate(&mut rand::rng()));
         let addresses = [(node.key, node.address.clone())].into();
         let (endpoint, events) = Endpoint::start(EndpointConfig { addresses, ..config }).await?;
-        let (directory, genesis) = (network.get_layout().get_node_directory(&name), network.load_genesis()?);
-        Ok(Self { name, key: node.key, directory, genesis, endpoint, events })
+        let (directory, configuration) =
+            (network.get_layout().get_node_directory(&name), network.load_configuration()?);
+        Ok(Self { name, key: node.key, directory, configuration, endpoint, events })
     }
 
     /// Extends `receipts`, a prefix of the stream of `account`, with verified receipts until `is_complete`.
@@ -67,7 +68,7 @@ impl SettlementNode {
                 let certificate = Arc::new(block.certificate);
                 for proved in block.records {
                     let receipt = Receipt { certificate: certificate.clone(), proved };
-                    receipt.verify(&self.genesis, &mut rand::rng())?;
+                    receipt.verify(&self.configuration, &mut rand::rng())?;
                     receipts.push(receipt);
                 }
             }

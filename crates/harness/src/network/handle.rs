@@ -204,7 +204,7 @@ impl Network {
         &self.endpoints
     }
 
-    pub fn load_genesis(&self) -> Result<Arc<Configuration>> {
+    pub fn load_configuration(&self) -> Result<Arc<Configuration>> {
         Ok(vireo_runtime::read_configuration(self.layout.get_genesis_file())?)
     }
 
@@ -218,8 +218,8 @@ impl Network {
 
     /// Fails if this network lacks a member, an instrument or a currency of `spec`, or has other settings.
     pub fn check_spec(&self, spec: &NetworkSpec) -> Result<()> {
-        let (genesis, market) = (self.load_genesis()?, self.load_market()?);
-        let result = spec.check_network(&genesis, &market);
+        let (configuration, market) = (self.load_configuration()?, self.load_market()?);
+        let result = spec.check_network(&configuration, &market);
         result.with_context(|| {
             format!("the network in {} does not fit the workload", self.layout.get_directory().display())
         })

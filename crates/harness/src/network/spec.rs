@@ -301,8 +301,8 @@ impl NetworkSpec {
         nodes
     }
 
-    pub(super) fn check_network(&self, genesis: &Configuration, market: &Market) -> Result<()> {
-        let (actual, expected) = (&genesis.parameters, &self.parameters);
+    pub(super) fn check_network(&self, configuration: &Configuration, market: &Market) -> Result<()> {
+        let (actual, expected) = (&configuration.parameters, &self.parameters);
         for (setting, actual, expected) in [
             ("challenge_window_ms", actual.challenge_window_ms, expected.challenge_window_ms),
             ("response_window_ms", actual.response_window_ms, expected.response_window_ms),

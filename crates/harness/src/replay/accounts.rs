@@ -76,8 +76,8 @@ impl Session<'_> {
         let accounts: BTreeSet<PublicKey> = nodes
             .filter(|node| matches!(node.role, Role::Gateway | Role::Challenger))
             .map(|node| node.key)
-            .chain(self.network.load_genesis()?.venues.iter().map(|venue| venue.bond_account))
-            .chain(self.genesis.opening_bonds.iter().map(|bond| bond.account))
+            .chain(self.network.load_configuration()?.venues.iter().map(|venue| venue.bond_account))
+            .chain(self.configuration.opening_bonds.iter().map(|bond| bond.account))
             .collect();
         let reads =
             accounts.into_iter().zip(self.gateways.iter().cycle()).map(|(account, gateway)| async move {

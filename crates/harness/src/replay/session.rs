@@ -31,7 +31,7 @@ pub(crate) struct Session<'a> {
     pub plan: &'a ReplayPlan,
     pub workload: &'a Workload,
     pub network: &'a Arc<Network>,
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     pub addresses: vireo_transport::AddressBook,
     pub market: Arc<Market>,
     pub history: Arc<HistoryWriter>,
@@ -58,7 +58,8 @@ impl<'a> Session<'a> {
         network: &'a Arc<Network>,
         observer: &'a dyn Observer,
     ) -> anyhow::Result<(Self, Vec<GatewayEvents>)> {
-        let (workload, genesis, market) = (&plan.workload, network.load_genesis()?, network.load_market()?);
+        let (workload, configuration, market) =
+            (&plan.workload, network.load_configuration()?, network.load_market()?);
         let listed_members = (workload.members.iter())
             .map(|member| {
                 market.get_member(&member.id).with_context(|| format!("unknown member {}", member.id))
@@ -100,7 +101,7 @@ impl<'a> Session<'a> {
         history.append_record(HistoryRecord::Start {
             version: HISTORY_VERSION,
             unix_time_ms: SystemClock.get_unix_time_ms(),
-            genesis: Box::new(Configuration::clone(&genesis)),
+            genesis: Box::new(Configuration::clone(&configuration)),
             accounts: listed_members
                 .iter()
                 .map(|member| (member.id.clone(), member.address.account))
@@ -117,7 +118,7 @@ impl<'a> Session<'a> {
             plan,
             workload,
             network,
-            genesis,
+            configuration,
             addresses: network.get_endpoints().create_address_book(),
             market,
             history,

@@ -69,7 +69,7 @@ impl<'a> Trader<'a> {
             sent_count: 0,
             open_orders: BTreeMap::new(),
             calls: FuturesUnordered::new(),
-            verifier: ReceiptVerifier::new(session.genesis.clone(), session.addresses.clone()),
+            verifier: ReceiptVerifier::new(session.configuration.clone(), session.addresses.clone()),
             trades_file: TradesFile::create(
                 &session.plan.get_output_path(TRADES_FILE_NAME),
                 session.workload,

@@ -46,13 +46,13 @@ impl InstructionCore {
         configuration: Arc<Configuration>,
         outbox: &mut Outbox,
     ) {
-        let previous_revision = self.genesis.get_revisions(self.venue_id).instruction;
+        let previous_revision = self.configuration.get_revisions(self.venue_id).instruction;
         let previous_nodes = self.venue.instruction_nodes;
         self.venue = configuration.venues[usize::from(self.venue_id)].clone();
         self.backlog.set_configuration(configuration.clone());
         self.defender.set_configuration(configuration.clone());
-        self.genesis = configuration;
-        let revision = self.genesis.get_revisions(self.venue_id).instruction;
+        self.configuration = configuration;
+        let revision = self.configuration.get_revisions(self.venue_id).instruction;
         if revision != previous_revision {
             tracing::info!(revision, has_seat = self.has_seat(), "the instruction quorum has changed");
             for id in self.submitter.cancel_unsigned_batches() {
@@ -97,16 +97,18 @@ impl InstructionCore {
         let (sender, byte_count) = (envelope.peer, envelope.payload.len());
         if self.find_peer(&sender).is_none() && !self.venue.decision_nodes.contains(&sender) {
             // A replaced coordinator delivers its last batches while its committee's keys are valid.
-            self.genesis.find_seat(&sender).filter(|seat| seat.committee == VenueCommittee::Decision)?;
+            self.configuration
+                .find_seat(&sender)
+                .filter(|seat| seat.committee == VenueCommittee::Decision)?;
             let batch: CertifiedBatch = envelope.decode().ok()?;
             let key_set = batch.certificate.get_key_set();
             let is_valid = key_set.venue == self.venue_id
-                && self.genesis.get_key_set(&key_set)?.decision_nodes.contains(&sender)
-                && self.get_certified_time_ms() < self.genesis.find_expiry_ms(&key_set);
+                && self.configuration.get_key_set(&key_set)?.decision_nodes.contains(&sender)
+                && self.get_certified_time_ms() < self.configuration.find_expiry_ms(&key_set);
             return is_valid.then_some(batch);
         }
         let batch: CertifiedBatch = envelope.decode().ok()?;
-        if batch.certificate.revision <= self.genesis.get_change_count() {
+        if batch.certificate.revision <= self.configuration.get_change_count() {
             return Some(batch);
         }
         if byte_count <= MAX_EARLY_BATCH_BYTES {

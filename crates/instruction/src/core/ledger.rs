@@ -17,7 +17,7 @@ impl InstructionCore {
     pub(super) fn advance_ledger(&mut self, now_ms: u64, outbox: &mut Outbox) {
         if self.next_state_read_ms.is_some_and(|read_ms| read_ms <= now_ms) {
             self.next_state_read_ms = Some(now_ms + STATE_READ_INTERVAL_MS);
-            if !self.is_subscribed || self.capacity.is_low(&self.genesis) {
+            if !self.is_subscribed || self.capacity.is_low(&self.configuration) {
                 let counts = self.list_streams().map(StateKey::RecordCount);
                 let keys =
                     [counts, [StateKey::Bond(self.venue.bond_account), StateKey::Venue(self.venue_id)]]

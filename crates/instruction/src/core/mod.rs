@@ -54,7 +54,7 @@ pub enum Completion {
 }
 
 pub struct InstructionCore {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     venue_id: VenueId,
     venue: Venue,
     member_index: usize,
@@ -92,40 +92,42 @@ pub struct InstructionCore {
 impl InstructionCore {
     /// `seed` must be fresh entropy: the FROST nonces derive from it.
     pub fn new(
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         node_key: PublicKey,
         key_share: KeyShare,
         seed: &Secret,
     ) -> Result<Self, MembershipError> {
-        let seat = genesis.find_seat(&node_key).filter(|seat| seat.committee == VenueCommittee::Instruction);
+        let seat =
+            configuration.find_seat(&node_key).filter(|seat| seat.committee == VenueCommittee::Instruction);
         let Seat { venue: venue_id, index: member_index, .. } =
             seat.ok_or(MembershipError::UnknownNode(node_key))?;
-        let venue = genesis.venues[usize::from(venue_id)].clone();
-        let defender = Defender::new(genesis.clone(), venue_id, &node_key, seed).expect("the key has a seat");
+        let venue = configuration.venues[usize::from(venue_id)].clone();
+        let defender =
+            Defender::new(configuration.clone(), venue_id, &node_key, seed).expect("the key has a seat");
         if (key_share.get_group_key(), key_share.get_member_index()) != (venue.instruction_key, member_index)
         {
             return Err(MembershipError::WrongKeyShare { venue: venue_id, member_index });
         }
         let key_share = Arc::new(key_share);
         Ok(Self {
-            client: LedgerClient::new(genesis.clone(), seed, ClientOptions::for_venue()),
+            client: LedgerClient::new(configuration.clone(), seed, ClientOptions::for_venue()),
             is_subscribed: false,
             next_state_read_ms: Some(0),
             capacity: Capacity::default(),
             liveness: Liveness::new(member_index),
-            backlog: Backlog::new(genesis.clone(), venue_id, seed),
+            backlog: Backlog::new(configuration.clone(), venue_id, seed),
             schedule: Schedule::new(member_index),
             proposals: Proposals::default(),
             parked_proposals: Default::default(),
             nonce_pool: NoncePool::new(seed),
             coordinator: Coordinator::new(key_share.clone(), venue.instruction_nodes, seed),
-            submitter: Submitter::new(genesis.clone(), seed),
+            submitter: Submitter::new(configuration.clone(), seed),
             deliveries: BTreeMap::new(),
             metrics: Default::default(),
             group_key: venue.instruction_key,
             next_deadline_ms: None,
             resume_ms: None,
-            genesis,
+            configuration,
             venue_id,
             venue,
             member_index,

@@ -95,7 +95,7 @@ impl InstructionCore {
         summaries: &[InstructionSummary],
     ) -> Option<Digest> {
         let batch_digest =
-            compute_batch_digest(self.genesis.get_network_id(), self.venue_id, revisions, summaries);
+            compute_batch_digest(self.configuration.get_network_id(), self.venue_id, revisions, summaries);
         let Some(execution) = self.proposals.add_proposal(proposer, batch_digest, summaries) else {
             return Some(batch_digest);
         };
@@ -127,7 +127,8 @@ impl InstructionCore {
             else {
                 return;
             };
-            let is_current = revisions.instruction == self.genesis.get_revisions(self.venue_id).instruction;
+            let is_current =
+                revisions.instruction == self.configuration.get_revisions(self.venue_id).instruction;
             if is_current
                 && self.is_signer()
                 && summaries.iter().all(|summary| self.backlog.verify_summary(summary, revisions.decision))

@@ -76,7 +76,7 @@ impl InstructionCore {
         let (in_flight, certified_time_ms) =
             (self.backlog.get_claims_in_flight(), self.get_certified_time_ms());
         let headroom =
-            self.capacity.compute_headroom(&self.genesis, self.get_time(now_ms).ledger_ms, in_flight);
+            self.capacity.compute_headroom(&self.configuration, self.get_time(now_ms).ledger_ms, in_flight);
         let mut selection = Selection::new(headroom);
         while selection.has_room()
             && let Some(id) = self.schedule.get_ready_batch()
@@ -92,7 +92,7 @@ impl InstructionCore {
         if selection.drafts.is_empty() {
             return;
         }
-        let draft = BatchDraft::new(&self.genesis, self.venue_id, selection.drafts);
+        let draft = BatchDraft::new(&self.configuration, self.venue_id, selection.drafts);
         let summaries: Vec<_> = draft.instructions.iter().map(Instruction::compute_summary).collect();
         let Some(batch_digest) =
             self.register_proposal(now_ms, self.member_index, draft.revisions, &summaries)

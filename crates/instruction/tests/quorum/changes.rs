@@ -26,16 +26,17 @@ fn submit_change(quorum: &Quorum, action: ChangeAction) {
 
 /// Generates the next group key, starts the successor, and returns the change that seats it.
 fn prepare_replacement(quorum: &mut Quorum, overlap_ms: u64) -> ChangeAction {
-    let (mut keys, key) = (quorum.network.genesis.venues[0].instruction_nodes, derive_test_key(SUCCESSOR));
+    let (mut keys, key) =
+        (quorum.network.configuration.venues[0].instruction_nodes, derive_test_key(SUCCESSOR));
     keys[REPLACED_INDEX] = key;
     let shares = simulate_key_generation(keys, &derive_test_secret("renewal")).unwrap();
-    let (genesis, share) = (quorum.network.genesis.clone(), shares[REPLACED_INDEX].clone());
+    let (configuration, share) = (quorum.network.configuration.clone(), shares[REPLACED_INDEX].clone());
     let group_key = share.get_group_key();
     quorum.renewed_shares.borrow_mut().extend(keys.into_iter().zip(shares));
     quorum.simulation.add_node(key, move |startup| {
         let (share, seed) = (share.clone(), startup.seed.clone());
-        Joining::new(genesis.clone(), &startup.seed, move |genesis| {
-            InstructionCore::new(genesis.clone(), key, share.clone(), &seed).ok()
+        Joining::new(configuration.clone(), &startup.seed, move |configuration| {
+            InstructionCore::new(configuration.clone(), key, share.clone(), &seed).ok()
         })
     });
     ChangeAction::ReplaceInstructionNode { venue: 0, index: REPLACED_INDEX as u8, key, group_key, overlap_ms }
@@ -94,7 +95,7 @@ fn hold_a_batch_of_a_new_decision_committee_until_the_change_is_read() {
     submit_change(&quorum, ChangeAction::ReplaceDecisionNode { venue: 0, index: 6, key, overlap_ms: 0 });
     let expired_batch = quorum.create_batch(1);
     quorum.simulation.run_for(200);
-    quorum.network.genesis = quorum.committee.get_configuration();
+    quorum.network.configuration = quorum.committee.get_configuration();
     let batch = quorum.create_batch(2);
     quorum.send_batch(&batch);
     quorum.simulation.run_for(500);

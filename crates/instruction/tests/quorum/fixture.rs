@@ -64,10 +64,10 @@ impl Quorum {
         }
         let renewed_shares = Rc::<RefCell<BTreeMap<_, _>>>::default();
         let add_member = |(key, key_share): (PublicKey, KeyShare)| {
-            let (genesis, renewed_shares) = (network.genesis.clone(), renewed_shares.clone());
+            let (configuration, renewed_shares) = (network.configuration.clone(), renewed_shares.clone());
             simulation.add_node(key, move |startup| {
                 let renewed_shares = renewed_shares.clone();
-                InstructionCore::new(genesis.clone(), key, key_share.clone(), &startup.seed)
+                InstructionCore::new(configuration.clone(), key, key_share.clone(), &startup.seed)
                     .unwrap()
                     .with_key_share_source(move |_| renewed_shares.borrow().get(&key).cloned())
             })
@@ -90,7 +90,7 @@ impl Quorum {
 
     /// Shows `filter` each message of a member, with the member's index, and records those that it keeps.
     pub fn set_filter(&mut self, mut filter: impl FnMut(usize, &mut Envelope) -> bool + 'static) {
-        let (keys, traffic) = (self.network.genesis.venues[0].instruction_nodes, self.traffic.clone());
+        let (keys, traffic) = (self.network.configuration.venues[0].instruction_nodes, self.traffic.clone());
         self.simulation.set_message_filter(move |sender, envelope| {
             let Some(index) = keys.iter().position(|key| key == sender) else { return true };
             if !filter(index, envelope) {
@@ -188,7 +188,7 @@ impl Quorum {
         };
         let claims: Vec<Nullifier> = self.committee.list_events().iter().filter_map(get_claim).collect();
         let body = ChallengeBatch { challenger: derive_test_key("challenger"), claims, expiry_ms: 60_000 };
-        let digest = body.compute_digest(self.network.genesis.get_network_id());
+        let digest = body.compute_digest(self.network.configuration.get_network_id());
         let signature = derive_test_keys("challenger").signing_key.sign(&digest);
         assert_eq!(
             self.committee.submit(&Submission::Challenges(Signed { body, signature })),

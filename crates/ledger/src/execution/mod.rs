@@ -62,8 +62,8 @@ pub struct LedgerState {
 }
 
 impl LedgerState {
-    pub fn from_genesis(genesis: &Configuration) -> Self {
-        let tree = StateTree::default().update(genesis.opening_bonds.iter().map(|bond| {
+    pub fn from_genesis(configuration: &Configuration) -> Self {
+        let tree = StateTree::default().update(configuration.opening_bonds.iter().map(|bond| {
             (
                 StateKey::Bond(bond.account),
                 StateValue::Bond(BondBalance { available: bond.amount, locked: 0 }),
@@ -82,7 +82,7 @@ impl LedgerState {
 /// Reads only what no change affects from its [`Configuration`]. Its own state holds the effects of the changes.
 #[derive(Clone, Debug)]
 pub struct Ledger<S> {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     storage: S,
     state: LedgerState,
     /// Every open claim, by [`crate::Claim::get_deadline_ms`].
@@ -93,27 +93,27 @@ pub struct Ledger<S> {
 
 impl<S: Storage> Ledger<S> {
     /// Creates the ledger before its first block. `storage` must be empty.
-    pub fn new(genesis: Arc<Configuration>, storage: S) -> Self {
-        let state = LedgerState::from_genesis(&genesis);
-        Self::restore(genesis, storage, state)
+    pub fn new(configuration: Arc<Configuration>, storage: S) -> Self {
+        let state = LedgerState::from_genesis(&configuration);
+        Self::restore(configuration, storage, state)
     }
 
     /// Resumes after the block of `state`, whose sets `storage` must hold.
-    pub fn restore(genesis: Arc<Configuration>, storage: S, state: LedgerState) -> Self {
+    pub fn restore(configuration: Arc<Configuration>, storage: S, state: LedgerState) -> Self {
         let claims = storage.list_claims();
         let deadlines =
             claims.iter().map(|claim| (claim.get_deadline_ms(), claim.reference.nullifier)).collect();
         let entries = state.tree.list_entries();
-        let venues = VenueTable::new(genesis.get_genesis_spec(), &entries);
+        let venues = VenueTable::new(configuration.get_genesis_spec(), &entries);
         let bonds = entries.into_iter().filter_map(|(_, value)| match value {
             StateValue::Bond(balance) => Some(balance.available + balance.locked),
             _ => None,
         });
-        Self { genesis, storage, deadlines, bond_total: bonds.sum(), venues, state }
+        Self { configuration, storage, deadlines, bond_total: bonds.sum(), venues, state }
     }
 
-    pub fn get_genesis(&self) -> &Arc<Configuration> {
-        &self.genesis
+    pub fn get_configuration(&self) -> &Arc<Configuration> {
+        &self.configuration
     }
 
     pub fn get_header(&self) -> &Header {
@@ -174,7 +174,7 @@ impl<S: Storage> Ledger<S> {
     fn compute_parent_digest(&self) -> Digest {
         match self.state.header.height {
             0 => Digest::default(),
-            _ => self.state.header.compute_digest(self.genesis.get_network_id()),
+            _ => self.state.header.compute_digest(self.configuration.get_network_id()),
         }
     }
 }

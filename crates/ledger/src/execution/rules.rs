@@ -234,7 +234,7 @@ impl<'a, S: Storage> Executor<'a, S> {
     fn execute_bond_operation(&mut self, operation: &BondOperation, digest: Digest) -> Result<(), S> {
         let &BondOperation { account, change, expiry_ms, .. } = operation;
         let ledger = &*self.transition.ledger;
-        let nullifier = operation.compute_nullifier(ledger.genesis.get_network_id());
+        let nullifier = operation.compute_nullifier(ledger.configuration.get_network_id());
         let refusal = match change {
             BondChange::TopUp(amount) => {
                 (amount > MAX_BOND_TOTAL - ledger.bond_total).then_some(Refusal::BondLimitExceeded)
@@ -245,7 +245,7 @@ impl<'a, S: Storage> Executor<'a, S> {
         };
         let is_signed_by_issuer = matches!(change, BondChange::TopUp(_));
         let operation = Operation { nullifier, digest, account, expiry_ms, is_signed_by_issuer };
-        let bond_issuer = self.transition.ledger.genesis.bond_issuer;
+        let bond_issuer = self.transition.ledger.configuration.bond_issuer;
         self.execute_operation(operation, refusal, || Event::BondChanged {
             nullifier,
             digest,
@@ -316,7 +316,7 @@ impl<'a, S: Storage> Executor<'a, S> {
     }
 
     fn get_parameters(&self) -> &Parameters {
-        &self.transition.ledger.genesis.parameters
+        &self.transition.ledger.configuration.parameters
     }
 
     fn get_bond_account(&self, venue: VenueId) -> PublicKey {

@@ -37,7 +37,8 @@ impl<'a, S: Storage> Transition<'a, S> {
     pub fn begin(ledger: &'a mut Ledger<S>, block_digest: Digest, wall_time_ms: u64) -> Self {
         let previous = &ledger.state.header;
         let wall_time_ms = wall_time_ms.max(previous.wall_time_ms);
-        let step_ms = (wall_time_ms - previous.wall_time_ms).min(ledger.genesis.parameters.max_time_step_ms);
+        let step_ms =
+            (wall_time_ms - previous.wall_time_ms).min(ledger.configuration.parameters.max_time_step_ms);
         let header = Header {
             height: previous.height + 1,
             epoch: previous.get_next_epoch(),
@@ -110,12 +111,12 @@ impl<'a, S: Storage> Transition<'a, S> {
             }
             &Event::ClaimChallenged { reference, challenger, response_deadline_ms } => {
                 self.set_dispute(&reference, Dispute::Open { challenger, response_deadline_ms })?;
-                self.lock_bond(challenger, self.ledger.genesis.parameters.challenge_bond)?;
+                self.lock_bond(challenger, self.ledger.configuration.parameters.challenge_bond)?;
             }
             &Event::ClaimDefended { reference, challenger } => {
                 let claim = self.set_dispute(&reference, Dispute::Defended)?;
                 let proposer = self.get_bond_account(reference.venue)?;
-                self.release_bond(challenger, proposer, self.ledger.genesis.parameters.challenge_bond)?;
+                self.release_bond(challenger, proposer, self.ledger.configuration.parameters.challenge_bond)?;
                 self.release_weight(&claim)?;
             }
             Event::ClaimSettled { reference, .. } => self.settle_claim(reference)?,
@@ -153,7 +154,7 @@ impl<'a, S: Storage> Transition<'a, S> {
 
     fn accept_claim(&mut self, claim: Claim) -> Result<(), Contradiction> {
         let venue = claim.reference.venue;
-        self.lock_bond(self.get_bond_account(venue)?, self.ledger.genesis.parameters.claim_bond)?;
+        self.lock_bond(self.get_bond_account(venue)?, self.ledger.configuration.parameters.claim_bond)?;
         self.adjust_weight(venue, claim.evidence_weight.into())?;
         let claim = Arc::new(claim);
         self.index_claim(&claim);
@@ -168,7 +169,7 @@ impl<'a, S: Storage> Transition<'a, S> {
             self.release_weight(&claim)?;
         }
         let proposer = self.get_bond_account(reference.venue)?;
-        self.release_bond(proposer, proposer, self.ledger.genesis.parameters.claim_bond)
+        self.release_bond(proposer, proposer, self.ledger.configuration.parameters.claim_bond)
     }
 
     fn reject_claim(
@@ -179,7 +180,7 @@ impl<'a, S: Storage> Transition<'a, S> {
         let claim = self.remove_claim(reference)?;
         self.release_legs(reference, &claim.lines, |payer| payer);
         self.release_weight(&claim)?;
-        let parameters = self.ledger.genesis.parameters.clone();
+        let parameters = self.ledger.configuration.parameters.clone();
         let suspended_until_ms = self.header.ledger_time_ms + parameters.suspension_ms;
         let status = VenueStatus { suspended_until_ms, ..self.get_venue_status(reference.venue) };
         self.changes.insert(StateKey::Venue(reference.venue), StateValue::Venue(status));

@@ -27,19 +27,19 @@ static COMMITMENTS: LazyLock<Vec<Commitment>> = LazyLock::new(|| {
 
 /// Every method panics on invalid arguments.
 pub struct SubmissionBuilder {
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     pub rng: ChaCha8Rng,
     /// The expiry of each authorization that a method creates.
     pub expiry_ms: u64,
 }
 
 impl SubmissionBuilder {
-    pub fn new(genesis: Arc<Configuration>, seed: u64) -> Self {
-        Self { genesis, rng: ChaCha8Rng::seed_from_u64(seed), expiry_ms: u64::MAX }
+    pub fn new(configuration: Arc<Configuration>, seed: u64) -> Self {
+        Self { configuration, rng: ChaCha8Rng::seed_from_u64(seed), expiry_ms: u64::MAX }
     }
 
     pub fn derive_submission(&self, submission: &Submission) -> Arc<VerifiedSubmission> {
-        Arc::new(derive_submission(&self.genesis, submission).expect("the submission is well-formed"))
+        Arc::new(derive_submission(&self.configuration, submission).expect("the submission is well-formed"))
     }
 
     pub fn create_account(&mut self) -> PublicKey {
@@ -54,7 +54,7 @@ impl SubmissionBuilder {
         note_count: usize,
     ) -> (Submission, Vec<Note>) {
         let outputs = (0..note_count).map(|_| Output { asset, commitment: self.pick_commitment() }).collect();
-        self.create_payment(PaymentKind::Deposit, self.genesis.issuers[0], &[], owner, outputs)
+        self.create_payment(PaymentKind::Deposit, self.configuration.issuers[0], &[], owner, outputs)
     }
 
     /// Returns a transfer of the whole of `input` to `payee`, and the note that it creates.
@@ -72,7 +72,7 @@ impl SubmissionBuilder {
             PaymentKind::Withdrawal,
             input.owner,
             &[input],
-            self.genesis.issuers[0],
+            self.configuration.issuers[0],
             vec![output],
         )
         .0
@@ -116,7 +116,7 @@ impl SubmissionBuilder {
     }
 
     pub fn compute_nullifier(&self, trade: &Trade) -> Nullifier {
-        trade.order.body.compute_nullifier(self.genesis.get_network_id())
+        trade.order.body.compute_nullifier(self.configuration.get_network_id())
     }
 
     /// Returns the decision for a one-line `trade` that had no rival quote. Its evidence weight is 4.
@@ -131,7 +131,7 @@ impl SubmissionBuilder {
             Mode::Optimistic => (vec![Backing::Claim { evidence_weight: 4 }; trades.len()], Vec::new()),
             Mode::Proven => {
                 let decisions = trades.iter().map(|trade| self.create_decision(trade)).collect();
-                let (decisions, certificate) = certify_decisions(&self.genesis, venue, decisions);
+                let (decisions, certificate) = certify_decisions(&self.configuration, venue, decisions);
                 (decisions.into_iter().map(Backing::Evidence).collect(), vec![certificate])
             }
         };
@@ -140,7 +140,7 @@ impl SubmissionBuilder {
             instructions.map(|(trade, backing)| Instruction { trade, backing }).collect();
         Submission::Instructions(InstructionBatch {
             venue,
-            revisions: self.genesis.get_revisions(venue),
+            revisions: self.configuration.get_revisions(venue),
             change: vireo_protocol::list_change(&instructions),
             instructions,
             certificates,
@@ -157,7 +157,7 @@ impl SubmissionBuilder {
     /// Returns evidence in which `venue` certifies a decision for each claim.
     pub fn create_evidence(&self, venue: VenueId, items: Vec<(Nullifier, Decision)>) -> Submission {
         let (claims, decisions): (Vec<_>, _) = items.into_iter().unzip();
-        let (decisions, certificate) = certify_decisions(&self.genesis, venue, decisions);
+        let (decisions, certificate) = certify_decisions(&self.configuration, venue, decisions);
         let evidence =
             claims.into_iter().zip(decisions).map(|(claim, decision)| Evidence { claim, decision });
         let (evidence, certificates) = (evidence.collect(), vec![certificate]);
@@ -187,7 +187,7 @@ impl SubmissionBuilder {
             payouts: vec![Payout { owner: payee, outputs, memo }],
             expiry_ms: self.expiry_ms,
         };
-        let nullifier = body.compute_nullifier(self.genesis.get_network_id());
+        let nullifier = body.compute_nullifier(self.configuration.get_network_id());
         let outputs = body.payouts[0].outputs.iter().enumerate();
         let notes = outputs.map(|(index, output)| output.create_note(payee, nullifier, index)).collect();
         let issuer_signature = (kind == PaymentKind::Withdrawal).then_some(NO_SIGNATURE);
@@ -207,7 +207,7 @@ impl SubmissionBuilder {
 }
 
 fn certify_decisions(
-    genesis: &Configuration,
+    configuration: &Configuration,
     venue: VenueId,
     decisions: Vec<Decision>,
 ) -> (Vec<ProvedDecision>, DecisionCertificate) {
@@ -219,7 +219,7 @@ fn certify_decisions(
         decisions,
         DecisionCertificate {
             venue,
-            revision: genesis.get_revisions(venue).decision,
+            revision: configuration.get_revisions(venue).decision,
             root: tree.get_root(),
             signatures,
         },

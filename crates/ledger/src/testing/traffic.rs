@@ -110,8 +110,8 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(genesis: Arc<Configuration>, seed: u64, options: TrafficOptions) -> Self {
-        let mut builder = SubmissionBuilder::new(genesis, seed);
+    pub fn new(configuration: Arc<Configuration>, seed: u64, options: TrafficOptions) -> Self {
+        let mut builder = SubmissionBuilder::new(configuration, seed);
         Self {
             clients: Population::new(&mut builder, options.client_count),
             dealers: Population::new(&mut builder, options.dealer_count),
@@ -129,7 +129,7 @@ impl Traffic {
         let mut submissions = Vec::new();
         let mut trades = BTreeMap::<VenueId, Vec<Trade>>::new();
         for _ in 0..self.options.trades_per_block {
-            let venue = self.builder.rng.random_range(0..self.builder.genesis.venues.len()) as VenueId;
+            let venue = self.builder.rng.random_range(0..self.builder.configuration.venues.len()) as VenueId;
             trades.entry(venue).or_default().push(self.create_trade(venue, &mut submissions));
         }
         for (venue, trades) in trades {
@@ -249,7 +249,7 @@ impl Traffic {
     }
 
     fn pick_bond_account(&mut self) -> PublicKey {
-        let bonds = &self.builder.genesis.opening_bonds;
+        let bonds = &self.builder.configuration.opening_bonds;
         bonds[self.builder.rng.random_range(0..bonds.len())].account
     }
 

@@ -14,14 +14,14 @@ use vireo_prover::testing::create_genesis_spec;
 
 #[test]
 fn open_no_account_in_a_full_state_tree_except_by_deposit() {
-    let genesis: Arc<Configuration> =
+    let configuration: Arc<Configuration> =
         Arc::new(create_genesis_spec(Parameters::default()).try_into().unwrap());
     let (mut builder, mut state) =
-        (SubmissionBuilder::new(genesis.clone(), 1), LedgerState::from_genesis(&genesis));
+        (SubmissionBuilder::new(configuration.clone(), 1), LedgerState::from_genesis(&configuration));
     let create_entry =
         |_| (StateKey::RecordCount(Stream::Account(builder.create_account())), StateValue::RecordCount(1));
     state.tree = state.tree.update((0..MAX_OPEN_STATE_ENTRIES).map(create_entry));
-    let mut ledger = Ledger::restore(genesis, MemoryStorage::default(), state);
+    let mut ledger = Ledger::restore(configuration, MemoryStorage::default(), state);
 
     let [first, second, stranger] = [(); 3].map(|()| builder.create_account());
     let (first_deposit, cash) = builder.create_deposit(first, CASH_ASSET, 1);

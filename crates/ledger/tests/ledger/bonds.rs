@@ -27,7 +27,7 @@ fn withdraw_only_the_available_balance() {
 #[test]
 fn limit_the_total_of_all_bonds() {
     let mut chain = Chain::new();
-    let headroom = MAX_BOND_TOTAL - OPENING_BOND * chain.builder.genesis.opening_bonds.len() as u64;
+    let headroom = MAX_BOND_TOTAL - OPENING_BOND * chain.builder.configuration.opening_bonds.len() as u64;
     for amount in [u64::MAX, headroom + 1] {
         assert_eq!(change_bond(&mut chain, "new", BondChange::TopUp(amount)), [Refusal::BondLimitExceeded]);
     }

@@ -30,11 +30,11 @@ impl Chain {
         Self::from_genesis(Arc::new(spec.try_into().unwrap()))
     }
 
-    pub fn from_genesis(genesis: Arc<Configuration>) -> Self {
+    pub fn from_genesis(configuration: Arc<Configuration>) -> Self {
         Self {
-            parameters: genesis.parameters.clone(),
-            ledger: Ledger::new(genesis.clone(), MemoryStorage::default()),
-            builder: SubmissionBuilder::new(genesis, 1),
+            parameters: configuration.parameters.clone(),
+            ledger: Ledger::new(configuration.clone(), MemoryStorage::default()),
+            builder: SubmissionBuilder::new(configuration, 1),
         }
     }
 

@@ -48,7 +48,7 @@ impl Fixture {
     }
 
     fn find_error(&self, signed: &SignedChange) -> Option<ValidationError> {
-        find_error(&self.network.genesis, to_submission(signed))
+        find_error(&self.network.configuration, to_submission(signed))
     }
 
     /// Executes and certifies a block of `changes`, without advancing time.
@@ -65,7 +65,7 @@ impl Fixture {
             records: executed.records,
         };
         self.network.apply_changes(&block);
-        self.chain.builder.genesis = self.network.genesis.clone();
+        self.chain.builder.configuration = self.network.configuration.clone();
         block
     }
 
@@ -77,7 +77,7 @@ impl Fixture {
         assert_eq!(block.records.len(), 1);
         let ledger = &self.chain.ledger;
         self.chain.ledger = Ledger::restore(
-            self.network.genesis.clone(),
+            self.network.configuration.clone(),
             ledger.get_storage().clone(),
             ledger.get_state().clone(),
         );
@@ -101,7 +101,7 @@ impl Fixture {
 #[test]
 fn require_a_threshold_of_distinct_operators() {
     let fixture = Fixture::new();
-    let change = fixture.network.genesis.create_change(create_market_change(1), Vec::new()).unwrap();
+    let change = fixture.network.configuration.create_change(create_market_change(1), Vec::new()).unwrap();
     let valid = sign_as(&change, &["operator-2", "operator-0"]);
     assert_eq!(fixture.find_error(&valid), None);
 
@@ -122,7 +122,7 @@ fn require_a_threshold_of_distinct_operators() {
 #[test]
 fn refuse_a_change_for_another_network_or_position() {
     let fixture = Fixture::new();
-    let change = fixture.network.genesis.create_change(create_market_change(1), Vec::new()).unwrap();
+    let change = fixture.network.configuration.create_change(create_market_change(1), Vec::new()).unwrap();
     let (network_id, parent) = (NetworkId([1; 32]), Digest([1; 32]));
     for (change, expected) in [
         (
@@ -171,7 +171,7 @@ fn hand_authority_to_new_operators() {
     let mut fixture = Fixture::new();
     let operators = Operators { keys: vec![derive_test_key("successor")], threshold: 1 };
     let block = fixture.apply_action(ChangeAction::ReplaceOperators(operators), &[]);
-    let change = fixture.network.genesis.create_change(create_market_change(1), Vec::new()).unwrap();
+    let change = fixture.network.configuration.create_change(create_market_change(1), Vec::new()).unwrap();
     assert!(fixture.find_error(&sign_as(&change, &["operator-0", "operator-1"])).is_some());
     assert_eq!(fixture.find_error(&sign_as(&change, &["successor"])), None);
     assert_eq!(fixture.find_error(block.records[0].event.find_change().unwrap()), None);
@@ -210,8 +210,12 @@ fn refuse_an_action_that_would_break_the_network() {
         (set_threshold(0), None, "operators.threshold must be from 1 to 1"),
         (set_threshold(2), None, "operators.threshold must be from 1 to 1"),
     ] {
-        let error =
-            fixture.network.genesis.create_change(action, Vec::from_iter(address)).unwrap_err().to_string();
+        let error = fixture
+            .network
+            .configuration
+            .create_change(action, Vec::from_iter(address))
+            .unwrap_err()
+            .to_string();
         assert!(error.contains(expected), "{error:?} lacks {expected:?}");
     }
 }
@@ -234,7 +238,7 @@ fn execute_batches_of_superseded_keys_only_during_the_overlap() {
             assert_eq!(!fixture.chain.execute_at(time_ms, &[old_batch]).is_empty(), is_before);
 
             let latest_batch = fixture.chain.create_batch(&trades[1], Mode::Proven);
-            let is_valid = is_before || fixture.network.genesis.is_venue_active(0);
+            let is_valid = is_before || fixture.network.configuration.is_venue_active(0);
             assert_eq!(!fixture.chain.execute_now(&[latest_batch]).is_empty(), is_valid);
         }
     }
@@ -258,12 +262,12 @@ fn verify_a_batch_against_the_revisions_that_it_signs() {
         let (draft, _) = network.create_batch_draft(0, &[auction], Mode::Proven);
         network.complete_batch(draft)
     };
-    let (genesis, old_batch) = (fixture.network.genesis.clone(), create_batch(&mut fixture.network));
+    let (genesis, old_batch) = (fixture.network.configuration.clone(), create_batch(&mut fixture.network));
     fixture.replace_decision_node("new", 0);
     let new_batch = create_batch(&mut fixture.network);
     fixture.replace_group_key(0);
     let find_batch_error = |configuration, batch| find_error(configuration, Submission::Instructions(batch));
-    let latest = &*fixture.network.genesis;
+    let latest = &*fixture.network.configuration;
     assert_eq!(find_batch_error(latest, old_batch.clone()), None);
     assert_eq!(find_batch_error(latest, new_batch.clone()), None);
     let expected = ValidationError::UnknownChange { required_count: 1, change_count: 0 };
@@ -332,7 +336,7 @@ fn accept_a_certificate_only_from_the_committee_of_its_height() {
     let last = fixture.apply_action(ChangeAction::ReplaceSettlementNode { index: 0, key }, &[key]);
     let next = fixture.execute_changes(&[]).certificate;
     assert_eq!((last.certificate.header.is_last_of_epoch, next.header.epoch), (true, 1));
-    let (genesis, latest) = (old_network.genesis.clone(), fixture.network.genesis);
+    let (genesis, latest) = (old_network.configuration.clone(), fixture.network.configuration);
     assert_eq!(genesis.get_network_id(), latest.get_network_id());
 
     let old_keys = old_network.certify_header(next.header);
@@ -353,7 +357,7 @@ fn accept_a_certificate_only_from_the_committee_of_its_height() {
 #[test]
 fn follow_only_a_gapless_chain_of_certified_and_signed_changes() {
     let mut fixture = Fixture::new();
-    let genesis = fixture.network.genesis.clone();
+    let genesis = fixture.network.configuration.clone();
     let [first, second] = [1, 2].map(|byte| fixture.apply_action(create_market_change(byte), &[]));
     let (mut uncertified, mut unsigned) = (first.clone(), first.clone());
     uncertified.certificate.header.wall_time_ms += 1;
@@ -370,5 +374,5 @@ fn follow_only_a_gapless_chain_of_certified_and_signed_changes() {
     assert!(matches!(apply_block(&uncertified), Err(ChangeError::InvalidReceipt { .. })));
     assert!(matches!(apply_block(&unsigned), Err(ChangeError::TooFewSignatures { .. })));
     assert_eq!([&first, &first, &second].map(apply_block), [Ok(true), Ok(false), Ok(true)]);
-    assert_eq!(configuration, fixture.network.genesis);
+    assert_eq!(configuration, fixture.network.configuration);
 }

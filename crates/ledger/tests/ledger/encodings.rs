@@ -62,9 +62,9 @@ fn keep_the_encoding_of_submissions() {
 
 #[test]
 fn keep_the_encoding_of_blocks_and_reads() {
-    let genesis = create_tight_genesis(create_genesis_spec(Parameters::default()));
-    let mut traffic = Traffic::new(genesis.clone(), 1, TrafficOptions::default());
-    let mut ledger = Ledger::new(genesis.clone(), MemoryStorage::default());
+    let configuration = create_tight_genesis(create_genesis_spec(Parameters::default()));
+    let mut traffic = Traffic::new(configuration.clone(), 1, TrafficOptions::default());
+    let mut ledger = Ledger::new(configuration.clone(), MemoryStorage::default());
     let block = (0..60).fold(None, |_, _| {
         let block = ledger.execute_block(traffic.create_block().as_input()).unwrap();
         traffic.observe_records(&block.records);
@@ -101,7 +101,7 @@ fn keep_the_encoding_of_blocks_and_reads() {
     ];
     let summaries = [
         // The header chain covers every record, the state tree and the encoding of claims.
-        summarize_encoding(&block.header.compute_digest(genesis.get_network_id())),
+        summarize_encoding(&block.header.compute_digest(configuration.get_network_id())),
         summarize_encoding(&(reads, LedgerRequest::Submit(EncodedSubmission(vec![1, 2].into())))),
         summarize_encoding(&results.map(|result| LedgerResponse::Read { request_id: 1, result })),
         summarize_encoding(
@@ -134,7 +134,7 @@ fn decode_canonically_and_survive_mutated_submissions() {
                 bytes[index] = byte;
                 let Ok(mutant) = borsh::from_slice::<Submission>(&bytes) else { continue };
                 assert_eq!(encode(&mutant), bytes);
-                if let Ok(derived) = derive_submission(&chain.builder.genesis, &mutant) {
+                if let Ok(derived) = derive_submission(&chain.builder.configuration, &mutant) {
                     chain.execute_verified(10, &[derived.into()]);
                     executed_count += 1;
                 }

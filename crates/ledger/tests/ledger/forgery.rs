@@ -41,7 +41,7 @@ fn verify_submission(
     network: &mut TestNetwork,
     submission: Submission,
 ) -> Result<VerifiedSubmission, ValidationError> {
-    verify_submissions(&network.genesis, &[submission], &mut network.rng).remove(0)
+    verify_submissions(&network.configuration, &[submission], &mut network.rng).remove(0)
 }
 
 fn find_batch_error(network: &mut TestNetwork, batch: InstructionBatch) -> Option<ValidationError> {
@@ -68,7 +68,7 @@ fn forge_claim(
     let trade = &mut draft.instructions[0].trade;
     change_trade(trade);
     if is_signed_by_owners {
-        let order_digest = trade.order.body.compute_digest(network.genesis.get_network_id());
+        let order_digest = trade.order.body.compute_digest(network.configuration.get_network_id());
         trade.order.signature = sign_digest("client-0", &order_digest);
         trade.quote.signature = sign_digest("dealer-1", &trade.quote.body.compute_digest(&order_digest));
     }
@@ -86,16 +86,16 @@ fn execute_submissions(
     chain: &mut Chain,
     submissions: &[Submission],
 ) -> Vec<Event> {
-    let results = verify_submissions(&network.genesis, submissions, &mut network.rng);
+    let results = verify_submissions(&network.configuration, submissions, &mut network.rng);
     let verified: Vec<_> = results.into_iter().map(|result| Arc::new(result.unwrap())).collect();
     for (submission, verified) in submissions.iter().zip(&verified) {
-        assert_eq!(derive_submission(&network.genesis, submission).as_ref(), Ok(&**verified));
+        assert_eq!(derive_submission(&network.configuration, submission).as_ref(), Ok(&**verified));
     }
     chain.execute_verified(0, &verified)
 }
 
 fn create_funded_chain(network: &mut TestNetwork) -> Chain {
-    let mut chain = Chain::from_genesis(network.genesis.clone());
+    let mut chain = Chain::from_genesis(network.configuration.clone());
     let deposits: Vec<_> = network.deposits.drain(..).map(Submission::Payment).collect();
     assert_eq!(list_refusals(&execute_submissions(network, &mut chain, &deposits)), []);
     chain
@@ -122,9 +122,10 @@ fn settle_a_proven_package_and_defend_a_claim() {
             claims: vec![defences[0].claim],
             expiry_ms: 1,
         };
-        let signature = sign_digest("challenger", &body.compute_digest(network.genesis.get_network_id()));
+        let signature =
+            sign_digest("challenger", &body.compute_digest(network.configuration.get_network_id()));
         execute_submissions(&mut network, &mut chain, &[Submission::Challenges(Signed { body, signature })]);
-        let evidence = create_evidence_batch(&network.genesis, &defences, &mut network.rng).unwrap();
+        let evidence = create_evidence_batch(&network.configuration, &defences, &mut network.rng).unwrap();
         let events = execute_submissions(&mut network, &mut chain, &[Submission::Evidence(evidence)]);
         assert!(matches!(events[..], [Event::ClaimDefended { .. }]));
     }
@@ -220,7 +221,7 @@ fn refuse_cancelling_errors_in_one_batch_and_across_batches() {
         batches.push(network.complete_batch(draft));
         let submissions: Vec<_> = batches.into_iter().map(Submission::Instructions).collect();
         assert_eq!(
-            verify_submissions(&network.genesis, &submissions, &mut network.rng),
+            verify_submissions(&network.configuration, &submissions, &mut network.rng),
             vec![Err(PROOF_FAILURE); 3]
         );
     }
@@ -233,7 +234,7 @@ fn refuse_a_trade_that_an_owner_did_not_sign() {
             (network.create_bond_auction("order"), network.create_bond_auction("other"));
         let other_trade = derive_trade(&other_auction).unwrap().trade;
         let order_digest =
-            auction.order.request.authorization.body.compute_digest(network.genesis.get_network_id());
+            auction.order.request.authorization.body.compute_digest(network.configuration.get_network_id());
         let changes: [&dyn Fn(&mut Trade); 6] = [
             &|trade| trade.order.signature = Signature([0; 64]),
             &|trade| trade.quote.signature = Signature([0; 64]),
@@ -304,7 +305,7 @@ fn accept_three_frost_signers_but_not_two() {
         let mut network = TestNetwork::new(spec);
         let auction = network.create_bond_auction("order");
         let (draft, _) = network.create_batch_draft(0, &[auction], Mode::Optimistic);
-        let digest = draft.compute_digest(&network.genesis);
+        let digest = draft.compute_digest(&network.configuration);
         let batch = network.complete_batch(draft);
         for (signers, expected) in [
             (&members[..3], None),
@@ -341,14 +342,15 @@ fn refuse_a_proof_from_another_instruction_or_network() {
             create_batch(&mut network, 0, &other_auction, Mode::Optimistic).proof,
             create_batch(&mut network, 1, &auction, Mode::Optimistic).proof,
             forge_claim(&mut network, &auction, true, |trade| trade.order.body.attempt += 1).proof,
-            draft.create_proof(&other_network.genesis, &mut network.rng).unwrap(),
+            draft.create_proof(&other_network.configuration, &mut network.rng).unwrap(),
         ] {
             assert_eq!(
                 find_batch_error(&mut network, InstructionBatch { proof, ..batch.clone() }),
                 Some(PROOF_FAILURE)
             );
         }
-        let evidence = create_evidence_batch(&other_network.genesis, &defences, &mut network.rng).unwrap();
+        let evidence =
+            create_evidence_batch(&other_network.configuration, &defences, &mut network.rng).unwrap();
         assert_eq!(verify_submission(&mut network, Submission::Evidence(evidence)), Err(PROOF_FAILURE));
     }
 }
@@ -382,7 +384,7 @@ fn refuse_evidence_without_five_signers_or_with_a_better_rival() {
     for mut network in list_networks() {
         let auction = network.create_bond_auction("order");
         let (_, mut defences) = network.create_batch_draft(0, &[auction], Mode::Optimistic);
-        let evidence = create_evidence_batch(&network.genesis, &defences, &mut network.rng).unwrap();
+        let evidence = create_evidence_batch(&network.configuration, &defences, &mut network.rng).unwrap();
         let mut forgeries = [(); 4].map(|()| evidence.clone());
         forgeries[0].certificates[0].signatures[1] = evidence.certificates[0].signatures[0];
         forgeries[1].certificates[0].signatures[4].0 = 5;
@@ -402,7 +404,7 @@ fn refuse_evidence_without_five_signers_or_with_a_better_rival() {
         let best_rival = witness.rivals.iter().map(|rival| rival.value).min().unwrap();
         shift_commitment(&mut decision.ranking.winner, best_rival + 1 - witness.winner.value);
         defences[0].decision = network.certify_decisions(0, vec![decision]).remove(0);
-        let forgery = create_evidence_batch(&network.genesis, &defences, &mut network.rng).unwrap();
+        let forgery = create_evidence_batch(&network.configuration, &defences, &mut network.rng).unwrap();
         assert_eq!(verify_submission(&mut network, Submission::Evidence(forgery)), Err(PROOF_FAILURE));
     }
 }
@@ -421,7 +423,7 @@ fn create_client_payment(network: &mut TestNetwork, kind: PaymentKind, payee: &s
         payouts: [(payee, 60), ("client-0", 40)].map(create_payout).into(),
         expiry_ms: network.expiry_ms,
     };
-    create_payment(&derive_test_keys("client-0"), &network.genesis, draft, &mut network.rng).unwrap()
+    create_payment(&derive_test_keys("client-0"), &network.configuration, draft, &mut network.rng).unwrap()
 }
 
 #[test]
@@ -444,8 +446,8 @@ fn refuse_a_payment_that_mints() {
             // The proof is of the amounts' low 64 bits, which are always in range.
             let values = amounts.map(|amount| create_opening((amount as u64).into())).into();
             let (relation, scheme) =
-                (Relation { values, products: Vec::new() }, network.genesis.parameters.proof_scheme);
-            let digest = forgery.body.compute_digest(network.genesis.get_network_id());
+                (Relation { values, products: Vec::new() }, network.configuration.parameters.proof_scheme);
+            let digest = forgery.body.compute_digest(network.configuration.get_network_id());
             forgery.proof = prove(scheme, &digest, &relation, &mut network.rng).unwrap();
             forgery.signature = sign_digest("client-0", &digest);
             assert_eq!(verify_submission(&mut network, Submission::Payment(forgery)).err(), expected);
@@ -456,7 +458,7 @@ fn refuse_a_payment_that_mints() {
 #[test]
 fn require_the_right_signer_of_each_operation() {
     let mut network = TestNetwork::default();
-    let network_id = *network.genesis.get_network_id();
+    let network_id = *network.configuration.get_network_id();
     let withdrawal = create_client_payment(&mut network, PaymentKind::Withdrawal, "issuer");
     let (deposit, account) = (network.deposits[0].clone(), derive_test_key("client-0"));
     for signer in ["client-0", "issuer", "client-1"] {
@@ -517,7 +519,7 @@ fn isolate_each_invalid_submission_of_a_group() {
         deposits[5].body.payouts.clear();
         deposits[10].proof = deposits[1].proof.clone();
         let submissions: Vec<_> = deposits.into_iter().map(Submission::Payment).collect();
-        let results = verify_submissions(&network.genesis, &submissions, &mut network.rng);
+        let results = verify_submissions(&network.configuration, &submissions, &mut network.rng);
         for (index, (submission, result)) in submissions.into_iter().zip(results).enumerate() {
             assert_eq!(result.is_err(), [0, 3, 4, 5, 10].contains(&index));
             assert_eq!(result, verify_submission(&mut network, submission));

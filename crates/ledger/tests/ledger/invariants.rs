@@ -14,7 +14,8 @@ use vireo_prover::testing::create_genesis_spec;
 
 /// Recomputes the set digest, the locked bonds and the pending weights from the sets.
 fn check_derived_state(ledger: &Ledger<MemoryStorage>, expected_bond_total: u64) {
-    let (storage, tree, genesis) = (ledger.get_storage(), &ledger.get_state().tree, ledger.get_genesis());
+    let (storage, tree, configuration) =
+        (ledger.get_storage(), &ledger.get_state().tree, ledger.get_configuration());
     let mut set_hash = SetHash::default();
     storage.notes.iter().for_each(|id| set_hash.insert(SetElement::UnspentNote(id)));
     storage.nullifiers.iter().for_each(|id| set_hash.insert(SetElement::ConsumedNullifier(id)));
@@ -23,10 +24,10 @@ fn check_derived_state(ledger: &Ledger<MemoryStorage>, expected_bond_total: u64)
         set_hash.insert(SetElement::OpenClaim(claim));
         assert!(claim.get_deadline_ms() > ledger.get_header().ledger_time_ms);
         let venue_index = usize::from(claim.reference.venue);
-        *locked_bonds.entry(genesis.venues[venue_index].bond_account).or_insert(0) +=
-            genesis.parameters.claim_bond;
+        *locked_bonds.entry(configuration.venues[venue_index].bond_account).or_insert(0) +=
+            configuration.parameters.claim_bond;
         if let Dispute::Open { challenger, .. } = claim.dispute {
-            *locked_bonds.entry(challenger).or_insert(0) += genesis.parameters.challenge_bond;
+            *locked_bonds.entry(challenger).or_insert(0) += configuration.parameters.challenge_bond;
         }
         if claim.dispute != Dispute::Defended {
             weights[venue_index] += u64::from(claim.evidence_weight);
@@ -34,8 +35,8 @@ fn check_derived_state(ledger: &Ledger<MemoryStorage>, expected_bond_total: u64)
     }
     assert_eq!(set_hash.compute_digest(), ledger.get_header().set_digest);
     assert_eq!([0, 1].map(|venue| tree.get_venue_status(venue).pending_weight), weights);
-    assert!(weights.iter().all(|weight| *weight <= genesis.get_venue_weight_cap()));
-    for bond in &genesis.opening_bonds {
+    assert!(weights.iter().all(|weight| *weight <= configuration.get_venue_weight_cap()));
+    for bond in &configuration.opening_bonds {
         assert_eq!(
             tree.get_bond(&bond.account).locked,
             locked_bonds.get(&bond.account).copied().unwrap_or(0)
@@ -50,13 +51,13 @@ fn check_derived_state(ledger: &Ledger<MemoryStorage>, expected_bond_total: u64)
 
 #[test]
 fn conserve_bonds_and_agree_across_execution_application_and_restart() {
-    let genesis = create_tight_genesis(create_genesis_spec(Parameters::default()));
+    let configuration = create_tight_genesis(create_genesis_spec(Parameters::default()));
     let (mut event_kinds, mut refusal_kinds) = (HashSet::new(), HashSet::new());
     for seed in 0..12 {
-        let mut traffic = Traffic::new(genesis.clone(), seed, TrafficOptions::default());
+        let mut traffic = Traffic::new(configuration.clone(), seed, TrafficOptions::default());
         let [mut executor, mut follower, mut restarted] =
-            [(); 3].map(|()| Ledger::new(genesis.clone(), MemoryStorage::default()));
-        let mut bond_total: u64 = genesis.opening_bonds.iter().map(|bond| bond.amount).sum();
+            [(); 3].map(|()| Ledger::new(configuration.clone(), MemoryStorage::default()));
+        let mut bond_total: u64 = configuration.opening_bonds.iter().map(|bond| bond.amount).sum();
         let (mut finalized_nullifiers, mut record_counts) = (BTreeSet::new(), BTreeMap::new());
         for _ in 0..80 {
             let input = traffic.create_block();
@@ -68,7 +69,7 @@ fn conserve_bonds_and_agree_across_execution_application_and_restart() {
             );
             assert_eq!(follower.get_storage(), executor.get_storage());
             restarted = Ledger::restore(
-                genesis.clone(),
+                configuration.clone(),
                 restarted.get_storage().clone(),
                 restarted.get_state().clone(),
             );
@@ -104,9 +105,9 @@ fn conserve_bonds_and_agree_across_execution_application_and_restart() {
 
 #[test]
 fn refuse_records_that_do_not_lead_to_their_header() {
-    let genesis = create_tight_genesis(create_genesis_spec(Parameters::default()));
-    let mut traffic = Traffic::new(genesis.clone(), 1, TrafficOptions::default());
-    let mut ledger = Ledger::new(genesis, MemoryStorage::default());
+    let configuration = create_tight_genesis(create_genesis_spec(Parameters::default()));
+    let mut traffic = Traffic::new(configuration.clone(), 1, TrafficOptions::default());
+    let mut ledger = Ledger::new(configuration, MemoryStorage::default());
     for _ in 0..12 {
         let (parent, input) = (ledger.clone(), traffic.create_block());
         let block = ledger.execute_block(input.as_input()).unwrap();

@@ -22,7 +22,7 @@ const UNKNOWN_VENUE: ValidationError = ValidationError::Quorum(QuorumError::Unkn
 }));
 
 fn find_error(chain: &Chain, submission: &Submission) -> Option<String> {
-    derive_submission(&chain.builder.genesis, submission).err().map(|error| match error {
+    derive_submission(&chain.builder.configuration, submission).err().map(|error| match error {
         ValidationError::Shape(ShapeError::CountOutOfRange { field, .. }) => field.to_owned(),
         error => error.to_string(),
     })

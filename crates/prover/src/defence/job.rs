@@ -17,7 +17,7 @@ pub(super) struct DefenceTask {
 
 /// Run it as an urgent job, and pass its result to [`super::Defender::complete_job`].
 pub struct DefenceJob {
-    pub(super) genesis: Arc<Configuration>,
+    pub(super) configuration: Arc<Configuration>,
     pub(super) venue: VenueId,
     pub(super) seed: Secret,
     pub(super) tasks: Vec<DefenceTask>,
@@ -47,7 +47,8 @@ impl DefenceJob {
             trades.push((task.trade_digest, defence.is_some()));
             defences.extend(defence);
         }
-        let batch = (!defences.is_empty()).then(|| create_evidence_batch(&self.genesis, &defences, &mut rng));
+        let batch =
+            (!defences.is_empty()).then(|| create_evidence_batch(&self.configuration, &defences, &mut rng));
         let submission =
             batch.and_then(Result::ok).map(|batch| EncodedSubmission::new(&Submission::Evidence(batch)));
         DefenceResult { submission, trades }
@@ -57,7 +58,7 @@ impl DefenceJob {
     fn verify_batch(&self, batch: &DefenceBatch, rng: &mut ChaCha12Rng) -> Option<MerkleTree> {
         let (tree, certificate, mut signatures) =
             (batch.build_tree(), &batch.certificate, SignatureBatch::new());
-        certificate.add_signatures(&self.genesis, &mut signatures).ok()?;
+        certificate.add_signatures(&self.configuration, &mut signatures).ok()?;
         signatures.verify(rng).ok()?;
         (certificate.venue == self.venue && certificate.root == tree.get_root()).then_some(tree)
     }

@@ -95,7 +95,7 @@ impl Lane {
 }
 
 pub struct Defender {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     venue: VenueId,
     member_index: usize,
     is_decision_node: bool,
@@ -124,19 +124,19 @@ pub struct Defender {
 impl Defender {
     /// Returns `None` unless `node_key` is or was a decision or instruction node of `venue`. `seed` must be fresh.
     pub fn new(
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         venue: VenueId,
         node_key: &PublicKey,
         seed: &Secret,
     ) -> Option<Self> {
-        let seat = genesis.find_seat(node_key).filter(|seat| seat.venue == venue)?;
+        let seat = configuration.find_seat(node_key).filter(|seat| seat.venue == venue)?;
         Some(Self {
             venue,
             member_index: seat.index,
             is_decision_node: seat.committee == VenueCommittee::Decision,
             is_absent: Default::default(),
             seed: seed.derive_secret("vireo/defender", &()),
-            turn_ms: (genesis.parameters.response_window_ms / 20).clamp(1, MAX_TURN_MS),
+            turn_ms: (configuration.parameters.response_window_ms / 20).clamp(1, MAX_TURN_MS),
             ledger_time_ms: 0,
             clock: LedgerClock::default(),
             store: WitnessStore::default(),
@@ -150,13 +150,13 @@ impl Defender {
             next_job_ms: 0,
             running_job_count: 0,
             started_job_count: 0,
-            genesis,
+            configuration,
         })
     }
 
     /// Takes a later configuration, whose decision committees may have certified a batch.
-    pub fn set_configuration(&mut self, genesis: Arc<Configuration>) {
-        self.genesis = genesis;
+    pub fn set_configuration(&mut self, configuration: Arc<Configuration>) {
+        self.configuration = configuration;
     }
 
     pub fn get_witness_count(&self) -> usize {
@@ -242,7 +242,8 @@ impl Defender {
     /// Every event of the dispute stream up to `ledger_time_ms` must have been handled.
     pub fn prune_witnesses(&mut self, ledger_time_ms: u64) {
         self.ledger_time_ms = self.ledger_time_ms.max(ledger_time_ms);
-        if let Some(expiry_ms) = ledger_time_ms.checked_sub(self.genesis.parameters.challenge_window_ms) {
+        if let Some(expiry_ms) = ledger_time_ms.checked_sub(self.configuration.parameters.challenge_window_ms)
+        {
             self.store.remove_expired(expiry_ms);
         }
     }
@@ -268,7 +269,8 @@ impl Defender {
     /// Returns the evidence to submit to the ledger.
     pub fn complete_job(&mut self, now_ms: u64, result: DefenceResult) -> Option<EncodedSubmission> {
         self.running_job_count -= 1;
-        let timer_ms = self.estimate_time_ms(now_ms) + self.genesis.parameters.response_window_ms.div_ceil(4);
+        let timer_ms =
+            self.estimate_time_ms(now_ms) + self.configuration.parameters.response_window_ms.div_ceil(4);
         for (trade_digest, is_proved) in result.trades {
             let stage = self.challenges.get(&trade_digest).and_then(|challenge| challenge.stage);
             if stage == Some(Stage::Taken) {
@@ -317,7 +319,7 @@ impl Defender {
         let stage = match self.get_rank(rotation) {
             0 => Stage::Taken,
             rank => {
-                let reserve_ms = self.genesis.parameters.response_window_ms * (60 - 3 * rank) / 100;
+                let reserve_ms = self.configuration.parameters.response_window_ms * (60 - 3 * rank) / 100;
                 Stage::Watching { timer_ms: deadline_ms.saturating_sub(reserve_ms) }
             }
         };
@@ -385,7 +387,7 @@ impl Defender {
 
     fn select_stage_on_timer(&self, time_ms: u64, challenge: &Challenge) -> Stage {
         let rank = challenge.get_rotation().map_or(0, |rotation| self.get_rank(rotation));
-        let reserve_ms = self.genesis.parameters.response_window_ms * (30 - rank) / 100;
+        let reserve_ms = self.configuration.parameters.response_window_ms * (30 - rank) / 100;
         let can_wait = self.is_awaiting_own_answer(challenge.deadline_ms)
             && self.last_answer_ms.is_some_and(|answer_ms| time_ms < answer_ms + self.turn_ms)
             && self.ledger_time_ms + reserve_ms < challenge.deadline_ms;
@@ -451,6 +453,6 @@ impl Defender {
         self.running_job_count += 1;
         self.started_job_count += 1;
         let seed = self.seed.derive_secret("vireo/defence-job", &self.started_job_count);
-        DefenceJob { genesis: self.genesis.clone(), venue: self.venue, seed, tasks }
+        DefenceJob { configuration: self.configuration.clone(), venue: self.venue, seed, tasks }
     }
 }

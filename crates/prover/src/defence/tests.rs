@@ -96,15 +96,15 @@ fn create_batch(batch_index: usize) -> DefenceBatch {
     )
 }
 
-fn create_defender(genesis: &Arc<Configuration>, node_index: usize) -> Defender {
+fn create_defender(configuration: &Arc<Configuration>, node_index: usize) -> Defender {
     let name = format!("{}-0-{}", ["instruction", "decision"][node_index / 7], node_index % 7);
-    Defender::new(genesis.clone(), 0, &derive_test_key(&name), &derive_test_secret(&name)).unwrap()
+    Defender::new(configuration.clone(), 0, &derive_test_key(&name), &derive_test_secret(&name)).unwrap()
 }
 
 fn run_flood(flood: Flood) -> Outcome {
-    let genesis = TestNetwork::default().genesis;
+    let configuration = TestNetwork::default().configuration;
     let mut open_trades: BTreeSet<_> = (0..CLAIM_COUNT).map(compute_trade_digest).collect();
-    let mut defenders: Vec<_> = (0..14).map(|index| create_defender(&genesis, index)).collect();
+    let mut defenders: Vec<_> = (0..14).map(|index| create_defender(&configuration, index)).collect();
     for defender in &mut defenders {
         (0..CLAIM_COUNT / CLAIMS_PER_BATCH).for_each(|index| defender.insert_batch(0, create_batch(index)));
         open_trades
@@ -234,7 +234,7 @@ fn prove_nothing_again_during_a_halt_that_outlasts_the_response_window() {
 
 #[test]
 fn answer_a_challenge_that_precedes_its_witness_and_omit_an_uncertified_witness() {
-    let mut defender = create_defender(&TestNetwork::default().genesis, 13);
+    let mut defender = create_defender(&TestNetwork::default().configuration, 13);
     defender.handle_event(0, 0, &create_challenge(compute_trade_digest(0)));
     assert_eq!(defender.get_next_deadline_ms(), None);
     defender.insert_unverified_batch(100, create_batch(0));
@@ -249,7 +249,7 @@ fn answer_a_challenge_that_precedes_its_witness_and_omit_an_uncertified_witness(
 
 #[test]
 fn store_a_repeated_batch_once_and_a_verified_copy_beside_an_unverified_one() {
-    let mut defender = create_defender(&TestNetwork::default().genesis, 0);
+    let mut defender = create_defender(&TestNetwork::default().configuration, 0);
     (0..2).for_each(|_| defender.insert_unverified_batch(0, create_batch(0)));
     assert_eq!(defender.get_witness_count(), CLAIMS_PER_BATCH);
     (0..2).for_each(|_| defender.insert_batch(0, create_batch(0)));

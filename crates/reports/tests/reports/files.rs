@@ -12,7 +12,8 @@ use vireo_reports::{OrderIds, Statement, StatementBuilder, write_statement_files
 use crate::fixture::{Fixture, create_viewer};
 
 fn write_files(fixture: &Fixture, statement: &Statement, market: &Market) -> TempDir {
-    let (viewer, network_id) = (create_viewer("client-0"), fixture.chain.network.genesis.get_network_id());
+    let (viewer, network_id) =
+        (create_viewer("client-0"), fixture.chain.network.configuration.get_network_id());
     let order_ids: OrderIds = ["settled", "=package"]
         .map(|id| (viewer.compute_order_nullifier(network_id, id), id.to_owned()))
         .into();

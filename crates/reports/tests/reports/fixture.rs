@@ -86,7 +86,8 @@ impl Fixture {
         let payouts = payouts.iter().map(create_payout).collect();
         let draft = PaymentDraft { kind, payment_tag, funding, payouts, expiry_ms: network.expiry_ms };
         let mut payment =
-            create_payment(&derive_test_keys("client-0"), &network.genesis, draft, &mut network.rng).unwrap();
+            create_payment(&derive_test_keys("client-0"), &network.configuration, draft, &mut network.rng)
+                .unwrap();
         payment.issuer_signature = (kind == PaymentKind::Withdrawal).then_some(Signature([0; 64]));
         self.execute_block(vec![Submission::Payment(payment)]);
     }

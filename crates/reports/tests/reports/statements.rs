@@ -122,7 +122,7 @@ fn continue_from_a_checkpoint_as_from_the_first_receipt() {
     let (viewer, market, path) =
         (create_viewer("client-0"), fixture.get_market(), directory.path().join("checkpoint"));
     let (receipts, network_id) =
-        (fixture.chain.list_receipts(viewer.account), fixture.chain.network.genesis.get_network_id());
+        (fixture.chain.list_receipts(viewer.account), fixture.chain.network.configuration.get_network_id());
     let closing = fixture.get_block_time(fixture.chain.get_height());
     for height in 1..=closing.height {
         let mut first =

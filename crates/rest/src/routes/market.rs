@@ -25,12 +25,12 @@ pub(super) async fn get_status(
             .market
             .get_member(&caller.identity.member)
             .is_some_and(|member| member.is_suspended),
-        network_id: caller.genesis.get_network_id().to_string(),
+        network_id: caller.configuration.get_network_id().to_string(),
         complete: head.complete.into(),
         settlement_date: caller.market.settlement_date.to_string(),
         quote_timeout_ms: caller.market.quote_timeout_ms,
-        challenge_window_ms: caller.genesis.parameters.challenge_window_ms,
-        response_window_ms: caller.genesis.parameters.response_window_ms,
+        challenge_window_ms: caller.configuration.parameters.challenge_window_ms,
+        response_window_ms: caller.configuration.parameters.response_window_ms,
     }))
 }
 

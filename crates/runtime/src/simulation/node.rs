@@ -17,9 +17,9 @@ pub struct Startup {
 
 impl Startup {
     /// Returns what [`crate::run_node`] passes to the node that holds `secret`.
-    pub fn into_context(self, secret: Secret, genesis: Arc<Configuration>) -> NodeContext {
+    pub fn into_context(self, secret: Secret, configuration: Arc<Configuration>) -> NodeContext {
         let Self { seed, entries } = self;
-        NodeContext { signing_key: SigningKey::from_secret(&secret), secret, genesis, seed, entries }
+        NodeContext { signing_key: SigningKey::from_secret(&secret), secret, configuration, seed, entries }
     }
 }
 

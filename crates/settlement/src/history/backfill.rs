@@ -82,7 +82,7 @@ fn backfill_receipts(
     mut receipts: Backfill,
 ) -> anyhow::Result<()> {
     while let Some(first_height) = receipts.get_next_height() {
-        let blocks = client.fetch_blocks(&context.genesis, first_height)?;
+        let blocks = client.fetch_blocks(&context.configuration, first_height)?;
         if blocks.is_empty() {
             tracing::warn!(first_height, "no peer has supplied the receipts before the snapshot");
             let retry_at = Instant::now() + MIN_RETRY_INTERVAL;
@@ -119,8 +119,8 @@ fn complete_pack(context: &HistoryContext, client: &mut HistoryClient, index: u6
         let mut proofs = fetched.pop_front();
         if proofs.is_none() {
             let local_proofs = context.read_proofs(header.height)?;
-            proofs =
-                local_proofs.filter(|proofs| proofs.is_input_of(header, context.genesis.get_network_id()));
+            proofs = local_proofs
+                .filter(|proofs| proofs.is_input_of(header, context.configuration.get_network_id()));
         }
         if proofs.is_none() && !is_pruned(client) {
             fetched = client.fetch_proofs(&headers[position..])?.into();

@@ -53,13 +53,13 @@ pub struct HistoryClient {
 
 impl HistoryClient {
     /// `inbox` must deliver the messages that `endpoint` receives on the history channel.
-    pub fn new(genesis: &Configuration, endpoint: Endpoint, inbox: Receiver<Option<Envelope>>) -> Self {
-        endpoint.add_changed_peers(genesis);
+    pub fn new(configuration: &Configuration, endpoint: Endpoint, inbox: Receiver<Option<Envelope>>) -> Self {
+        endpoint.add_changed_peers(configuration);
         Self {
             endpoint,
             inbox,
-            network_id: *genesis.get_network_id(),
-            nodes: genesis.settlement_nodes.map(|key| Node { key, status: None, failure_count: 0 }),
+            network_id: *configuration.get_network_id(),
+            nodes: configuration.settlement_nodes.map(|key| Node { key, status: None, failure_count: 0 }),
             statuses_read_at: None,
             // An answer to an earlier process with this key matches no request.
             next_request_id: rand::random::<u64>() / 2,
@@ -179,7 +179,7 @@ impl HistoryClient {
     /// Returns verified blocks from `first_height` on, or none if no responsive node has the first.
     pub(super) fn fetch_blocks(
         &mut self,
-        genesis: &Configuration,
+        configuration: &Configuration,
         first_height: u64,
     ) -> Result<Vec<CertifiedBlock>> {
         for source in self.list_sources(first_height)? {
@@ -187,7 +187,7 @@ impl HistoryClient {
                 let HistoryResult::Blocks(mut blocks) = result else { return None };
                 let is_valid = |&(block, height): &(&CertifiedBlock, u64)| {
                     block.certificate.header.height == height
-                        && block.verify(genesis, &mut rand::rng()).is_ok()
+                        && block.verify(configuration, &mut rand::rng()).is_ok()
                 };
                 let valid_count = blocks.iter().zip(first_height..).take_while(is_valid).count();
                 let is_acceptable = valid_count > 0 || blocks.is_empty();

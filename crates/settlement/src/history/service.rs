@@ -35,7 +35,7 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 /// What the history threads share.
 pub(crate) struct HistoryContext {
-    pub(super) genesis: Arc<Configuration>,
+    pub(super) configuration: Arc<Configuration>,
     pub(super) own_index: NodeIndex,
     pub(super) endpoint: Endpoint,
     pub(super) store: StoreReader,
@@ -51,7 +51,7 @@ pub(crate) struct HistoryContext {
 
 impl HistoryContext {
     pub fn new(
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         own_index: NodeIndex,
         endpoint: Endpoint,
         store: StoreReader,
@@ -59,7 +59,7 @@ impl HistoryContext {
         proofs: Arc<ProofStore>,
     ) -> Self {
         Self {
-            genesis,
+            configuration,
             own_index,
             endpoint,
             store,
@@ -81,7 +81,7 @@ impl HistoryContext {
 
     pub(super) fn list_peers(&self) -> impl Iterator<Item = PublicKey> {
         let own_key = self.endpoint.get_public_key();
-        self.genesis.settlement_nodes.into_iter().filter(move |key| *key != own_key)
+        self.configuration.settlement_nodes.into_iter().filter(move |key| *key != own_key)
     }
 
     /// Returns the proofs of a certified `height` from the pending log or else from a pack. They are not verified.
@@ -171,7 +171,7 @@ impl HistoryContext {
                     self.send_result(sender, request_id, self.answer_query(&sender, query)?);
                 }
                 HistoryMessage::Archived { network_id, height }
-                    if network_id == *self.genesis.get_network_id() =>
+                    if network_id == *self.configuration.get_network_id() =>
                 {
                     self.proofs.acknowledge_height(&sender, height.min(self.get_certified_height()))?;
                 }
@@ -212,7 +212,7 @@ impl HistoryService {
         })?;
         threads.spawn("backfill", {
             let context = context.clone();
-            let client = HistoryClient::new(&context.genesis, context.endpoint.clone(), inbox);
+            let client = HistoryClient::new(&context.configuration, context.endpoint.clone(), inbox);
             move || match run_backfill(&context, client, receipts) {
                 Err(error) if error.is::<ClientStopped>() => Ok(()),
                 result => result,

@@ -121,10 +121,10 @@ pub(super) async fn follow_changes(
     changes_file: PathBuf,
     mut responses: mpsc::Receiver<Vec<Arc<Receipt>>>,
 ) -> anyhow::Result<()> {
-    let mut configuration = shared.genesis.clone();
+    let mut configuration = shared.configuration.clone();
     let mut timer = create_timer(STALL_INTERVAL);
     let mut previous_height = shared.get_certified_height();
-    while configuration.get_current_epoch() == shared.genesis.get_current_epoch() {
+    while configuration.get_current_epoch() == shared.configuration.get_current_epoch() {
         let change_count = configuration.get_change_count();
         let is_store_ahead = (shared.store_reader.get_certificate())
             .is_some_and(|certificate| certificate.header.change_count > change_count);

@@ -108,10 +108,10 @@ pub(super) struct Committee {
 }
 
 impl Committee {
-    pub fn new(genesis: &Configuration, signing_key: &SigningKey) -> anyhow::Result<Self> {
-        let epoch_number = genesis.get_current_epoch().number;
+    pub fn new(configuration: &Configuration, signing_key: &SigningKey) -> anyhow::Result<Self> {
+        let epoch_number = configuration.get_current_epoch().number;
         let namespace =
-            [b"vireo/simplex/", &genesis.get_network_id().0[..], &epoch_number.to_le_bytes()].concat();
+            [b"vireo/simplex/", &configuration.get_network_id().0[..], &epoch_number.to_le_bytes()].concat();
         let private_key = ed25519::PrivateKey::decode(signing_key.expose_seed().to_vec())?;
         let convert_key = |key: &PublicKey| {
             let converted = ed25519::PublicKey::decode(key.0.to_vec());
@@ -120,12 +120,13 @@ impl Committee {
                 converted.with_context(|| format!("settlement node key {key} is not an Ed25519 key"))?,
             ))
         };
-        let members = genesis.settlement_nodes.iter().map(convert_key).collect::<anyhow::Result<Vec<_>>>()?;
+        let members =
+            configuration.settlement_nodes.iter().map(convert_key).collect::<anyhow::Result<Vec<_>>>()?;
         let participants = Set::from_iter_dedup(members.iter().map(|(_, key)| key.clone()));
         let scheme = Scheme::signer(&namespace, participants, private_key.clone())
             .context("the node's key is not among the settlement nodes")?;
         let (epoch, base_digest) =
-            (Epoch::new(epoch_number.into()), ChainBase::from_configuration(genesis).digest);
+            (Epoch::new(epoch_number.into()), ChainBase::from_configuration(configuration).digest);
         Ok(Self { namespace, epoch, base_digest, private_key, members, scheme })
     }
 
@@ -133,14 +134,14 @@ impl Committee {
         self.members.iter().position(|(_, member)| member == key)
     }
 
-    /// `addresses` overrides those in the changes of `genesis`, whose syntax the ledger has checked.
+    /// `addresses` overrides those in the changes of `configuration`, whose syntax the ledger has checked.
     fn parse_addresses(
         &self,
         addresses: &AddressBook,
-        genesis: &Configuration,
+        configuration: &Configuration,
     ) -> anyhow::Result<Map<ed25519::PublicKey, Address>> {
         let parse_member = |(key, member): &(PublicKey, ed25519::PublicKey)| {
-            let announced = genesis.list_addresses().find(|node| node.key == *key);
+            let announced = configuration.list_addresses().find(|node| node.key == *key);
             let address = (addresses.get(key).or(announced.and_then(|node| node.consensus_address.as_ref())))
                 .with_context(|| format!("settlement node {key} has no consensus address"))?;
             let parsed = parse_address(address)
@@ -177,7 +178,7 @@ impl ConsensusNetwork {
         committee: &Committee,
         listen_address: SocketAddr,
         addresses: &AddressBook,
-        genesis: &Configuration,
+        configuration: &Configuration,
     ) -> anyhow::Result<Self> {
         let handshake = Sake {
             signer: committee.private_key.clone(),
@@ -208,7 +209,7 @@ impl ConsensusNetwork {
             ..defaults
         };
         let (mut network, mut oracle) = lookup::Network::new(context, config);
-        oracle.track(0, committee.parse_addresses(addresses, genesis)?);
+        oracle.track(0, committee.parse_addresses(addresses, configuration)?);
         let channels =
             [0, 1, 2].map(|channel| network.register(channel, Quota::per_second(MESSAGES_PER_SECOND)));
         Ok(Self { task: network.start(), oracle, channels })

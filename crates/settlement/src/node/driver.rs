@@ -129,8 +129,9 @@ impl Driver {
                     }
                 }
                 Command::Run(job) => {
-                    let (genesis, priority) = (self.shared.latest.get_configuration(), job.get_priority());
-                    let run = Box::new(move || job.run(&genesis, &mut rand::rng()));
+                    let (configuration, priority) =
+                        (self.shared.latest.get_configuration(), job.get_priority());
+                    let run = Box::new(move || job.run(&configuration, &mut rand::rng()));
                     workers.submit_job(Job { priority, run });
                 }
                 Command::Store(command) => drop(self.store.send(command)),

@@ -86,7 +86,7 @@ impl<'a> Process<'a> {
         let ledger_directory = config.data_directory.join(LEDGER_DIRECTORY);
         let mut has_fetched_changes = false;
         while self.stop.has_changed().is_ok() {
-            let (configuration, stop) = (config.load_genesis()?, self.stop.clone());
+            let (configuration, stop) = (config.load_configuration()?, self.stop.clone());
             let signing_key = &self.signing_key;
             if !has_been_member(&configuration) {
                 tracing::warn!(%key, "this key is not a settlement node's; waiting for a change that admits it");

@@ -66,7 +66,7 @@ const CHANGE_RESPONSE_CAPACITY: usize = 16;
 /// What the tasks and threads of a running node share.
 struct Shared {
     /// The configuration with which the node started this epoch.
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     latest: LatestConfiguration,
     own_index: NodeIndex,
     endpoint: Endpoint,
@@ -101,7 +101,7 @@ impl Shared {
 
 /// A node that has recovered its disk and has not opened a socket yet.
 struct Node<'a> {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     signing_key: SigningKey,
     own_index: NodeIndex,
     committee: Arc<Committee>,
@@ -121,17 +121,17 @@ struct Node<'a> {
 impl<'a> Node<'a> {
     fn open(
         config: &NodeConfig,
-        genesis: Arc<Configuration>,
+        configuration: Arc<Configuration>,
         signing_key: SigningKey,
         store: &'a mut OpenStore,
     ) -> anyhow::Result<Self> {
         let own_key = signing_key.get_public_key();
-        let own_index = (genesis.settlement_nodes.iter().position(|key| *key == own_key))
+        let own_index = (configuration.settlement_nodes.iter().position(|key| *key == own_key))
             .with_context(|| format!("key {own_key} is not among the settlement nodes"))?;
-        let committee = Arc::new(Committee::new(&genesis, &signing_key)?);
+        let committee = Arc::new(Committee::new(&configuration, &signing_key)?);
 
         let (directory, addresses) = (&config.data_directory, config.load_addresses()?);
-        changes::certify_epoch_end(&mut store.store, &genesis)?;
+        changes::certify_epoch_end(&mut store.store, &configuration)?;
         let (block_log, blocks, peer_votes) = BlockLog::open(&directory.join("blocks"))?;
         let recovered = RecoveredState {
             certified_header: store.reader.get_certificate().map(|certificate| certificate.header),
@@ -139,14 +139,14 @@ impl<'a> Node<'a> {
             blocks: blocks.clone(),
         };
         let replica_config = ReplicaConfig {
-            genesis: genesis.clone(),
+            configuration: configuration.clone(),
             signing_key: signing_key.clone(),
             own_index,
             worker_count: config.worker_thread_count,
             seed: Secret::generate(&mut rand::rng()),
         };
         let mut recovery = ReplicaRecovery::new(replica_config, recovered);
-        let mut submission_log = SubmissionLog::open(directory, *genesis.get_network_id(), |record| {
+        let mut submission_log = SubmissionLog::open(directory, *configuration.get_network_id(), |record| {
             recovery.restore_submission(record)
         })?;
         let proofs = Arc::new(ProofStore::open(directory, RetentionPolicy::from_config(config))?);
@@ -156,7 +156,7 @@ impl<'a> Node<'a> {
         Ok(Self {
             proofs,
             vote_registry: VoteRegistry::new(committee.clone(), peer_votes)?,
-            genesis,
+            configuration,
             signing_key,
             own_index,
             committee,
@@ -192,9 +192,9 @@ impl<'a> Node<'a> {
             &self.committee,
             self.consensus_listen_address,
             &self.addresses.consensus,
-            &self.genesis,
+            &self.configuration,
         )?;
-        let known_keys = list_known_keys(&self.genesis, &self.addresses);
+        let known_keys = list_known_keys(&self.configuration, &self.addresses);
         let (endpoint, transport_events) = Endpoint::start(EndpointConfig {
             listen_address: Some(self.listen_address),
             addresses: self.addresses.rpc,
@@ -202,9 +202,9 @@ impl<'a> Node<'a> {
             ..EndpointConfig::new(self.signing_key)
         })
         .await?;
-        endpoint.add_changed_peers(&self.genesis);
+        endpoint.add_changed_peers(&self.configuration);
         let history_context = HistoryContext::new(
-            self.genesis.clone(),
+            self.configuration.clone(),
             self.own_index,
             endpoint.clone(),
             self.store.reader.clone(),
@@ -213,8 +213,8 @@ impl<'a> Node<'a> {
         );
         let shared = Arc::new(Shared {
             history: Arc::new(history_context),
-            latest: LatestConfiguration::new(self.genesis.clone()),
-            genesis: self.genesis,
+            latest: LatestConfiguration::new(self.configuration.clone()),
+            configuration: self.configuration,
             own_index: self.own_index,
             endpoint,
             store_reader: self.store.reader.clone(),
@@ -224,7 +224,7 @@ impl<'a> Node<'a> {
             ingress_refusals: Default::default(),
         });
         if was_serving
-            && shared.get_certified_height() >= shared.genesis.get_current_epoch().get_base_height()
+            && shared.get_certified_height() >= shared.configuration.get_current_epoch().get_base_height()
         {
             shared.serving.get_or_init(|| ());
         }
@@ -283,9 +283,9 @@ impl<'a> Node<'a> {
 }
 
 /// Returns the keys that get the large quotas: those of the genesis file and of the address book.
-fn list_known_keys(genesis: &Configuration, addresses: &Addresses) -> HashSet<PublicKey> {
-    let agents = genesis.issuers.iter().chain([&genesis.bond_issuer]);
-    genesis.list_node_keys().chain(agents).chain(addresses.rpc.keys()).copied().collect()
+fn list_known_keys(configuration: &Configuration, addresses: &Addresses) -> HashSet<PublicKey> {
+    let agents = configuration.issuers.iter().chain([&configuration.bond_issuer]);
+    configuration.list_node_keys().chain(agents).chain(addresses.rpc.keys()).copied().collect()
 }
 
 /// Starts the threads of a node. Each ends when its channel closes, and an error in any of them stops the node.

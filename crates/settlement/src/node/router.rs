@@ -52,7 +52,7 @@ impl Router {
     /// Handles `envelope`, or returns it as an input for the replica.
     fn route_message(&self, envelope: &Envelope) -> Result<Option<Input>, DecodeError> {
         let shared = &self.shared;
-        let peer = (shared.genesis.settlement_nodes.iter().position(|key| *key == envelope.peer))
+        let peer = (shared.configuration.settlement_nodes.iter().position(|key| *key == envelope.peer))
             .filter(|&index| index != shared.own_index);
         match (envelope.channel, peer) {
             (Channel::Status, _) => {
@@ -82,7 +82,7 @@ impl Router {
                 PeerMessage::GetSnapshotPart { index } => self.snapshots.submit(envelope.peer, index),
                 PeerMessage::SnapshotPart { .. } => {}
                 PeerMessage::GetVoteReport { epoch, .. }
-                    if epoch != shared.genesis.get_current_epoch().number =>
+                    if epoch != shared.configuration.get_current_epoch().number =>
                 {
                     request_changes(&shared.endpoint, &shared.latest.get_configuration(), envelope.peer);
                 }

@@ -107,14 +107,14 @@ impl Download {
         &mut self,
         peer: PublicKey,
         directory: &Path,
-        genesis: &Arc<Configuration>,
+        configuration: &Arc<Configuration>,
     ) -> anyhow::Result<u64> {
         let SnapshotPart::Certificate(certificate) = self.fetch_part(peer, 0).await? else {
             bail!("the peer has no checkpoint yet");
         };
-        certificate.verify(genesis, &mut rand::rng())?;
+        certificate.verify(configuration, &mut rand::rng())?;
         let height = certificate.header.height;
-        let mut import = SnapshotImport::begin(directory, genesis.clone(), certificate)?;
+        let mut import = SnapshotImport::begin(directory, configuration.clone(), certificate)?;
         for index in 1..MAX_PART_COUNT {
             match self.fetch_part(peer, index).await? {
                 SnapshotPart::Chunk(chunk) => import.add_chunk(chunk)?,
@@ -131,21 +131,21 @@ impl Download {
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn import_snapshot(
     directory: &Path,
-    genesis: &Arc<Configuration>,
+    configuration: &Arc<Configuration>,
     signing_key: &SigningKey,
     addresses: AddressBook,
     mut stop: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
     let config = EndpointConfig { addresses, ..EndpointConfig::new(signing_key.clone()) };
     let (endpoint, events) = Endpoint::start(config).await?;
-    endpoint.add_changed_peers(genesis);
+    endpoint.add_changed_peers(configuration);
     let mut download = Download { endpoint, events };
-    let mut peers = genesis.settlement_nodes;
+    let mut peers = configuration.settlement_nodes;
     peers.shuffle(&mut rand::rng());
     for peer in peers.into_iter().filter(|peer| *peer != signing_key.get_public_key()) {
         let result = tokio::select! {
             _ = stop.changed() => return Ok(()),
-            result = download.import_from(peer, directory, genesis) => result,
+            result = download.import_from(peer, directory, configuration) => result,
         };
         match result {
             Ok(height) => {

@@ -80,7 +80,7 @@ pub(super) async fn wait_for_permission(
     journal: JournalSummary,
     mut reports: mpsc::Receiver<(NodeIndex, Digest, VoteReport)>,
 ) {
-    let epoch = shared.genesis.get_current_epoch();
+    let epoch = shared.configuration.get_current_epoch();
     let nonce = Digest(rand::random());
     let started_at = Instant::now();
     let get_now_ms = || started_at.elapsed().as_millis() as u64;
@@ -91,7 +91,7 @@ pub(super) async fn wait_for_permission(
         tokio::select! {
             _ = request_timer.tick() => {
                 for peer in NodeSet::from_peers_of(shared.own_index).iter_after(shared.own_index) {
-                    let key = shared.genesis.settlement_nodes[peer];
+                    let key = shared.configuration.settlement_nodes[peer];
                     shared.endpoint.send(Envelope::new(key, &PeerMessage::GetVoteReport { epoch: epoch.number, nonce }));
                 }
             }

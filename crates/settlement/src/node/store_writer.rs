@@ -18,11 +18,11 @@ pub(super) struct OpenStore {
 }
 
 impl OpenStore {
-    pub fn open(directory: &Path, genesis: Arc<Configuration>) -> anyhow::Result<Self> {
+    pub fn open(directory: &Path, configuration: Arc<Configuration>) -> anyhow::Result<Self> {
         // All nodes execute the same blocks, so with equal limits they would all be busy with a checkpoint at once.
         let mut options = StoreOptions::default();
         options.checkpoint_rows += rand::random_range(0..options.checkpoint_rows);
-        let (store, reader) = Store::open_with(directory, genesis, options)?;
+        let (store, reader) = Store::open_with(directory, configuration, options)?;
         Ok(Self { store, reader, is_reusable: true })
     }
 

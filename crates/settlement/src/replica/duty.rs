@@ -238,7 +238,7 @@ impl Replica {
     }
 
     fn accept_block(&mut self, now: Now, leader: NodeIndex, block: Arc<Block>) -> Step {
-        let digest = block.compute_digest(self.genesis.get_network_id());
+        let digest = block.compute_digest(self.configuration.get_network_id());
         let requirement = Requirement::Proposed { height: block.height, leader };
         self.mempool.require_submissions(now.monotonic_ms, &block.submissions, requirement);
         self.chain.add_block(now.monotonic_ms, digest, block.clone());

@@ -80,12 +80,12 @@ impl Job {
         }
     }
 
-    pub fn run(self, genesis: &Configuration, rng: &mut impl CryptoRng) -> Input {
+    pub fn run(self, configuration: &Configuration, rng: &mut impl CryptoRng) -> Input {
         match self {
-            Self::VerifyRound(round) => verify_round(genesis, round, rng),
+            Self::VerifyRound(round) => verify_round(configuration, round, rng),
             Self::VerifyBlocks { first_height, blocks } => {
                 let valid_prefix = blocks.into_iter().zip(first_height..).take_while(|(block, height)| {
-                    block.certificate.header.height == *height && block.verify(genesis, rng).is_ok()
+                    block.certificate.header.height == *height && block.verify(configuration, rng).is_ok()
                 });
                 Input::BlocksVerified(valid_prefix.map(|(block, _)| block).collect())
             }
@@ -93,12 +93,13 @@ impl Job {
     }
 }
 
-fn verify_round(genesis: &Configuration, round: Round, rng: &mut impl CryptoRng) -> Input {
+fn verify_round(configuration: &Configuration, round: Round, rng: &mut impl CryptoRng) -> Input {
     let (attested, unattested): (Vec<_>, Vec<_>) = round.items.into_iter().partition(|item| item.is_attested);
-    let derived = attested.iter().map(|item| (item.digest, derive_submission(genesis, &item.submission)));
+    let derived =
+        attested.iter().map(|item| (item.digest, derive_submission(configuration, &item.submission)));
     let (digests, submissions): (Vec<Digest>, Vec<Submission>) =
         unattested.into_iter().map(|item| (item.digest, item.submission)).unzip();
-    let verified = digests.into_iter().zip(verify_submissions(genesis, &submissions, rng));
+    let verified = digests.into_iter().zip(verify_submissions(configuration, &submissions, rng));
     let results =
         derived.chain(verified).map(|(digest, result)| (digest, result.map_err(|error| error.to_string())));
     Input::RoundVerified { is_dispute: round.is_dispute, results: results.collect() }

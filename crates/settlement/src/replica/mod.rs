@@ -41,7 +41,7 @@ use crate::{
 
 /// [`ReplicaRecovery`] creates one.
 pub struct Replica {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     own_index: NodeIndex,
     rng: ChaCha12Rng,
     mempool: Mempool,
@@ -226,7 +226,9 @@ impl Replica {
             tracing::debug!(request.peer, request.first_height, "requesting certified blocks");
             let query = Query::Blocks { first_height: request.first_height };
             let read = ReadRequest { request_id: request.request_id, min_height: 0, max_wait_ms: 0, query };
-            effects.outbox.send(self.genesis.settlement_nodes[request.peer], &LedgerRequest::Read(read));
+            effects
+                .outbox
+                .send(self.configuration.settlement_nodes[request.peer], &LedgerRequest::Read(read));
         }
     }
 

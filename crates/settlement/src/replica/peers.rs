@@ -21,12 +21,12 @@ const BLOCK_FETCH_PEER_COUNT: usize = 3;
 
 impl Replica {
     fn send(&self, peer: NodeIndex, message: &PeerMessage, effects: &mut Effects) {
-        effects.outbox.send(self.genesis.settlement_nodes[peer], message);
+        effects.outbox.send(self.configuration.settlement_nodes[peer], message);
     }
 
     pub(super) fn broadcast(&self, message: ReplicaMessage, effects: &mut Effects) {
         let peers = NodeSet::from_peers_of(self.own_index).iter_after(self.own_index);
-        let keys = peers.map(|peer| self.genesis.settlement_nodes[peer]);
+        let keys = peers.map(|peer| self.configuration.settlement_nodes[peer]);
         effects.outbox.broadcast(keys, &PeerMessage::Replica(message));
     }
 
@@ -78,7 +78,7 @@ impl Replica {
         if block.submissions.len() > MAX_SUBMISSIONS_PER_BLOCK {
             return;
         }
-        let digest = block.compute_digest(self.genesis.get_network_id());
+        let digest = block.compute_digest(self.configuration.get_network_id());
         let was_known = self.chain.get_block(&digest).is_some();
         let is_buffered = is_proposal || self.chain.is_missing_for_duty(&digest);
         self.chain.receive_block(now_ms, digest, block, is_buffered.then_some(peer));

@@ -18,9 +18,9 @@ use crate::{
 };
 
 pub struct ReplicaConfig {
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     pub signing_key: SigningKey,
-    /// The index of `signing_key` in the current epoch of `genesis`, which is the only epoch that the replica runs.
+    /// The index of `signing_key` in the current epoch of `configuration`, which is the only epoch that the replica runs.
     pub own_index: NodeIndex,
     /// The number of verification rounds that may run at once, besides one round of disputes.
     pub worker_count: usize,
@@ -46,14 +46,14 @@ pub struct ReplicaRecovery {
 
 impl ReplicaRecovery {
     pub fn new(config: ReplicaConfig, recovered: RecoveredState) -> Self {
-        let ReplicaConfig { genesis, signing_key, own_index, worker_count, seed } = config;
-        let network_id = genesis.get_network_id();
+        let ReplicaConfig { configuration, signing_key, own_index, worker_count, seed } = config;
+        let network_id = configuration.get_network_id();
         let certified_height = recovered.certified_header.map_or(0, |header| header.height);
         let blocks = recovered.blocks.iter().map(|block| (block.compute_digest(network_id), block.clone()));
-        let mut chain = Chain::new(ChainBase::from_configuration(&genesis), certified_height, blocks);
-        let mut certifier = Certifier::new(genesis.clone(), signing_key, own_index, certified_height);
+        let mut chain = Chain::new(ChainBase::from_configuration(&configuration), certified_height, blocks);
+        let mut certifier = Certifier::new(configuration.clone(), signing_key, own_index, certified_height);
         let mut scheduled_height = 0;
-        let mut barrier = Barrier::new(genesis.get_current_epoch());
+        let mut barrier = Barrier::new(configuration.get_current_epoch());
         for header in recovered.certified_header.iter().chain(&recovered.uncertified_headers) {
             chain.finalize_height(0, header.height, header.block_digest);
             certifier.sign_header(*header);
@@ -71,11 +71,14 @@ impl ReplicaRecovery {
                 *named_height = block.height.max(*named_height);
             }
         }
-        let mut claim_windows = ClaimWindows::new(&genesis.parameters);
+        let mut claim_windows = ClaimWindows::new(&configuration.parameters);
         recovered.certified_header.iter().for_each(|header| claim_windows.record_header(header));
         let replica = Replica {
-            unseen_base: genesis.get_current_epoch().base.filter(|base| base.height == certified_height),
-            genesis,
+            unseen_base: configuration
+                .get_current_epoch()
+                .base
+                .filter(|base| base.height == certified_height),
+            configuration,
             own_index,
             rng: ChaCha12Rng::from_seed(*seed.expose_bytes()),
             mempool,
@@ -104,7 +107,7 @@ impl ReplicaRecovery {
             let submission = encoded.decode()?;
             anyhow::Ok((
                 Lane::from_submission(&submission),
-                derive_submission(&self.replica.genesis, &submission)?,
+                derive_submission(&self.replica.configuration, &submission)?,
             ))
         });
         result.with_context(|| format!("cannot restore submission {digest} from the submission log"))

@@ -24,9 +24,10 @@ struct Fixture {
 }
 
 fn create_recovery(recovered: RecoveredState) -> ReplicaRecovery {
-    let (genesis, signing_key, seed) = (create_genesis(), create_node_key(0), Secret::from_bytes([0; 32]));
+    let (configuration, signing_key, seed) =
+        (create_genesis(), create_node_key(0), Secret::from_bytes([0; 32]));
     ReplicaRecovery::new(
-        ReplicaConfig { genesis, signing_key, own_index: 0, worker_count: 1, seed },
+        ReplicaConfig { configuration, signing_key, own_index: 0, worker_count: 1, seed },
         recovered,
     )
 }

@@ -81,7 +81,7 @@ struct Node {
 
 pub struct Network {
     /// With the changes that [`Network::wait_for_change`] has seen.
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     nodes: Vec<Node>,
     endpoint: Endpoint,
     events: mpsc::Receiver<TransportEvent>,
@@ -118,7 +118,7 @@ impl Network {
         let port_reservation =
             first_ports.find_map(|port| TcpListener::bind(get_address(port)).ok()).unwrap();
         let first_port = port_reservation.local_addr().unwrap().port() + 1;
-        let (directory, genesis) = (tempfile::tempdir().unwrap(), create_genesis());
+        let (directory, configuration) = (tempfile::tempdir().unwrap(), create_genesis());
         let mut addresses = Addresses::default();
         let nodes = (0..SPARE_NODES.end).map(|index| {
             let [rpc_address, consensus_address] = [0, 1].map(|offset| get_address(first_port + 2 * index as u16 + offset));
@@ -139,7 +139,7 @@ impl Network {
             Node { key, config, clock: Arc::default(), is_replaced: false, running: None }
         });
         let nodes: Vec<_> = nodes.collect();
-        write_json(directory.path().join("genesis.json"), &*genesis).unwrap();
+        write_json(directory.path().join("genesis.json"), &*configuration).unwrap();
         write_json(directory.path().join("addresses.json"), &addresses).unwrap();
 
         let runtime =
@@ -150,7 +150,7 @@ impl Network {
         };
         let (endpoint, events) = runtime.block_on(Endpoint::start(config)).unwrap();
         let mut network = Self {
-            genesis,
+            configuration,
             nodes,
             endpoint,
             events,
@@ -211,7 +211,7 @@ impl Network {
         let directory = self.nodes[index].config.data_directory.join("ledger");
         fs::remove_dir_all(&directory).unwrap();
         let options = StoreOptions { checkpoint_blocks: 1, ..StoreOptions::default() };
-        let (mut store, _) = Store::open_with(directory, self.genesis.clone(), options).unwrap();
+        let (mut store, _) = Store::open_with(directory, self.configuration.clone(), options).unwrap();
         for block in blocks {
             store.apply_block(block).unwrap();
             store.sync().unwrap();
@@ -239,9 +239,9 @@ impl Network {
                 let has_copy = |node: &&Node| {
                     let proofs =
                         Pack::read_height(&node.config.data_directory.join(PROOFS_DIRECTORY), header.height);
-                    proofs
-                        .unwrap()
-                        .is_some_and(|proofs| proofs.is_input_of(&header, network.genesis.get_network_id()))
+                    proofs.unwrap().is_some_and(|proofs| {
+                        proofs.is_input_of(&header, network.configuration.get_network_id())
+                    })
                 };
                 (network.nodes.iter().filter(has_copy).count() > SETTLEMENT_FAULT_BOUND).then_some(())
             });
@@ -283,7 +283,7 @@ impl Network {
 
     fn list_running_nodes(&self) -> Vec<usize> {
         let is_running =
-            |node: &Node| node.running.is_some() && self.genesis.settlement_nodes.contains(&node.key);
+            |node: &Node| node.running.is_some() && self.configuration.settlement_nodes.contains(&node.key);
         (0..SPARE_NODES.end).filter(|&index| is_running(&self.nodes[index])).collect()
     }
 
@@ -291,8 +291,12 @@ impl Network {
     pub fn submit_replacement(&mut self, index: usize, spare_index: usize) {
         let config = &self.nodes[spare_index].config;
         let addresses = [config.listen_address, config.consensus_listen_address.unwrap()];
-        let submission =
-            sign_replacement(&self.genesis, index, spare_index, addresses.map(|address| address.to_string()));
+        let submission = sign_replacement(
+            &self.configuration,
+            index,
+            spare_index,
+            addresses.map(|address| address.to_string()),
+        );
         self.nodes[index].is_replaced = true;
         let running_nodes = self.list_running_nodes();
         running_nodes
@@ -301,9 +305,9 @@ impl Network {
         assert_eq!(self.submit_to_node(*running_nodes.last().unwrap(), &submission), SubmitStatus::Stored);
     }
 
-    /// Waits until node `index` serves the next change, and applies it to `genesis`.
+    /// Waits until node `index` serves the next change, and applies it to `configuration`.
     pub fn wait_for_change(&mut self, index: usize) {
-        let change_count = self.genesis.get_change_count();
+        let change_count = self.configuration.get_change_count();
         let receipts = self.retry_until(|network| {
             network.send_message(index, &LedgerRequest::GetChanges { change_count });
             let receipts = network.receive_response(|_, response| match response {
@@ -312,13 +316,14 @@ impl Network {
             });
             receipts.filter(|receipts| !receipts.is_empty())
         });
-        assert_eq!(self.genesis.apply_receipts(receipts, &mut rand::rng()), Ok(true));
+        assert_eq!(self.configuration.apply_receipts(receipts, &mut rand::rng()), Ok(true));
     }
 
-    /// Returns whether any node has saved the change after those in `genesis`.
+    /// Returns whether any node has saved the change after those in `configuration`.
     pub fn has_saved_next_change(&self) -> bool {
         self.nodes.iter().any(|node| {
-            node.config.load_genesis().unwrap().get_change_count() > self.genesis.get_change_count()
+            node.config.load_configuration().unwrap().get_change_count()
+                > self.configuration.get_change_count()
         })
     }
 
@@ -464,7 +469,7 @@ impl Network {
         let ReadResult::State(state) = self.read(index, 0, 0, &Query::State { keys: vec![key] }) else {
             return None;
         };
-        state.certificate.verify(&self.genesis, &mut rand::rng()).unwrap();
+        state.certificate.verify(&self.configuration, &mut rand::rng()).unwrap();
         match state.proofs[0].verify(key, state.certificate.header.state_root).unwrap() {
             Some(StateValue::Bond(balance)) => Some(balance.available),
             _ => Some(0),
@@ -482,7 +487,7 @@ impl Network {
             (blocks.len() as u64 >= last_height).then_some(())
         });
         blocks.truncate(last_height as usize);
-        blocks.iter().for_each(|block| block.verify(&self.genesis, &mut rand::rng()).unwrap());
+        blocks.iter().for_each(|block| block.verify(&self.configuration, &mut rand::rng()).unwrap());
         blocks
     }
 
@@ -502,14 +507,14 @@ impl Network {
             let blocks = self.read_blocks(index, last_height);
             assert_eq!(
                 blocks.iter().map(|block| block.records.len() as u64).sum::<u64>(),
-                expected_balance + u64::from(self.genesis.get_change_count())
+                expected_balance + u64::from(self.configuration.get_change_count())
             );
             blocks.iter().map(|block| block.certificate.header).collect::<Vec<_>>()
         });
         let headers = histories.next().unwrap();
         histories.for_each(|other_headers| assert_eq!(other_headers, headers));
         for pair in headers.windows(2) {
-            assert_eq!(pair[1].parent, pair[0].compute_digest(self.genesis.get_network_id()));
+            assert_eq!(pair[1].parent, pair[0].compute_digest(self.configuration.get_network_id()));
         }
         headers
     }

@@ -36,18 +36,18 @@ impl Adversary {
     }
 
     fn submit_instruction(&mut self, venue: VenueId, instruction: InstructionDraft, triple: [usize; 3]) {
-        let (genesis, mut draft) =
-            (&DIRECTORY.genesis, BatchDraft::new(&DIRECTORY.genesis, venue, vec![instruction]));
+        let (configuration, mut draft) =
+            (&DIRECTORY.configuration, BatchDraft::new(&DIRECTORY.configuration, venue, vec![instruction]));
         // An overdraft has no proof, so the forger proves that the change is zero.
         draft.relation.values.iter_mut().for_each(|opening| opening.value = opening.value.max(0));
-        let proof = draft.create_proof(genesis, &mut self.rng).expect("every value is in range");
+        let proof = draft.create_proof(configuration, &mut self.rng).expect("every value is in range");
         let key_shares = triple.map(|index| &DIRECTORY.key_shares[usize::from(venue)][index]);
         let mut nonces = NonceGenerator::new(&Secret::generate(&mut self.rng));
-        let signature = sign_with_key_shares(&key_shares, &draft.compute_digest(genesis), &mut nonces);
+        let signature = sign_with_key_shares(&key_shares, &draft.compute_digest(configuration), &mut nonces);
         let batch = draft.into_batch(proof, signature.expect("the shares are of one key"));
         // Settlement nodes throttle the sender of an invalid submission, so it has a key of its own.
         self.submit_to_ledger(
-            genesis.venues[usize::from(venue)].bond_account,
+            configuration.venues[usize::from(venue)].bond_account,
             &Submission::Instructions(batch),
         );
     }
@@ -58,7 +58,7 @@ impl Adversary {
         self.oracle.borrow_mut().forged_trades.insert(derived.decision.trade_digest);
         self.recorder.record_lie(lie);
         let signers = TestNetwork {
-            genesis: DIRECTORY.genesis.clone(),
+            configuration: DIRECTORY.configuration.clone(),
             market: DIRECTORY.market.clone(),
             rng: ChaCha12Rng::from_rng(&mut self.rng),
             deposits: Vec::new(),
@@ -70,8 +70,8 @@ impl Adversary {
 
     fn submit_conflicting_instructions(&mut self, batch: &CertifiedBatch, index: usize) {
         let venue = batch.certificate.venue;
-        let verified =
-            VerifiedBatch::new(&DIRECTORY.genesis, venue, batch, &mut self.rng).expect("it is certified");
+        let verified = VerifiedBatch::new(&DIRECTORY.configuration, venue, batch, &mut self.rng)
+            .expect("it is certified");
         if batch.auctions[index].order.get_authorization().is_claim_allowed {
             self.submit_instruction(venue, verified.create_draft(index, Mode::Optimistic), TRIPLES[0]);
         }

@@ -55,7 +55,8 @@ impl Adversary {
 
     pub(super) fn answer_request(&mut self, envelope: &Envelope) {
         let Ok(ToMember::Request { request, .. }) = envelope.decode() else { return };
-        let order_digest = request.authorization.body.compute_digest(DIRECTORY.genesis.get_network_id());
+        let order_digest =
+            request.authorization.body.compute_digest(DIRECTORY.configuration.get_network_id());
         if !self.responses.contains_key(&order_digest) {
             let prices = self.workload.orders[&request.terms.reference].quotes[0].1.clone();
             let (funding, expiry_ms) = (self.create_funding(LYING_DEALER), self.get_expiry_ms());
@@ -75,8 +76,8 @@ impl Adversary {
 
     /// Sends the lying client's orders to alternate venues, and at times a transfer, all at once.
     pub(super) fn send_lying_orders(&mut self) {
-        let (genesis, keys, gateway) =
-            (&DIRECTORY.genesis, get_keys(LYING_CLIENT), get_member(LYING_CLIENT).gateway);
+        let (configuration, keys, gateway) =
+            (&DIRECTORY.configuration, get_keys(LYING_CLIENT), get_member(LYING_CLIENT).gateway);
         let workload = self.workload.clone();
         let orders = workload.orders.values().filter(|planned| planned.client == LYING_CLIENT);
         for (venue, order) in [0, 1].into_iter().cycle().zip(orders.map(|planned| &planned.order)) {
@@ -98,9 +99,10 @@ impl Adversary {
                 funding: self.create_funding(LYING_CLIENT),
             };
             let (order, _) =
-                create_order(keys, genesis.get_network_id(), &DIRECTORY.market, draft, &mut self.rng)
+                create_order(keys, configuration.get_network_id(), &DIRECTORY.market, draft, &mut self.rng)
                     .expect("the instruments are listed");
-            let coordinator = genesis.venues[usize::from(venue)].decision_nodes[get_coordinator_index(venue)];
+            let coordinator =
+                configuration.venues[usize::from(venue)].decision_nodes[get_coordinator_index(venue)];
             let message = ToVenue::Order { order, age_ms: 0, is_escalated: false };
             self.outgoing.push((gateway, Envelope::new(coordinator, &message)));
         }
@@ -116,7 +118,8 @@ impl Adversary {
                 payouts: vec![PayoutDraft { payee: get_member(DEALERS[0]).address, amounts }],
                 expiry_ms: self.get_expiry_ms(),
             };
-            let payment = create_payment(keys, genesis, draft, &mut self.rng).expect("the transfer balances");
+            let payment =
+                create_payment(keys, configuration, draft, &mut self.rng).expect("the transfer balances");
             self.submit_to_ledger(gateway, &Submission::Payment(payment));
         }
     }

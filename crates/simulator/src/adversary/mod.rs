@@ -73,11 +73,11 @@ impl Adversary {
         mut rng: ChaCha8Rng,
     ) -> Self {
         let liars: Vec<_> = plan.lying_nodes.iter().map(|name| get_key(name)).collect();
-        let venue_nodes = (0..).zip(&DIRECTORY.genesis.venues).flat_map(|(venue_id, venue)| {
+        let venue_nodes = (0..).zip(&DIRECTORY.configuration.venues).flat_map(|(venue_id, venue)| {
             venue.decision_nodes.into_iter().chain(venue.instruction_nodes).map(move |key| (key, venue_id))
         });
         Self {
-            leader: DIRECTORY.genesis.settlement_nodes[0],
+            leader: DIRECTORY.configuration.settlement_nodes[0],
             venue_liars: venue_nodes.filter(|(key, _)| liars.contains(key)).collect(),
             best_dealers: BTreeMap::new(),
             withholding_seed: rng.random(),
@@ -128,7 +128,7 @@ impl Adversary {
                 let delay_ms = if self.rng.random_bool(0.7) {
                     100
                 } else {
-                    DIRECTORY.genesis.parameters.challenge_window_ms - 800
+                    DIRECTORY.configuration.parameters.challenge_window_ms - 800
                 };
                 let time_ms = (now_ms + delay_ms).next_multiple_of(1_000);
                 self.challenges.entry(time_ms).or_default().push(effects.reference.nullifier);
@@ -141,8 +141,9 @@ impl Adversary {
         claims.iter().for_each(|_| self.recorder.record_lie(Lie::FrivolousChallenge));
         let body =
             ChallengeBatch { challenger: get_key(CHALLENGER), claims, expiry_ms: self.get_expiry_ms() };
-        let signature =
-            get_keys(CHALLENGER).signing_key.sign(&body.compute_digest(DIRECTORY.genesis.get_network_id()));
+        let signature = get_keys(CHALLENGER)
+            .signing_key
+            .sign(&body.compute_digest(DIRECTORY.configuration.get_network_id()));
         self.submit_to_ledger(get_key(CHALLENGER), &Submission::Challenges(Signed { body, signature }));
     }
 
@@ -153,7 +154,7 @@ impl Adversary {
     fn submit_to_ledger(&mut self, sender: PublicKey, submission: &Submission) {
         let mut outbox = Outbox::default();
         outbox.broadcast(
-            DIRECTORY.genesis.settlement_nodes,
+            DIRECTORY.configuration.settlement_nodes,
             &LedgerRequest::Submit(EncodedSubmission::new(submission)),
         );
         self.outgoing.extend(outbox.envelopes.into_iter().map(|envelope| (sender, envelope)));

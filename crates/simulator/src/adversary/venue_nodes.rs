@@ -53,7 +53,8 @@ impl Adversary {
     fn is_about_best_quote(&mut self, envelope: &Envelope) -> bool {
         match (envelope.decode(), envelope.decode()) {
             (Ok(ToVenue::Order { order, .. }), _) => {
-                let digest = order.get_authorization().compute_digest(DIRECTORY.genesis.get_network_id());
+                let digest =
+                    order.get_authorization().compute_digest(DIRECTORY.configuration.get_network_id());
                 let best_dealer = self.workload.orders[&order.request.terms.reference].find_best_dealer();
                 self.best_dealers.extend(best_dealer.map(|dealer| (digest, get_key(dealer))));
                 false

@@ -28,7 +28,7 @@ pub struct Claims {
 
 impl Claims {
     pub fn new() -> Self {
-        let bonds = (DIRECTORY.genesis.opening_bonds.iter())
+        let bonds = (DIRECTORY.configuration.opening_bonds.iter())
             .map(|bond| (bond.account, BondBalance { available: bond.amount, locked: 0 }));
         Self { open_claims: BTreeMap::new(), bonds: bonds.collect() }
     }
@@ -73,8 +73,8 @@ impl Claims {
     }
 
     fn apply_event(&mut self, now_ms: u64, reference: &TradeReference, event: &Event) -> CheckResult {
-        let (parameters, nullifier) = (&DIRECTORY.genesis.parameters, reference.nullifier);
-        let venue = DIRECTORY.genesis.venues[usize::from(reference.venue)].bond_account;
+        let (parameters, nullifier) = (&DIRECTORY.configuration.parameters, reference.nullifier);
+        let venue = DIRECTORY.configuration.venues[usize::from(reference.venue)].bond_account;
         match (event, self.open_claims.remove(&nullifier)) {
             (&Event::ClaimAccepted { challenge_deadline_ms, .. }, None) => {
                 let is_full_window = challenge_deadline_ms >= now_ms + parameters.challenge_window_ms;

@@ -127,7 +127,7 @@ impl Oracle {
             }
             Channel::SettlementPeer | Channel::LedgerResponse => {}
             channel => {
-                let is_to_settlement = DIRECTORY.genesis.settlement_nodes.contains(&envelope.peer);
+                let is_to_settlement = DIRECTORY.configuration.settlement_nodes.contains(&envelope.peer);
                 require!(
                     P8,
                     !is_to_settlement,
@@ -171,7 +171,7 @@ impl Oracle {
         self.recorder.increment_counter(Counter::Blocks);
         let is_finalized = self.finalized_digests.get(&height) == Some(&block_digest);
         require!(P7, is_finalized, "the block executed at height {height} is not the finalized one");
-        let max_step_ms = DIRECTORY.genesis.parameters.max_time_step_ms;
+        let max_step_ms = DIRECTORY.configuration.parameters.max_time_step_ms;
         // The first block takes a full step, and the two voters' clocks that bound the rest each have an offset.
         let max_time_ms = (self.recorder.get_time_ms() + max_step_ms + 3 * MAX_CLOCK_SKEW_MS)
             .min(previous_time_ms + max_step_ms);
@@ -247,14 +247,14 @@ impl Oracle {
 
     /// Checks a certificate that a node is about to log, or that a client holds.
     pub fn check_certificate(&mut self, certificate: &CertifiedHeader) -> CheckResult {
-        let (genesis, height) = (&DIRECTORY.genesis, certificate.header.height);
+        let (configuration, height) = (&DIRECTORY.configuration, certificate.header.height);
         let is_executed =
             self.blocks.get(height as usize - 1).is_some_and(|block| block.header == certificate.header);
         require!(P1, is_executed, "the certified header at height {height} is not the executed one");
-        let digest = certificate.header.compute_digest(genesis.get_network_id());
+        let digest = certificate.header.compute_digest(configuration.get_network_id());
         let signers: BTreeSet<_> = (certificate.signatures.iter())
             .filter(|(index, signature)| {
-                genesis.settlement_nodes[usize::from(*index)].verify(&digest, signature).is_ok()
+                configuration.settlement_nodes[usize::from(*index)].verify(&digest, signature).is_ok()
             })
             .map(|(index, _)| index)
             .collect();

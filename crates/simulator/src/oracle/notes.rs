@@ -47,7 +47,7 @@ pub struct Notes {
 
 impl Notes {
     pub fn record_order(&mut self, order: Order) {
-        let (network_id, body) = (DIRECTORY.genesis.get_network_id(), order.get_authorization());
+        let (network_id, body) = (DIRECTORY.configuration.get_network_id(), order.get_authorization());
         let attempts = self.orders.entry(body.compute_nullifier(network_id)).or_default();
         attempts.entry(body.compute_digest(network_id)).or_insert(order);
     }

@@ -72,8 +72,11 @@ impl Oracle {
         {
             let keys = get_keys(self.workload.orders[order_id].client);
             let order_tag = keys.viewing_key.derive_order_tag(order_id);
-            let nullifier =
-                compute_order_nullifier(DIRECTORY.genesis.get_network_id(), &keys.get_account(), &order_tag);
+            let nullifier = compute_order_nullifier(
+                DIRECTORY.configuration.get_network_id(),
+                &keys.get_account(),
+                &order_tag,
+            );
             require!(
                 Outcome,
                 !self.notes.trades.contains_key(&nullifier),

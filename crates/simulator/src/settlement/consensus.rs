@@ -79,7 +79,7 @@ impl Consensus {
             is_lying: plan.lying_nodes.contains(get_name(&nodes[index].key)),
             ..Participant::default()
         });
-        let parent = compute_genesis_digest(DIRECTORY.genesis.get_network_id());
+        let parent = compute_genesis_digest(DIRECTORY.configuration.get_network_id());
         let (lies, view) = (plan.lies.clone(), View { number: 1, ..View::default() });
         Self {
             nodes,

@@ -34,7 +34,7 @@ impl Liar {
         recorder: Recorder,
         rng: ChaCha8Rng,
     ) -> Self {
-        let signing_key = &get_keys(get_name(&DIRECTORY.genesis.settlement_nodes[index])).signing_key;
+        let signing_key = &get_keys(get_name(&DIRECTORY.configuration.settlement_nodes[index])).signing_key;
         Self { lies: plan.lies.clone(), signing_key, committee, recorder, rng }
     }
 
@@ -147,10 +147,11 @@ impl Liar {
         } else {
             return;
         };
-        let digest = substitute.compute_digest(DIRECTORY.genesis.get_network_id());
+        let digest = substitute.compute_digest(DIRECTORY.configuration.get_network_id());
         let message = PeerMessage::Replica(ReplicaMessage::Proposal(Arc::new(substitute)));
         for envelope in broadcast.iter_mut().filter(|_| self.rng.random_bool(probability)) {
-            let recipient = DIRECTORY.genesis.settlement_nodes.iter().position(|key| *key == envelope.peer);
+            let recipient =
+                DIRECTORY.configuration.settlement_nodes.iter().position(|key| *key == envelope.peer);
             let proposals = &mut self.committee.borrow_mut().substituted_proposals;
             proposals.insert((block.view, recipient.expect("a proposal goes to peers")), digest);
             *envelope = Envelope::new(envelope.peer, &message);

@@ -43,7 +43,7 @@ impl Committee {
         }
         items.retain(|item| !self.verdicts.contains_key(&item.digest));
         if let Input::RoundVerified { results, .. } =
-            Job::VerifyRound(Round { is_dispute, is_required, items }).run(&DIRECTORY.genesis, rng)
+            Job::VerifyRound(Round { is_dispute, is_required, items }).run(&DIRECTORY.configuration, rng)
         {
             for (digest, verdict) in results {
                 if let Err(reason) = &verdict {

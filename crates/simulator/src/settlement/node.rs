@@ -98,7 +98,7 @@ pub struct SettlementNode {
 }
 
 fn recover_node(config: ReplicaConfig, disk: &Disk, rng: &mut ChaCha8Rng) -> (Replica, Store) {
-    let ledger = Ledger::new(config.genesis.clone(), MemoryStorage::default());
+    let ledger = Ledger::new(config.configuration.clone(), MemoryStorage::default());
     let mut store =
         Store { ledger, unpublished: VecDeque::new(), history: History::default(), certified_height: 0 };
     let (mut recovered, mut records) = (RecoveredState::default(), Vec::<SubmissionRecord>::new());
@@ -137,11 +137,16 @@ impl SettlementNode {
         recorder: Recorder,
     ) -> Self {
         let mut rng = ChaCha8Rng::from_seed(*startup.seed.expose_bytes());
-        let (genesis, name) =
-            (DIRECTORY.genesis.clone(), get_name(&DIRECTORY.genesis.settlement_nodes[index]));
+        let (configuration, name) =
+            (DIRECTORY.configuration.clone(), get_name(&DIRECTORY.configuration.settlement_nodes[index]));
         let signing_key = get_keys(name).signing_key.clone();
-        let config =
-            ReplicaConfig { genesis, signing_key, own_index: index, worker_count: 2, seed: startup.seed };
+        let config = ReplicaConfig {
+            configuration,
+            signing_key,
+            own_index: index,
+            worker_count: 2,
+            seed: startup.seed,
+        };
         let (replica, store) = recover_node(config, &committee.borrow().disks[index], &mut rng);
         let mut heights = committee.borrow().disks.each_ref().map(Disk::get_certified_height);
         heights.sort_unstable_by(|left, right| right.cmp(left));
@@ -179,12 +184,12 @@ impl SettlementNode {
 
     fn route_message(&mut self, now_ms: u64, envelope: &Envelope, outbox: &mut Outbox) -> Option<Input> {
         let sender = envelope.peer;
-        let peer = DIRECTORY.genesis.settlement_nodes.iter().position(|key| *key == sender);
+        let peer = DIRECTORY.configuration.settlement_nodes.iter().position(|key| *key == sender);
         match envelope.channel {
             Channel::SettlementPeer => match envelope.decode().ok()? {
                 PeerMessage::Replica(message) => Some(Input::Message { peer: peer?, message }),
                 PeerMessage::Submission(encoded) => {
-                    let candidate = parse_submission(&DIRECTORY.genesis, &self.store, &encoded).ok()?;
+                    let candidate = parse_submission(&DIRECTORY.configuration, &self.store, &encoded).ok()?;
                     Some(Input::Submission { source: Source::Peer(sender), candidate })
                 }
                 _ => None,
@@ -199,7 +204,8 @@ impl SettlementNode {
             _ => match envelope.decode().ok()? {
                 LedgerRequest::Submit(encoded) => self.admit_submission(sender, &encoded, outbox),
                 LedgerRequest::GetChanges { change_count } => {
-                    outbox.send(sender, &LedgerResponse::from_changes(&DIRECTORY.genesis, change_count));
+                    outbox
+                        .send(sender, &LedgerResponse::from_changes(&DIRECTORY.configuration, change_count));
                     None
                 }
                 LedgerRequest::Read(mut request) => {
@@ -226,7 +232,7 @@ impl SettlementNode {
         } else if !self.is_ready() {
             SubmitStatus::Busy { retry_after_ms: 200 }
         } else {
-            match parse_submission(&DIRECTORY.genesis, &self.store, encoded) {
+            match parse_submission(&DIRECTORY.configuration, &self.store, encoded) {
                 Ok(candidate) => {
                     return Some(Input::Submission { source: Source::KnownClient(sender), candidate });
                 }
@@ -245,7 +251,7 @@ impl SettlementNode {
         is_due: bool,
         outbox: &mut Outbox,
     ) -> bool {
-        let result = if !self.is_ready() && !DIRECTORY.genesis.settlement_nodes.contains(&reader) {
+        let result = if !self.is_ready() && !DIRECTORY.configuration.settlement_nodes.contains(&reader) {
             Some(ReadResult::Unavailable)
         } else if let Some(liar) = &mut self.liar {
             liar.answer_read(&self.store.history, request, is_due)
@@ -310,7 +316,7 @@ impl SettlementNode {
                     Job::VerifyRound(round) => {
                         self.committee.borrow_mut().verify_round(round, &mut self.rng, &self.recorder)
                     }
-                    job => job.run(&DIRECTORY.genesis, &mut self.rng),
+                    job => job.run(&DIRECTORY.configuration, &mut self.rng),
                 };
                 effects.spawn_job(Priority::Normal, || Completion::Job(result));
             }

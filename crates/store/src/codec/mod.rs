@@ -73,10 +73,10 @@ mod tests {
 
     /// Logs blocks with every kind of event, and returns each with its entry.
     fn log_blocks(log: &mut Log, block_count: usize) -> Vec<(Vec<Record>, CompressedRecords)> {
-        let genesis = create_tight_genesis(create_genesis_spec(Parameters::default()));
-        let mut traffic = Traffic::new(genesis.clone(), 1, TrafficOptions::default());
+        let configuration = create_tight_genesis(create_genesis_spec(Parameters::default()));
+        let mut traffic = Traffic::new(configuration.clone(), 1, TrafficOptions::default());
         let (mut ledger, mut encoder) =
-            (Ledger::new(genesis, MemoryStorage::default()), RecordEncoder::default());
+            (Ledger::new(configuration, MemoryStorage::default()), RecordEncoder::default());
         let log_block = |_| {
             let block = ledger.execute_block(traffic.create_block().as_input()).unwrap();
             traffic.observe_records(&block.records);

@@ -25,7 +25,7 @@ pub const SMALL_OPTIONS: StoreOptions =
     StoreOptions { checkpoint_rows: 100, checkpoint_blocks: 8, segment_bytes: 32 << 10 };
 
 pub struct Model {
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     /// The input and the result of the block at each height from 1.
     pub blocks: Vec<(TrafficBlock, CertifiedBlock)>,
     /// The state after the last block.
@@ -38,14 +38,14 @@ impl Model {
     }
 
     pub fn with_traffic(seed: u64, block_count: u64, options: TrafficOptions) -> Self {
-        let mut genesis = create_tight_genesis(create_genesis_spec(Parameters::default()));
+        let mut configuration = create_tight_genesis(create_genesis_spec(Parameters::default()));
         if !options.is_adversarial {
             let mut spec = create_genesis_spec(Parameters::default());
             spec.opening_bonds.iter_mut().for_each(|bond| bond.amount = 1 << 40);
-            genesis = Arc::new(spec.try_into().unwrap());
+            configuration = Arc::new(spec.try_into().unwrap());
         }
-        let mut traffic = Traffic::new(genesis.clone(), seed, options);
-        let mut ledger = Ledger::new(genesis.clone(), MemoryStorage::default());
+        let mut traffic = Traffic::new(configuration.clone(), seed, options);
+        let mut ledger = Ledger::new(configuration.clone(), MemoryStorage::default());
         let blocks = (1..=block_count).map(|height| {
             let input = traffic.create_block();
             let block = ledger.execute_block(input.as_input()).unwrap();
@@ -56,7 +56,7 @@ impl Model {
             };
             (input, CertifiedBlock { certificate, records: block.records })
         });
-        Self { blocks: blocks.collect(), genesis, ledger }
+        Self { blocks: blocks.collect(), configuration, ledger }
     }
 
     pub fn get_block(&self, height: u64) -> &CertifiedBlock {
@@ -64,7 +64,7 @@ impl Model {
     }
 
     pub fn try_open_store(&self, directory: impl AsRef<Path>) -> Result<(Store, StoreReader), StoreError> {
-        Store::open_with(directory, self.genesis.clone(), SMALL_OPTIONS)
+        Store::open_with(directory, self.configuration.clone(), SMALL_OPTIONS)
     }
 
     pub fn open_store(&self, directory: impl AsRef<Path>) -> (Store, StoreReader) {
@@ -176,7 +176,7 @@ impl Model {
                 storage.claims.get(nullifier).map(|claim| claim.get_summary())
             );
         }
-        for bond in &self.genesis.opening_bonds {
+        for bond in &self.configuration.opening_bonds {
             assert_eq!(reader.get_bond(&bond.account), self.ledger.get_state().tree.get_bond(&bond.account));
         }
     }

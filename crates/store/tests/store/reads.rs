@@ -125,7 +125,7 @@ fn page_through_a_history_that_exceeds_memory_and_the_size_limit() {
     };
     let (model, directory) = (Model::with_traffic(1, 30, traffic), tempdir().unwrap());
     let options = StoreOptions { checkpoint_rows: 20_000, ..StoreOptions::default() };
-    let (mut store, reader) = Store::open_with(&directory, model.genesis.clone(), options).unwrap();
+    let (mut store, reader) = Store::open_with(&directory, model.configuration.clone(), options).unwrap();
     model.advance_store(&mut store, 30);
 
     let (stream, count) = model.count_records(30).into_iter().max_by_key(|(_, count)| *count).unwrap();

@@ -18,7 +18,7 @@ const NO_CHECKPOINTS: StoreOptions =
 
 fn create_store_directory(model: &Model, options: StoreOptions) -> TempDir {
     let directory = tempdir().unwrap();
-    let (mut store, _) = Store::open_with(&directory, model.genesis.clone(), options).unwrap();
+    let (mut store, _) = Store::open_with(&directory, model.configuration.clone(), options).unwrap();
     model.advance_store(&mut store, model.blocks.len() as u64);
     directory
 }
@@ -90,7 +90,7 @@ fn heal_a_tail_that_is_torn_at_any_length() {
     for (length, zero_count) in lengths.flat_map(|length| [(length, 0), (length, bytes.len() - length)]) {
         fs::write(&path, [&bytes[..length], &vec![0; zero_count]].concat()).unwrap();
         let (mut store, reader) =
-            Store::open_with(&directory, model.genesis.clone(), NO_CHECKPOINTS).unwrap();
+            Store::open_with(&directory, model.configuration.clone(), NO_CHECKPOINTS).unwrap();
         assert!((previous_height..6).contains(&store.get_certified_height()));
         previous_height = store.get_certified_height();
         model.advance_store(&mut store, 6);
@@ -208,7 +208,7 @@ fn recover_from_a_crash_between_the_two_trees_and_stop_if_the_nullifiers_are_old
 
     // The replay cuts the stream index into other chunks than those that the permanent tree already holds.
     let options = StoreOptions { checkpoint_rows: 170, ..SMALL_OPTIONS };
-    let (mut store, reader) = Store::open_with(&newer, model.genesis.clone(), options).unwrap();
+    let (mut store, reader) = Store::open_with(&newer, model.configuration.clone(), options).unwrap();
     model.advance_store(&mut store, 100);
     model.check_complete_store(&reader);
     drop((store, reader));
@@ -248,7 +248,7 @@ fn refuse_a_second_writer_and_another_network() {
 fn refuse_another_format_version() {
     let (model, directory) = (Model::new(1, 0), tempdir().unwrap());
     let (mut log, _) = Log::open(directory.path().join("log")).unwrap();
-    log.append(&[&[0, 9, 0, 0, 0][..], &model.genesis.get_network_id().0].concat(), 0).unwrap();
+    log.append(&[&[0, 9, 0, 0, 0][..], &model.configuration.get_network_id().0].concat(), 0).unwrap();
     log.sync().unwrap();
     assert!(matches!(
         model.try_open_store(&directory),

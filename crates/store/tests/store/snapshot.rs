@@ -33,7 +33,7 @@ fn import_snapshot(
     certificate: &CertifiedHeader,
     mut chunk: SnapshotChunk,
 ) -> Result<(), StoreError> {
-    let mut import = SnapshotImport::begin(directory, model.genesis.clone(), certificate.clone())?;
+    let mut import = SnapshotImport::begin(directory, model.configuration.clone(), certificate.clone())?;
     let second_chunk = SnapshotChunk {
         notes: chunk.notes.split_off(10),
         state_entries: chunk.state_entries.split_off(5),
