@@ -1,6 +1,6 @@
 //! What a firm publishes about a key. Each descriptor is signed by the key that it describes.
 //!
-//! A descriptor names neither a network nor a seat, so the same kinds serve a later change of a running network.
+//! A descriptor names neither a network nor a slot, so the same kinds serve a later change of a running network.
 
 use std::{fmt, path::Path};
 

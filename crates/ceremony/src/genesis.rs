@@ -28,9 +28,9 @@ pub struct Roster {
 impl Roster {
     pub fn load(layout: &Layout) -> Result<Self> {
         let plan = Plan::load(&layout.get_plan_file())?;
-        let seats: Vec<_> = plan.list_nodes().collect();
-        // Collected first, so that the error is that of the first seat on every machine.
-        let nodes: Vec<_> = seats.par_iter().map(|&(name, role)| read_node(layout, name, role)).collect();
+        let slots: Vec<_> = plan.list_nodes().collect();
+        // Collected first, so that the error is that of the first slot on every machine.
+        let nodes: Vec<_> = slots.par_iter().map(|&(name, role)| read_node(layout, name, role)).collect();
         let nodes: Vec<_> = nodes.into_iter().collect::<Result<_>>()?;
         let other_keys = plan.list_keys().map(|(name, purpose)| Ok((name, read_key(layout, name, purpose)?)));
         let (mut names_by_key, mut names_by_address) = (HashMap::new(), HashMap::new());

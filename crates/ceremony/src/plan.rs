@@ -1,4 +1,4 @@
-//! `plan.toml`: who holds each seat, and the network's parameters. It is agreed before any key exists.
+//! `plan.toml`: who holds each slot, and the network's parameters. It is agreed before any key exists.
 
 use std::{collections::HashSet, path::Path};
 
@@ -87,22 +87,22 @@ impl Plan {
         Ok(())
     }
 
-    /// Returns each node's name, and the role that its seat requires.
+    /// Returns each node's name, and the role that its slot requires.
     pub(crate) fn list_nodes(&self) -> impl Iterator<Item = (&str, Option<Role>)> {
-        let venue_seats = self.venues.iter().flat_map(|venue| {
+        let venue_slots = self.venues.iter().flat_map(|venue| {
             [
                 (&venue.decision_nodes, Some(Role::Decision)),
                 (&venue.instruction_nodes, Some(Role::Instruction)),
             ]
         });
-        let other_seats = [
+        let other_slots = [
             (&self.gateways, Some(Role::Gateway)),
             (&self.issuers, Some(Role::Issuer)),
             (&self.challengers, Some(Role::Challenger)),
             (&self.other_nodes, None),
         ];
-        let seats = [(&self.settlement_nodes, Some(Role::Settlement))].into_iter().chain(venue_seats);
-        seats.chain(other_seats).flat_map(|(names, role)| names.iter().map(move |name| (name.as_str(), role)))
+        let slots = [(&self.settlement_nodes, Some(Role::Settlement))].into_iter().chain(venue_slots);
+        slots.chain(other_slots).flat_map(|(names, role)| names.iter().map(move |name| (name.as_str(), role)))
     }
 
     pub fn list_keys(&self) -> impl Iterator<Item = (&str, KeyPurpose)> {

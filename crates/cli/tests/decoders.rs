@@ -1,4 +1,4 @@
-//! Seeded fuzzing of every message decoder, and of the checks that run on what a stranger can send.
+//! Seeded fuzzing of every message decoder, and of the checks that run on what an unknown peer can send.
 //!
 //! No input may cause a panic, and an accepted input must be the only encoding of its value, because digests and
 //! nullifiers are computed from encodings.

@@ -75,7 +75,7 @@ impl TestNetwork {
     }
 
     /// Proposes, signs and submits a change, and returns what the operators were shown.
-    fn make_change(&self, proposal: &str) -> String {
+    fn apply_change(&self, proposal: &str) -> String {
         drop(fs::remove_file(self.get_path("change.json")));
         self.run_vireo(&format!("change propose --output change.json {proposal}"));
         let sign = |index| {

@@ -26,11 +26,11 @@ impl DecisionCore {
             return;
         }
         self.store.clear_signatures();
-        if self.committee.has_seat() {
+        if self.committee.has_slot() {
             tracing::info!(revision, "the decision committee has changed");
             self.restart_proposals(now_ms, effects);
         } else {
-            tracing::info!(revision, "another node has this seat; only defending claims from now on");
+            tracing::info!(revision, "another node has this slot; only defending claims from now on");
             self.book = Book::new(self.committee.market.quote_timeout_ms);
             self.coordinator = Coordinator::new(&self.committee, &mut self.rng);
         }

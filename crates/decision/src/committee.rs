@@ -61,21 +61,21 @@ impl Committee {
         signing_key: SigningKey,
     ) -> Result<Self, StartError> {
         let own_key = signing_key.get_public_key();
-        let seat =
-            configuration.find_seat(&own_key).filter(|seat| seat.committee == VenueCommittee::Decision);
-        let seat = seat.ok_or(StartError::NotAMember(own_key))?;
+        let slot =
+            configuration.find_slot(&own_key).filter(|slot| slot.committee == VenueCommittee::Decision);
+        let slot = slot.ok_or(StartError::NotAMember(own_key))?;
         Ok(Self {
             configuration,
             market,
-            venue: seat.venue,
-            own_index: seat.index as MemberIndex,
+            venue: slot.venue,
+            own_index: slot.index as MemberIndex,
             own_key,
             signing_key,
         })
     }
 
     /// Returns `false` once another node has replaced this one, which then only defends its claims.
-    pub fn has_seat(&self) -> bool {
+    pub fn has_slot(&self) -> bool {
         self.get_key(self.own_index) == self.own_key
     }
 

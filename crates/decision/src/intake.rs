@@ -122,7 +122,7 @@ impl DecisionCore {
     fn check_admission(&self, now_ms: u64, order: &Order, is_escalated: bool) -> Result<(), OrderRefusal> {
         let is_overloaded = !is_escalated && self.coordinator.is_overloaded(now_ms);
         // A retired venue completes the auctions that it has opened, also by a takeover.
-        let is_closed = !self.committee.has_seat()
+        let is_closed = !self.committee.has_slot()
             || !(is_escalated || self.committee.configuration.is_venue_active(self.committee.venue));
         if is_overloaded || is_closed || self.book.is_full() || !self.has_caught_up {
             return Err(OrderRefusal::Busy { retry_after_ms: BUSY_RETRY_MS });

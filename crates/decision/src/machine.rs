@@ -146,7 +146,7 @@ impl DecisionCore {
             return;
         }
         match message {
-            _ if !self.committee.has_seat() && !matches!(message, PeerMessage::Certificate { .. }) => {}
+            _ if !self.committee.has_slot() && !matches!(message, PeerMessage::Certificate { .. }) => {}
             // One of the two members has yet to read a change. The request is repeated until both have.
             PeerMessage::Endorsement { revision, .. } | PeerMessage::RootSignature { revision, .. }
                 if revision != self.committee.get_revision() => {}

@@ -26,13 +26,13 @@ pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
             )?;
             anyhow::Ok(MarketFollower::new(core, market.clone(), store.clone(), own_key, &seed))
         };
-        if configuration.find_seat(&own_key).is_some() {
+        if configuration.find_slot(&own_key).is_some() {
             return Ok(Joining::from_core(create_core(&configuration, entries.collect())?));
         }
-        tracing::info!(key = %own_key, "waiting for a change that gives this key a seat");
+        tracing::info!(key = %own_key, "waiting for a change that gives this key a slot");
         let entries: Vec<_> = entries.collect();
         Ok(Joining::new(configuration, &joining_seed, move |configuration| {
-            configuration.find_seat(&own_key)?;
+            configuration.find_slot(&own_key)?;
             create_core(configuration, entries.clone())
                 .inspect_err(|error| tracing::error!("cannot start: {error}"))
                 .ok()

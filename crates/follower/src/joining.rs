@@ -1,4 +1,4 @@
-//! Lets a venue node start before the change that gives it a seat.
+//! Lets a venue node start before the change that gives it a slot.
 
 use std::sync::Arc;
 
@@ -59,7 +59,7 @@ impl<C: Core> Core for Joining<C> {
                 if ledger.handle_message(now_ms, &envelope).iter().any(is_progress)
                     && let Some(core) = create_core(ledger.get_configuration())
                 {
-                    tracing::info!("taking a seat at a venue");
+                    tracing::info!("taking a slot at a venue");
                     effects.outbox.configuration = Some(ledger.get_configuration().clone());
                     self.0 = State::Running(core);
                 }

@@ -2,7 +2,7 @@
 //!
 //! The ledger orders market updates and holds a salted digest of each. [`MarketFollower`] obtains the plaintext
 //! behind each digest, and [`publish_updates`] is how it first reaches the nodes. [`Joining`] delays the start of
-//! a venue node until a change gives it a seat.
+//! a venue node until a change gives it a slot.
 
 mod joining;
 mod market;

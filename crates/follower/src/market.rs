@@ -151,10 +151,10 @@ impl<C: MarketCore> MarketFollower<C> {
             return;
         }
         outbox.peer_addresses.extend(self.market.history.gateway_addresses.clone());
-        // A decision node that has lost its seat would get no answer.
-        let has_lost_seat =
-            configuration.find_seat(&self.own_key).is_some() && !self.is_holder(&self.own_key);
-        let is_fetching = self.market.is_behind(configuration) && !has_lost_seat;
+        // A decision node that has lost its slot would get no answer.
+        let has_lost_slot =
+            configuration.find_slot(&self.own_key).is_some() && !self.is_holder(&self.own_key);
+        let is_fetching = self.market.is_behind(configuration) && !has_lost_slot;
         (self.next_fetch_ms, self.fetch_count) = (is_fetching.then_some(now_ms + FIRST_FETCH_DELAY_MS), 0);
     }
 

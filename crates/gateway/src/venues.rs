@@ -107,7 +107,7 @@ impl Venues {
         venues
     }
 
-    /// A venue or a node that has only just got its seat, at `start_ms`, is avoided while it catches up.
+    /// A venue or a node that has only just got its slot, at `start_ms`, is avoided while it catches up.
     ///
     /// The nodes of a retired venue stay known, since they hold the decisions behind its pending claims.
     pub fn set_configuration(&mut self, configuration: &Configuration, start_ms: Option<u64>) {

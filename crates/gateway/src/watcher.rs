@@ -178,7 +178,7 @@ impl Watcher {
     }
 
     pub fn restore_backed_claims(&mut self, claims: Vec<Nullifier>) {
-        claims.iter().for_each(|nullifier| self.forget_claim(nullifier));
+        claims.iter().for_each(|nullifier| self.remove_claim(nullifier));
         self.backed_claims.extend(claims);
     }
 
@@ -195,7 +195,7 @@ impl Watcher {
     }
 
     /// Stops watching a claim that is challenged or final.
-    pub fn forget_claim(&mut self, nullifier: &Nullifier) {
+    pub fn remove_claim(&mut self, nullifier: &Nullifier) {
         self.claims.remove(nullifier);
     }
 

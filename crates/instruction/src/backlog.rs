@@ -300,7 +300,7 @@ impl Backlog {
         }
     }
 
-    /// Drops the oldest batches of the sender that holds most, so that junk displaces only its sender's own.
+    /// Drops the oldest batches of the sender that holds most, so that an invalid batch displaces only its sender's own.
     fn evict_batches(&mut self) {
         while self.entries.len() > 1
             && self.sender_byte_counts.values().sum::<usize>() > MAX_BACKLOG_BYTES

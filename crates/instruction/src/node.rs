@@ -10,7 +10,7 @@ use vireo_runtime::{NodeConfig, NodeContext, run_node};
 
 use crate::{InstructionCore, KeyShare};
 
-/// Runs an instruction node until SIGTERM. It waits for its seat, if no change has given it that yet.
+/// Runs an instruction node until SIGTERM. It waits for its slot, if no change has given it that yet.
 pub fn run_instruction_node(config: &NodeConfig) -> anyhow::Result<()> {
     let path = config.key_share_file.clone().context("role instruction requires key_share_file")?;
     ensure!(!KeyShare::load_all(&path)?.is_empty(), "key_share_file {} does not exist", path.display());
@@ -36,7 +36,7 @@ pub fn run_instruction_node(config: &NodeConfig) -> anyhow::Result<()> {
         if let Some(core) = create_core(&configuration)? {
             return Ok(Joining::from_core(core));
         }
-        tracing::info!(key = %node_key, "waiting for a change that gives this key a seat and names its group key");
+        tracing::info!(key = %node_key, "waiting for a change that gives this key a slot and names its group key");
         Ok(Joining::new(configuration, &seed, move |configuration| {
             create_core(configuration).inspect_err(|error| tracing::error!("cannot start: {error}")).ok()?
         }))

@@ -59,7 +59,7 @@ impl CertifiedChange {
 
 /// A node's position in a venue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Seat {
+pub struct Slot {
     pub venue: VenueId,
     pub committee: VenueCommittee,
     pub index: usize,
@@ -143,14 +143,14 @@ impl Configuration {
         }
     }
 
-    /// Returns the seat that `node_key` holds or has held. No key ever has two.
-    pub fn find_seat(&self, node_key: &PublicKey) -> Option<Seat> {
+    /// Returns the slot that `node_key` holds or has held. No key ever has two.
+    pub fn find_slot(&self, node_key: &PublicKey) -> Option<Slot> {
         self.key_sets.iter().find_map(|(&KeySet { venue, committee, .. }, keys)| {
             let nodes = match committee {
                 VenueCommittee::Decision => &keys.decision_nodes,
                 VenueCommittee::Instruction => &keys.instruction_nodes,
             };
-            Some(Seat { venue, committee, index: nodes.iter().position(|key| key == node_key)? })
+            Some(Slot { venue, committee, index: nodes.iter().position(|key| key == node_key)? })
         })
     }
 

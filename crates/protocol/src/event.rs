@@ -205,7 +205,7 @@ pub enum Event {
     },
     /// A payment or bond operation failed. It consumes `digest`, the signed digest, so a replay has no effect.
     ///
-    /// There is no such event for a signer that the ledger has never seen, so a stranger cannot grow the state.
+    /// There is no such event for a signer that the ledger has never seen, so an unknown key cannot grow the state.
     OperationRefused {
         nullifier: Nullifier,
         digest: Digest,

@@ -26,7 +26,7 @@ const MAX_LONG_FAULT_MS: u64 = 12_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lie {
-    /// A leader sends different blocks to different nodes, some of them invalid, and all liars vote for each.
+    /// A leader sends different blocks to different nodes, some of them invalid, and all faulty nodes vote for each.
     EquivocatingLeader,
     /// A node signs a false header, and overstates its height.
     FalseHeaderSignature,
@@ -39,7 +39,7 @@ pub enum Lie {
     ForgedRead,
     /// A coordinator proposes an auction without its best quote, and ignores the objections.
     HiddenBestQuote,
-    /// A coordinator gives its certificate to only some parties, and the liars never serve it or defend with it.
+    /// A coordinator gives its certificate to only some parties, and the faulty nodes never serve it or defend with it.
     WithheldCertificate,
     BadProof,
     /// A prover sends its batch to the current leader only.
@@ -168,14 +168,14 @@ impl Plan {
         } else {
             nodes.rotate_left(rng.random_range(0..16));
         }
-        let liar_count = *[0, 0, 2, 5, 5, 5].choose(rng).expect("it is not empty");
-        if liar_count > 0 {
+        let faulty_count = *[0, 0, 2, 5, 5, 5].choose(rng).expect("it is not empty");
+        if faulty_count > 0 {
             let consensus_lies = [EquivocatingLeader, FalseHeaderSignature, Censorship, ClockSkew];
             self.lies.extend(select_lies(rng, &consensus_lies, 0.4));
             self.lies.extend(select_lies(rng, &[StaleRead, IncompleteRead, ForgedRead], 0.4));
         }
-        self.lying_nodes.extend(nodes.drain(..liar_count));
-        for node in &nodes[..SETTLEMENT_FAULT_BOUND - liar_count] {
+        self.lying_nodes.extend(nodes.drain(..faulty_count));
+        for node in &nodes[..SETTLEMENT_FAULT_BOUND - faulty_count] {
             self.add_node_faults(rng, node);
         }
         for kind in [FaultKind::SettlementPartition, FaultKind::Crash, FaultKind::Pause] {

@@ -160,8 +160,8 @@ async fn keep_every_message_in_order_after_simultaneous_dials() {
 
 #[tokio::test]
 async fn refuse_a_server_with_another_key() {
-    let impostor = Node::start(create_config(1)).await;
-    let mut client = Node::start(create_client_config(2, get_key(3), impostor.address)).await;
+    let impersonator = Node::start(create_config(1)).await;
+    let mut client = Node::start(create_client_config(2, get_key(3), impersonator.address)).await;
     client.send(get_key(3), 0, 0);
     assert!(matches!(client.receive_event().await, TransportEvent::Disconnected(peer) if peer == get_key(3)));
 }

@@ -79,7 +79,7 @@ fn rank_a_package_by_net_cash_without_the_quote_beyond_its_limit() {
 }
 
 #[test]
-fn refuse_every_doctored_disclosure() {
+fn refuse_every_tampered_disclosure() {
     let mut chain = TestChain::new(TestNetwork::default());
     let [original, other] =
         ["A1", "A2"].map(|order_id| disclose_bond_trade(&mut chain, order_id, Mode::Optimistic));

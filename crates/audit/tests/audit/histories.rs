@@ -1,4 +1,4 @@
-//! Each doctored history is signed by a whole quorum, so only the audit's own checks can expose it.
+//! Each tampered history is signed by a whole quorum, so only the audit's own checks can expose it.
 
 use vireo_audit::{
     ArchiveError, ArchiveReader, ArchiveWriter, AuditError, AuditReport, HistoryBlock, HistoryError,

@@ -1,4 +1,4 @@
-//! Honest and doctored histories and disclosures.
+//! Honest and tampered histories and disclosures.
 
 mod disclosures;
 mod histories;

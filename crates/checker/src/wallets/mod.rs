@@ -261,7 +261,7 @@ impl<'a> WalletModel<'a> {
     fn apply_payment(&mut self, height: u64, effects: &PaymentEffects, memos: &OpenedMemos) {
         let (context, nullifier, sender) =
             (self.context, effects.nullifier, self.wallets.get_mut(&effects.sender));
-        let is_from_stranger = effects.kind != PaymentKind::Deposit && sender.is_none();
+        let is_from_non_member = effects.kind != PaymentKind::Deposit && sender.is_none();
         let mut is_internal = effects.kind == PaymentKind::Transfer && sender.is_some();
         let inputs = sender.map(|wallet| wallet.spend_notes(&effects.spent_notes)).unwrap_or_default();
         let mut inflows: BTreeMap<_, _> =
@@ -271,11 +271,11 @@ impl<'a> WalletModel<'a> {
             is_internal &= wallet.is_some();
             let Some(wallet) = wallet else { continue };
             let Some(OpenedMemo { openings, .. }) = memo else {
-                // A stranger can always send a note with a garbage memo, which takes nothing from its payee.
+                // Any account can send a note with a garbage memo, which takes nothing from its payee.
                 require!(
                     context,
                     P11,
-                    is_from_stranger,
+                    is_from_non_member,
                     "payment {nullifier:.16} has a memo that account {owner:.16} cannot open"
                 );
                 continue;

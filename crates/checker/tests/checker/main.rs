@@ -1,9 +1,9 @@
-//! The checker passes an honest run, and catches each doctored one under the right promise.
+//! The checker passes an honest run, and catches each tampered one under the right promise.
 
-mod doctored_history;
-mod doctored_ledger;
 mod outages;
 mod run;
+mod tampered_history;
+mod tampered_ledger;
 
 use std::fs;
 

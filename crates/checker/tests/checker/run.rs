@@ -1,4 +1,4 @@
-//! A small honest run of the real ledger, which a test doctors and then writes as a replay would.
+//! A small honest run of the real ledger, which a test alters and then writes as a replay would.
 
 use std::{collections::HashMap, fs, path::Path, sync::Arc};
 

@@ -197,7 +197,7 @@ pub(super) async fn publish_update(
         let missing_keys =
             publish_updates(configuration, &market, index, addresses, STRAGGLER_TIMEOUT).await?;
         let node_count =
-            holders.difference(&missing_keys).filter(|key| configuration.find_seat(key).is_some()).count();
+            holders.difference(&missing_keys).filter(|key| configuration.find_slot(key).is_some()).count();
         if node_count >= DECISION_QUORUM {
             return Ok((holders.len() - missing_keys.len(), holders.len()));
         }

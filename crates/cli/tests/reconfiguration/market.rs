@@ -90,10 +90,10 @@ fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
         let is_first_trade =
             |line: &str| line.contains(&format!("\"{order_id}\"")) && line.contains("settlement_date\":\"");
         test.wait_for_line("output/history.jsonl", is_first_trade);
-        assert!(test.make_change("roll-date 2027-02-01").contains("from 2027-01-29 to 2027-02-01"));
-        test.make_change("list-instruments second/instruments.csv");
-        test.make_change(&format!("admit-member NEW-CLIENT --gateway {}", old_client.gateway));
-        test.make_change("admit-member NEW-DEALER --gateway new-gateway");
+        assert!(test.apply_change("roll-date 2027-02-01").contains("from 2027-01-29 to 2027-02-01"));
+        test.apply_change("list-instruments second/instruments.csv");
+        test.apply_change(&format!("admit-member NEW-CLIENT --gateway {}", old_client.gateway));
+        test.apply_change("admit-member NEW-DEALER --gateway new-gateway");
     });
     test.run_vireo("change submit change.json");
     fs::write(path.join("forged.json"), test.read_file("change.json").replace("NEW-DEALER", "OTHER"))
@@ -113,13 +113,13 @@ fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
     // A wiped gateway has only the first market file, and fetches every update from the decision nodes.
     test.network.kill_node(&old_client.gateway).unwrap();
     fs::remove_dir_all(test.network.get_layout().get_data_directory(&old_client.gateway)).unwrap();
-    test.make_change("suspend-member NEW-CLIENT");
+    test.apply_change("suspend-member NEW-CLIENT");
     test.network.restart_node(&old_client.gateway).unwrap();
     test.runtime.block_on(test.network.wait_until_ready()).unwrap();
     let line = &get_rest_body(&front_end.rest_url, "/v1/orders/first", &token)["trade"]["lines"][0];
     assert_eq!((&line["accrued"], &line["settlement_date"]), (&"7600.00".into(), &"2027-02-01".into()));
     assert!(String::from_utf8_lossy(&test.run_with_status(ORDER, 1).stdout).contains("suspended"));
-    test.make_change("reinstate-member NEW-CLIENT");
+    test.apply_change("reinstate-member NEW-CLIENT");
     test.run_vireo(&ORDER.replace(" --no-wait", " --dry-run"));
     assert_eq!(get_rest_body(&front_end.rest_url, "/v1/status", &token)["is_suspended"], false);
 

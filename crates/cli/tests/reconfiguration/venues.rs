@@ -79,12 +79,12 @@ fn replace_an_instruction_member_and_a_decision_member_under_load() {
         generate_key(&test, &quorum, "renew-key-share", &format!("--ports {ports} --output NAME.json"));
         nodes.push(test.spawn_node("new-signer"));
         let files = quorum.iter().map(|name| format!("{name}.json")).collect::<Vec<_>>().join(" ");
-        test.make_change(&format!(
+        test.apply_change(&format!(
             "replace-instruction-node --venue 0 --index 2 --node new-signer --attestations {files}"
         ));
-        test.make_change("replace-decision-node --venue 0 --index 0 --node new-coordinator");
+        test.apply_change("replace-decision-node --venue 0 --index 0 --node new-coordinator");
         for name in ["new-signer", "new-coordinator"] {
-            test.wait_for_line(&format!("{name}.log"), |line| line.contains("taking a seat"));
+            test.wait_for_line(&format!("{name}.log"), |line| line.contains("taking a slot"));
         }
         // A restarted member finds its new share, and the old members are not needed.
         test.network.restart_node("instruction-0-4").unwrap();
@@ -122,12 +122,12 @@ fn add_a_venue_and_retire_the_others_under_load() {
     test.replay_during(|| {
         wait_for_claim(&test);
         let (committee, quorum) = (committee.join(" "), quorum.join(" "));
-        test.make_change(&format!(
+        test.apply_change(&format!(
             "add-venue --decision-nodes {committee} --instruction-nodes {quorum} --bond-account venue-2-bond"
         ));
         test.run_vireo("issuer top-up-bond --account venue-2 --amount 1000000 --id bond");
-        test.make_change("retire-venue --venue 0");
-        test.make_change("retire-venue --venue 1");
+        test.apply_change("retire-venue --venue 0");
+        test.apply_change("retire-venue --venue 1");
     });
     check_first_replay(&test);
 

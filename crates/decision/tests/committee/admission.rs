@@ -91,9 +91,9 @@ fn never_let_a_quote_with_false_funding_win() {
 #[test]
 fn ignore_orders_and_responses_from_another_gateway() {
     let mut fixture = Fixture::new(3);
-    let (auction, stranger) = (fixture.create_auction(), get_gateway_key("client-1"));
+    let (auction, other_key) = (fixture.create_auction(), get_gateway_key("client-1"));
     fixture.send(
-        stranger,
+        other_key,
         0,
         &ToVenue::Order { order: auction.order.clone(), age_ms: 0, is_escalated: false },
     );
@@ -104,7 +104,7 @@ fn ignore_orders_and_responses_from_another_gateway() {
     fixture.run_for(10);
     let mut forged_quote = get_quote_mut(&mut auction.clone(), "dealer-1").clone();
     forged_quote.authorization.signature.0[0] ^= 1;
-    for sender in [stranger, get_gateway_key("dealer-0"), get_member_key(6)] {
+    for sender in [other_key, get_gateway_key("dealer-0"), get_member_key(6)] {
         fixture.send(
             sender,
             0,

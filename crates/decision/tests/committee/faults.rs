@@ -198,7 +198,7 @@ fn certify_despite_false_objections_and_invalid_signatures() {
     let mut fixture = Fixture::new(8);
     let auction = fixture.create_auction();
     let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
-    let liar_keys = [get_member_key(1), get_member_key(2)];
+    let faulty_keys = [get_member_key(1), get_member_key(2)];
     fixture.set_tamper(move |sender, envelope| {
         if let Ok(PeerMessage::Endorsement { batch_id, revision, mut signature }) = envelope.decode() {
             signature.0[0] ^= 1;
@@ -206,7 +206,7 @@ fn certify_despite_false_objections_and_invalid_signatures() {
                 PeerMessage::Refusal { batch_id, objections: vec![(order_digest, Objection::Decided)] },
                 PeerMessage::Endorsement { batch_id, revision, signature },
             ];
-            if let Some(index) = liar_keys.iter().position(|key| key == sender) {
+            if let Some(index) = faulty_keys.iter().position(|key| key == sender) {
                 *envelope = Envelope::new(envelope.peer, &lies[index]);
             }
         }
@@ -216,7 +216,7 @@ fn certify_despite_false_objections_and_invalid_signatures() {
     fixture.assert_best_quote_won(order_digest);
 }
 
-/// The two liars claim progress or a conclusion, and propose a timeout without the best quote, every `interval_ms`.
+/// The two faulty nodes claim progress or a conclusion, and propose a timeout without the best quote, every `interval_ms`.
 fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) -> u64 {
     let mut fixture = Fixture::new(interval_ms);
     (0..2).for_each(|member| fixture.silence_member(member));
@@ -239,10 +239,10 @@ fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) 
             .then_some(PeerMessage::Certificate { certificate, order_digests: vec![order_digest] }),
     );
     for _ in 0..2_000 / interval_ms {
-        for (lie, liar, member) in
+        for (lie, faulty_index, member) in
             lies.iter().flat_map(|lie| (0..10).map(move |index| (lie, index % 2, 2 + index / 2)))
         {
-            fixture.send(get_member_key(liar), member, lie);
+            fixture.send(get_member_key(faulty_index), member, lie);
         }
         fixture.run_for(interval_ms);
     }

@@ -33,7 +33,7 @@ const OUTCOME_GRACE_MS: u64 = 1_500;
 struct Answer {
     dealer: AccountIndex,
     /// The decision nodes that have asked, each of which gets the same response.
-    askers: Vec<PublicKey>,
+    requesters: Vec<PublicKey>,
     /// The venues that have asked, and have not reported the quote as lost.
     open_venues: Vec<VenueId>,
     /// `None` until the dealer answers.

@@ -238,7 +238,7 @@ impl Dealers {
     ) {
         let Some(answer) = self.find_answer(digest, dealer) else { return };
         answer.response = Some(response);
-        answer.send_response(context, *digest, &answer.askers);
+        answer.send_response(context, *digest, &answer.requesters);
     }
 
     fn finish_waiting(

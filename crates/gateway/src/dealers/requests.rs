@@ -166,7 +166,7 @@ impl Dealers {
         let Some(answer) = open.answers.iter_mut().find(|answer| answer.dealer == dealer) else {
             open.answers.push(Answer {
                 dealer,
-                askers: vec![sender],
+                requesters: vec![sender],
                 open_venues: vec![venue],
                 state: None,
                 is_wait_reported: false,
@@ -184,8 +184,8 @@ impl Dealers {
             }
             return context.emit_event(dealer, open.create_event(context, digest), None);
         };
-        if !answer.askers.contains(&sender) {
-            answer.askers.push(sender);
+        if !answer.requesters.contains(&sender) {
+            answer.requesters.push(sender);
         }
         if !answer.open_venues.contains(&venue) {
             answer.open_venues.push(venue);

@@ -125,7 +125,7 @@ impl GatewayCore {
             | Event::ClaimDefended { reference, .. }
             | Event::ClaimSettled { reference, .. }
             | Event::ClaimRejected { reference, .. } => {
-                watcher.forget_claim(&reference.nullifier);
+                watcher.remove_claim(&reference.nullifier);
                 if let Some(mut trade) =
                     context.accounts[account].update_pending_trades().remove(&reference.nullifier)
                 {

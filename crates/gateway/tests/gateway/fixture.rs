@@ -52,7 +52,7 @@ impl MarketStore for NoStore {
     }
 }
 
-/// Adds the node with the test key `name`, which waits for its seat if it has none.
+/// Adds the node with the test key `name`, which waits for its slot if it has none.
 pub fn add_decision_node(simulation: &mut Simulation, network: &TestNetwork, name: &str) {
     let (configuration, market) = (network.configuration.clone(), network.market.clone());
     let (key, signing_key) = (derive_test_key(name), derive_test_keys(name).signing_key);

@@ -232,15 +232,15 @@ fn refuse_invalid_orders_and_unauthorized_calls() {
     assert_eq!(fixture.send_call(CLIENT, get_order(CLIENT)).unwrap_err().code, ErrorCode::NotFound);
     assert_eq!(fixture.send_call(CLIENT, get_order("client-1")).unwrap_err().code, ErrorCode::Unauthorized);
 
-    let stranger = vireo_prover::testing::derive_test_key("stranger");
+    let other_key = vireo_prover::testing::derive_test_key("other_key");
     let poll = Call::PollEvents(EventPoll { cursor: None, with_receipts: false, cached_heights: Vec::new() });
     let calls = [get_order(CLIENT), poll, Call::WithdrawBond { operation_id: "a".to_owned(), amount: 1 }];
     let request = GatewayRequest((0..).zip(calls).collect());
     fixture
         .simulation
-        .send_message(stranger, vireo_protocol::wire::Envelope::new(get_gateway(CLIENT), &request));
+        .send_message(other_key, vireo_protocol::wire::Envelope::new(get_gateway(CLIENT), &request));
     fixture.run_for(50);
-    let GatewayResponse(replies) = fixture.simulation.take_messages(stranger)[0].decode().unwrap();
+    let GatewayResponse(replies) = fixture.simulation.take_messages(other_key)[0].decode().unwrap();
     let codes: Vec<_> = replies.into_iter().map(|(_, reply)| reply.unwrap_err().code).collect();
     assert_eq!(codes, [ErrorCode::Unauthorized; 3]);
 }

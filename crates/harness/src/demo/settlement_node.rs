@@ -33,7 +33,7 @@ pub(super) struct SettlementNode {
 }
 
 impl SettlementNode {
-    /// Connects to the first settlement node as a stranger.
+    /// Connects to the first settlement node as an unknown peer.
     pub async fn connect(network: &Network) -> Result<Self> {
         let name = NodeId::Settlement(0).to_string();
         let node = network.get_endpoints().get_node(&name)?;

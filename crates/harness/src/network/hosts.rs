@@ -139,7 +139,7 @@ mod tests {
     use super::*;
     use crate::{network::Profile, sandbox::create_sandbox_spec};
 
-    fn place_nodes(groups: &[(&[&str], &[&str])]) -> Result<Placement> {
+    fn assign_nodes(groups: &[(&[&str], &[&str])]) -> Result<Placement> {
         let to_strings = |texts: &[&str]| texts.iter().map(|text| text.to_string()).collect();
         let groups = groups.iter().map(|(hosts, nodes)| HostGroup {
             hosts: to_strings(hosts),
@@ -156,7 +156,7 @@ mod tests {
     fn spread_each_node_over_the_hosts_of_its_first_matching_group() {
         let others = ["decision", "instruction", "gateway", "issuer", "challenger", "quoter"];
         let placement =
-            place_nodes(&[(&["a"], &["settlement-1"]), (&["b", "c"], &["settlement"]), (&["d"], &others)])
+            assign_nodes(&[(&["a"], &["settlement-1"]), (&["b", "c"], &["settlement"]), (&["d"], &others)])
                 .unwrap();
         let hosts = placement.list_hosts();
         assert_eq!(hosts["a"], [NodeId::Settlement(1)]);
@@ -166,7 +166,7 @@ mod tests {
 
     #[test]
     fn refuse_an_unplaced_node_and_a_host_that_is_a_path() {
-        let describe_error = |groups| place_nodes(groups).err().unwrap().to_string();
+        let describe_error = |groups| assign_nodes(groups).err().unwrap().to_string();
         assert_eq!(describe_error(&[(&["a"], &["settlement"])]), "no group has node decision-0-0");
         assert!(describe_error(&[(&[".."], &["settlement"])]).starts_with("groups[0].hosts has"));
     }

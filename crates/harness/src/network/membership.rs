@@ -22,20 +22,20 @@ pub enum Membership {
 }
 
 impl Membership {
-    /// Gateways, issuers and challengers hold no seat, and are always current.
+    /// Gateways, issuers and challengers hold no slot, and are always current.
     pub(super) fn find(configuration: &Configuration, node: &NodeEndpoint) -> Self {
         if !matches!(node.role, Role::Settlement | Role::Decision | Role::Instruction)
             || configuration.settlement_nodes.contains(&node.key)
         {
             return Self::Current;
         }
-        let Some(seat) = configuration.find_seat(&node.key) else {
+        let Some(slot) = configuration.find_slot(&node.key) else {
             return if configuration.is_node_key(&node.key) { Self::Replaced } else { Self::Candidate };
         };
-        let venue = &configuration.venues[usize::from(seat.venue)];
-        if ![venue.decision_nodes[seat.index], venue.instruction_nodes[seat.index]].contains(&node.key) {
+        let venue = &configuration.venues[usize::from(slot.venue)];
+        if ![venue.decision_nodes[slot.index], venue.instruction_nodes[slot.index]].contains(&node.key) {
             Self::Replaced
-        } else if configuration.is_venue_active(seat.venue) {
+        } else if configuration.is_venue_active(slot.venue) {
             Self::Current
         } else {
             Self::Retired
@@ -81,7 +81,7 @@ pub(super) fn list_added_nodes(layout: &Layout, listed_nodes: &[NodeEndpoint]) -
         if listed_nodes.iter().chain(&nodes).any(|node| node.key == key) {
             continue;
         }
-        let role = match configuration.find_seat(&key).map(|seat| seat.committee) {
+        let role = match configuration.find_slot(&key).map(|slot| slot.committee) {
             Some(VenueCommittee::Decision) => Role::Decision,
             Some(VenueCommittee::Instruction) => Role::Instruction,
             None => Role::Settlement,

@@ -2,7 +2,7 @@
 //!
 //! The members generate a new group key before a change names it. Each switches to its new share when it reads
 //! that change, and a batch that the previous key has signed still executes during the change's overlap. A member
-//! that has lost its seat, or lacks the share, signs nothing and keeps defending the claims that it knows.
+//! that has lost its slot, or lacks the share, signs nothing and keeps defending the claims that it knows.
 
 use std::sync::Arc;
 
@@ -31,13 +31,13 @@ impl InstructionCore {
         Self { key_share_source: Some(Box::new(find_key_share)), ..self }
     }
 
-    pub(super) fn has_seat(&self) -> bool {
+    pub(super) fn has_slot(&self) -> bool {
         self.venue.instruction_nodes[self.member_index] == self.node_key
     }
 
-    /// Returns whether this member has its seat, and a share of the current group key.
+    /// Returns whether this member has its slot, and a share of the current group key.
     pub(super) fn is_signer(&self) -> bool {
-        self.has_seat() && self.group_key == self.venue.instruction_key
+        self.has_slot() && self.group_key == self.venue.instruction_key
     }
 
     pub(super) fn set_configuration(
@@ -54,7 +54,7 @@ impl InstructionCore {
         self.configuration = configuration;
         let revision = self.configuration.get_revisions(self.venue_id).instruction;
         if revision != previous_revision {
-            tracing::info!(revision, has_seat = self.has_seat(), "the instruction quorum has changed");
+            tracing::info!(revision, has_slot = self.has_slot(), "the instruction quorum has changed");
             for id in self.submitter.cancel_unsigned_batches() {
                 self.backlog.clear_drafts(id);
                 self.schedule.renew_turn(self.get_time(now_ms), id);
@@ -76,7 +76,7 @@ impl InstructionCore {
 
     /// Switches to the share of the current group key, unless this member has it or has no use for it.
     pub(super) fn load_key_share(&mut self, now_ms: u64) {
-        if self.is_signer() || !self.has_seat() {
+        if self.is_signer() || !self.has_slot() {
             return;
         }
         let group_key = self.venue.instruction_key;
@@ -98,8 +98,8 @@ impl InstructionCore {
         if self.find_peer(&sender).is_none() && !self.venue.decision_nodes.contains(&sender) {
             // A replaced coordinator delivers its last batches while its committee's keys are valid.
             self.configuration
-                .find_seat(&sender)
-                .filter(|seat| seat.committee == VenueCommittee::Decision)?;
+                .find_slot(&sender)
+                .filter(|slot| slot.committee == VenueCommittee::Decision)?;
             let batch: CertifiedBatch = envelope.decode().ok()?;
             let key_set = batch.certificate.get_key_set();
             let is_valid = key_set.venue == self.venue_id

@@ -15,7 +15,7 @@ use vireo_client::{ClientOptions, LedgerClient};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_market::messages::{CertificateRequest, CertifiedBatch, ToVenue};
 use vireo_protocol::{
-    Configuration, Seat, Venue, VenueCommittee, VenueId,
+    Configuration, Slot, Venue, VenueCommittee, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
     wire::{Channel, Envelope},
 };
@@ -97,13 +97,13 @@ impl InstructionCore {
         key_share: KeyShare,
         seed: &Secret,
     ) -> Result<Self, MembershipError> {
-        let seat =
-            configuration.find_seat(&node_key).filter(|seat| seat.committee == VenueCommittee::Instruction);
-        let Seat { venue: venue_id, index: member_index, .. } =
-            seat.ok_or(MembershipError::UnknownNode(node_key))?;
+        let slot =
+            configuration.find_slot(&node_key).filter(|slot| slot.committee == VenueCommittee::Instruction);
+        let Slot { venue: venue_id, index: member_index, .. } =
+            slot.ok_or(MembershipError::UnknownNode(node_key))?;
         let venue = configuration.venues[usize::from(venue_id)].clone();
         let defender =
-            Defender::new(configuration.clone(), venue_id, &node_key, seed).expect("the key has a seat");
+            Defender::new(configuration.clone(), venue_id, &node_key, seed).expect("the key has a slot");
         if (key_share.get_group_key(), key_share.get_member_index()) != (venue.instruction_key, member_index)
         {
             return Err(MembershipError::WrongKeyShare { venue: venue_id, member_index });
@@ -294,6 +294,6 @@ impl Core for InstructionCore {
     }
 
     fn is_ready(&self) -> bool {
-        self.is_subscribed && (self.is_signer() || !self.has_seat())
+        self.is_subscribed && (self.is_signer() || !self.has_slot())
     }
 }

@@ -110,7 +110,7 @@ impl KeyGeneration {
         }
     }
 
-    /// Ignores a message from a stranger. An error means that the ceremony has failed.
+    /// Ignores a message from outside the quorum. An error means that the ceremony has failed.
     pub fn handle_message(
         &mut self,
         envelope: &Envelope,
@@ -172,8 +172,9 @@ impl KeyGeneration {
             let commitments: Vec<_> = (0..VENUE_COMMITTEE_SIZE).map(get_commitment).collect();
             self.own_message.echo = Some(hash("vireo/key-generation-echo", &(self.members, commitments)));
         } else if self.dealt.is_none() {
-            let dissenter = self.received.iter().find(|(_, message)| message.echo != self.own_message.echo);
-            if let Some((&member_index, _)) = dissenter {
+            let mismatched_index =
+                self.received.iter().find(|(_, message)| message.echo != self.own_message.echo);
+            if let Some((&member_index, _)) = mismatched_index {
                 return Err(KeyGenerationError::EchoMismatch { member_index });
             }
             let commitments = self.decode_packages(decode_commitment)?;

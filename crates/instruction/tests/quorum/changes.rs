@@ -24,7 +24,7 @@ fn submit_change(quorum: &Quorum, action: ChangeAction) {
     assert_eq!(quorum.committee.submit(&Submission::Change(Box::new(signed))), SubmitStatus::Stored);
 }
 
-/// Generates the next group key, starts the successor, and returns the change that seats it.
+/// Generates the next group key, starts the successor, and returns the change that admits it.
 fn prepare_replacement(quorum: &mut Quorum, overlap_ms: u64) -> ChangeAction {
     let (mut keys, key) =
         (quorum.network.configuration.venues[0].instruction_nodes, derive_test_key(SUCCESSOR));

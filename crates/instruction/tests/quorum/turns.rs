@@ -197,17 +197,17 @@ fn split_a_batch_that_exceeds_the_limit_on_instructions() {
 }
 
 #[test]
-fn keep_a_true_batch_while_junk_overflows_the_backlog() {
-    const JUNK_COUNT: usize = 100;
+fn keep_a_valid_batch_while_invalid_ones_overflow_the_backlog() {
+    const INVALID_BATCH_COUNT: usize = 100;
     let mut quorum = Quorum::start(Parameters::default());
-    let (batch, mut junk) = (quorum.create_batch(1), quorum.create_batch(1));
-    junk.auctions[0].order.request.terms.reference = "x".repeat(1 << 20);
+    let (batch, mut invalid_batch) = (quorum.create_batch(1), quorum.create_batch(1));
+    invalid_batch.auctions[0].order.request.terms.reference = "x".repeat(1 << 20);
     let (owner, other) = (list_turns(&batch)[0], list_turns(&batch)[1]);
     quorum.simulation.pause_node(quorum.get_key(owner));
     quorum.send_batch(&batch);
-    for index in 0..JUNK_COUNT {
-        junk.certificate.root = hash("vireo/testing", &index);
-        quorum.send_batch_to("decision-0-6", &junk, [other]);
+    for index in 0..INVALID_BATCH_COUNT {
+        invalid_batch.certificate.root = hash("vireo/testing", &index);
+        quorum.send_batch_to("decision-0-6", &invalid_batch, [other]);
     }
     quorum.simulation.run_for(10);
     assert!(quorum.simulation.get_core(quorum.members[other]).get_batch_count() <= 24);

@@ -53,7 +53,8 @@ impl SubmissionBuilder {
         asset: AssetId,
         note_count: usize,
     ) -> (Submission, Vec<Note>) {
-        let outputs = (0..note_count).map(|_| Output { asset, commitment: self.pick_commitment() }).collect();
+        let outputs =
+            (0..note_count).map(|_| Output { asset, commitment: self.select_commitment() }).collect();
         self.create_payment(PaymentKind::Deposit, self.configuration.issuers[0], &[], owner, outputs)
     }
 
@@ -84,9 +85,9 @@ impl SubmissionBuilder {
         let side = if client_inputs[0].body.asset == CASH_ASSET { Side::Buy } else { Side::Sell };
         let line = OrderLine {
             assets: LineAssets { side, traded_asset: BOND_ASSET, cash_asset: CASH_ASSET },
-            quantity: self.pick_commitment(),
-            accrued: self.pick_commitment(),
-            limit: self.pick_commitment(),
+            quantity: self.select_commitment(),
+            accrued: self.select_commitment(),
+            limit: self.select_commitment(),
         };
         let order = OrderAuthorization {
             client: client_inputs[0].owner,
@@ -101,7 +102,7 @@ impl SubmissionBuilder {
         };
         let quote = QuoteAuthorization {
             dealer: dealer_inputs[0].owner,
-            prices: vec![self.pick_commitment()],
+            prices: vec![self.select_commitment()],
             inputs: dealer_inputs.iter().map(|note| note.body).collect(),
             expiry_ms: self.expiry_ms,
             terms_digest: Digest::default(),
@@ -109,7 +110,7 @@ impl SubmissionBuilder {
         Trade {
             order: Signed { body: order, signature: NO_SIGNATURE },
             quote: Signed { body: quote, signature: NO_SIGNATURE },
-            cash: vec![self.pick_commitment()],
+            cash: vec![self.select_commitment()],
             client_memo: self.create_memo(Memo::get_trade_length(1)),
             dealer_memo: self.create_memo(Memo::get_trade_length(1)),
         }
@@ -195,7 +196,7 @@ impl SubmissionBuilder {
         (Submission::Payment(payment), notes)
     }
 
-    fn pick_commitment(&mut self) -> Commitment {
+    fn select_commitment(&mut self) -> Commitment {
         *COMMITMENTS.choose(&mut self.rng).expect("the pool is not empty")
     }
 

@@ -90,7 +90,7 @@ impl Population {
         Self { accounts: (0..count).map(|_| builder.create_account()).collect(), weights }
     }
 
-    fn pick_account(&self, builder: &mut SubmissionBuilder) -> PublicKey {
+    fn select_account(&self, builder: &mut SubmissionBuilder) -> PublicKey {
         self.accounts[self.weights.sample(&mut builder.rng)]
     }
 }
@@ -183,8 +183,8 @@ impl Traffic {
     fn create_trade(&mut self, venue: VenueId, deposits: &mut Vec<Submission>) -> Trade {
         let (client_asset, dealer_asset) =
             if self.builder.rng.random() { (CASH_ASSET, BOND_ASSET) } else { (BOND_ASSET, CASH_ASSET) };
-        let client = self.clients.pick_account(&mut self.builder);
-        let dealer = self.dealers.pick_account(&mut self.builder);
+        let client = self.clients.select_account(&mut self.builder);
+        let dealer = self.dealers.select_account(&mut self.builder);
         let client_inputs = self.take_notes(client, client_asset, deposits);
         let dealer_inputs = self.take_notes(dealer, dealer_asset, deposits);
         let mut trade = self.builder.create_trade(&client_inputs, &dealer_inputs);
@@ -222,7 +222,7 @@ impl Traffic {
     fn add_disputes(&mut self, submissions: &mut Vec<Submission>) {
         for (claim, (venue, _, decision)) in self.escrows.clone() {
             if self.draw_fault(0.05) {
-                let challenger = self.pick_bond_account();
+                let challenger = self.select_bond_account();
                 submissions.push(self.builder.create_challenges(challenger, vec![claim]));
             }
             if self.draw_fault(0.15) {
@@ -232,13 +232,13 @@ impl Traffic {
     }
 
     fn add_operations(&mut self, submissions: &mut Vec<Submission>) {
-        let account = self.pick_bond_account();
+        let account = self.select_bond_account();
         let amount = 1 << self.builder.rng.random_range(0..20);
         let change =
             if self.draw_fault(0.4) { BondChange::TopUp(amount) } else { BondChange::Withdrawal(amount) };
         submissions.push(self.builder.create_bond_operation(account, change));
 
-        let [sender, payee] = [(); 2].map(|()| self.clients.pick_account(&mut self.builder));
+        let [sender, payee] = [(); 2].map(|()| self.clients.select_account(&mut self.builder));
         let input = self.take_notes(sender, CASH_ASSET, submissions)[0];
         if self.draw_fault(0.3) {
             submissions.push(self.builder.create_withdrawal(input));
@@ -248,7 +248,7 @@ impl Traffic {
         self.add_notes([output]);
     }
 
-    fn pick_bond_account(&mut self) -> PublicKey {
+    fn select_bond_account(&mut self) -> PublicKey {
         let bonds = &self.builder.configuration.opening_bonds;
         bonds[self.builder.rng.random_range(0..bonds.len())].account
     }

@@ -23,15 +23,15 @@ fn open_no_account_in_a_full_state_tree_except_by_deposit() {
     state.tree = state.tree.update((0..MAX_OPEN_STATE_ENTRIES).map(create_entry));
     let mut ledger = Ledger::restore(configuration, MemoryStorage::default(), state);
 
-    let [first, second, stranger] = [(); 3].map(|()| builder.create_account());
+    let [first, second, other_key] = [(); 3].map(|()| builder.create_account());
     let (first_deposit, cash) = builder.create_deposit(first, CASH_ASSET, 1);
     let (second_deposit, bonds) = builder.create_deposit(second, BOND_ASSET, 1);
-    let (_, missing_notes) = builder.create_deposit(stranger, CASH_ASSET, 1);
+    let (_, missing_notes) = builder.create_deposit(other_key, CASH_ASSET, 1);
     let trade = builder.create_trade(&missing_notes, &bonds);
     let submissions: [Submission; 5] = [
         first_deposit,
         second_deposit,
-        builder.create_transfer(cash[0], stranger).0,
+        builder.create_transfer(cash[0], other_key).0,
         builder.create_transfer(cash[0], second).0,
         builder.create_batch(0, &[trade], Mode::Proven),
     ];
@@ -49,5 +49,5 @@ fn open_no_account_in_a_full_state_tree_except_by_deposit() {
             Event::BatchExecuted { refusals, .. },
         ] if refusals[..] == [(0, Refusal::InputSpent)]
     ));
-    assert_eq!(ledger.get_state().tree.get_record_count(Stream::Account(stranger)), 0);
+    assert_eq!(ledger.get_state().tree.get_record_count(Stream::Account(other_key)), 0);
 }

@@ -152,13 +152,13 @@ fn refuse_a_note_with_any_field_changed() {
 }
 
 #[test]
-fn let_a_stranger_consume_nothing_and_store_nothing() {
+fn let_an_unknown_account_consume_nothing_and_store_nothing() {
     let mut chain = Chain::new();
-    let (trade, stranger) = (chain.create_trade(), chain.builder.create_account());
-    let stolen_note = Note { owner: stranger, ..get_input(&trade, Party::Client) };
+    let (trade, other_key) = (chain.create_trade(), chain.builder.create_account());
+    let stolen_note = Note { owner: other_key, ..get_input(&trade, Party::Client) };
     let submissions = [
-        chain.builder.create_transfer(stolen_note, stranger).0,
-        chain.builder.create_bond_operation(stranger, BondChange::Withdrawal(1)),
+        chain.builder.create_transfer(stolen_note, other_key).0,
+        chain.builder.create_bond_operation(other_key, BondChange::Withdrawal(1)),
     ];
     let before = *chain.ledger.get_header();
     assert_eq!(chain.execute_now(&submissions), []);
@@ -166,6 +166,6 @@ fn let_a_stranger_consume_nothing_and_store_nothing() {
     assert_eq!((after.state_root, after.set_digest), (before.state_root, before.set_digest));
 
     let mut copied_order = trade.clone();
-    copied_order.order.body.client = stranger;
+    copied_order.order.body.client = other_key;
     assert_ne!(chain.builder.compute_nullifier(&copied_order), chain.builder.compute_nullifier(&trade));
 }

@@ -169,10 +169,10 @@ fn check_the_structure_of_a_batch() {
 #[test]
 fn check_the_structure_of_a_payment() {
     let mut chain = Chain::new();
-    let (note, stranger) = (get_input(&chain.create_trade(), Party::Client), derive_test_key("client-1"));
+    let (note, other_key) = (get_input(&chain.create_trade(), Party::Client), derive_test_key("client-1"));
     let (deposit, _) = chain.builder.create_deposit(note.owner, CASH_ASSET, MAX_OUTPUTS_PER_PAYMENT);
     let (transfer, withdrawal) =
-        (chain.builder.create_transfer(note, stranger).0, chain.builder.create_withdrawal(note));
+        (chain.builder.create_transfer(note, other_key).0, chain.builder.create_withdrawal(note));
     let check = |submission: &Submission, change: &dyn Fn(&mut Payment), expected| {
         let Submission::Payment(mut payment) = submission.clone() else { unreachable!() };
         change(&mut payment);
@@ -186,7 +186,7 @@ fn check_the_structure_of_a_payment() {
         &|payment| payment.body.payouts.push(payment.body.payouts[0].clone()),
         describe_count("outputs"),
     );
-    check(&deposit, &|payment| payment.body.sender = stranger, wrong_issuer.clone());
+    check(&deposit, &|payment| payment.body.sender = other_key, wrong_issuer.clone());
     let unissued = describe_error(ValidationError::WrongIssuer(unissued_asset));
     check(&deposit, &|payment| payment.body.payouts[0].outputs[9].asset = unissued_asset, unissued);
     check(
@@ -217,7 +217,7 @@ fn check_the_structure_of_a_payment() {
 
     let signature_mismatch = describe_error(ValidationError::IssuerSignatureMismatch);
     check(&withdrawal, &|payment| payment.body.payouts.clear(), describe_count("outputs"));
-    check(&withdrawal, &|payment| payment.body.payouts[0].owner = stranger, wrong_issuer);
+    check(&withdrawal, &|payment| payment.body.payouts[0].owner = other_key, wrong_issuer);
     check(&withdrawal, &|payment| payment.issuer_signature = None, signature_mismatch.clone());
     check(&withdrawal, &|payment| payment.body.kind = PaymentKind::Transfer, signature_mismatch);
 }

@@ -129,11 +129,11 @@ impl Defender {
         node_key: &PublicKey,
         seed: &Secret,
     ) -> Option<Self> {
-        let seat = configuration.find_seat(node_key).filter(|seat| seat.venue == venue)?;
+        let slot = configuration.find_slot(node_key).filter(|slot| slot.venue == venue)?;
         Some(Self {
             venue,
-            member_index: seat.index,
-            is_decision_node: seat.committee == VenueCommittee::Decision,
+            member_index: slot.index,
+            is_decision_node: slot.committee == VenueCommittee::Decision,
             is_absent: Default::default(),
             seed: seed.derive_secret("vireo/defender", &()),
             turn_ms: (configuration.parameters.response_window_ms / 20).clamp(1, MAX_TURN_MS),
@@ -178,7 +178,7 @@ impl Defender {
         self.reopen_challenges(now_ms, keys);
     }
 
-    /// Stores the witnesses of a batch that may be junk, if there is room. A job verifies whatever it uses.
+    /// Stores the witnesses of a batch that may be invalid, if there is capacity. A job verifies whatever it uses.
     pub fn insert_unverified_batch(&mut self, now_ms: u64, batch: DefenceBatch) {
         let keys = self.store.insert_unverified(batch);
         self.reopen_challenges(now_ms, keys);

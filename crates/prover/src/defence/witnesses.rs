@@ -181,7 +181,7 @@ impl WitnessStore {
         keys
     }
 
-    /// Uses only the first half of the bound, and only for trades without a witness, so that junk displaces nothing.
+    /// Uses only the first half of the bound, and only for trades without a witness, so that it displaces no valid one.
     pub fn insert_unverified(&mut self, batch: DefenceBatch) -> Vec<TradeKey> {
         let is_new = |(key, _): &(TradeKey, u32)| self.trades.range(get_trade_range(*key)).next().is_none();
         let entries: Vec<_> = batch.list_trade_keys().zip(0..).filter(is_new).collect();

@@ -209,7 +209,7 @@ mod tests {
     fn file_a_pack_that_only_five_nodes_report() {
         let mut schedule = Schedule::new(15, 0);
         schedule.add_pack(0, true);
-        [0, 1, 2, 3, 4, 4].into_iter().for_each(|liar| schedule.add_holder(0, liar));
+        [0, 1, 2, 3, 4, 4].into_iter().for_each(|faulty_index| schedule.add_holder(0, faulty_index));
         assert_eq!((schedule.get_released_count(), schedule.take_due_pack(20_000)), (0, Some(0)));
     }
 

@@ -186,7 +186,7 @@ impl HistoryContext {
 #[derive(Clone)]
 pub(crate) struct HistoryService {
     context: Arc<HistoryContext>,
-    /// Of peers and archivers, which the requests of strangers must not delay.
+    /// Of peers and archivers, which the requests of unknown peers must not delay.
     known_requests: SyncSender<(PublicKey, HistoryMessage)>,
     unknown_requests: SyncSender<(PublicKey, HistoryMessage)>,
     filing: SyncSender<Option<(u64, NodeIndex)>>,

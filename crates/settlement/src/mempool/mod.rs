@@ -545,7 +545,7 @@ impl Mempool {
     }
 
     /// Forgets that the block at `height`, which the chain has pruned, names `digests`.
-    pub fn forget_finalized(&mut self, height: u64, digests: &[Digest]) {
+    pub fn remove_finalized(&mut self, height: u64, digests: &[Digest]) {
         for digest in digests {
             if self.finalized_heights.get(digest) == Some(&height) {
                 self.finalized_heights.remove(digest);

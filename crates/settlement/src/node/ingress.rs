@@ -1,4 +1,4 @@
-//! The threads that decode and hash submissions, so that junk delays neither the replica nor other messages.
+//! The threads that decode and hash submissions, so that invalid input delays neither the replica nor other messages.
 
 use std::sync::{Arc, mpsc as std_mpsc};
 

@@ -207,7 +207,7 @@ impl Replica {
         self.claim_windows.record_header(last_header);
         self.apply_chain_changes(now_ms, effects);
         for block in self.chain.set_certified_height(self.certified_height) {
-            self.mempool.forget_finalized(block.height, &block.submissions);
+            self.mempool.remove_finalized(block.height, &block.submissions);
         }
         let below_sequence = self.mempool.get_lowest_sequence();
         let below_height = self.certified_height.saturating_sub(RETAINED_BLOCK_COUNT);

@@ -42,7 +42,7 @@ pub struct Adversary {
     /// The settlement node that leads the current view.
     pub leader: PublicKey,
     /// The lying decision and instruction nodes.
-    venue_liars: BTreeMap<PublicKey, VenueId>,
+    faulty_venue_nodes: BTreeMap<PublicKey, VenueId>,
     /// The dealer with the best quote, by order digest.
     best_dealers: BTreeMap<Digest, PublicKey>,
     /// Selects the recipients from which a coordinator withholds each certificate.
@@ -72,13 +72,13 @@ impl Adversary {
         recorder: Recorder,
         mut rng: ChaCha8Rng,
     ) -> Self {
-        let liars: Vec<_> = plan.lying_nodes.iter().map(|name| get_key(name)).collect();
+        let faulty_keys: Vec<_> = plan.lying_nodes.iter().map(|name| get_key(name)).collect();
         let venue_nodes = (0..).zip(&DIRECTORY.configuration.venues).flat_map(|(venue_id, venue)| {
             venue.decision_nodes.into_iter().chain(venue.instruction_nodes).map(move |key| (key, venue_id))
         });
         Self {
             leader: DIRECTORY.configuration.settlement_nodes[0],
-            venue_liars: venue_nodes.filter(|(key, _)| liars.contains(key)).collect(),
+            faulty_venue_nodes: venue_nodes.filter(|(key, _)| faulty_keys.contains(key)).collect(),
             best_dealers: BTreeMap::new(),
             withholding_seed: rng.random(),
             seen_roots: BTreeSet::new(),

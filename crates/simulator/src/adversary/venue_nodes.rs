@@ -29,10 +29,10 @@ impl Adversary {
             _ => {}
         }
         let mut lie = None;
-        if let Some(&venue) = self.venue_liars.get(sender) {
+        if let Some(&venue) = self.faulty_venue_nodes.get(sender) {
             lie = self.filter_outbound(venue, envelope);
         }
-        if let Some(&venue) = self.venue_liars.get(&envelope.peer)
+        if let Some(&venue) = self.faulty_venue_nodes.get(&envelope.peer)
             && self.plan.has_venue_lie(venue, Lie::HiddenBestQuote)
             && self.is_about_best_quote(envelope)
         {
@@ -49,7 +49,7 @@ impl Adversary {
         }
     }
 
-    /// Returns whether a message to a liar holds the best quote, or objects to its omission.
+    /// Returns whether a message to a faulty node holds the best quote, or objects to its omission.
     fn is_about_best_quote(&mut self, envelope: &Envelope) -> bool {
         match (envelope.decode(), envelope.decode()) {
             (Ok(ToVenue::Order { order, .. }), _) => {
@@ -69,7 +69,7 @@ impl Adversary {
         }
     }
 
-    /// Returns the lie for which a liar's message is dropped.
+    /// Returns the lie for which a faulty node's message is dropped.
     fn filter_outbound(&mut self, venue: VenueId, envelope: &mut Envelope) -> Option<Lie> {
         if envelope.channel == Channel::LedgerRequest {
             return self.filter_submission(venue, envelope);
@@ -81,7 +81,7 @@ impl Adversary {
                     !self.is_favoured(&certificate.root, &envelope.peer)
                 }
                 (.., Ok(CertifiedBatch { certificate, .. })) => {
-                    !self.venue_liars.contains_key(&envelope.peer)
+                    !self.faulty_venue_nodes.contains_key(&envelope.peer)
                         && !self.is_favoured(&certificate.root, &envelope.peer)
                 }
                 _ => matches!(envelope.decode(), Ok(ToVenue::Certificate(_))),

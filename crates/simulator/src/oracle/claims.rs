@@ -128,7 +128,7 @@ impl Claims {
 }
 
 impl Oracle {
-    /// Applies an event of the challenge game, and checks that only a liar loses by it.
+    /// Applies an event of the challenge game, and checks that only a faulty node loses by it.
     pub(super) fn check_dispute(&mut self, header: &Header, event: &Event) -> CheckResult {
         let reference = match event {
             Event::ClaimAccepted { effects, .. } => &effects.reference,

@@ -46,10 +46,10 @@ struct View {
     number: u64,
     started_ms: u64,
     proposal: Option<Digest>,
-    /// The correct nodes' votes for each block, and the liars' if they follow their replicas.
+    /// The correct nodes' votes for each block, and the faulty nodes' if they follow their replicas.
     votes: BTreeMap<Digest, BTreeSet<NodeIndex>>,
     refusal_count: usize,
-    are_liars_abstaining: bool,
+    are_faulty_nodes_abstaining: bool,
 }
 
 pub struct Consensus {
@@ -180,11 +180,11 @@ impl Consensus {
 
     fn find_notarized_block(&self, voters: &[NodeIndex]) -> Option<Digest> {
         let is_lying = |index: NodeIndex| self.participants[index].is_lying;
-        // Under a lying leader the liars vote for every block.
+        // Under a lying leader the faulty nodes vote for every block.
         let has_quorum = |votes: &BTreeSet<NodeIndex>| {
             let is_counted = |&index: &NodeIndex| match is_lying(index) {
                 true if is_lying(self.get_leader()) => voters.contains(&index),
-                true if self.view.are_liars_abstaining => false,
+                true if self.view.are_faulty_nodes_abstaining => false,
                 _ => votes.contains(&index),
             };
             (0..SETTLEMENT_NODE_COUNT).filter(is_counted).count() >= SETTLEMENT_QUORUM
@@ -214,11 +214,11 @@ impl Consensus {
         } else {
             return;
         }
-        let are_liars_abstaining = self.lies.contains(&Lie::Censorship) && self.rng.random();
+        let are_faulty_nodes_abstaining = self.lies.contains(&Lie::Censorship) && self.rng.random();
         self.view = View {
             number: self.view.number + 1,
             started_ms: now_ms,
-            are_liars_abstaining,
+            are_faulty_nodes_abstaining,
             ..View::default()
         };
     }

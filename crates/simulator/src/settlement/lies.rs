@@ -18,7 +18,7 @@ use crate::{
     report::Recorder,
 };
 
-pub struct Liar {
+pub struct FaultyBehavior {
     lies: BTreeSet<Lie>,
     signing_key: &'static SigningKey,
     committee: SharedCommittee,
@@ -26,7 +26,7 @@ pub struct Liar {
     rng: ChaCha8Rng,
 }
 
-impl Liar {
+impl FaultyBehavior {
     pub fn new(
         index: NodeIndex,
         plan: &Plan,

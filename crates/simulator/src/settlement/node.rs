@@ -22,7 +22,7 @@ use vireo_testkit::History;
 use super::{
     SharedCommittee,
     disk::{BLOCK_LOG, Disk, Entry, LOG_COUNT, STORE_LOG},
-    lies::Liar,
+    lies::FaultyBehavior,
 };
 use crate::{
     Plan,
@@ -85,7 +85,7 @@ pub struct SettlementNode {
     replica: Replica,
     replica_effects: vireo_settlement::Effects,
     store: Store,
-    liar: Option<Liar>,
+    faulty_behavior: Option<FaultyBehavior>,
     /// The node's wall time at its start.
     start_wall_time_ms: u64,
     /// A height that a correct peer had certified at the start. The node refuses clients below it.
@@ -150,11 +150,17 @@ impl SettlementNode {
         let (replica, store) = recover_node(config, &committee.borrow().disks[index], &mut rng);
         let mut heights = committee.borrow().disks.each_ref().map(Disk::get_certified_height);
         heights.sort_unstable_by(|left, right| right.cmp(left));
-        let mut liar = (plan.lying_nodes.contains(name)).then(|| {
-            Liar::new(index, plan, committee.clone(), recorder.clone(), ChaCha8Rng::from_rng(&mut rng))
+        let mut faulty_behavior = (plan.lying_nodes.contains(name)).then(|| {
+            FaultyBehavior::new(
+                index,
+                plan,
+                committee.clone(),
+                recorder.clone(),
+                ChaCha8Rng::from_rng(&mut rng),
+            )
         });
         let clock_offset_ms = rng.random_range(-MAX_CORRECT_CLOCK_OFFSET_MS..=MAX_CORRECT_CLOCK_OFFSET_MS)
-            + liar.as_mut().map_or(0, Liar::select_clock_skew_ms);
+            + faulty_behavior.as_mut().map_or(0, FaultyBehavior::select_clock_skew_ms);
         Self {
             start_wall_time_ms: (START_WALL_TIME_MS + recorder.get_time_ms())
                 .saturating_add_signed(clock_offset_ms),
@@ -170,7 +176,7 @@ impl SettlementNode {
             rng,
             replica,
             store,
-            liar,
+            faulty_behavior,
         }
     }
 
@@ -227,7 +233,7 @@ impl SettlementNode {
         encoded: &EncodedSubmission,
         outbox: &mut Outbox,
     ) -> Option<Input> {
-        let status = if self.liar.as_mut().is_some_and(Liar::censor_submission) {
+        let status = if self.faulty_behavior.as_mut().is_some_and(FaultyBehavior::censor_submission) {
             SubmitStatus::Stored
         } else if !self.is_ready() {
             SubmitStatus::Busy { retry_after_ms: 200 }
@@ -253,8 +259,8 @@ impl SettlementNode {
     ) -> bool {
         let result = if !self.is_ready() && !DIRECTORY.configuration.settlement_nodes.contains(&reader) {
             Some(ReadResult::Unavailable)
-        } else if let Some(liar) = &mut self.liar {
-            liar.answer_read(&self.store.history, request, is_due)
+        } else if let Some(faulty_behavior) = &mut self.faulty_behavior {
+            faulty_behavior.answer_read(&self.store.history, request, is_due)
         } else {
             self.store.history.answer_read(request, is_due)
         };
@@ -391,8 +397,8 @@ impl Core for SettlementNode {
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
         self.replica.advance(self.get_now(now_ms), &mut self.replica_effects);
         let vireo_settlement::Effects { mut outbox, commands } = std::mem::take(&mut self.replica_effects);
-        if let Some(liar) = &mut self.liar {
-            liar.alter_messages(&mut outbox.envelopes);
+        if let Some(faulty_behavior) = &mut self.faulty_behavior {
+            faulty_behavior.alter_messages(&mut outbox.envelopes);
         }
         effects.outbox.envelopes.append(&mut outbox.envelopes);
         commands.into_iter().for_each(|command| self.run_command(command, effects));

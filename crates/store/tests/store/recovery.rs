@@ -198,9 +198,9 @@ fn recover_from_a_crash_between_the_two_trees_and_stop_if_the_nullifiers_are_old
     }
     model.advance_store(&mut model.open_store(&newer).0, 70);
     let [older_tree, newer_tree] = [&older, &newer].map(|directory| directory.path().join("tables/live"));
-    let spare_path = older.path().join("spare");
+    let backup_path = older.path().join("backup");
     for (source, destination) in
-        [(&older_tree, &spare_path), (&newer_tree, &older_tree), (&spare_path, &newer_tree)]
+        [(&older_tree, &backup_path), (&newer_tree, &older_tree), (&backup_path, &newer_tree)]
     {
         fs::rename(source, destination).unwrap();
     }

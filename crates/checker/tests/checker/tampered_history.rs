@@ -49,14 +49,14 @@ fn add_partition(output: &mut Output, node_indexes: std::ops::Range<usize>) {
 
 #[test]
 fn catch_a_receipt_with_too_few_valid_signatures() {
-    let doctors: [fn(&mut CertifiedHeader); 3] = [
+    let alterations: [fn(&mut CertifiedHeader); 3] = [
         |certificate| certificate.signatures.truncate(10),
         |certificate| certificate.signatures[10] = certificate.signatures[9],
         |certificate| certificate.signatures[10].0 = 15,
     ];
-    for doctor_certificate in doctors {
+    for alter_certificate in alterations {
         let mut output = create_output();
-        doctor_certificate(find_certificate(&mut output, TRADE_HEIGHT));
+        alter_certificate(find_certificate(&mut output, TRADE_HEIGHT));
         assert_violation(&output.check_files(), P1, "a client holds an invalid certificate at height 2");
     }
 }
@@ -198,15 +198,15 @@ fn catch_plaintext_in_the_files_of_a_settlement_node() {
 
 #[test]
 fn catch_a_trade_outside_the_order() {
-    let doctors: [(fn(&mut NewOrderLine), _); 3] = [
+    let alterations: [(fn(&mut NewOrderLine), _); 3] = [
         (|line| line.limit_price = Some(PRICES[0] - 1), "outside its limit price"),
         (|line| line.quantity = QUANTITY - 1, "another quantity"),
         (|line| line.side = vireo_protocol::Side::Sell, "another client, mode, side or asset"),
     ];
-    for (doctor_line, expected_message) in doctors {
+    for (alter_line, expected_message) in alterations {
         let mut output = create_output();
         let HistoryRecord::OrderSent { order, .. } = &mut output.history[2].record else { unreachable!() };
-        doctor_line(&mut order.lines[0]);
+        alter_line(&mut order.lines[0]);
         assert_violation(&output.check_files(), P10, expected_message);
     }
 }

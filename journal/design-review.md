@@ -1,0 +1,63 @@
+# Design review
+
+The reviewer is a model that wrote none of the code. It read parts of one order's path (admission and signing in the gateway,
+the decision node's intake, the ledger's validated types and configuration), the payments, the files and the tests. The rest was
+searched, not read: for repeated runs of lines, for top-level functions and constants with one name, for public items without a
+use, for unused dependencies, and for the words in names and comments.
+
+## What holds
+
+- The crates' dependencies follow the order's path, and none of the ten without plaintext depends on one with it. A test enforces that.
+- Outside test modules, the median function has 7 lines, and nine in ten have at most 26.
+- No comment narrates history. The matches for such words all describe run-time state.
+
+## Findings
+
+| kind | finding | fix |
+| --- | --- | --- |
+| risk | Every `sign` and `verify` consulted a thread-local cache that only the simulator enabled. It was a way to skip verification inside each node. | Removed; see below. |
+| twice | Twelve readers each compared a file's version after parsing it, with three different messages. A later version with a new key would be refused for that key. | `FormatVersion<N>`, which fails first and names both versions, in secret files too. |
+| twice | The store had its own directory lock, without the explicit unlock that the runtime's needs while another thread spawns a child. | It uses the runtime's. |
+| twice | The price scale was defined in the proofs and again in the market. The two must agree or no trade proves. | The market takes the proofs' constant. The simulator's oracle keeps its own on purpose. |
+| twice | Ten test files each ran the executable, waited, killed on drop or built a minimal network in their own way. | `cli/tests/support` |
+| twice | `statement` and `trade list` repeated four options, and `bench` and `replay` two. | One struct for each pair. |
+| twice | Three gateway sites chunked and spawned jobs. | `Context::spawn_jobs` |
+| twice | Ten places drew a throwaway signing key, and eleven listed both parties. | `SigningKey::generate`, `Party::ALL` |
+| dead | `VerifiedSubmission` had five methods that no node called. Its `SubmissionClass` documented a priority order that contradicted the mempool's lanes. | Removed. |
+| dead | `ceremony` had an unused dependency. | Removed. |
+| two jobs | The order commands also held their tables, and the gateway's payments both one operation and the set of them. | `order_tables.rs`, `payments/operation.rs` |
+| names | About 1,000 uses of `genesis` held a configuration with its changes applied. | `configuration`. `genesis` now means the file or its content. |
+| names | Seat, liar, junk, stranger, doctored, pick, place, forget and others. The crypto tests were named as sentences, and all others with a verb. | Slot, faulty, invalid, unknown, tampered, select, assign, remove. |
+| formats | `addresses.json` and `config.toml` had no version, and three logs did not say what theirs was. Only ledger types and store rows had snapshots. | See below. |
+| licence | The manifests named two licences, and there was no licence file. Nothing ran `cargo deny`. | Both files. `scripts/test.sh` runs its offline checks, in 1.6 s. |
+
+Of 219 pairs of repeated runs, 196 were alike only in shape. Apart from those above, the rest are lists of derives, signatures of one
+trait's methods, and the checker's and simulator's deliberately independent models.
+
+## The signature cache
+
+| option | verdict |
+| --- | --- |
+| A Cargo feature | The simulator is part of the one executable, so the feature would be on in production. As a development dependency only, tests would run other code than a release does. |
+| Pass a verifier through every core | A parameter in every production signature for one test tool. |
+| Remove it | Chosen. `vireo simulate --seeds 0..6 --threads 1` took 5.6 s of CPU before and 10.7 s after, in one run each on a busy machine. |
+
+## Snapshots of formats
+
+| option | verdict |
+| --- | --- |
+| Sample values for each type | Many types are private, a new one is not noticed, and two swapped fields show only if their samples differ. Kept for the ledger and the store, where it also pins hashes. |
+| Derive `BorshSchema` | It needs a derive on some 300 types, borsh marks it unstable, and it does not cover serde. |
+| Parse the sources, and snapshot each serialized declaration | Chosen: one test, in 1 s. It also fails on a harmless rename, and does not see an encoded tuple or a hash domain. |
+| A stored network | Chosen too. It covers those tuples and domains, key derivation, and the files of the consensus and table libraries. |
+
+The fixture takes 190 KB for 20 MB of files, with one zstd window over all nodes. Its largest part is consensus votes. Two things
+were needed to make it a real test. A node writes its tables only after 1,000 blocks, so the generator forces a checkpoint on half of the
+nodes. And voters refuse a block far from their clocks, so a ledger written today would halt on a machine whose clock is earlier: the
+generator backdates it.
+
+## Left as it is
+
+- `settlement/src/mempool/mod.rs` has about 590 lines. It is one state machine whose invariants span all its methods.
+- The executable links the test keys and the in-memory committee, since `vireo simulate` and the fault injector are among its commands.
+- Commands find a network through `harness::network::Endpoints`, so a production command depends on the test harness for that one file.
