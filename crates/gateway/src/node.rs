@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use anyhow::Context;
 use tokio::{sync::watch, task::JoinSet};
-use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_follower::{MarketFollower, UpdatesFile};
 use vireo_market::Market;
 use vireo_runtime::{NodeConfig, NodeContext, read_secret_json, run_node_with_services};
@@ -39,7 +39,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         .build()?;
     let run_services = async |endpoint: Endpoint| {
         let tls_files = config.tls_certificate_file.as_deref().zip(config.tls_key_file.as_deref());
-        let (genesis, mut tasks) = (config.load_genesis()?, JoinSet::new());
+        let (configuration, mut tasks) = (config.load_configuration()?, JoinSet::new());
         let mut metrics_sources = Vec::new();
         for (protocol, address, key) in front_ends {
             let peer = endpoint.connect_local_peer(key).await;
@@ -51,7 +51,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
                 listener,
                 client: GatewayClient::start_local(peer),
                 directory: directory.clone(),
-                genesis: genesis.clone(),
+                configuration: configuration.clone(),
                 data_directory: config.data_directory.clone(),
             }));
         }
@@ -84,7 +84,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
 
 /// Returns each configured front end with a new key. Its secret is discarded, so no socket can present it.
 fn list_front_ends(config: &NodeConfig) -> Vec<(Protocol, SocketAddr, PublicKey)> {
-    let generate_key = || SigningKey::from_secret(&Secret::generate(&mut rand::rng())).get_public_key();
+    let generate_key = || SigningKey::generate(&mut rand::rng()).get_public_key();
     [(Protocol::Rest, config.rest_listen_address), (Protocol::Fix, config.fix_listen_address)]
         .into_iter()
         .filter_map(|(protocol, address)| Some((protocol, address?, generate_key())))

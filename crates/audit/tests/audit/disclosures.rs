@@ -37,7 +37,7 @@ fn disclose_bond_trade(chain: &mut TestChain, order_id: &str, mode: Mode) -> Dis
 }
 
 fn verify_disclosure(chain: &TestChain, disclosure: &Disclosure) -> Result<DisclosedTrade, DisclosureError> {
-    disclosure.verify(&chain.network.genesis, &chain.network.market)
+    disclosure.verify(&chain.network.configuration, &chain.network.market)
 }
 
 fn list_scores(trade: &DisclosedTrade) -> Vec<i128> {
@@ -50,10 +50,10 @@ fn show_a_trade_with_its_losing_quotes() {
         let (mut chain, directory) = (TestChain::new(TestNetwork::default()), tempfile::tempdir().unwrap());
         let path = directory.path().join("trade.json");
         let disclosure = disclose_bond_trade(&mut chain, "A1", mode);
-        write_disclosure_file(&path, &disclosure, &chain.network.genesis).unwrap();
+        write_disclosure_file(&path, &disclosure, &chain.network.configuration).unwrap();
         let trade = verify_disclosure(
             &chain,
-            &read_disclosure_file(&path, &mut chain.network.genesis.clone()).unwrap(),
+            &read_disclosure_file(&path, &mut chain.network.configuration.clone()).unwrap(),
         )
         .unwrap();
         assert!(matches!(trade.state, TradeState::Settled(_)));
@@ -79,7 +79,7 @@ fn rank_a_package_by_net_cash_without_the_quote_beyond_its_limit() {
 }
 
 #[test]
-fn refuse_every_doctored_disclosure() {
+fn refuse_every_tampered_disclosure() {
     let mut chain = TestChain::new(TestNetwork::default());
     let [original, other] =
         ["A1", "A2"].map(|order_id| disclose_bond_trade(&mut chain, order_id, Mode::Optimistic));

@@ -22,7 +22,6 @@ pub(crate) use self::memos::{OpenedMemos, ViewingKeys, load_viewing_keys, open_m
 use crate::{
     Context, Promise,
     block::PreparedBlock,
-    model::PARTIES,
     observations::{Fingerprint, Observations, compute_deposit_fingerprint},
     report::require,
 };
@@ -190,12 +189,12 @@ impl<'a> WalletModel<'a> {
             }
         }
         if let Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } = event {
-            for (party, memo) in PARTIES.into_iter().zip(&memos.0) {
+            for (party, memo) in Party::ALL.into_iter().zip(&memos.0) {
                 self.start_trade(effects, party, memo.as_ref());
             }
         }
         if let Some((reference, is_settled)) = crate::observations::get_final_outcome(event) {
-            for party in PARTIES {
+            for party in Party::ALL {
                 self.finish_trade(reference.get_account(party), reference.nullifier, is_settled);
             }
         }
@@ -262,7 +261,7 @@ impl<'a> WalletModel<'a> {
     fn apply_payment(&mut self, height: u64, effects: &PaymentEffects, memos: &OpenedMemos) {
         let (context, nullifier, sender) =
             (self.context, effects.nullifier, self.wallets.get_mut(&effects.sender));
-        let is_from_stranger = effects.kind != PaymentKind::Deposit && sender.is_none();
+        let is_from_non_member = effects.kind != PaymentKind::Deposit && sender.is_none();
         let mut is_internal = effects.kind == PaymentKind::Transfer && sender.is_some();
         let inputs = sender.map(|wallet| wallet.spend_notes(&effects.spent_notes)).unwrap_or_default();
         let mut inflows: BTreeMap<_, _> =
@@ -272,11 +271,11 @@ impl<'a> WalletModel<'a> {
             is_internal &= wallet.is_some();
             let Some(wallet) = wallet else { continue };
             let Some(OpenedMemo { openings, .. }) = memo else {
-                // A stranger can always send a note with a garbage memo, which takes nothing from its payee.
+                // Any account can send a note with a garbage memo, which takes nothing from its payee.
                 require!(
                     context,
                     P11,
-                    is_from_stranger,
+                    is_from_non_member,
                     "payment {nullifier:.16} has a memo that account {owner:.16} cannot open"
                 );
                 continue;

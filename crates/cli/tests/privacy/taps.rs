@@ -23,7 +23,7 @@ use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
-use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_harness::network::{Endpoints, Layout, Network};
 use vireo_protocol::Configuration;
 use vireo_runtime::{Addresses, NodeConfig, Role, read_json, write_json};
@@ -57,7 +57,7 @@ impl Taps {
     /// Starts a relay for each listener of the stopped network in `layout`.
     pub async fn start(context: &Context, layout: &Layout) -> Result<Arc<Self>> {
         let nodes = Endpoints::load(layout.get_directory())?.nodes;
-        let genesis: Configuration = read_json(layout.get_directory().join("genesis.json"))?;
+        let configuration: Configuration = read_json(layout.get_directory().join("genesis.json"))?;
         let mut keys = HashMap::new();
         for node in &nodes {
             let secret = NodeConfig::load(layout.get_config_file(&node.name))?.load_secret()?;
@@ -67,7 +67,7 @@ impl Taps {
             keys,
             consensus_namespace: [
                 b"vireo/simplex/",
-                &genesis.get_network_id().0[..],
+                &configuration.get_network_id().0[..],
                 &0u32.to_le_bytes(),
                 b"_STREAM",
             ]
@@ -126,7 +126,7 @@ impl Taps {
         [&inbound, &outbound].iter().try_for_each(|socket| socket.set_nodelay(true))?;
         let (dialer, inbound) = TlsIdentity::new(&self.keys[&target])?.accept(inbound).await?;
         // A challenger also dials under a key that nobody knows, for which any other such key can stand.
-        let generate_key = || SigningKey::from_secret(&Secret::generate(&mut rand::rng()));
+        let generate_key = || SigningKey::generate(&mut rand::rng());
         let dialer_key = self.keys.get(&dialer).cloned().unwrap_or_else(generate_key);
         let outbound = TlsIdentity::new(&dialer_key)?.connect(outbound, &target).await?;
         let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =

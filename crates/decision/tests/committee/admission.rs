@@ -58,7 +58,7 @@ fn treat_a_dealer_with_an_invalid_quote_as_silent() {
 /// Gives the dealer's quote a funding total that its notes do not open to, under a valid signature.
 fn inflate_funding(fixture: &Fixture, auction: &mut Auction, dealer: &str) {
     let order_digest =
-        auction.order.get_authorization().compute_digest(fixture.network.genesis.get_network_id());
+        auction.order.get_authorization().compute_digest(fixture.network.configuration.get_network_id());
     let Quote { authorization, terms } = get_quote_mut(auction, dealer);
     terms.funding[0].value += 1;
     authorization.body.terms_digest = terms.compute_digest();
@@ -91,9 +91,9 @@ fn never_let_a_quote_with_false_funding_win() {
 #[test]
 fn ignore_orders_and_responses_from_another_gateway() {
     let mut fixture = Fixture::new(3);
-    let (auction, stranger) = (fixture.create_auction(), get_gateway_key("client-1"));
+    let (auction, other_key) = (fixture.create_auction(), get_gateway_key("client-1"));
     fixture.send(
-        stranger,
+        other_key,
         0,
         &ToVenue::Order { order: auction.order.clone(), age_ms: 0, is_escalated: false },
     );
@@ -104,7 +104,7 @@ fn ignore_orders_and_responses_from_another_gateway() {
     fixture.run_for(10);
     let mut forged_quote = get_quote_mut(&mut auction.clone(), "dealer-1").clone();
     forged_quote.authorization.signature.0[0] ^= 1;
-    for sender in [stranger, get_gateway_key("dealer-0"), get_member_key(6)] {
+    for sender in [other_key, get_gateway_key("dealer-0"), get_member_key(6)] {
         fixture.send(
             sender,
             0,

@@ -2,7 +2,7 @@
 //!
 //! The members generate a new group key before a change names it. Each switches to its new share when it reads
 //! that change, and a batch that the previous key has signed still executes during the change's overlap. A member
-//! that has lost its seat, or lacks the share, signs nothing and keeps defending the claims that it knows.
+//! that has lost its slot, or lacks the share, signs nothing and keeps defending the claims that it knows.
 
 use std::sync::Arc;
 
@@ -31,13 +31,13 @@ impl InstructionCore {
         Self { key_share_source: Some(Box::new(find_key_share)), ..self }
     }
 
-    pub(super) fn has_seat(&self) -> bool {
+    pub(super) fn has_slot(&self) -> bool {
         self.venue.instruction_nodes[self.member_index] == self.node_key
     }
 
-    /// Returns whether this member has its seat, and a share of the current group key.
+    /// Returns whether this member has its slot, and a share of the current group key.
     pub(super) fn is_signer(&self) -> bool {
-        self.has_seat() && self.group_key == self.venue.instruction_key
+        self.has_slot() && self.group_key == self.venue.instruction_key
     }
 
     pub(super) fn set_configuration(
@@ -46,15 +46,15 @@ impl InstructionCore {
         configuration: Arc<Configuration>,
         outbox: &mut Outbox,
     ) {
-        let previous_revision = self.genesis.get_revisions(self.venue_id).instruction;
+        let previous_revision = self.configuration.get_revisions(self.venue_id).instruction;
         let previous_nodes = self.venue.instruction_nodes;
         self.venue = configuration.venues[usize::from(self.venue_id)].clone();
         self.backlog.set_configuration(configuration.clone());
         self.defender.set_configuration(configuration.clone());
-        self.genesis = configuration;
-        let revision = self.genesis.get_revisions(self.venue_id).instruction;
+        self.configuration = configuration;
+        let revision = self.configuration.get_revisions(self.venue_id).instruction;
         if revision != previous_revision {
-            tracing::info!(revision, has_seat = self.has_seat(), "the instruction quorum has changed");
+            tracing::info!(revision, has_slot = self.has_slot(), "the instruction quorum has changed");
             for id in self.submitter.cancel_unsigned_batches() {
                 self.backlog.clear_drafts(id);
                 self.schedule.renew_turn(self.get_time(now_ms), id);
@@ -76,7 +76,7 @@ impl InstructionCore {
 
     /// Switches to the share of the current group key, unless this member has it or has no use for it.
     pub(super) fn load_key_share(&mut self, now_ms: u64) {
-        if self.is_signer() || !self.has_seat() {
+        if self.is_signer() || !self.has_slot() {
             return;
         }
         let group_key = self.venue.instruction_key;
@@ -97,16 +97,18 @@ impl InstructionCore {
         let (sender, byte_count) = (envelope.peer, envelope.payload.len());
         if self.find_peer(&sender).is_none() && !self.venue.decision_nodes.contains(&sender) {
             // A replaced coordinator delivers its last batches while its committee's keys are valid.
-            self.genesis.find_seat(&sender).filter(|seat| seat.committee == VenueCommittee::Decision)?;
+            self.configuration
+                .find_slot(&sender)
+                .filter(|slot| slot.committee == VenueCommittee::Decision)?;
             let batch: CertifiedBatch = envelope.decode().ok()?;
             let key_set = batch.certificate.get_key_set();
             let is_valid = key_set.venue == self.venue_id
-                && self.genesis.get_key_set(&key_set)?.decision_nodes.contains(&sender)
-                && self.get_certified_time_ms() < self.genesis.find_expiry_ms(&key_set);
+                && self.configuration.get_key_set(&key_set)?.decision_nodes.contains(&sender)
+                && self.get_certified_time_ms() < self.configuration.find_expiry_ms(&key_set);
             return is_valid.then_some(batch);
         }
         let batch: CertifiedBatch = envelope.decode().ok()?;
-        if batch.certificate.revision <= self.genesis.get_change_count() {
+        if batch.certificate.revision <= self.configuration.get_change_count() {
             return Some(batch);
         }
         if byte_count <= MAX_EARLY_BATCH_BYTES {

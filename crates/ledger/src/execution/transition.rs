@@ -21,8 +21,6 @@ type Contradiction = &'static str;
 
 const UNKNOWN_CLAIM: Contradiction = "a claim is not open";
 
-const PARTIES: [Party; 2] = [Party::Client, Party::Dealer];
-
 /// One block in progress.
 pub(super) struct Transition<'a, S> {
     pub ledger: &'a mut Ledger<S>,
@@ -39,7 +37,8 @@ impl<'a, S: Storage> Transition<'a, S> {
     pub fn begin(ledger: &'a mut Ledger<S>, block_digest: Digest, wall_time_ms: u64) -> Self {
         let previous = &ledger.state.header;
         let wall_time_ms = wall_time_ms.max(previous.wall_time_ms);
-        let step_ms = (wall_time_ms - previous.wall_time_ms).min(ledger.genesis.parameters.max_time_step_ms);
+        let step_ms =
+            (wall_time_ms - previous.wall_time_ms).min(ledger.configuration.parameters.max_time_step_ms);
         let header = Header {
             height: previous.height + 1,
             epoch: previous.get_next_epoch(),
@@ -112,12 +111,12 @@ impl<'a, S: Storage> Transition<'a, S> {
             }
             &Event::ClaimChallenged { reference, challenger, response_deadline_ms } => {
                 self.set_dispute(&reference, Dispute::Open { challenger, response_deadline_ms })?;
-                self.lock_bond(challenger, self.ledger.genesis.parameters.challenge_bond)?;
+                self.lock_bond(challenger, self.ledger.configuration.parameters.challenge_bond)?;
             }
             &Event::ClaimDefended { reference, challenger } => {
                 let claim = self.set_dispute(&reference, Dispute::Defended)?;
                 let proposer = self.get_bond_account(reference.venue)?;
-                self.release_bond(challenger, proposer, self.ledger.genesis.parameters.challenge_bond)?;
+                self.release_bond(challenger, proposer, self.ledger.configuration.parameters.challenge_bond)?;
                 self.release_weight(&claim)?;
             }
             Event::ClaimSettled { reference, .. } => self.settle_claim(reference)?,
@@ -155,7 +154,7 @@ impl<'a, S: Storage> Transition<'a, S> {
 
     fn accept_claim(&mut self, claim: Claim) -> Result<(), Contradiction> {
         let venue = claim.reference.venue;
-        self.lock_bond(self.get_bond_account(venue)?, self.ledger.genesis.parameters.claim_bond)?;
+        self.lock_bond(self.get_bond_account(venue)?, self.ledger.configuration.parameters.claim_bond)?;
         self.adjust_weight(venue, claim.evidence_weight.into())?;
         let claim = Arc::new(claim);
         self.index_claim(&claim);
@@ -170,7 +169,7 @@ impl<'a, S: Storage> Transition<'a, S> {
             self.release_weight(&claim)?;
         }
         let proposer = self.get_bond_account(reference.venue)?;
-        self.release_bond(proposer, proposer, self.ledger.genesis.parameters.claim_bond)
+        self.release_bond(proposer, proposer, self.ledger.configuration.parameters.claim_bond)
     }
 
     fn reject_claim(
@@ -181,7 +180,7 @@ impl<'a, S: Storage> Transition<'a, S> {
         let claim = self.remove_claim(reference)?;
         self.release_legs(reference, &claim.lines, |payer| payer);
         self.release_weight(&claim)?;
-        let parameters = self.ledger.genesis.parameters.clone();
+        let parameters = self.ledger.configuration.parameters.clone();
         let suspended_until_ms = self.header.ledger_time_ms + parameters.suspension_ms;
         let status = VenueStatus { suspended_until_ms, ..self.get_venue_status(reference.venue) };
         self.changes.insert(StateKey::Venue(reference.venue), StateValue::Venue(status));
@@ -192,7 +191,7 @@ impl<'a, S: Storage> Transition<'a, S> {
     /// Consumes the order's nullifier and both parties' inputs, and returns their change.
     fn consume_inputs(&mut self, effects: &TradeEffects) {
         self.consume_nullifier(effects.reference.nullifier);
-        for party in PARTIES {
+        for party in Party::ALL {
             self.spend_notes(&effects.get_party(party).spent_notes);
             self.create_notes(effects.list_change_notes(party));
         }
@@ -205,7 +204,7 @@ impl<'a, S: Storage> Transition<'a, S> {
         lines: &[LineLegs],
         select_owner: fn(Party) -> Party,
     ) {
-        for payer in PARTIES {
+        for payer in Party::ALL {
             self.create_notes(list_leg_notes(reference, lines, payer, select_owner(payer)));
         }
     }

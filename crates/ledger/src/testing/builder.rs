@@ -27,19 +27,19 @@ static COMMITMENTS: LazyLock<Vec<Commitment>> = LazyLock::new(|| {
 
 /// Every method panics on invalid arguments.
 pub struct SubmissionBuilder {
-    pub genesis: Arc<Configuration>,
+    pub configuration: Arc<Configuration>,
     pub rng: ChaCha8Rng,
     /// The expiry of each authorization that a method creates.
     pub expiry_ms: u64,
 }
 
 impl SubmissionBuilder {
-    pub fn new(genesis: Arc<Configuration>, seed: u64) -> Self {
-        Self { genesis, rng: ChaCha8Rng::seed_from_u64(seed), expiry_ms: u64::MAX }
+    pub fn new(configuration: Arc<Configuration>, seed: u64) -> Self {
+        Self { configuration, rng: ChaCha8Rng::seed_from_u64(seed), expiry_ms: u64::MAX }
     }
 
     pub fn derive_submission(&self, submission: &Submission) -> Arc<VerifiedSubmission> {
-        Arc::new(derive_submission(&self.genesis, submission).expect("the submission is well-formed"))
+        Arc::new(derive_submission(&self.configuration, submission).expect("the submission is well-formed"))
     }
 
     pub fn create_account(&mut self) -> PublicKey {
@@ -53,8 +53,9 @@ impl SubmissionBuilder {
         asset: AssetId,
         note_count: usize,
     ) -> (Submission, Vec<Note>) {
-        let outputs = (0..note_count).map(|_| Output { asset, commitment: self.pick_commitment() }).collect();
-        self.create_payment(PaymentKind::Deposit, self.genesis.issuers[0], &[], owner, outputs)
+        let outputs =
+            (0..note_count).map(|_| Output { asset, commitment: self.select_commitment() }).collect();
+        self.create_payment(PaymentKind::Deposit, self.configuration.issuers[0], &[], owner, outputs)
     }
 
     /// Returns a transfer of the whole of `input` to `payee`, and the note that it creates.
@@ -72,7 +73,7 @@ impl SubmissionBuilder {
             PaymentKind::Withdrawal,
             input.owner,
             &[input],
-            self.genesis.issuers[0],
+            self.configuration.issuers[0],
             vec![output],
         )
         .0
@@ -84,9 +85,9 @@ impl SubmissionBuilder {
         let side = if client_inputs[0].body.asset == CASH_ASSET { Side::Buy } else { Side::Sell };
         let line = OrderLine {
             assets: LineAssets { side, traded_asset: BOND_ASSET, cash_asset: CASH_ASSET },
-            quantity: self.pick_commitment(),
-            accrued: self.pick_commitment(),
-            limit: self.pick_commitment(),
+            quantity: self.select_commitment(),
+            accrued: self.select_commitment(),
+            limit: self.select_commitment(),
         };
         let order = OrderAuthorization {
             client: client_inputs[0].owner,
@@ -101,7 +102,7 @@ impl SubmissionBuilder {
         };
         let quote = QuoteAuthorization {
             dealer: dealer_inputs[0].owner,
-            prices: vec![self.pick_commitment()],
+            prices: vec![self.select_commitment()],
             inputs: dealer_inputs.iter().map(|note| note.body).collect(),
             expiry_ms: self.expiry_ms,
             terms_digest: Digest::default(),
@@ -109,14 +110,14 @@ impl SubmissionBuilder {
         Trade {
             order: Signed { body: order, signature: NO_SIGNATURE },
             quote: Signed { body: quote, signature: NO_SIGNATURE },
-            cash: vec![self.pick_commitment()],
+            cash: vec![self.select_commitment()],
             client_memo: self.create_memo(Memo::get_trade_length(1)),
             dealer_memo: self.create_memo(Memo::get_trade_length(1)),
         }
     }
 
     pub fn compute_nullifier(&self, trade: &Trade) -> Nullifier {
-        trade.order.body.compute_nullifier(self.genesis.get_network_id())
+        trade.order.body.compute_nullifier(self.configuration.get_network_id())
     }
 
     /// Returns the decision for a one-line `trade` that had no rival quote. Its evidence weight is 4.
@@ -131,7 +132,7 @@ impl SubmissionBuilder {
             Mode::Optimistic => (vec![Backing::Claim { evidence_weight: 4 }; trades.len()], Vec::new()),
             Mode::Proven => {
                 let decisions = trades.iter().map(|trade| self.create_decision(trade)).collect();
-                let (decisions, certificate) = certify_decisions(&self.genesis, venue, decisions);
+                let (decisions, certificate) = certify_decisions(&self.configuration, venue, decisions);
                 (decisions.into_iter().map(Backing::Evidence).collect(), vec![certificate])
             }
         };
@@ -140,7 +141,7 @@ impl SubmissionBuilder {
             instructions.map(|(trade, backing)| Instruction { trade, backing }).collect();
         Submission::Instructions(InstructionBatch {
             venue,
-            revisions: self.genesis.get_revisions(venue),
+            revisions: self.configuration.get_revisions(venue),
             change: vireo_protocol::list_change(&instructions),
             instructions,
             certificates,
@@ -157,7 +158,7 @@ impl SubmissionBuilder {
     /// Returns evidence in which `venue` certifies a decision for each claim.
     pub fn create_evidence(&self, venue: VenueId, items: Vec<(Nullifier, Decision)>) -> Submission {
         let (claims, decisions): (Vec<_>, _) = items.into_iter().unzip();
-        let (decisions, certificate) = certify_decisions(&self.genesis, venue, decisions);
+        let (decisions, certificate) = certify_decisions(&self.configuration, venue, decisions);
         let evidence =
             claims.into_iter().zip(decisions).map(|(claim, decision)| Evidence { claim, decision });
         let (evidence, certificates) = (evidence.collect(), vec![certificate]);
@@ -187,7 +188,7 @@ impl SubmissionBuilder {
             payouts: vec![Payout { owner: payee, outputs, memo }],
             expiry_ms: self.expiry_ms,
         };
-        let nullifier = body.compute_nullifier(self.genesis.get_network_id());
+        let nullifier = body.compute_nullifier(self.configuration.get_network_id());
         let outputs = body.payouts[0].outputs.iter().enumerate();
         let notes = outputs.map(|(index, output)| output.create_note(payee, nullifier, index)).collect();
         let issuer_signature = (kind == PaymentKind::Withdrawal).then_some(NO_SIGNATURE);
@@ -195,7 +196,7 @@ impl SubmissionBuilder {
         (Submission::Payment(payment), notes)
     }
 
-    fn pick_commitment(&mut self) -> Commitment {
+    fn select_commitment(&mut self) -> Commitment {
         *COMMITMENTS.choose(&mut self.rng).expect("the pool is not empty")
     }
 
@@ -207,7 +208,7 @@ impl SubmissionBuilder {
 }
 
 fn certify_decisions(
-    genesis: &Configuration,
+    configuration: &Configuration,
     venue: VenueId,
     decisions: Vec<Decision>,
 ) -> (Vec<ProvedDecision>, DecisionCertificate) {
@@ -219,7 +220,7 @@ fn certify_decisions(
         decisions,
         DecisionCertificate {
             venue,
-            revision: genesis.get_revisions(venue).decision,
+            revision: configuration.get_revisions(venue).decision,
             root: tree.get_root(),
             signatures,
         },

@@ -19,8 +19,6 @@ use vireo_protocol::{
 use super::{BOND_ASSET, CASH_ASSET, SubmissionBuilder};
 use crate::{BlockInput, VerifiedSubmission};
 
-const PARTIES: [Party; 2] = [Party::Client, Party::Dealer];
-
 #[derive(Clone, Copy, Debug)]
 pub struct TrafficOptions {
     pub client_count: usize,
@@ -92,7 +90,7 @@ impl Population {
         Self { accounts: (0..count).map(|_| builder.create_account()).collect(), weights }
     }
 
-    fn pick_account(&self, builder: &mut SubmissionBuilder) -> PublicKey {
+    fn select_account(&self, builder: &mut SubmissionBuilder) -> PublicKey {
         self.accounts[self.weights.sample(&mut builder.rng)]
     }
 }
@@ -112,8 +110,8 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(genesis: Arc<Configuration>, seed: u64, options: TrafficOptions) -> Self {
-        let mut builder = SubmissionBuilder::new(genesis, seed);
+    pub fn new(configuration: Arc<Configuration>, seed: u64, options: TrafficOptions) -> Self {
+        let mut builder = SubmissionBuilder::new(configuration, seed);
         Self {
             clients: Population::new(&mut builder, options.client_count),
             dealers: Population::new(&mut builder, options.dealer_count),
@@ -131,7 +129,7 @@ impl Traffic {
         let mut submissions = Vec::new();
         let mut trades = BTreeMap::<VenueId, Vec<Trade>>::new();
         for _ in 0..self.options.trades_per_block {
-            let venue = self.builder.rng.random_range(0..self.builder.genesis.venues.len()) as VenueId;
+            let venue = self.builder.rng.random_range(0..self.builder.configuration.venues.len()) as VenueId;
             trades.entry(venue).or_default().push(self.create_trade(venue, &mut submissions));
         }
         for (venue, trades) in trades {
@@ -160,11 +158,11 @@ impl Traffic {
         for record in records {
             match &record.event {
                 Event::TradeSettled(effects) => {
-                    self.add_notes(PARTIES.into_iter().flat_map(|party| effects.list_change_notes(party)));
+                    self.add_notes(Party::ALL.into_iter().flat_map(|party| effects.list_change_notes(party)));
                     self.add_legs(&effects.reference, &effects.lines, Party::get_counterparty);
                 }
                 Event::ClaimAccepted { effects, ranking, .. } => {
-                    self.add_notes(PARTIES.into_iter().flat_map(|party| effects.list_change_notes(party)));
+                    self.add_notes(Party::ALL.into_iter().flat_map(|party| effects.list_change_notes(party)));
                     let TradeReference { nullifier, trade_digest, venue, .. } = effects.reference;
                     let decision = Decision { trade_digest, ranking: *ranking, rivals: Vec::new() };
                     self.escrows.insert(nullifier, (venue, effects.lines.clone(), decision));
@@ -185,8 +183,8 @@ impl Traffic {
     fn create_trade(&mut self, venue: VenueId, deposits: &mut Vec<Submission>) -> Trade {
         let (client_asset, dealer_asset) =
             if self.builder.rng.random() { (CASH_ASSET, BOND_ASSET) } else { (BOND_ASSET, CASH_ASSET) };
-        let client = self.clients.pick_account(&mut self.builder);
-        let dealer = self.dealers.pick_account(&mut self.builder);
+        let client = self.clients.select_account(&mut self.builder);
+        let dealer = self.dealers.select_account(&mut self.builder);
         let client_inputs = self.take_notes(client, client_asset, deposits);
         let dealer_inputs = self.take_notes(dealer, dealer_asset, deposits);
         let mut trade = self.builder.create_trade(&client_inputs, &dealer_inputs);
@@ -224,7 +222,7 @@ impl Traffic {
     fn add_disputes(&mut self, submissions: &mut Vec<Submission>) {
         for (claim, (venue, _, decision)) in self.escrows.clone() {
             if self.draw_fault(0.05) {
-                let challenger = self.pick_bond_account();
+                let challenger = self.select_bond_account();
                 submissions.push(self.builder.create_challenges(challenger, vec![claim]));
             }
             if self.draw_fault(0.15) {
@@ -234,13 +232,13 @@ impl Traffic {
     }
 
     fn add_operations(&mut self, submissions: &mut Vec<Submission>) {
-        let account = self.pick_bond_account();
+        let account = self.select_bond_account();
         let amount = 1 << self.builder.rng.random_range(0..20);
         let change =
             if self.draw_fault(0.4) { BondChange::TopUp(amount) } else { BondChange::Withdrawal(amount) };
         submissions.push(self.builder.create_bond_operation(account, change));
 
-        let [sender, payee] = [(); 2].map(|()| self.clients.pick_account(&mut self.builder));
+        let [sender, payee] = [(); 2].map(|()| self.clients.select_account(&mut self.builder));
         let input = self.take_notes(sender, CASH_ASSET, submissions)[0];
         if self.draw_fault(0.3) {
             submissions.push(self.builder.create_withdrawal(input));
@@ -250,8 +248,8 @@ impl Traffic {
         self.add_notes([output]);
     }
 
-    fn pick_bond_account(&mut self) -> PublicKey {
-        let bonds = &self.builder.genesis.opening_bonds;
+    fn select_bond_account(&mut self) -> PublicKey {
+        let bonds = &self.builder.configuration.opening_bonds;
         bonds[self.builder.rng.random_range(0..bonds.len())].account
     }
 
@@ -261,7 +259,7 @@ impl Traffic {
     }
 
     fn add_legs(&mut self, reference: &TradeReference, lines: &[LineLegs], select_owner: fn(Party) -> Party) {
-        for payer in PARTIES {
+        for payer in Party::ALL {
             self.add_notes(list_leg_notes(reference, lines, payer, select_owner(payer)));
         }
     }

@@ -30,11 +30,11 @@ impl Chain {
         Self::from_genesis(Arc::new(spec.try_into().unwrap()))
     }
 
-    pub fn from_genesis(genesis: Arc<Configuration>) -> Self {
+    pub fn from_genesis(configuration: Arc<Configuration>) -> Self {
         Self {
-            parameters: genesis.parameters.clone(),
-            ledger: Ledger::new(genesis.clone(), MemoryStorage::default()),
-            builder: SubmissionBuilder::new(genesis, 1),
+            parameters: configuration.parameters.clone(),
+            ledger: Ledger::new(configuration.clone(), MemoryStorage::default()),
+            builder: SubmissionBuilder::new(configuration, 1),
         }
     }
 
@@ -123,7 +123,7 @@ impl Chain {
     /// Returns the owners of the unspent notes that hold the leg of `payer`.
     pub fn list_leg_owners(&self, effects: &TradeEffects, payer: Party) -> Vec<PublicKey> {
         let list_notes = |owner| list_leg_notes(&effects.reference, &effects.lines, payer, owner);
-        let notes = [Party::Client, Party::Dealer].into_iter().flat_map(list_notes);
+        let notes = Party::ALL.into_iter().flat_map(list_notes);
         notes.filter(|note| self.is_unspent(note)).map(|note| note.owner).collect()
     }
 }

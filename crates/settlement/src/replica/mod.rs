@@ -41,7 +41,7 @@ use crate::{
 
 /// [`ReplicaRecovery`] creates one.
 pub struct Replica {
-    genesis: Arc<Configuration>,
+    configuration: Arc<Configuration>,
     own_index: NodeIndex,
     rng: ChaCha12Rng,
     mempool: Mempool,
@@ -207,7 +207,7 @@ impl Replica {
         self.claim_windows.record_header(last_header);
         self.apply_chain_changes(now_ms, effects);
         for block in self.chain.set_certified_height(self.certified_height) {
-            self.mempool.forget_finalized(block.height, &block.submissions);
+            self.mempool.remove_finalized(block.height, &block.submissions);
         }
         let below_sequence = self.mempool.get_lowest_sequence();
         let below_height = self.certified_height.saturating_sub(RETAINED_BLOCK_COUNT);
@@ -226,7 +226,9 @@ impl Replica {
             tracing::debug!(request.peer, request.first_height, "requesting certified blocks");
             let query = Query::Blocks { first_height: request.first_height };
             let read = ReadRequest { request_id: request.request_id, min_height: 0, max_wait_ms: 0, query };
-            effects.outbox.send(self.genesis.settlement_nodes[request.peer], &LedgerRequest::Read(read));
+            effects
+                .outbox
+                .send(self.configuration.settlement_nodes[request.peer], &LedgerRequest::Read(read));
         }
     }
 

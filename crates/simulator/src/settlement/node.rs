@@ -22,7 +22,7 @@ use vireo_testkit::History;
 use super::{
     SharedCommittee,
     disk::{BLOCK_LOG, Disk, Entry, LOG_COUNT, STORE_LOG},
-    lies::Liar,
+    lies::FaultyBehavior,
 };
 use crate::{
     Plan,
@@ -85,7 +85,7 @@ pub struct SettlementNode {
     replica: Replica,
     replica_effects: vireo_settlement::Effects,
     store: Store,
-    liar: Option<Liar>,
+    faulty_behavior: Option<FaultyBehavior>,
     /// The node's wall time at its start.
     start_wall_time_ms: u64,
     /// A height that a correct peer had certified at the start. The node refuses clients below it.
@@ -98,7 +98,7 @@ pub struct SettlementNode {
 }
 
 fn recover_node(config: ReplicaConfig, disk: &Disk, rng: &mut ChaCha8Rng) -> (Replica, Store) {
-    let ledger = Ledger::new(config.genesis.clone(), MemoryStorage::default());
+    let ledger = Ledger::new(config.configuration.clone(), MemoryStorage::default());
     let mut store =
         Store { ledger, unpublished: VecDeque::new(), history: History::default(), certified_height: 0 };
     let (mut recovered, mut records) = (RecoveredState::default(), Vec::<SubmissionRecord>::new());
@@ -137,19 +137,30 @@ impl SettlementNode {
         recorder: Recorder,
     ) -> Self {
         let mut rng = ChaCha8Rng::from_seed(*startup.seed.expose_bytes());
-        let (genesis, name) =
-            (DIRECTORY.genesis.clone(), get_name(&DIRECTORY.genesis.settlement_nodes[index]));
+        let (configuration, name) =
+            (DIRECTORY.configuration.clone(), get_name(&DIRECTORY.configuration.settlement_nodes[index]));
         let signing_key = get_keys(name).signing_key.clone();
-        let config =
-            ReplicaConfig { genesis, signing_key, own_index: index, worker_count: 2, seed: startup.seed };
+        let config = ReplicaConfig {
+            configuration,
+            signing_key,
+            own_index: index,
+            worker_count: 2,
+            seed: startup.seed,
+        };
         let (replica, store) = recover_node(config, &committee.borrow().disks[index], &mut rng);
         let mut heights = committee.borrow().disks.each_ref().map(Disk::get_certified_height);
         heights.sort_unstable_by(|left, right| right.cmp(left));
-        let mut liar = (plan.lying_nodes.contains(name)).then(|| {
-            Liar::new(index, plan, committee.clone(), recorder.clone(), ChaCha8Rng::from_rng(&mut rng))
+        let mut faulty_behavior = (plan.lying_nodes.contains(name)).then(|| {
+            FaultyBehavior::new(
+                index,
+                plan,
+                committee.clone(),
+                recorder.clone(),
+                ChaCha8Rng::from_rng(&mut rng),
+            )
         });
         let clock_offset_ms = rng.random_range(-MAX_CORRECT_CLOCK_OFFSET_MS..=MAX_CORRECT_CLOCK_OFFSET_MS)
-            + liar.as_mut().map_or(0, Liar::select_clock_skew_ms);
+            + faulty_behavior.as_mut().map_or(0, FaultyBehavior::select_clock_skew_ms);
         Self {
             start_wall_time_ms: (START_WALL_TIME_MS + recorder.get_time_ms())
                 .saturating_add_signed(clock_offset_ms),
@@ -165,7 +176,7 @@ impl SettlementNode {
             rng,
             replica,
             store,
-            liar,
+            faulty_behavior,
         }
     }
 
@@ -179,12 +190,12 @@ impl SettlementNode {
 
     fn route_message(&mut self, now_ms: u64, envelope: &Envelope, outbox: &mut Outbox) -> Option<Input> {
         let sender = envelope.peer;
-        let peer = DIRECTORY.genesis.settlement_nodes.iter().position(|key| *key == sender);
+        let peer = DIRECTORY.configuration.settlement_nodes.iter().position(|key| *key == sender);
         match envelope.channel {
             Channel::SettlementPeer => match envelope.decode().ok()? {
                 PeerMessage::Replica(message) => Some(Input::Message { peer: peer?, message }),
                 PeerMessage::Submission(encoded) => {
-                    let candidate = parse_submission(&DIRECTORY.genesis, &self.store, &encoded).ok()?;
+                    let candidate = parse_submission(&DIRECTORY.configuration, &self.store, &encoded).ok()?;
                     Some(Input::Submission { source: Source::Peer(sender), candidate })
                 }
                 _ => None,
@@ -199,7 +210,8 @@ impl SettlementNode {
             _ => match envelope.decode().ok()? {
                 LedgerRequest::Submit(encoded) => self.admit_submission(sender, &encoded, outbox),
                 LedgerRequest::GetChanges { change_count } => {
-                    outbox.send(sender, &LedgerResponse::from_changes(&DIRECTORY.genesis, change_count));
+                    outbox
+                        .send(sender, &LedgerResponse::from_changes(&DIRECTORY.configuration, change_count));
                     None
                 }
                 LedgerRequest::Read(mut request) => {
@@ -221,12 +233,12 @@ impl SettlementNode {
         encoded: &EncodedSubmission,
         outbox: &mut Outbox,
     ) -> Option<Input> {
-        let status = if self.liar.as_mut().is_some_and(Liar::censor_submission) {
+        let status = if self.faulty_behavior.as_mut().is_some_and(FaultyBehavior::censor_submission) {
             SubmitStatus::Stored
         } else if !self.is_ready() {
             SubmitStatus::Busy { retry_after_ms: 200 }
         } else {
-            match parse_submission(&DIRECTORY.genesis, &self.store, encoded) {
+            match parse_submission(&DIRECTORY.configuration, &self.store, encoded) {
                 Ok(candidate) => {
                     return Some(Input::Submission { source: Source::KnownClient(sender), candidate });
                 }
@@ -245,10 +257,10 @@ impl SettlementNode {
         is_due: bool,
         outbox: &mut Outbox,
     ) -> bool {
-        let result = if !self.is_ready() && !DIRECTORY.genesis.settlement_nodes.contains(&reader) {
+        let result = if !self.is_ready() && !DIRECTORY.configuration.settlement_nodes.contains(&reader) {
             Some(ReadResult::Unavailable)
-        } else if let Some(liar) = &mut self.liar {
-            liar.answer_read(&self.store.history, request, is_due)
+        } else if let Some(faulty_behavior) = &mut self.faulty_behavior {
+            faulty_behavior.answer_read(&self.store.history, request, is_due)
         } else {
             self.store.history.answer_read(request, is_due)
         };
@@ -310,7 +322,7 @@ impl SettlementNode {
                     Job::VerifyRound(round) => {
                         self.committee.borrow_mut().verify_round(round, &mut self.rng, &self.recorder)
                     }
-                    job => job.run(&DIRECTORY.genesis, &mut self.rng),
+                    job => job.run(&DIRECTORY.configuration, &mut self.rng),
                 };
                 effects.spawn_job(Priority::Normal, || Completion::Job(result));
             }
@@ -385,8 +397,8 @@ impl Core for SettlementNode {
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
         self.replica.advance(self.get_now(now_ms), &mut self.replica_effects);
         let vireo_settlement::Effects { mut outbox, commands } = std::mem::take(&mut self.replica_effects);
-        if let Some(liar) = &mut self.liar {
-            liar.alter_messages(&mut outbox.envelopes);
+        if let Some(faulty_behavior) = &mut self.faulty_behavior {
+            faulty_behavior.alter_messages(&mut outbox.envelopes);
         }
         effects.outbox.envelopes.append(&mut outbox.envelopes);
         commands.into_iter().for_each(|command| self.run_command(command, effects));
