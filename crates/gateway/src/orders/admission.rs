@@ -18,6 +18,8 @@ const MIN_WINDOW: usize = 32;
 const INITIAL_WINDOW: usize = 512;
 /// The most that matches alone open the window, before the first trade.
 const MAX_INITIAL_WINDOW: usize = 2_048;
+/// The window with which a backlog starts after a stall or a restart. Every other gateway then has one too.
+const RESUMING_WINDOW: usize = 64;
 const MAX_WINDOW: usize = 8_192;
 /// The latency at which the window neither grows nor shrinks, on a network without delay.
 const MIN_TARGET_LATENCY_MS: u64 = 700;
@@ -46,7 +48,8 @@ pub(super) struct Admission {
     /// When the queue was last empty or the ledger last stalled.
     queued_since_ms: u64,
     window: f64,
-    has_traded: bool,
+    /// Whether there has been neither a trade nor a backlog yet.
+    is_starting: bool,
     /// Whether the window has ever been too large. Until then it doubles at any latency below the target.
     has_decreased: bool,
     next_decrease_ms: u64,
@@ -61,7 +64,7 @@ impl Default for Admission {
             queue: VecDeque::new(),
             queued_since_ms: 0,
             window: INITIAL_WINDOW as f64,
-            has_traded: false,
+            is_starting: true,
             has_decreased: false,
             next_decrease_ms: 0,
             height: 0,
@@ -108,8 +111,9 @@ impl Admission {
 
     pub fn record_height(&mut self, now_ms: u64, height: u64) {
         if height > self.height {
-            if now_ms >= self.stall_time_ms {
-                self.queued_since_ms = now_ms;
+            if now_ms >= self.stall_time_ms && !self.queue.is_empty() {
+                self.window = self.window.min(RESUMING_WINDOW as f64);
+                (self.queued_since_ms, self.is_starting, self.has_decreased) = (now_ms, false, false);
             }
             (self.height, self.stall_time_ms) = (height, now_ms + STALL_TIMEOUT_MS);
         }
@@ -117,14 +121,14 @@ impl Admission {
 
     /// Until the first trade each match admits two more attempts, so that the rate of attempts grows to that of orders.
     pub fn record_match(&mut self) {
-        if !self.has_traded && self.get_window() < MAX_INITIAL_WINDOW {
+        if self.is_starting && self.get_window() < MAX_INITIAL_WINDOW {
             self.set_window(self.window + 2.0);
         }
     }
 
     /// Records a trade that ends while `attempt_count` attempts are in progress.
     pub fn record_trade(&mut self, now_ms: u64, latency: TradeLatency, attempt_count: usize) {
-        self.has_traded = true;
+        self.is_starting = false;
         let target_ms = MIN_TARGET_LATENCY_MS + TARGET_ROUND_TRIP_COUNT * latency.round_trip_ms;
         let ratio = (latency.ledger_ms + OPEN_LATENCY_WEIGHT * latency.open_ms) as f64 / target_ms as f64;
         // One window of trades thus doubles the window at low latency, and divides it by `ratio` at high latency.
@@ -195,6 +199,18 @@ mod tests {
         admission.record_height(60_000, 2);
         assert_eq!(admission.check_capacity(60_001, 1), Ok(()));
         assert!(admission.pop_order(60_001, 0).is_some());
+    }
+
+    #[test]
+    fn start_a_backlog_with_a_small_window_that_only_trades_open() {
+        let mut admission = create_admission();
+
+        admission.record_height(60_000, 2);
+        admission.record_match();
+        assert_eq!(admission.get_window(), RESUMING_WINDOW);
+        let latency = TradeLatency { ledger_ms: MIN_TARGET_LATENCY_MS, ..TradeLatency::default() };
+        (0..RESUMING_WINDOW).for_each(|_| admission.record_trade(60_500, latency, RESUMING_WINDOW));
+        assert_eq!(admission.get_window(), 2 * RESUMING_WINDOW);
     }
 
     #[test]

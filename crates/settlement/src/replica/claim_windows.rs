@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The delay between a block's timestamp and its certificate that is not made up for, unless the mean delay is
-/// longer. The block that settles a claim has the mean delay too.
+/// longer by the time at which the window closes. The block that settles a claim has that delay too.
 const MIN_ALLOWANCE_MS: u64 = 150;
 /// The most that a window loses, since the block that settles its claim may be prompt.
 const MAX_ALLOWANCE_MS: u64 = 400;
@@ -26,7 +26,7 @@ const MAX_ALLOWANCE_MS: u64 = 400;
 /// holds decay.
 const HOLD_DECAY_MS: u64 = 25;
 /// The number of blocks over which the mean delay is taken.
-const MEAN_BLOCK_COUNT: u64 = 64;
+const MEAN_BLOCK_COUNT: u64 = 16;
 /// The most that timestamps trail the clock while they advance. Beyond it they stop, until one step can take them to the
 /// clock. Ledger time does not follow that step in full, so the next window does not inherit the hold.
 const MAX_LAG_MS: u64 = 2_000;
@@ -41,7 +41,7 @@ const MAX_VOTE_DELAY_MS: u64 = 750;
 struct Window {
     deadline_ledger_ms: u64,
     /// The monotonic time at which a whole window has passed since the certificate. A step of the wall clock keeps it.
-    end_ms: u64,
+    whole_end_ms: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -91,24 +91,33 @@ impl ClaimWindows {
         }
     }
 
-    /// Records the certificate of a block with submissions.
+    /// Records the certificate of a block. Only one with submissions opens a window.
     pub fn record_certificate(&mut self, now: Now, known: &KnownBlock, header: &Header) {
         let arrival_clock_ms = now.wall_time_ms.saturating_sub(now.monotonic_ms - known.added_at_ms);
+        let has_submissions = !known.block.submissions.is_empty();
         if !known.is_accepted && arrival_clock_ms > header.wall_time_ms + MAX_TIMESTAMP_AGE_MS {
             // The committee voted without this node, which cannot know when it certified the block.
-            return self
-                .windows
-                .push_back(Window { end_ms: 0, ..self.create_window(0, header.ledger_time_ms) });
+            let window = Window { whole_end_ms: 0, ..self.create_window(0, header.ledger_time_ms) };
+            return self.windows.extend(has_submissions.then_some(window));
         }
         let index = self.committee_heights.partition_point(|&(height, _)| height < header.height);
         let certified_at_ms =
             self.committee_heights.get(index).map_or(now.monotonic_ms, |&(_, time_ms)| time_ms);
-        self.add_block(certified_at_ms, certified_at_ms.saturating_sub(known.added_at_ms), header);
+        let delay_ms = certified_at_ms.saturating_sub(known.added_at_ms);
+        if has_submissions {
+            self.add_block(certified_at_ms, delay_ms, header);
+        } else {
+            self.record_delay(delay_ms);
+        }
     }
 
-    /// Records a block that was certified at the monotonic time `now_ms`, `delay_ms` after the block.
+    /// Records a block with submissions that was certified at the monotonic time `now_ms`, `delay_ms` after the block.
     pub fn add_block(&mut self, now_ms: u64, delay_ms: u64, header: &Header) {
         self.windows.push_back(self.create_window(now_ms, header.ledger_time_ms));
+        self.record_delay(delay_ms);
+    }
+
+    fn record_delay(&mut self, delay_ms: u64) {
         self.delay_sum_ms =
             self.delay_sum_ms - self.delay_sum_ms / MEAN_BLOCK_COUNT + delay_ms.min(2 * MAX_ALLOWANCE_MS);
     }
@@ -139,12 +148,18 @@ impl ClaimWindows {
     }
 
     fn create_window(&self, certified_at_ms: u64, ledger_time_ms: u64) -> Window {
-        let mean_delay_ms = self.delay_sum_ms / MEAN_BLOCK_COUNT;
-        let allowance_ms = (mean_delay_ms + HOLD_DECAY_MS).clamp(MIN_ALLOWANCE_MS, MAX_ALLOWANCE_MS);
         Window {
             deadline_ledger_ms: ledger_time_ms + self.window_ms,
-            end_ms: (certified_at_ms + self.window_ms).saturating_sub(allowance_ms),
+            whole_end_ms: certified_at_ms + self.window_ms,
         }
+    }
+
+    /// Returns the monotonic time from which a block may close `window`, at the present mean delay.
+    fn get_end_ms(&self, window: &Window) -> u64 {
+        let mean_delay_ms = self.delay_sum_ms / MEAN_BLOCK_COUNT;
+        window
+            .whole_end_ms
+            .saturating_sub((mean_delay_ms + HOLD_DECAY_MS).clamp(MIN_ALLOWANCE_MS, MAX_ALLOWANCE_MS))
     }
 
     fn count_closed(&self, ledger_time_ms: u64) -> usize {
@@ -168,9 +183,9 @@ impl Timeline<'_> {
 
     /// Returns the monotonic time at which a block can close the next window, so that an idle leader proposes one.
     pub fn get_next_release_ms(&self) -> Option<u64> {
-        let (window, remaining_ms) = self.list_open_windows().next()?;
+        let (end_ms, remaining_ms) = self.list_open_windows().next()?;
         let delay_ms = (self.parent.wall_time_ms + remaining_ms).saturating_sub(self.now.wall_time_ms);
-        Some(window.end_ms.max(self.now.monotonic_ms + delay_ms))
+        Some(end_ms.max(self.now.monotonic_ms + delay_ms))
     }
 
     /// Returns the monotonic time from which to vote for a child with `wall_time_ms`, which may close windows.
@@ -178,7 +193,12 @@ impl Timeline<'_> {
         let child = self.claim_windows.advance_time(self.parent, wall_time_ms);
         let [start, end] =
             [self.parent, child].map(|time| self.claim_windows.count_closed(time.ledger_time_ms));
-        let end_ms = self.claim_windows.windows.range(start..end).map(|window| window.end_ms).max();
+        let end_ms = self
+            .claim_windows
+            .windows
+            .range(start..end)
+            .map(|window| self.claim_windows.get_end_ms(window))
+            .max();
         end_ms.unwrap_or(0).saturating_sub(VOTE_TOLERANCE_MS).min(self.now.monotonic_ms + MAX_VOTE_DELAY_MS)
     }
 
@@ -188,10 +208,10 @@ impl Timeline<'_> {
         let step_ms = clock_ms.saturating_sub(self.parent.wall_time_ms).min(max_step_ms);
         let max_held_step_ms = (self.list_open_windows())
             .take_while(|(_, remaining_ms)| *remaining_ms <= 2 * max_step_ms)
-            .filter(|(window, _)| monotonic_ms < window.end_ms)
-            .map(|(window, remaining_ms)| {
+            .filter(|(end_ms, _)| monotonic_ms < *end_ms)
+            .map(|(end_ms, remaining_ms)| {
                 // Doubled, since the end of an uncertified block's window still recedes.
-                let held_block_count = 2 * (window.end_ms - monotonic_ms) / BLOCK_INTERVAL_MS;
+                let held_block_count = 2 * (end_ms - monotonic_ms) / BLOCK_INTERVAL_MS;
                 remaining_ms.saturating_sub(HELD_MARGIN_MS + held_block_count)
             })
             .min();
@@ -208,12 +228,13 @@ impl Timeline<'_> {
         timestamp_ms.max(self.parent.wall_time_ms + 1)
     }
 
-    /// Returns each open window with the ledger time that remains of it, in ascending order of that time.
-    fn list_open_windows(&self) -> impl Iterator<Item = (Window, u64)> {
+    /// Returns the end of each open window with the ledger time that remains of it, in ascending order of that time.
+    fn list_open_windows(&self) -> impl Iterator<Item = (u64, u64)> {
         let ledger_time_ms = self.parent.ledger_time_ms;
         let certified = self.claim_windows.windows.range(self.claim_windows.count_closed(ledger_time_ms)..);
-        (certified.chain(&self.uncertified_windows))
-            .map(move |window| (*window, window.deadline_ledger_ms - ledger_time_ms))
+        (certified.chain(&self.uncertified_windows)).map(move |window| {
+            (self.claim_windows.get_end_ms(window), window.deadline_ledger_ms - ledger_time_ms)
+        })
     }
 }
 
@@ -353,6 +374,12 @@ mod tests {
             let last = outcomes.last().unwrap();
             assert!(last.proposed_ms - last.header.ledger_time_ms <= backlog_ms + MAX_LAG_MS);
         }
+    }
+
+    #[test]
+    fn shorten_no_window_by_a_delay_that_has_passed_when_it_closes() {
+        let outcomes = run_chain(WINDOW_MS, |clock_ms| if clock_ms < 10_000 { 380 } else { 40 });
+        assert!(find_shortest_window_ms(&outcomes, WINDOW_MS) >= WINDOW_MS - MIN_ALLOWANCE_MS);
     }
 
     #[test]

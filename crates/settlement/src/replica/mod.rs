@@ -198,10 +198,8 @@ impl Replica {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);
             if let Some((digest, block)) = self.chain.get_finalized_block(header.height) {
                 self.mempool.drop_certified(&block.submissions);
-                if !block.submissions.is_empty() {
-                    let known = self.chain.get_block(&digest).expect("a finalized block is known");
-                    self.claim_windows.record_certificate(now, known, header);
-                }
+                let known = self.chain.get_block(&digest).expect("a finalized block is known");
+                self.claim_windows.record_certificate(now, known, header);
             }
         }
         self.claim_windows.record_header(last_header);
