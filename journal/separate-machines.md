@@ -18,7 +18,7 @@ vireo bench --network net --output bench --on-overload drop --rate R --seconds S
 
 21 machines: 16 for settlement, 3 that share the four venues, and 2 for the gateways, the issuer and the driver. In runs
 1 to 4 each order settled, at the best quote, and `vireo check` found no violation in the 15 to 17 GB of gathered logs. Runs 1
-and 2 used the first build, run 3 one from the middle, and runs 4 to 6 have all or nearly all of the changes below.
+and 2 used the first build, run 3 one from the middle, and runs 4 to 6 have all or nearly all of the changes under "Rate".
 
 | run | settlement cores | faults | orders | what happened |
 | --- | --- | --- | --- | --- |
@@ -28,6 +28,11 @@ and 2 used the first build, run 3 one from the middle, and runs 4 to 6 have all 
 | 4 | 8 | partitions of 10 s: 5 from 11; 5 that cannot send; 5 that cannot receive; then 8 from 8 for 8 s. Three disks at 20 operations and 2 MiB a second for 20 s; all 16 at 500 operations for 12 s | 325,000 | The rate held through all but 8 from 8 (0 blocks), whose gap was 13.4 s. |
 | 5 | 8 | power loss of 5 nodes for 15 s; of all 16; then of all 16, every venue node and every dealer's gateway at once | 225,000 | 5,391 orders found no dealer, and the rest settled. One restarted gateway challenged 3,620 honest claims and lost those challenge bonds; the last defence took 19.4 s of 30. `vireo check` **reported S2 violated** until `external-faults.json` told it that the venues had exceeded their fault bound. All other promises held. |
 | 6 | 8 | power loss of all 16 and of every dealer's gateway, with the venues up | 125,000 | 5,346 orders found no dealer, and the rest settled. No challenge, and no violation. |
+| 7 | 8 | in turn: a machine destroyed, and replaced by an empty one after 45 s; power loss of 5 nodes for 14 s; of all 16 for 4 s; 5 that cannot send for 10 s; three disks at 20 operations and 2 MiB a second for 14 s | 337,500 | Every order settled at the best quote, 62.6% on time. Longest gap 6.9 s. No violation. |
+| 8 | 8 | the same | 337,500 | Every order settled at the best quote, 61.9% on time. Longest gap 5.6 s. The new node was ready about 6 s after its start. No violation in 16 GB of logs. |
+
+Run 7 used commit `932bf49` with timing probes, and run 8 commit `61941b7`. Neither declared its faults to `vireo check`, which
+therefore excused nothing, and reported P7 as not exercised. A halt makes every pending claim late.
 
 Run 5's loss is the documented price of a venue's outage, and run 6 shows that it needs one. But the gateway challenged 5 s
 after the venue's nodes had started again, and why they had not served those decisions by then was not traced.
@@ -47,19 +52,29 @@ The gateways are in one site. Each venue's nodes are spread over all three.
 | the same | 4x8x16 | 2 | 60 | 1.06 s | 1.80 s |
 | + early dials | 4x8x16 | 2 | 120 | 1.08 s | 2.29 s |
 | + first window opened by matches | 4x8x16 | 8 | 100 | 0.98 s | 1.45 s |
-| last; `vireo check` found no violation | 4x8x16 | 8 | 100 | 0.93 s | 1.445 s |
+| + later changes under "Rate"; no violation | 4x8x16 | 8 | 100 | 0.93 s | 1.445 s |
+| `932bf49` with timing probes | 4x8x16 | 8 | 60 | 0.94 s | 1.69 s |
+| the same, 4 MiB receive buffers | 4x8x16 | 8 | 30 | 0.93 s | 1.34 s |
+| `61941b7`; no violation | 4x8x16 | 8 | 100 | 0.94 s | **1.454 s** |
+| the same, 4 MiB receive buffers; no violation | 4x8x16 | 8 | 100 | 0.95 s | **1.347 s** |
 
 - **The admission window collapsed.** A gateway aimed at twice the *lowest* latency that it had seen, and one lucky
   trade put that below the ordinary latency. It settled about 1,600 a second on idle machines. The base is now the lowest mean
   of 64 trades.
 - **The first seconds decide p99.** After them, p99 is 1.2 to 1.45 s in most intervals of 6 s. A late block is also paid for again
   a window later, when leaders hold their timestamps.
+- **Much of that start is TCP's receive window.** Each of 28 provers has its own connection to each settlement node, and its first
+  batches exceed Linux's initial buffer of 128 KiB. With `net.ipv4.tcp_rmem = 4096 4194304 33554432`, the longest time from
+  match to claim fell from 2,000 to 690 ms. The nodes do not set `SO_RCVBUF`, which disables the kernel's tuning and is capped by
+  `rmem_max`. With an MTU of 1,500 the congestion window would start far smaller too, which was not measured.
 - **Early dials** were a guess at that start (a dial takes three round trips, and an order escalates after 150 ms). They did
   not show a gain on 2-core nodes here. At 10,000 a second the worst p99 of a second at the start fell from about 2.0 to 1.5 s.
 - The `full` run put 56 gateways on one machine and 56 venue nodes on each of three. It stayed overloaded throughout; its
   CPU use was not sampled.
 
 ## Rate
+
+The current peak is **15,000 a second**: see "Stalls" below. This section covers the builds before that.
 
 Settlement nodes have 8 cores unless stated. "Passed" is the share of orders on time at the best quote; peak rate needs
 99.9% for 300 s. With 12 venues there are 12 venue machines and 5 gateway machines, all of 8 cores, and one driver.
@@ -82,7 +97,7 @@ Settlement nodes have 8 cores unless stated. "Passed" is the share of orders on 
 
 With 18 venues there are 19 venue machines and 10 gateway machines: 46 machines and 368 cores in all. These runs raised
 `max_evidence_weight` tenfold, to 7,200,000, and nobody challenged; whether such a backlog can be defended in time was not
-measured. **The highest rate that passed is 8,000 a second.** At 10,000 all 3,000,000 orders settled at the best quote, but
+measured. The highest rate that passed with these builds is 8,000 a second. At 10,000 all 3,000,000 orders settled at the best quote, but
 0.14% were late, where 0.1% may be.
 
 Against venues and cores, in probes of 30 s on 7 venue machines, with builds from early dials on. A probe of 30 s loses 0.2
@@ -111,11 +126,55 @@ What the profiles showed, in the order in which each became the limit:
    I attribute it to the scheduler's budget on the task that I had just given that dealer. It did not recur without the budget, but
    that run also had more machines.
 
-What limits the rate now is the 1 s objective, and no saturated stage. The median is 0.5 s, mostly batching intervals, and
-grows with each venue's rate, so a stall of a few hundred milliseconds makes orders late. At 10,000 a second the driver itself
-sent one order in 1,000 at least 0.2 s late, and up to 0.4 s; that stall was not traced. At 14,000 a settlement node uses 2.9
-of its 8 cores. By extrapolation the busiest dealer's thread saturates near 19,000 a second and the store thread near 23,000, so
-25,000 needs a dealer's notes split over several threads.
-
 The changes were not measured on one machine, where CPU is the limit. The shorter rounds apply only from 6 workers on, for that
 reason, and their gain was not measured apart from the other changes.
+
+## Stalls
+
+No stage was saturated at 10,000 a second, but the median was 0.5 s, so a stall of a few hundred milliseconds made orders late.
+A build with probes logged every step of a core, the store or the driver above 30 to 90 ms, and the stages of every late order. A
+separate process on each machine logged its own late wake-ups and the steal time.
+
+The first touch of a page took **18.5 µs** on a new machine, since the host backs it only then, and 2.2 µs later. Doubling a
+collection of 50 MB thus stops its thread for a quarter of a second. In one such stall, 70% of the samples were in the kernel's page allocation.
+
+| thread | stall | cause | change | afterwards |
+| --- | --- | --- | --- | --- |
+| driver | up to 400 ms | By reading: one hash map of over a million expected balances, and six vectors of samples that double together | A map for each member; chunks | One order in 1,000 is sent 20 ms late, not 200 |
+| driver | 206 ms | By reading: `trades.csv` is in order, so a window of proven trades waited for one claim, and was then written at once | 4 orders a call | At most 63 ms at 15,000 a second |
+| gateway's core | 100 to 245 ms | Growth of the event buffer or the map of requests, which held large values inline | Boxes. The index of finished orders became a tree, as a precaution | No input above 35 ms |
+| gateway's core | 90 to 220 ms | Encoding a checkpoint | A worker does it: `member-interfaces.md` | None seen |
+| store | 130 to 320 ms | The map of open claims: `state-storage.md` | Shards | One stall remains, untraced |
+
+All runs below have the **default `max_evidence_weight`**, so at most 180,000 claims are pending, and venues send the excess proven.
+Nobody challenged. Every machine has 8 cores. Twelve venues ran on 36 machines and 18 on 45, each venue spread over at least 7.
+
+| build | venues | rate | seconds | passed | p99 | sent proven instead | note |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `0c18122` (first row above) with probes | 12 | 10,000 | 120 | 96.5% | 1.42 s | 7% | two machines lost 3 to 4 cores to steal |
+| the same | 12 | 10,000 | 40 | 93.8% | 1.86 s | 6% | the same machines |
+| the same | 12 | 10,000 | 90 | 99.975% | 0.76 s | 7% | those two replaced |
+| the same | 12 | 10,000 | 300 | 99.978% | 0.78 s | 7% | |
+| the same | 12 | 16,000 | 45 | 86.7% | 2.05 s | | three coordinators shared a machine |
+| the same | 12 | 15,000 | 45 | 98.2% | 1.09 s | 34% | one coordinator a machine from here on |
+| `932bf49` (all rows above) with probes | 18 | 15,000 | 60 | 26.0% | 3.3 s | 7% | the busiest dealer's machine lost 2.3 cores |
+| the same | 18 | 13,000 | 60 | 99.6% | 0.88 s | 26% | that machine and another replaced |
+| `61941b7` | 18 | 12,000 | 25 | 99.5% | 0.91 s | | the first run on new machines |
+| the same | 18 | 12,000 | 300 | 99.996% | 0.74 s | 22% | dealer 61%, driver 44%, 3.3 cores a settlement node |
+| the same | 18 | **15,000** | 300 | **99.990%** | 0.77 s | 36% | dealer 74%, driver 53%, 4.1 cores |
+| the same | 18 | 18,000 | 300 | 99.08% | 1.13 s | 45% | dealer 90%, driver 70%, 4.6 cores; 5,827 orders refused |
+
+A thread's share is that of its machine's busiest 5 s, and the cores are one settlement machine's mean, tunnel included.
+Each run had a new network, and counts its first second. The three long runs of `61941b7` had different seeds, on machines that had already
+run one network. An order that allowed a claim keeps its 20 s when it is sent proven, which flatters the share. The orders that asked to
+be proven have no such allowance, and at 15,000 a second their p99.9 was 0.87 s.
+
+- **The bottleneck is the busiest dealer's core thread,** which is asked on 58% of all orders. By extrapolation it saturates near 20,000 a
+  second, so 25,000 needs a dealer's notes split over several threads. The driver's main thread and the store thread come next.
+- **That dealer does not recover from saturation** while the load lasts. In the run at 26%, a third of the orders were refused, and one settled
+  trade in six missed the best quote. The likely cause is that each escalation makes seven nodes ask it again, but this was not traced.
+- **One slow machine fails a run.** With two contended machines, four fifths of the late orders went through the two venues whose coordinators shared
+  one of them. Gateways avoid a venue that is silent, but not one that is slow.
+- **The start** caused four fifths of the late orders at 13,000 a second, mostly in the wait for a match, and most often for the busiest
+  client. I attribute it to wallets splitting their deposits. A match now opens a gateway's first window by two, and `61941b7` proves splits at
+  urgent priority. Neither was measured alone.

@@ -110,9 +110,30 @@ they need not be on the writer's thread, since a block's nullifiers are known be
 thread now looks them up meanwhile, in sorted order. The same change raised the limit of open files from 256. It moves work
 more than it removes any: the empty store's writer saves 2 to 4 µs and its background gains 4.
 
-**The target of 20% is met only in part.** The writer's CPU time is 8, 16 and 13% higher on the loaded store. Wall time, which
+**The loaded machine could not show the target of 20%.** The writer's CPU time is 8, 16 and 13% higher on the loaded store. Wall time, which
 includes syncs on a shared disk, is 6, 40 and 21% higher, and needs an idle machine to settle. All threads together use 36 to 46%
 more CPU, mostly for merges. Smaller level ratios should cut those, and were not tried.
+
+**On an idle machine it is met.** A virtual machine with 8 cores ran commit `4e56348`, which also looks up notes and hashes
+the sets on other threads. Loading took 815 s. Each run refused a duplicate of the first nullifier.
+
+| run | wall | writer thread | background | slowest block | loaded peak | loaded restart |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 33.0, 35.4 (+7%) | 31.0, 32.0 | 24.6, 43.1 | 30, 45 ms | 705 MiB | 0.72 s |
+| 2 | 35.4, 34.6 (−2%) | 33.4, 31.4 | 26.2, 42.6 | 38, 36 ms | 740 MiB | 1.26 s |
+| 3 | 36.6, 38.4 (+5%) | 33.1, 34.3 | 26.6, 37.3 | 34, 39 ms | 745 MiB | 1.40 s |
+
+So the 40% came from the shared machine, and the store needed no change. All threads together still use 20 to 35% more CPU.
+
+## Stalls of the writer
+
+At 10,000 trades a second on separate machines, single blocks took up to 320 ms to execute, at about 12.6 s and 48 to 50 s of a run, on
+several nodes at once. The first is when the map of open claims passes 114,688 entries and doubles. I attribute the second to the
+same map, which deleted entries force to grow once more. The map now has 256 shards. In the same commit the maps of changed rows keep
+their capacity from one checkpoint to the next, and the checkpoint's thread frees the old ones. The three were not measured apart.
+
+Afterwards, at 13,000 a second, the stall at 12.6 s was gone, but three nodes still took 170 to 330 ms for a block at 50 s. So
+that attribution was wrong or incomplete, and the cause is not known. It made no order late, since 11 nodes suffice.
 
 ## Shrinking the log
 
