@@ -55,6 +55,12 @@ impl DecisionCore {
             }
             ToVenue::FetchDecisions { claims } => {
                 if claims.len() <= MAX_FETCHED_DECISIONS {
+                    let (claims, unsigned): (Vec<_>, Vec<_>) = (claims.into_iter())
+                        .partition(|(_, trade_digest)| self.store.list_roots(*trade_digest).next().is_some());
+                    if !unsigned.is_empty() {
+                        let claims = unsigned.into_iter().map(|(claim, _)| claim).collect();
+                        effects.outbox.send(sender, &ToMember::Unsigned { claims });
+                    }
                     let trade_digests: BTreeSet<_> =
                         claims.into_iter().map(|(_, trade_digest)| trade_digest).collect();
                     let roots = trade_digests.iter().flat_map(|digest| self.store.list_roots(*digest));

@@ -64,6 +64,15 @@ impl Signer {
         ((self.verify_latency + self.sync_latency) / 16).min(MAX_LATENCY_MS)
     }
 
+    /// Returns the arrival time of the oldest proposal that is still being verified.
+    pub fn find_oldest_unverified_ms(&self) -> Option<u64> {
+        self.reviews
+            .values()
+            .filter(|review| review.held_batch.is_none())
+            .map(|review| review.received_ms)
+            .min()
+    }
+
     /// Reviews every held batch again no later than `deadline_ms`, to which an auction's deadline has moved.
     pub fn wake_held_reviews(&mut self, deadline_ms: u64) {
         self.timers.values_mut().for_each(|timer_ms| *timer_ms = deadline_ms.min(*timer_ms));

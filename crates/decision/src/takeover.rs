@@ -24,6 +24,8 @@ const RANK_DELAY_MS: u64 = 70;
 const INQUIRY_TIMEOUT_MS: u64 = 50;
 const POSTPONEMENT_MS: u64 = 150;
 const MAX_POSTPONEMENTS: u8 = 2;
+/// A member takes over no auction while a proposal has waited this long for its workers.
+const MAX_REVIEW_BACKLOG_MS: u64 = 200;
 /// An escalation that arrives this soon after an outcome was sent before the gateway received that outcome.
 pub(crate) const CROSSING_MS: u64 = 100;
 
@@ -161,9 +163,14 @@ impl DecisionCore {
     }
 
     /// An overloaded member goes back to watching, which leaves the auction to the next in rank.
+    ///
+    /// A backlog of others' proposals counts too. Its cause usually delays the coordinator as well, and each takeover
+    /// would make all members verify the auction once more.
     pub(crate) fn take_over(&mut self, now_ms: u64, order_digest: Digest) {
         let Some(tracked) = self.book.get_mut(&order_digest) else { return };
-        if self.coordinator.is_overloaded(now_ms) {
+        let has_backlog = (self.signer.find_oldest_unverified_ms())
+            .is_some_and(|received_ms| now_ms >= received_ms + MAX_REVIEW_BACKLOG_MS);
+        if has_backlog || self.coordinator.is_overloaded(now_ms) {
             tracked.watch.closable_ms = None;
             self.schedule_inquiry(now_ms, order_digest);
         } else {

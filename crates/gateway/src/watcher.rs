@@ -14,7 +14,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::rngs::ChaCha12Rng;
 use vireo_client::SubmissionOutcome;
-use vireo_crypto::{Digest, PublicKey, SignatureBatch};
+use vireo_crypto::{Digest, SignatureBatch};
 use vireo_market::messages::ToVenue;
 use vireo_protocol::{
     ChallengeBatch, Configuration, DecisionCertificate, INCLUSION_MARGIN_MS, Nullifier, ProvedDecision,
@@ -61,8 +61,8 @@ struct WatchedClaim {
     /// The ledger time that remained of the window when a check first looked for its notices.
     initial_remaining_ms: Option<u64>,
     fetch_count: u32,
-    /// The number of consecutive fetches that went to a quorum of connected members.
-    connected_fetch_count: u32,
+    /// A bit for each member that has answered that it signed no decision for the trade.
+    denying_members: u8,
     /// The number of checks since the first challenge.
     challenge_age: u32,
 }
@@ -70,14 +70,15 @@ struct WatchedClaim {
 impl WatchedClaim {
     /// The second half of a long window is kept as a reserve against an outage of this gateway.
     ///
-    /// A gateway that has lost its disk finds claims late. If their venue is down too, it gets half of what remains.
+    /// A gateway that was down finds claims late. A venue that is silent then, because it is down or overloaded, gets
+    /// half of what remains. A quorum's denials end that wait, since they include a correct signer of any certificate.
     fn is_challenge_due(&self, ledger_time_ms: u64, window_ms: u64) -> bool {
         let remaining_ms = self.claim.challenge_deadline_ms.saturating_sub(ledger_time_ms);
         if remaining_ms <= window_ms / 2 {
             let has_waited =
                 self.initial_remaining_ms.is_some_and(|initial_ms| remaining_ms <= initial_ms / 2);
-            let fetch_count = if has_waited { self.fetch_count } else { self.connected_fetch_count };
-            fetch_count >= MIN_URGENT_FETCH_COUNT
+            let is_denied = self.denying_members.count_ones() as usize >= DECISION_QUORUM;
+            (has_waited || is_denied) && self.fetch_count >= MIN_URGENT_FETCH_COUNT
         } else {
             remaining_ms <= INCLUSION_MARGIN_MS && self.fetch_count >= MIN_FETCH_COUNT
         }
@@ -102,8 +103,6 @@ pub(crate) struct Watcher {
     /// `None` while a check is in progress, or while there is no claim.
     next_check_ms: Option<u64>,
     is_verifying: bool,
-    /// Includes the decision nodes of venues that a change has yet to add.
-    connected_peers: HashSet<PublicKey>,
     /// The callers of manual challenges, by the digest of their submission.
     callers: BTreeMap<Digest, Caller>,
 }
@@ -165,12 +164,15 @@ impl Watcher {
         );
     }
 
-    pub fn handle_connect(&mut self, peer: PublicKey) {
-        self.connected_peers.insert(peer);
-    }
-
-    pub fn handle_disconnect(&mut self, peer: &PublicKey) {
-        self.connected_peers.remove(peer);
+    /// Records that `sender` has signed no decision for any of `claims`.
+    pub fn add_denials(&mut self, sender: DecisionNode, claims: &[Nullifier]) {
+        for nullifier in claims {
+            if let Some(watched) =
+                self.claims.get_mut(nullifier).filter(|watched| watched.claim.venue == sender.venue)
+            {
+                watched.denying_members |= 1 << sender.index;
+            }
+        }
     }
 
     pub fn list_claims(&self) -> Vec<(Nullifier, Claim)> {
@@ -188,7 +190,7 @@ impl Watcher {
                 claim,
                 initial_remaining_ms: None,
                 fetch_count: 0,
-                connected_fetch_count: 0,
+                denying_members: 0,
                 challenge_age: 0,
             });
         }
@@ -282,11 +284,6 @@ impl Watcher {
         for (&nullifier, watched) in unbacked.into_iter().take(MAX_FETCHES_PER_CHECK) {
             fetches.entry(watched.claim.venue).or_default().push((nullifier, watched.claim.trade_digest));
             watched.fetch_count += 1;
-            let members = &context.configuration.venues[usize::from(watched.claim.venue)].decision_nodes;
-            let connected_count =
-                members.iter().filter(|member| self.connected_peers.contains(member)).count();
-            watched.connected_fetch_count =
-                if connected_count >= DECISION_QUORUM { watched.connected_fetch_count + 1 } else { 0 };
         }
         for (venue, claims) in fetches {
             for claims in claims.chunks(MAX_CLAIMS_PER_FETCH) {

@@ -94,6 +94,8 @@ pub enum ToMember {
     Unmatched { order_digest: Digest, verdict: Unmatched },
     /// To dealers whose quotes did not win, as (order digest, dealer).
     Lost { quotes: Vec<(Digest, PublicKey)> },
+    /// The claims of a [`ToVenue::FetchDecisions`] for whose trades the sender has signed no decision.
+    Unsigned { claims: Vec<Nullifier> },
 }
 
 impl Message for ToMember {

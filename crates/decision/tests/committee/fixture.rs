@@ -400,6 +400,7 @@ impl Fixture {
                     self.get_order_mut(&order_digest).lost_dealers.push(dealer);
                 }
             }
+            ToMember::Unsigned { .. } => {}
         }
     }
 }

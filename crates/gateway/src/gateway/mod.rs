@@ -155,6 +155,7 @@ impl GatewayCore {
                     watcher.add_notice(context.now_ms, sender, &certificate, notice.decision);
                 }
             }
+            ToMember::Unsigned { claims } => watcher.add_denials(sender, &claims),
             ToMember::Lost { quotes } => {
                 for (order_digest, dealer) in quotes {
                     if let Some(dealer) = context.accounts.find_account(&dealer) {
@@ -248,10 +249,9 @@ impl Core for GatewayCore {
     fn handle_input(&mut self, now_ms: u64, input: Input<Completion>, effects: &mut Effects<Completion>) {
         self.run_with_effects(now_ms, effects, |core| match input {
             Input::Message(envelope) => core.handle_message(&envelope),
-            Input::Connected(peer) => core.watcher.handle_connect(peer),
+            Input::Connected(_) => {}
             Input::Disconnected(peer) => {
                 core.context.ledger.handle_disconnect(now_ms, &peer);
-                core.watcher.handle_disconnect(&peer);
                 if let Some(node) = core.context.venues.find_node(&peer) {
                     core.context.venues.get_node_health(node).record_failure(now_ms);
                 }

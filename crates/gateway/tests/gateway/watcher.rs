@@ -103,6 +103,22 @@ fn wait_for_a_restarting_venue_after_a_wipe_in_the_second_half_of_the_window() {
 }
 
 #[test]
+fn wait_for_a_venue_that_is_connected_but_slow_after_a_wipe() {
+    let mut fixture = create_pending_claim(9);
+    fixture.run_for(10_000);
+    fixture.simulation.wipe_node(get_gateway(DEALERS[1]));
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+    let nodes: Vec<_> =
+        fixture.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes).collect();
+    nodes.iter().for_each(|node| fixture.simulation.pause_node(*node));
+
+    fixture.run_for(4_000);
+    nodes.into_iter().for_each(|node| fixture.simulation.resume_node(node));
+
+    assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
+}
+
+#[test]
 fn challenge_a_false_claim_after_a_wipe_at_once_unless_its_venue_is_down() {
     for (crashed_count, expected_delay_ms) in [(2, 0..3_000), (7, 4_000..7_000)] {
         let window_ms = Parameters::default().challenge_window_ms;
