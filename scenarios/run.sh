@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Generates the workload of each scenario file, replays it on real processes and checks the output.
 #
-#   scenarios/run.sh scenarios/kill-all.toml ...     (default: every scenario)
+#   scenarios/run.sh scenarios/kill-all.toml ...     (default: every scenario in scenarios/)
 #
 # A scenario's "# workload:" line holds its options for `vireo workload generate`. The files of a failed run are kept.
 # VIREO names the executable (default: a release build), and PROFILE the network's size (default: small). A scenario
 # with a "# profile: full" line always runs on that profile, with the generator's default members and instruments.
+# Those in scenarios/full/ are such scenarios, at 2,500 orders/s. Each needs 32 idle cores and about 10 GB of disk.
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
 reference_checker=$repository/../shared/tools/check_replay.py
