@@ -73,7 +73,7 @@ loss against the time that a challenge has to reach the ledger.
 30,000 holdings are 61,418 notes, and took 55 s of CPU and 580 MB of disk over all processes. At that rate the 479,200 notes of 150,000
 holdings take 430 s of CPU, or 13 s on 32 idle cores, and 4.5 GB. That size was not run.
 
-## Independent review
+## First independent review
 
 The reviewer is a model that wrote none of the code. It listed the promises (P1 to P11, S1 to S3, trading within the fault bounds,
 and the best quote), wrote `scenarios/overlapping-faults.toml` with a new seed, and ran a release build of `a2d1d0b` on one
@@ -86,7 +86,7 @@ $ timeout -s INT SECONDS vireo replay w --output out --profile full
 $ vireo check out
 ```
 
-**The schedule has not passed.** It was run twice, unchanged, and both runs were interrupted to stay within the review's 5 minutes on the
+**The schedule did not finish then;** [the second review](#second-independent-review) completed it. It was run twice, unchanged, and both runs were interrupted to stay within the review's 5 minutes on the
 machine. `vireo check` found no violation in either partial record. The independent script needs a finished replay, so it was not run, and
 closing balances were not compared.
 
@@ -213,6 +213,81 @@ One at a time, on `small`, with a development build of `81d5dc2`. Benchmarks of 
 
 `kill-settlement` failed once on that earlier build, under a benchmark, with 426 windows as short as 19.27 s at the client. Its nodes logged no times.
 
-**`rollback` shows a defect that is not fixed.** The claims had held timestamps, about 700 ms old, and were accepted while five nodes were down. One block
+**`rollback` showed a defect.** The claims had held timestamps, about 700 ms old, and were accepted while five nodes were down. One block
 closed all their windows without a hold. Its leader was not identified, but a node that was down has no record of those windows, and voters do not check a hold.
-The fix would be for a voter to delay its vote until its own holds on the windows that a block closes have ended. Its cost at peak load has to be measured first.
+Since `ebc7892` a voter delays its vote, by at most 750 ms, until its own holds on the windows that a block closes have ended.
+
+## Second independent review
+
+Another model that wrote none of the code checked P1 to P11, S1 to S3, trading within the fault bounds and the best quote. It wrote the
+schedules in `scenarios/full/`, with new seeds, before any run, except `partition-8-8-open-challenges`. **Every run below used a release build of `3353858`,**
+on one 32-core machine, with the steps of `scenarios/run.sh`. Each schedule was checked once. A run's checkers ran at the lowest priority while the next one started.
+
+### The full profile at 2,500 orders/s
+
+`vireo check` passed 8 of 9 runs. The independent script passed 3 of 9. No run lost a receipt, settled an order twice, or had a wrong
+price, cash amount or closing balance, and no venue lost an honest bond. The script counts order lines.
+
+| schedule | orders | `vireo check` | independent script | figures |
+| --- | --- | --- | --- | --- |
+| `overlapping-faults` | 100,000 | passed | **26 short windows,** the least 19.745 s | 43,137 challenges, all answered within 3.6 s; longest gap in receipts 1.1 s |
+| `full/lose-disks` | 137,500 | passed | passed | 247,344 receipts, each in 16 logs; 65 blocks during the 5/11 partition; longest gap 1.8 s |
+| `full/kill-everything` | 100,000 | passed | **1,711 short windows,** the least 18.1 s; **89 worse winners, 5 missing trades** | 219,556 receipts, each in 16 logs; 9,981 challenges, all answered within 14.9 s |
+| `full/paused-proposers` | 100,000 | passed | passed | 100,000 challenges, all answered within 3.2 s; 51,267 claims pending; 98.7% on time |
+| `full/dual-path-partitioned` | 70,000 | passed | **526 short windows,** the least 19.60 s | 29,646 orders with executed instructions of two venues: 28,076 with the same notes, 18,636 sent during a partition |
+| `full/dual-path-different-notes` | 55,000 | **S2: watchers lost 21 bonds** | **573 short windows,** the least 19.23 s | 21,220 such orders, 5,930 with different notes of both parties |
+| `full/false-claims` | 130,000 | passed | **1,001 short windows,** the least 19.44 s, besides the expected forfeits | 200 of 200 false claims rejected; total bonds unchanged |
+| `full/partition-8-8` | 40,000 | passed | passed | no block for 120 s; 32,035 challenges, all answered, but none was open on the ledger during the halt |
+| `full/partition-8-8-open-challenges` | 30,000 | passed | **68 short windows,** the least 19.63 s | no block for 120 s; 3,286 challenges open throughout, all answered |
+
+The script excuses a worse quote during a fault and for 5 s after it. Counting those too, 0.06% of the orders of `overlapping-faults` missed the best
+quote or did not trade, 1.0% in `kill-everything` and 1.7% in `dual-path-different-notes`. In the other runs only the falsely claimed orders did.
+
+### The small profile
+
+Up to three ran at once, the first three during the halt of `full/partition-8-8`.
+
+| schedule | orders | `vireo check` | independent script |
+| --- | --- | --- | --- |
+| `rollback`, `kill-all`, `partition-coordinators` | 8,000; 6,000; 3,000 | passed | passed |
+| `wipe-gateways`, `dual-path-partitioned` | 3,000; 15,000 | passed | passed |
+| `false-claims`, `every-fault` | 5,000; 240 | passed | only the expected forfeits, of 100 and 3 false claims |
+
+`vireo simulate` found no violation in seeds 20,000 to 20,799 and 30,000 to 31,199.
+
+### Causes
+
+All three are defects of the product, not of a test.
+
+**Throughput collapses after every gateway restarts under load.** In `kill-everything` the ledger took about 370 trades/s from the restart at 28 s
+until 66 s, although orders ended at 40 s. In `dual-path-different-notes` it took under 100/s from 6 s to 60 s. About 1,000 threads were runnable, and over 1,000
+submissions of the first run expired before they were stored. Both runs drained in the end. Killing the 16 settlement nodes alone caused no collapse.
+In a second, interrupted run of `dual-path-different-notes` under `perf`, decision members used 52% of the CPU, against 13 to 15% in other runs, led by
+point decompression. The likely cause, which was not traced: restarted gateways resume all open orders at once, an escalated order reaches all seven members and is
+admitted under overload, and takeovers then verify the same auctions again. In the one worse winner that was traced, the best dealer received its request 1.4 s after the others.
+
+**A restarted watcher challenges honest claims of a slow venue.** A dealer's gateway restarted at 18.2 s without its match notices, caught up at 24.9 s, and
+challenged 20 claims from 27.8 s on; another gateway challenged one. In the second half of a window two unanswered requests, or 1 s, suffice while five decision members are connected.
+All seven were running, but starved by the collapse.
+
+**Clients observe windows that are over 250 ms short.** On ledger time no window was short. Leaders make up for a late certificate only beyond an allowance of 150 to 400 ms, so the
+first gateway to read the blocks of the flagged claims saw as little as 19.76 s, and typically 19.9 s. On the saturated machine other gateways read the accepting block 150 to 500 ms later,
+and seconds later during a collapse, but read the settling block promptly once the load had ended. A smaller allowance would reduce the counts, but cannot cover a late reader. One block of `overlapping-faults`, which the script
+excuses because of a fault, had 19.68 s even at the first gateway.
+
+### Not shown
+
+- 10,000 orders with different notes through the venues' own processes. The best run had 5,930; the test in `cli/tests/paths.rs` was not repeated.
+- That refunds are spent on real processes. `vireo check` opens them and the balances agree, but it does not count their spends. A gateway test does spend one.
+- 10,000 simulation seeds on this commit, and P8 for traffic and memory, which only the test suite covers.
+
+### Test changes since `d19fd21`
+
+| change | as strict? | reason |
+| --- | --- | --- |
+| The store's damage test (`d39e0ff`) | stricter | It damages entry after entry and compares every readable block with its original. It takes the set of affected blocks from the codec's own `list_sources`, so it no longer bounds how many blocks one entry can affect. It skips the segment's last entry. |
+| The checkpoint test (`d39e0ff`) | stricter | It prunes first, and requires the log to start with the checkpoint. |
+| The simulator's excuse (`d39e0ff`) | stricter | `is_forged && is_certified` is the exact condition. |
+| Floods finish their claims (`0aef504`) | stricter | A flood challenges every claim that it did before, and more. Its invalid challenges last longer too. |
+| The admission tests (`0dee22d`) | yes, for a new rule | The 5% tolerance and the 700 ms cases are unchanged, and a test of overload is new. The case of a slow ledger on a fast network (base latency 3 s) was replaced by one with a long round trip, since the target no longer follows the base latency. Nothing tests the former now. |
+| Claim windows (`dfe8a5e`), format snapshots (`189bd60`), shared test setup (`4f4c006`) | yes | The boundaries are still exact and the digests equal. `give_whole_windows_while_consensus_runs_ahead_of_certification` allows 400 ms, where the independent script allows 250. |
