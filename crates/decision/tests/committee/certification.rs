@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 
 use vireo_crypto::PublicKey;
 use vireo_decision::peer::PeerMessage;
-use vireo_market::{Unmatched, messages::ToVenue};
+use vireo_market::{
+    Unmatched,
+    messages::{ToMember, ToVenue},
+};
 use vireo_protocol::{Side, limits::MAX_PROVED_VALUES};
 use vireo_prover::{
     create_decline, derive_trade,
@@ -153,6 +156,11 @@ fn serve_a_decision_only_to_the_gateways_of_its_parties() {
     for (name, expected_count) in [("client-0", 5), ("dealer-1", 5), ("dealer-0", 0), ("client-1", 0)] {
         (0..7).for_each(|member| fixture.send(get_gateway_key(name), member, &fetch));
         fixture.simulation.run_for(20);
-        assert_eq!(fixture.simulation.take_messages(get_gateway_key(name)).len(), expected_count, "{name}");
+        // The two members that did not sign say so to anyone.
+        let denial = ToMember::Unsigned { claims: vec![nullifier] };
+        let (denials, others): (Vec<_>, Vec<_>) =
+            (fixture.simulation.take_messages(get_gateway_key(name)).into_iter())
+                .partition(|envelope| envelope.decode::<ToMember>().is_ok_and(|message| message == denial));
+        assert_eq!((others.len(), denials.len()), (expected_count, 2), "{name}");
     }
 }
