@@ -94,7 +94,7 @@ def write_workload(directory: Path, orders: list[Order], holdings: Iterable[tupl
 
 
 def write_burst(directory: Path, duration_ms: int, dealer_percent: int) -> None:
-    """Write purchases that spend about 90% of one deposit. Each dealer holds `dealer_percent` of their sum."""
+    """Write purchases that spend 90% of one deposit. Each dealer holds `dealer_percent` of their sum."""
     generator = random.Random(1)
     orders = [
         Order(

@@ -80,6 +80,9 @@ own holds, so the `rollback` schedule had a window of 19.43 s at the nodes. Lett
 would delay claims for a whole window after each restart. Voters now wait instead, for at most 750 ms, until each window that the block closes
 has ended by their own measurement. That costs nothing when no hold is due, and also covers a leader whose clock is ahead.
 
+**The allowance was fixed when a window opened.** A window that opened under load and closed on an idle ledger lost a delay that its closing
+block no longer had. The allowance now follows the last 16 blocks, empty ones included, at the time of closing.
+
 ## The shortest safe window
 
 Five consecutive faulty leaders can hide a claim for 5.5 s, and later keep its challenge out for 9 s with their timestamps and a watcher's own

@@ -275,7 +275,28 @@ first gateway to read the blocks of the flagged claims saw as little as 19.76 s,
 and seconds later during a collapse, but read the settling block promptly once the load had ended. A smaller allowance would reduce the counts, but cannot cover a late reader. One block of `overlapping-faults`, which the script
 excuses because of a fault, had 19.68 s even at the first gateway.
 
-### Not shown
+### Fixes, and their runs
+
+Commit `6d7003f` has four changes. The author of the changes repeated the runs, not the reviewer.
+
+- A gateway that resumes with a backlog, after a restart or a stall, starts with a window of 64 attempts instead of up to 2,048.
+- A decision member takes over no auction while a proposal has waited 200 ms for its workers.
+- A watcher challenges before half of the remaining time only after five members have answered that they signed no such decision.
+- A window's allowance follows the delay at the time at which it closes, not at which it opened.
+
+| schedule | `vireo check` | independent script | trades/s while the backlog drained |
+| --- | --- | --- | --- |
+| `overlapping-faults` | passed | passed | |
+| `full/dual-path-different-notes` | passed; no claim was challenged | 120 short windows | about 2,100, against under 100 |
+| `full/kill-everything` | passed | 3,075 short windows, 13 worse winners, 29 missing trades | about 2,300, against 370 |
+
+The changes were not measured one by one. `vireo simulate` found no violation in seeds 100,000 to 109,999 on that commit.
+
+Two failures remain, both on a saturated machine after an outage beyond the fault bounds. Gateways that read an accepting block late observe a short
+window. Holding back their settlement reports would pass the script and give nobody more time to challenge, so it was not done. And while a backlog
+saturates the machine, some quotes miss their auctions; these runs' misses were not traced.
+
+### Not shown by the review
 
 - 10,000 orders with different notes through the venues' own processes. The best run had 5,930; the test in `cli/tests/paths.rs` was not repeated.
 - That refunds are spent on real processes. `vireo check` opens them and the balances agree, but it does not count their spends. A gateway test does spend one.

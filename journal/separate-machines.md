@@ -178,3 +178,19 @@ be proven have no such allowance, and at 15,000 a second their p99.9 was 0.87 s.
 - **The start** caused four fifths of the late orders at 13,000 a second, mostly in the wait for a match, and most often for the busiest
   client. I attribute it to wallets splitting their deposits. A match now opens a gateway's first window by two, and `61941b7` proves splits at
   urgent priority. Neither was measured alone.
+
+## Three sites on commit `6d7003f`
+
+Four runs of 100 s at 2,500 orders/s. All 250,000 orders of each settled at the best quote, and `vireo check` found no violation in the three that it read.
+
+| receive buffers | one venue machine's stolen cores | p50 | p99 |
+| --- | --- | --- | --- |
+| 4 MiB | 3.1 of 8 | 1,131 ms | 110 s |
+| default | 2.9 | 1,047 ms | 71 s |
+| 4 MiB, that machine replaced | 0.2 | 894 ms | 1,099 ms |
+| default | 0.2 | 924 ms | 1,353 ms |
+
+The slow machine held a third of every venue's nodes. The ledger kept up, but the two busiest gateways' admission windows fell to about 100 and 180, where
+the busiest needs 330, and their orders queued. A window shrinks for any latency above its target, also one that a smaller window does not reduce, and all
+gateways tend to the same window whatever their demand. That is inferred from the refusals, and is not fixed. A run at 2,900/s on one machine had the same
+signature: a median of 0.85 s and a p99 of 25 s.

@@ -95,6 +95,18 @@ sustained 1,881/s. A profile showed three causes.
 
 Together they gave 2,858/s in the same 24 s run, and about 3,150/s after its first 3 s.
 
+### Before and after, on a second machine
+
+Three alternating runs on an otherwise idle AMD EPYC without AVX-512, in order. The host starved the first run of `d19fd21`.
+
+| | `d19fd21` | `3f23c3d` |
+| --- | --- | --- |
+| 1,200/s for 12 s: CPU a trade, ms | 24.6, 18.9, 18.4 | 15.7, 15.4, 14.9 |
+| the same: p99, ms | 7,985, 536, 531 | 580, 559, 563 |
+| 4,000/s offered for 25 s: sustained trades/s | 590, 1,319, 1,114 | 1,336, 1,682, 1,539 |
+
+Larger batches cost about 30 ms at p99 on a machine with spare cores. Under overload that machine still spends much of so short a run recovering from its first seconds.
+
 ## A rate that was lost
 
 Commit `4f919b5` held 2,500/s for 18 s with 99.98% on time, at 8.4 ms a trade. Commit `a2d1d0b`, which adds changes, metrics,
