@@ -43,7 +43,7 @@ has no batched form and no way to build a point from coordinates. Considered and
 (about 0.3 cores by estimate), and checking listed change with `double_and_compress_batch`, which encodes twice the point and
 so does not apply.
 
-## From 1,500 to over 2,500 a second
+## Towards 2,500 a second
 
 The same machine, 2,500 or 2,600 orders/s for 12 to 25 s. Other work and the host move CPU a trade by about 4% between equal runs.
 
@@ -65,6 +65,10 @@ gateways use the same few venues at a time, and move on every 400 ms, so each ve
 
 **The barrier.** `subtle::black_box` was a function call for each table entry of each constant-time lookup. It showed as only 0.3 cores; most
 of the gain is the vector registers that no longer spill around it. The valgrind check of `range-proof.md` was not repeated.
+
+**Short runs flattered the result.** On commit `6d7003f`, 300 s at 2,500/s had 91.1% on time at 10.6 ms a trade, and at 2,900/s 71.7%. In the first, the
+median latency was 0.5 s for a minute and then rose to 0.9 s. Decision nodes, whose work does not grow with history, cost 1.48 ms a trade against 1.17 in short
+runs an hour before, so the host was slower too. Table lookups and compactions are the first suspects, but no profile was taken late in a run.
 
 ### Batch interval against latency
 
