@@ -19,7 +19,7 @@ fi
 "$promtool" check config --lint-fatal deploy/prometheus/prometheus.yml
 "$promtool" test rules deploy/prometheus/alerts.test.yml
 
-cd crates/console
+cd crates/ledger/console
 npm ci --no-audit --no-fund
 npm run check
 VIREO_EXECUTABLE="$target_directory/debug/vireo" no_proxy=127.0.0.1 npm test

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks formatting, dependencies and lints, and runs every test. Arguments go to nextest, for example `-p vireo-ledger`, and
+# Checks formatting, dependencies and lints, and runs every test. Arguments go to nextest, for example `-p vireo-ledger-rules`, and
 # leave out the Python and browser checks.
 # Requires Rust from rustup, and Debian 12 or later as root or with sudo. It installs the rest.
 set -euo pipefail

@@ -22,7 +22,7 @@ pub struct CheckArguments {
 pub fn run_check(arguments: &CheckArguments) -> ExitCode {
     let network_directory = arguments.network.as_ref().unwrap_or(&arguments.output_directory);
     let result =
-        vireo_checker::check_run(&arguments.output_directory, network_directory).and_then(|report| {
+        vireo_history_checker::check_run(&arguments.output_directory, network_directory).and_then(|report| {
             write!(io::stdout(), "{report}")?;
             Ok(report.has_violation())
         });

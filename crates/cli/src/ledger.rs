@@ -14,8 +14,8 @@ use tokio::{
     task::JoinSet,
     time::{Instant, timeout_at},
 };
-use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_crypto::{PublicKey, Secret, SigningKey, hash};
+use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_protocol::{
     BondChange, BondOperation, CertifiedBlock, Configuration, EncodedSubmission, Event, Header, Receipt,
     Signed, SignedChange, StateKey, StateValue, Stream, Submission,

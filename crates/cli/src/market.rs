@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use serde_json::json;
-use vireo_follower::{MarketStore, UpdatesFile};
 use vireo_market::Market;
+use vireo_market_sync::{MarketStore, UpdatesFile};
 
 use crate::{
     connection::{MemberArguments, NetworkArguments},

@@ -7,7 +7,7 @@ use std::any::type_name;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
-use vireo_ledger::verify_submissions;
+use vireo_ledger_rules::verify_submissions;
 use vireo_market::{Auction, Market, Verifier, messages};
 use vireo_protocol::{Configuration, Memo, Mode, Receipt, Submission, rpc, wire::encode};
 use vireo_prover::{
@@ -87,7 +87,7 @@ fn decode_every_message_without_a_panic_or_a_second_encoding() {
     fuzz_decoder::<vireo_harness::challenger::ChallengerRequest>();
     fuzz_decoder::<vireo_harness::challenger::ChallengerResponse>();
     fuzz_decoder::<vireo_instruction::KeyGenerationMessage>();
-    fuzz_decoder::<vireo_follower::MarketMessage>();
+    fuzz_decoder::<vireo_market_sync::MarketMessage>();
     fuzz_decoder::<vireo_runtime::Status>();
     fuzz_decoder::<vireo_runtime::StatusRequest>();
 }

@@ -6,10 +6,10 @@ use serde_json::Value;
 
 /// Every other crate of the workspace, including any new one, counts as able to see plaintext.
 const CONFIDENTIAL_CRATES: &[&str] = &[
-    "vireo-client",
+    "vireo-ledger-client",
     "vireo-console",
     "vireo-crypto",
-    "vireo-ledger",
+    "vireo-ledger-rules",
     "vireo-metrics",
     "vireo-protocol",
     "vireo-runtime",

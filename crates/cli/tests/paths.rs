@@ -7,11 +7,11 @@ mod support;
 
 use std::{env, path::Path, sync::Arc};
 
-use vireo_checker::{Promise, check_run};
 use vireo_harness::{
     history::{HISTORY_FILE_NAME, HISTORY_VERSION, HistoryRecord, HistoryWriter},
     network::{Network, create_network},
 };
+use vireo_history_checker::{Promise, check_run};
 use vireo_protocol::{Event, Refusal};
 use vireo_prover::testing::derive_test_keys;
 use vireo_runtime::{SystemClock, WallClock};

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rayon::prelude::*;
 use vireo_crypto::{Digest, Proof};
-use vireo_ledger::{BlockInput, VerifiedSubmission, derive_submission};
+use vireo_ledger_rules::{BlockInput, VerifiedSubmission, derive_submission};
 use vireo_market::{Auction, Response};
 use vireo_protocol::{AssetId, Event, Mode, Side, Submission};
 use vireo_prover::{

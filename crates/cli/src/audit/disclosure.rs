@@ -106,7 +106,8 @@ fn add_auction(
 }
 
 pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: VerifyArguments) -> Result<()> {
-    let (mut configuration, market) = (genesis.load_configuration()?, vireo_follower::read_market(&market)?);
+    let (mut configuration, market) =
+        (genesis.load_configuration()?, vireo_market_sync::read_market(&market)?);
     let trade = (read_disclosure_file(&file, &mut configuration)?.verify(&configuration, &market))
         .with_context(|| format!("{} is NOT a valid disclosure", file.display()))?;
     let (trades, order_ids) = ([create_client_trade(&trade)], OrderIds::new());

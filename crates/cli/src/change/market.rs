@@ -9,11 +9,11 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use vireo_ceremony::{NodeDescriptor, read_descriptor, read_member_descriptors};
 use vireo_crypto::Digest;
-use vireo_follower::{MarketStore, UpdatesFile, list_market_holders, publish_updates};
 use vireo_market::{
     CommittedUpdate, Date, Instrument, InstrumentKind, Market, MarketChange, MarketUpdate, MemberId,
     list_market_commitments,
 };
+use vireo_market_sync::{MarketStore, UpdatesFile, list_market_holders, publish_updates};
 use vireo_protocol::{ChangeAction, limits::DECISION_QUORUM};
 use vireo_runtime::Role;
 

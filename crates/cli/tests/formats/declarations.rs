@@ -15,7 +15,8 @@ const CODEC_ATTRIBUTES: [&str; 2] = ["borsh", "serde"];
 /// A constant whose name ends in one of these identifies a format.
 const IDENTIFIER_SUFFIXES: [&str; 3] = ["VERSION", "MAGIC", "ALPN_PROTOCOL"];
 /// What these directories serialize is read by the same build, or by people.
-const EXCLUDED_DIRECTORIES: [&str; 4] = ["console", "harness/src/bench", "harness/src/faults", "simulator"];
+const EXCLUDED_DIRECTORIES: [&str; 4] =
+    ["ledger/console", "testing/harness/src/bench", "testing/harness/src/faults", "testing/simulator"];
 
 fn format_tokens(tokens: &impl ToTokens) -> String {
     let replacements = [
@@ -121,8 +122,8 @@ fn list_items() -> Vec<(String, Item)> {
     let (root, mut items) = (Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap(), Vec::new());
     for path in WalkDir::new(root).into_iter().map(|entry| entry.unwrap().into_path()) {
         let relative_path = path.strip_prefix(root).unwrap();
-        let mut components = relative_path.iter().map(|component| component.to_string_lossy());
-        if let (Some(crate_name), Some("src")) = (components.next(), components.next().as_deref())
+        let components = relative_path.iter().rev().map(|component| component.to_string_lossy());
+        if let Some(crate_name) = components.skip_while(|component| component != "src").nth(1)
             && path.extension().is_some_and(|extension| extension == "rs")
             && !EXCLUDED_DIRECTORIES.iter().any(|directory| relative_path.starts_with(directory))
         {

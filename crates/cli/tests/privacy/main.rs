@@ -22,11 +22,11 @@ use commonware_runtime::{
     tokio::{Config, Context, Runner},
 };
 use procfs::process::{MMPermissions, MemoryPageFlags, PageInfo, Process};
-use vireo_checker::{Plaintext, Promise, Scanner, check_run};
 use vireo_harness::{
     challenger::{ChallengerCall, Flood, FloodTiming, call_challenger},
     network::{Layout, Network, NetworkSpec, NodeEndpoint, Profile, create_network},
 };
+use vireo_history_checker::{Plaintext, Promise, Scanner, check_run};
 use vireo_protocol::{Event, Header, Record, wire::encode};
 use vireo_runtime::{LogReader, Role};
 use vireo_store::{LedgerLogEntry, RecordDecoder};

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Write, fs, path::Path};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
-use vireo_checker::Plaintext;
+use vireo_history_checker::Plaintext;
 use vireo_market::format_amount;
 use vireo_workload::Workload;
 

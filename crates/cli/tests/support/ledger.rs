@@ -6,9 +6,9 @@ use tokio::{
     sync::mpsc::Receiver,
     time::{Instant, timeout, timeout_at},
 };
-use vireo_client::{ClientOptions, LedgerClient, LedgerUpdate, SubmissionOutcome};
 use vireo_crypto::{Digest, PublicKey, Secret, SigningKey};
 use vireo_harness::network::Network;
+use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, SubmissionOutcome};
 use vireo_protocol::{EncodedSubmission, Event, Stream, Submission, rpc::Cursor, wire::Outbox};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 

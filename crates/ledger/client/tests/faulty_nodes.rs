@@ -1,0 +1,269 @@
+//! The client against a committee in which five nodes are silent or alter their answers.
+
+use vireo_crypto::{PublicKey, Secret};
+use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, SubmissionOutcome, VerifiedRead};
+use vireo_mock_settlement::{MemoryCommittee, MemoryNode};
+use vireo_protocol::{
+    BondBalance, ChangeAction, EncodedSubmission, Event, NodeAddress, Parameters, StateKey, StateValue,
+    Stream, Submission,
+    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
+    rpc::{Cursor, LedgerResponse, Query, ReadResult, SubmitStatus},
+    wire::{Envelope, Outbox},
+};
+use vireo_prover::testing::{OPENING_BOND, TestNetwork, create_genesis_spec, derive_test_key};
+use vireo_runtime::{Core, Effects, Input};
+
+const DEPOSIT_COUNT: usize = 6;
+
+/// Alters a faulty node's response, or returns `None` to drop it.
+type Fault = Box<dyn FnMut(LedgerResponse) -> Option<LedgerResponse>>;
+
+struct Fixture {
+    committee: MemoryCommittee,
+    client: LedgerClient,
+    nodes: Vec<(PublicKey, MemoryNode)>,
+    fault: Fault,
+    outbox: Outbox,
+    now_ms: u64,
+    updates: Vec<LedgerUpdate>,
+}
+
+impl Fixture {
+    fn new(seed: u8, fault: Fault) -> Self {
+        let (configuration, spec) =
+            (TestNetwork::default().configuration, create_genesis_spec(Parameters::default()));
+        let committee = MemoryCommittee::new(spec);
+        let nodes =
+            configuration.settlement_nodes.iter().map(|key| (*key, committee.create_node())).collect();
+        let client =
+            LedgerClient::new(configuration, &Secret::from_bytes([seed; 32]), ClientOptions::for_gateway());
+        Self { committee, client, nodes, fault, outbox: Outbox::default(), now_ms: 0, updates: Vec::new() }
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / 10 {
+            self.now_ms += 10;
+            self.updates.extend(self.client.advance(self.now_ms, &mut self.outbox));
+            let requests = std::mem::take(&mut self.outbox.envelopes);
+            for (index, (key, node)) in self.nodes.iter_mut().enumerate() {
+                let mut effects = Effects::default();
+                for request in requests.iter().filter(|request| request.peer == *key) {
+                    node.handle_input(self.now_ms, Input::Message(request.clone()), &mut effects);
+                }
+                node.advance(self.now_ms, &mut effects);
+                for envelope in effects.outbox.envelopes {
+                    let response = envelope.decode().unwrap();
+                    let response =
+                        if index < SETTLEMENT_FAULT_BOUND { (self.fault)(response) } else { Some(response) };
+                    if let Some(response) = response {
+                        self.updates
+                            .extend(self.client.handle_message(self.now_ms, &Envelope::new(*key, &response)));
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn alter_reads(mut alter: impl FnMut(&mut ReadResult) + 'static) -> Fault {
+    Box::new(move |mut response| {
+        if let LedgerResponse::Read { result, .. } = &mut response {
+            alter(result);
+        }
+        Some(response)
+    })
+}
+
+fn create_fault(name: &str) -> Fault {
+    let mut first_state = None;
+    match name {
+        "silent" => Box::new(|_| None),
+        "refusing" => Box::new(|response| match response {
+            LedgerResponse::Changes { .. } => None,
+            LedgerResponse::Submitted { digest, .. } => Some(LedgerResponse::Submitted {
+                digest,
+                status: SubmitStatus::Invalid { reason: "lie".into() },
+            }),
+            LedgerResponse::Read { request_id, .. } => {
+                Some(LedgerResponse::Read { request_id, result: ReadResult::Unavailable })
+            }
+        }),
+        "withholding" => alter_reads(|result| {
+            if let ReadResult::Records { blocks, .. } = result {
+                blocks.clear();
+            }
+        }),
+        "skipping" => alter_reads(|result| {
+            if let ReadResult::Records { blocks, .. } = result
+                && let Some(block) = blocks.first_mut()
+            {
+                block.records.remove(0);
+            }
+        }),
+        "forging" => alter_reads(|result| match result {
+            ReadResult::Records { blocks, .. } => {
+                for proved in blocks.iter_mut().flat_map(|block| &mut block.records) {
+                    if let Event::PaymentApplied(payment) = &mut proved.record.event {
+                        payment.nullifier.0[0] ^= 1;
+                    }
+                }
+            }
+            ReadResult::State(state) => state.proofs[0].leaf = None,
+            _ => {}
+        }),
+        "stale" => alter_reads(move |result| {
+            if let ReadResult::State(state) = result {
+                *state = first_state.get_or_insert(state.clone()).clone();
+            }
+        }),
+        _ => unreachable!(),
+    }
+}
+
+const FAULT_NAMES: [&str; 6] = ["silent", "refusing", "withholding", "skipping", "forging", "stale"];
+
+#[test]
+fn deliver_every_record_once_and_in_order_before_reporting_completeness() {
+    let mut network = TestNetwork::default();
+    for _ in 0..DEPOSIT_COUNT {
+        network.create_funding("client-0", vec![(network.get_asset_id("USD"), 1)]);
+    }
+    let mut expected_nullifiers: Vec<_> = network
+        .deposits
+        .iter()
+        .map(|deposit| deposit.body.compute_nullifier(network.configuration.get_network_id()))
+        .collect();
+    expected_nullifiers.sort();
+    for (name, seed) in FAULT_NAMES.into_iter().flat_map(|name| (0..8).map(move |seed| (name, seed))) {
+        let mut fixture = Fixture::new(seed, create_fault(name));
+        fixture
+            .client
+            .subscribe(Cursor { stream: Stream::Account(derive_test_key("client-0")), sequence: 0 });
+        for deposit in &network.deposits {
+            let submission = EncodedSubmission::new(&Submission::Payment(deposit.clone()));
+            fixture.client.submit(fixture.now_ms, submission, &mut fixture.outbox);
+            fixture.run_for(60);
+        }
+        fixture.run_for(8_000);
+        let (mut nullifiers, mut complete_height, mut stored_count) = (Vec::new(), 0, 0);
+        for update in &fixture.updates {
+            match update {
+                LedgerUpdate::Receipt { sequence, receipt, .. } => {
+                    let Event::PaymentApplied(payment) = receipt.get_event() else {
+                        panic!("unexpected event")
+                    };
+                    assert_eq!(*sequence, nullifiers.len() as u64, "{name}, seed {seed}");
+                    assert!(receipt.get_header().height > complete_height, "{name}, seed {seed}");
+                    nullifiers.push(payment.nullifier);
+                }
+                LedgerUpdate::Complete(header) => complete_height = header.height,
+                LedgerUpdate::Submission { outcome, .. } => {
+                    stored_count += usize::from(*outcome == SubmissionOutcome::Stored)
+                }
+                LedgerUpdate::Read { .. } | LedgerUpdate::Configuration(_) => {
+                    panic!("no read or change was started")
+                }
+            }
+        }
+        nullifiers.sort();
+        assert_eq!((&nullifiers, stored_count), (&expected_nullifiers, DEPOSIT_COUNT), "{name}, seed {seed}");
+        assert!(complete_height > 40, "{name}, seed {seed}: complete_height is {complete_height}");
+    }
+}
+
+#[test]
+fn never_read_forged_state_or_state_older_than_a_held_header() {
+    for name in FAULT_NAMES {
+        let mut fixture = Fixture::new(1, create_fault(name));
+        for _ in 0..SETTLEMENT_NODE_COUNT {
+            let held_height = fixture.client.get_header().map_or(0, |header| header.height);
+            let query = Query::State { keys: vec![StateKey::Bond(derive_test_key("challenger"))] };
+            fixture.client.read(fixture.now_ms, query, &mut fixture.outbox);
+            fixture.run_for(5_000);
+            let mut reads =
+                fixture.updates.drain(..).filter(|update| matches!(update, LedgerUpdate::Read { .. }));
+            let Some(LedgerUpdate::Read { result: Ok(VerifiedRead::State { header, values }), .. }) =
+                reads.next()
+            else {
+                panic!("{name}: the read did not succeed");
+            };
+            assert!(header.height >= held_height, "{name}");
+            assert_eq!(
+                values,
+                [Some(StateValue::Bond(BondBalance { available: OPENING_BOND, locked: 0 }))],
+                "{name}"
+            );
+        }
+    }
+}
+
+#[test]
+fn report_no_stale_state_as_complete_after_a_restart() {
+    for seed in 0..16 {
+        let mut first_counts = None;
+        let repeat_first_counts = alter_reads(move |result| {
+            if let ReadResult::Records { counts: Some(counts), .. } = result {
+                *counts = first_counts.get_or_insert(counts.clone()).clone();
+            }
+        });
+        let mut fixture = Fixture::new(seed, repeat_first_counts);
+        fixture.run_for(5_000);
+        let held_height = fixture.client.get_header().unwrap().height;
+        let (configuration, seed) = (TestNetwork::default().configuration, Secret::from_bytes([!seed; 32]));
+        fixture.client = LedgerClient::new(configuration, &seed, ClientOptions::for_gateway());
+        fixture.updates.clear();
+        fixture.run_for(1_000);
+        let first_update = fixture.updates.first();
+        assert!(
+            matches!(first_update, Some(LedgerUpdate::Complete(header)) if header.height >= held_height),
+            "{first_update:?} after held_height {held_height}"
+        );
+    }
+}
+
+#[test]
+fn report_a_submission_that_honest_nodes_refuse() {
+    let mut fixture = Fixture::new(1, create_fault("silent"));
+    fixture.client.submit(0, EncodedSubmission(vec![0xff].into()), &mut fixture.outbox);
+    fixture.run_for(100);
+    let is_invalid = |update: &LedgerUpdate| {
+        matches!(update, LedgerUpdate::Submission { outcome: SubmissionOutcome::Invalid { .. }, .. })
+    };
+    assert!(fixture.updates.iter().any(is_invalid));
+}
+
+#[test]
+fn report_a_change_before_any_later_receipt_and_reach_the_new_node() {
+    let (mut network, key) = (TestNetwork::default(), derive_test_key("new"));
+    let address = NodeAddress { key, address: "host:1".into(), consensus_address: Some("host:2".into()) };
+    let change = network.sign_change(ChangeAction::ReplaceSettlementNode { index: 15, key }, vec![address]);
+    network.create_funding("client-0", vec![(network.get_asset_id("USD"), 1)]);
+    for (name, seed) in FAULT_NAMES.into_iter().flat_map(|name| (0..4).map(move |seed| (name, seed))) {
+        let mut fixture = Fixture::new(seed, create_fault(name));
+        fixture
+            .client
+            .subscribe(Cursor { stream: Stream::Account(derive_test_key("client-0")), sequence: 0 });
+        fixture.committee.submit(&Submission::Change(Box::new(change.clone())));
+        fixture.nodes[15].0 = key;
+        fixture.run_for(100);
+        fixture.committee.submit(&Submission::Payment(network.deposits[0].clone()));
+        fixture.run_for(8_000);
+
+        let expected = fixture.committee.get_configuration();
+        let mut updates =
+            (fixture.updates.iter()).filter(|update| !matches!(update, LedgerUpdate::Complete(_)));
+        assert!(
+            matches!(updates.next(), Some(LedgerUpdate::Configuration(actual)) if *actual == expected),
+            "{name}"
+        );
+        assert!(
+            matches!(updates.next(), Some(LedgerUpdate::Receipt { receipt, .. }) if receipt.get_header().epoch == 1)
+        );
+        assert!(updates.next().is_none(), "{name}, seed {seed}");
+        assert_eq!(fixture.outbox.configuration, Some(expected));
+
+        let submission = EncodedSubmission::new(&Submission::Payment(network.deposits[0].clone()));
+        fixture.client.submit(fixture.now_ms, submission, &mut fixture.outbox);
+        assert!(fixture.outbox.envelopes.iter().any(|envelope| envelope.peer == key));
+    }
+}

@@ -1,0 +1,260 @@
+//! The connections to the network and what they have delivered, which exist only while somebody looks.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{Instant, MissedTickBehavior, interval, sleep, sleep_until},
+};
+use vireo_crypto::{Secret, SigningKey};
+use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
+use vireo_protocol::{
+    BondBalance, CertifiedBlock, Configuration, Header, StateKey, StateValue, VenueId, VenueStatus,
+    rpc::Query,
+    wire::{Channel, Outbox},
+};
+use vireo_runtime::{StatusRequest, SystemClock, WallClock};
+use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
+
+use crate::{
+    health::{NodeReports, list_node_keys},
+    ledger_view::{LedgerView, MAX_INDEXED_BLOCKS},
+};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+const STATE_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_INTERVAL: Duration = Duration::from_secs(2);
+const CLIENT_OPTIONS: ClientOptions = ClientOptions { max_wait_ms: 700, audit_interval_ms: 10_000 };
+const MAX_QUEUED_READS: usize = 16;
+/// The interval between blocks under load, which converts a window into a number of blocks.
+const BUSY_BLOCK_INTERVAL_MS: u64 = 100;
+/// A new session reads at least this many past blocks, so that its charts start with a minute.
+const MIN_BACKFILL_BLOCKS: u64 = 600;
+
+#[derive(Debug, thiserror::Error)]
+#[error("no settlement node returned a certified result in time")]
+pub(crate) struct LedgerUnavailable;
+
+type Read = (Query, oneshot::Sender<VerifiedRead>);
+
+pub(crate) struct NetworkState {
+    pub configuration: Arc<Configuration>,
+    /// The highest verified header.
+    pub head: Option<Header>,
+    /// By venue id.
+    pub venues: Vec<(BondBalance, VenueStatus)>,
+    pub ledger: LedgerView,
+    pub reports: NodeReports,
+}
+
+pub(crate) struct Session {
+    pub state: Mutex<NetworkState>,
+    /// Whether the view has reached the head.
+    pub is_synchronized: watch::Sender<bool>,
+    pub addresses: AddressBook,
+    reads: mpsc::Sender<Read>,
+    used_at: Mutex<Instant>,
+}
+
+impl Session {
+    /// Starts a task that follows the network until [`Self::record_use`] has not been called for a while.
+    pub async fn start(
+        configuration: Arc<Configuration>,
+        addresses: AddressBook,
+    ) -> anyhow::Result<Arc<Self>> {
+        let secret = Secret::generate(&mut rand::rng());
+        let config = EndpointConfig::new(SigningKey::from_secret(&secret));
+        let (endpoint, events) =
+            Endpoint::start(EndpointConfig { addresses: addresses.clone(), ..config }).await?;
+        endpoint.add_changed_peers(&configuration);
+        let client = LedgerClient::new(configuration.clone(), &secret, CLIENT_OPTIONS);
+        let (reads, read_receiver) = mpsc::channel(MAX_QUEUED_READS);
+        let (venues, ledger, reports) = Default::default();
+        let session = Arc::new(Self {
+            state: Mutex::new(NetworkState { configuration, head: None, venues, ledger, reports }),
+            is_synchronized: watch::Sender::new(false),
+            addresses,
+            reads,
+            used_at: Mutex::new(Instant::now()),
+        });
+        let result = session.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                () = session.wait_until_idle() => {}
+                () = session.drive_client(client, endpoint, events, read_receiver) => {}
+                () = session.follow_blocks() => {}
+                () = session.follow_venues() => {}
+            }
+        });
+        Ok(result)
+    }
+
+    /// Extends the session, and returns false if it has already ended.
+    pub fn record_use(&self) -> bool {
+        *self.used_at.lock() = Instant::now();
+        !self.reads.is_closed()
+    }
+
+    /// Returns the latest header of a random node, or a later one that the session holds.
+    pub async fn read_head(&self) -> Result<Header, LedgerUnavailable> {
+        Ok(self.read_state(Vec::new()).await?.0)
+    }
+
+    /// Returns at least one verified block, from `first_height` on.
+    pub async fn read_blocks(&self, first_height: u64) -> Result<Vec<CertifiedBlock>, LedgerUnavailable> {
+        match self.read(Query::Blocks { first_height }).await? {
+            VerifiedRead::Blocks(blocks) => Ok(blocks),
+            _ => Err(LedgerUnavailable),
+        }
+    }
+
+    async fn read_state(
+        &self,
+        keys: Vec<StateKey>,
+    ) -> Result<(Header, Vec<Option<StateValue>>), LedgerUnavailable> {
+        match self.read(Query::State { keys }).await? {
+            VerifiedRead::State { header, values } => Ok((header, values)),
+            _ => Err(LedgerUnavailable),
+        }
+    }
+
+    async fn read(&self, query: Query) -> Result<VerifiedRead, LedgerUnavailable> {
+        let (sender, receiver) = oneshot::channel();
+        self.reads.send((query, sender)).await.map_err(|_| LedgerUnavailable)?;
+        receiver.await.map_err(|_| LedgerUnavailable)
+    }
+
+    async fn wait_until_idle(&self) {
+        loop {
+            let deadline = *self.used_at.lock() + IDLE_TIMEOUT;
+            if Instant::now() >= deadline {
+                return;
+            }
+            sleep_until(deadline).await;
+        }
+    }
+
+    async fn drive_client(
+        &self,
+        mut client: LedgerClient,
+        endpoint: Endpoint,
+        mut events: mpsc::Receiver<TransportEvent>,
+        mut reads: mpsc::Receiver<Read>,
+    ) {
+        let started_at = Instant::now();
+        let get_time_ms = || started_at.elapsed().as_millis() as u64;
+        let mut waiters = BTreeMap::new();
+        let mut status_timer = interval(STATUS_INTERVAL);
+        status_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let (mut outbox, mut updates) = (Outbox::default(), Vec::new());
+            let due_at =
+                client.get_next_deadline_ms().map(|due_ms| started_at + Duration::from_millis(due_ms));
+            tokio::select! {
+                Some(event) = events.recv() => match event {
+                    TransportEvent::Message(envelope) if envelope.channel == Channel::Status => {
+                        if let Ok(status) = envelope.decode() {
+                            self.state.lock().reports.record_answer(&envelope.peer, status);
+                        }
+                    }
+                    TransportEvent::Message(envelope) => updates = client.handle_message(get_time_ms(), &envelope),
+                    TransportEvent::Disconnected(peer) => {
+                        self.state.lock().reports.record_disconnect(&peer);
+                        client.handle_disconnect(get_time_ms(), &peer);
+                    }
+                    TransportEvent::Connected(_) => {}
+                },
+                Some((query, waiter)) = reads.recv() => {
+                    waiters.insert(client.read(get_time_ms(), query, &mut outbox), waiter);
+                }
+                _ = status_timer.tick() => {
+                    let state = &mut *self.state.lock();
+                    let keys = list_node_keys(&state.configuration, &self.addresses);
+                    keys.iter().for_each(|key| state.reports.record_request(*key, state.head));
+                    outbox.broadcast(keys, &StatusRequest);
+                }
+                () = sleep_until(due_at.unwrap_or(started_at)), if due_at.is_some() => {}
+            }
+            updates.extend(client.advance(get_time_ms(), &mut outbox));
+            self.state.lock().head = client.get_header().copied();
+            for update in updates {
+                match update {
+                    LedgerUpdate::Read { request_id, result } => {
+                        // Dropping the waiter reports a timeout.
+                        if let (Some(waiter), Ok(read)) = (waiters.remove(&request_id), result) {
+                            let _ = waiter.send(read);
+                        }
+                    }
+                    LedgerUpdate::Configuration(configuration) => {
+                        endpoint.add_changed_peers(&configuration);
+                        self.state.lock().configuration = configuration;
+                    }
+                    _ => {}
+                }
+            }
+            endpoint.send_outbox(&mut outbox);
+        }
+    }
+
+    /// Starts early enough to see every claim that is still open.
+    async fn follow_blocks(&self) {
+        let window_ms = LedgerView::get_required_span_ms(&self.state.lock().configuration);
+        let mut backfill_count =
+            (2 * window_ms / BUSY_BLOCK_INTERVAL_MS).clamp(MIN_BACKFILL_BLOCKS, MAX_INDEXED_BLOCKS as u64);
+        loop {
+            if let Ok(head) = self.read_head().await {
+                self.follow_blocks_from(head.height.saturating_sub(backfill_count) + 1).await;
+                backfill_count = 1;
+            }
+        }
+    }
+
+    /// Returns if the nodes lack a block that they have certified, or if the view falls too far behind.
+    async fn follow_blocks_from(&self, mut next_height: u64) {
+        self.state.lock().ledger = LedgerView::default();
+        self.is_synchronized.send_replace(false);
+        let mut synchronized_ms = None;
+        loop {
+            let head_height = self.state.lock().head.map_or(0, |header| header.height);
+            let blocks = match self.read_blocks(next_height).await {
+                _ if head_height > next_height + 2 * MAX_INDEXED_BLOCKS as u64 => return,
+                Ok(blocks) => blocks,
+                Err(LedgerUnavailable) if head_height >= next_height => return,
+                Err(LedgerUnavailable) => continue,
+            };
+            let (now_ms, mut state) = (SystemClock.get_unix_time_ms(), self.state.lock());
+            for block in &blocks {
+                // A block that existed before the view caught up says nothing about latency.
+                let proposed_ms = block.certificate.header.wall_time_ms;
+                let is_live = synchronized_ms.is_some_and(|synchronized_ms| proposed_ms >= synchronized_ms);
+                state.ledger.apply_block(block, is_live.then(|| now_ms.saturating_sub(proposed_ms)));
+            }
+            next_height += blocks.len() as u64;
+            if synchronized_ms.is_none() && state.head.is_some_and(|header| header.height < next_height) {
+                synchronized_ms = Some(now_ms);
+                self.is_synchronized.send_replace(true);
+            }
+        }
+    }
+
+    async fn follow_venues(&self) {
+        loop {
+            let configuration = self.state.lock().configuration.clone();
+            let list_keys = |(id, venue): (VenueId, &vireo_protocol::Venue)| {
+                [StateKey::Bond(venue.bond_account), StateKey::Venue(id)]
+            };
+            let keys = (0..=VenueId::MAX).zip(&configuration.venues).flat_map(list_keys).collect();
+            if let Ok((_, values)) = self.read_state(keys).await {
+                let decode_venue = |values: &[Option<StateValue>]| {
+                    let bond = if let Some(StateValue::Bond(bond)) = values[0] { Some(bond) } else { None };
+                    let status =
+                        if let Some(StateValue::Venue(status)) = values[1] { Some(status) } else { None };
+                    (bond.unwrap_or_default(), status.unwrap_or_default())
+                };
+                self.state.lock().venues = values.chunks_exact(2).map(decode_venue).collect();
+            }
+            sleep(STATE_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,587 @@
+//! The life of a submission on one node: admitted, verified, synced, announced, finalized, certified, dropped.
+//!
+//! Invariants:
+//! - A submission is announced, voted for or reported as stored only after it is synced, and verified by this
+//!   node or by 11 others.
+//! - A submission is proposed only while 11 nodes, this one included, have announced it.
+//! - A submission that a block names stays until that block's height is certified.
+
+mod fetcher;
+mod lane;
+mod metrics;
+mod queue;
+mod quotas;
+mod reserves;
+mod roster;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+};
+
+use vireo_crypto::{Digest, PublicKey};
+use vireo_ledger_rules::VerifiedSubmission;
+use vireo_protocol::{EncodedSubmission, Submission, limits::SETTLEMENT_QUORUM, rpc::SubmitStatus};
+
+pub(crate) use self::fetcher::Requirement;
+use self::{
+    fetcher::Fetcher,
+    lane::BlockUsage,
+    queue::Queue,
+    quotas::{ChallengerQuotas, find_challenger},
+    reserves::DisputeReserves,
+    roster::Roster,
+};
+pub use self::{
+    lane::{DisputeSubject, Lane},
+    queue::{Round, RoundItem},
+};
+use crate::node_set::{NodeIndex, NodeSet};
+
+/// The number of certified blocks after which a submission that none of them included is dropped.
+pub(crate) const TIME_TO_LIVE_BLOCKS: u64 = 150;
+pub(crate) const BUSY_RETRY_MS: u32 = 200;
+/// The memory that an entry is charged besides its encoding, which also bounds the number of entries.
+const ENTRY_OVERHEAD_BYTES: usize = 1024;
+const MAX_WAITERS_PER_SUBMISSION: usize = 32;
+
+/// A decoded submission that has passed the cheap checks.
+pub struct Candidate {
+    pub digest: Digest,
+    pub encoded: EncodedSubmission,
+    pub submission: Submission,
+    pub lane: Lane,
+    /// For a dispute, the earliest deadline among its claims. Equal for all submissions of any other lane.
+    pub deadline_ms: u64,
+    /// Empty unless the submission is a dispute that would take effect in this node's state.
+    pub subjects: Vec<DisputeSubject>,
+    /// The answer if the ledger's state suggests that the submission has no effect. The state may lag, so this
+    /// never applies to a submission that a peer has announced or a block names.
+    pub refusal: Option<SubmitStatus>,
+}
+
+/// The authenticated sender of a submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// Any key. It expects a [`SubmitStatus`].
+    Client(PublicKey),
+    /// A key of the genesis file or the address book. It expects a [`SubmitStatus`].
+    KnownClient(PublicKey),
+    /// A settlement node that answers a request.
+    Peer(PublicKey),
+}
+
+impl Source {
+    fn get_key(self) -> PublicKey {
+        let (Self::Client(key) | Self::KnownClient(key) | Self::Peer(key)) = self;
+        key
+    }
+
+    /// Returns the key to which a [`SubmitStatus`] goes.
+    pub(crate) fn get_waiter(self) -> Option<PublicKey> {
+        (!matches!(self, Self::Peer(_))).then_some(self.get_key())
+    }
+}
+
+/// The multiple of a lane's limits up to which a submission is admitted.
+///
+/// Overloaded nodes each admit a different subset of what clients send. They prefer what a peer has already
+/// announced, so that those subsets still reach 11 holders.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Admission {
+    UnknownClient = 1,
+    KnownClient = 2,
+    Announced = 4,
+    Proposed = 5,
+}
+
+/// The position of a submission in the verification queue and in a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    lane: Lane,
+    deadline_ms: u64,
+    sequence: u64,
+}
+
+impl Rank {
+    fn get_lowest(lane: Lane) -> Self {
+        Self { lane, deadline_ms: 0, sequence: 0 }
+    }
+}
+
+/// A verified submission as the submission log holds it.
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct SubmissionRecord {
+    pub digest: Digest,
+    /// The order of admission on this node, and the log's retention key.
+    pub sequence: u64,
+    /// The certified height at admission.
+    pub admission_height: u64,
+    pub deadline_ms: u64,
+    pub encoded: EncodedSubmission,
+}
+
+enum Stage {
+    Unverified { source: PublicKey, admission: Admission },
+    Syncing(Arc<VerifiedSubmission>),
+    Stored { verified: Arc<VerifiedSubmission>, stored_at_ms: u64 },
+}
+
+struct Entry {
+    encoded: EncodedSubmission,
+    rank: Rank,
+    subjects: Vec<DisputeSubject>,
+    stage: Stage,
+    /// The known client whose [`DisputeReserves`] share the submission occupies.
+    reserve_holder: Option<PublicKey>,
+    /// The account whose [`ChallengerQuotas`] share the submission occupies once it is verified.
+    challenger: Option<PublicKey>,
+    holders: NodeSet,
+    waiters: Vec<PublicKey>,
+    admission_height: u64,
+    /// The greatest height of a block that names the submission.
+    named_height: u64,
+}
+
+fn get_charged_bytes(encoded: &EncodedSubmission) -> usize {
+    encoded.0.len() + ENTRY_OVERHEAD_BYTES
+}
+
+/// Whether this node can vote for a block's submissions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Availability {
+    Stored,
+    Pending,
+    OverCapacity,
+}
+
+pub(crate) struct Mempool {
+    own_index: NodeIndex,
+    certified_height: u64,
+    next_sequence: u64,
+    entries: HashMap<Digest, Entry>,
+    digests_by_sequence: BTreeMap<u64, Digest>,
+    /// The stored submissions with a quorum of holders that no finalized block names.
+    proposable: BTreeMap<Rank, Digest>,
+    /// The height of the finalized block that names each submission, for the blocks that the chain retains.
+    finalized_heights: HashMap<Digest, u64>,
+    lane_bytes: [usize; Lane::ALL.len()],
+    reserves: DisputeReserves,
+    quotas: ChallengerQuotas,
+    queue: Queue,
+    roster: Roster,
+    fetcher: Fetcher,
+    replies: Vec<(PublicKey, Digest, SubmitStatus)>,
+    reply_counts: vireo_metrics::Counts,
+}
+
+impl Mempool {
+    pub fn new(own_index: NodeIndex, worker_count: usize, certified_height: u64) -> Self {
+        Self {
+            own_index,
+            certified_height,
+            next_sequence: 0,
+            entries: HashMap::new(),
+            digests_by_sequence: BTreeMap::new(),
+            proposable: BTreeMap::new(),
+            finalized_heights: HashMap::new(),
+            lane_bytes: Default::default(),
+            reserves: DisputeReserves::default(),
+            quotas: ChallengerQuotas::default(),
+            queue: Queue::new(worker_count),
+            roster: Roster::new(own_index),
+            fetcher: Fetcher::new(own_index),
+            replies: Vec::new(),
+            reply_counts: vireo_metrics::Counts::new(<SubmitStatus as strum::VariantNames>::VARIANTS),
+        }
+    }
+
+    /// Restores `record` from the log, unless it is certified or expired. `derive` runs only if it is restored.
+    pub fn restore<E>(
+        &mut self,
+        record: SubmissionRecord,
+        named_height: u64,
+        derive: impl FnOnce(&EncodedSubmission) -> Result<(Lane, VerifiedSubmission), E>,
+    ) -> Result<(), E> {
+        let SubmissionRecord { digest, sequence, admission_height, deadline_ms, encoded } = record;
+        self.next_sequence = self.next_sequence.max(sequence + 1);
+        let is_expired = named_height.max(admission_height + TIME_TO_LIVE_BLOCKS) <= self.certified_height;
+        if is_expired || self.is_certified(&digest) || self.entries.contains_key(&digest) {
+            return Ok(());
+        }
+        let (lane, verified) = derive(&encoded)?;
+        let mut holders = self.fetcher.remove(&digest).map(|missing| missing.holders).unwrap_or_default();
+        holders.insert(self.own_index);
+        let rank = Rank { lane, deadline_ms, sequence };
+        let stage = Stage::Stored { verified: Arc::new(verified), stored_at_ms: 0 };
+        let (subjects, waiters) = (Vec::new(), Vec::new());
+        self.insert(
+            digest,
+            Entry {
+                encoded,
+                rank,
+                subjects,
+                stage,
+                reserve_holder: None,
+                challenger: None,
+                holders,
+                waiters,
+                admission_height,
+                named_height,
+            },
+        );
+        Ok(())
+    }
+
+    fn is_certified(&self, digest: &Digest) -> bool {
+        self.finalized_heights.get(digest).is_some_and(|&height| height <= self.certified_height)
+    }
+
+    pub fn is_finalized(&self, digest: &Digest) -> bool {
+        self.finalized_heights.contains_key(digest)
+    }
+
+    pub fn get_admission_height(&self, digest: &Digest) -> Option<u64> {
+        self.entries.get(digest).map(|entry| entry.admission_height)
+    }
+
+    fn insert(&mut self, digest: Digest, entry: Entry) {
+        self.lane_bytes[entry.rank.lane as usize] += get_charged_bytes(&entry.encoded);
+        if let Some(client) = entry.reserve_holder {
+            self.reserves.charge_bytes(client, get_charged_bytes(&entry.encoded));
+        }
+        self.digests_by_sequence.insert(entry.rank.sequence, digest);
+        self.entries.insert(digest, entry);
+    }
+
+    /// Drops a submission, and sends `status` to the clients that still wait for one.
+    fn remove(&mut self, digest: &Digest, status: &SubmitStatus) -> Option<Entry> {
+        let entry = self.entries.remove(digest)?;
+        self.lane_bytes[entry.rank.lane as usize] -= get_charged_bytes(&entry.encoded);
+        if let Some(client) = entry.reserve_holder {
+            self.reserves.release_bytes(client, get_charged_bytes(&entry.encoded));
+        }
+        if let Some(account) = entry.challenger.filter(|_| !matches!(entry.stage, Stage::Unverified { .. })) {
+            self.quotas.release_bytes(account, get_charged_bytes(&entry.encoded));
+        }
+        self.digests_by_sequence.remove(&entry.rank.sequence);
+        self.proposable.remove(&entry.rank);
+        self.queue.remove(entry.rank);
+        self.replies.extend(entry.waiters.iter().map(|&waiter| (waiter, *digest, status.clone())));
+        Some(entry)
+    }
+
+    /// Queues `candidate` for verification, or answers `source` at once.
+    pub fn admit(&mut self, now_ms: u64, source: Source, candidate: Candidate) {
+        let digest = candidate.digest;
+        let status = if self.is_certified(&digest) {
+            Some(SubmitStatus::Stored)
+        } else if let Some(entry) = self.entries.get_mut(&digest) {
+            if let Some(waiter) = source.get_waiter()
+                && !matches!(entry.stage, Stage::Stored { .. })
+                && !entry.waiters.contains(&waiter)
+                && entry.waiters.len() < MAX_WAITERS_PER_SUBMISSION
+            {
+                entry.waiters.push(waiter);
+            }
+            matches!(entry.stage, Stage::Stored { .. }).then_some(SubmitStatus::Stored)
+        } else if candidate.refusal.is_some() && self.fetcher.get(&digest).is_none() {
+            candidate.refusal
+        } else if let Some(admission) = self.find_admission(now_ms, source, &candidate) {
+            self.enqueue(now_ms, source, admission, candidate);
+            None
+        } else {
+            Some(SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS })
+        };
+        self.replies.extend(source.get_waiter().zip(status).map(|(waiter, status)| (waiter, digest, status)));
+    }
+
+    /// Returns the class of `candidate`, if that has capacity for it.
+    fn find_admission(&self, now_ms: u64, source: Source, candidate: &Candidate) -> Option<Admission> {
+        let admission = match (self.fetcher.get(&candidate.digest).map(|missing| missing.requirement), source)
+        {
+            // Execution cannot continue without it, and the bounds on blocks limit the total.
+            (Some(Some(Requirement::Finalized { .. })), _) => return Some(Admission::Proposed),
+            (Some(Some(Requirement::Proposed { .. })), _) => Admission::Proposed,
+            (Some(None), _) => Admission::Announced,
+            (None, Source::Peer(_)) => return None,
+            (None, Source::KnownClient(_)) => Admission::KnownClient,
+            (None, Source::Client(_)) => Admission::UnknownClient,
+        };
+        let (lane, challenger) = (candidate.lane, find_challenger(&candidate.submission));
+        // However many accounts flood the lane, each other one that has a bond can start.
+        let is_first_challenge =
+            candidate.refusal.is_none() && challenger.is_some_and(|account| self.quotas.is_unused(&account));
+        let has_room = self.queue.get_lane_bytes(lane) < lane.get_queue_limit() * admission as usize
+            && (is_first_challenge
+                || self.lane_bytes[lane as usize] < lane.get_memory_limit() * admission as usize);
+        let is_admitted = (has_room || self.reserves.find_holder(source, candidate).is_some())
+            && challenger.is_none_or(|account| self.quotas.has_room(&account, admission))
+            && !self.queue.is_source_throttled(now_ms, &source.get_key());
+        is_admitted.then_some(admission)
+    }
+
+    fn enqueue(&mut self, now_ms: u64, source: Source, admission: Admission, candidate: Candidate) {
+        let reserve_holder = self.reserves.find_holder(source, &candidate);
+        let challenger = find_challenger(&candidate.submission);
+        let Candidate { digest, encoded, submission, lane, deadline_ms, subjects, .. } = candidate;
+        let rank = Rank { lane, deadline_ms, sequence: self.next_sequence };
+        self.next_sequence += 1;
+        let item = RoundItem { digest, submission, is_attested: false };
+        self.queue.push(rank, item, source.get_key(), get_charged_bytes(&encoded));
+        let missing = self.fetcher.remove(&digest);
+        let entry = Entry {
+            encoded,
+            rank,
+            subjects,
+            stage: Stage::Unverified { source: source.get_key(), admission },
+            reserve_holder,
+            challenger,
+            holders: missing.as_ref().map(|missing| missing.holders).unwrap_or_default(),
+            waiters: source.get_waiter().into_iter().collect(),
+            admission_height: self.certified_height,
+            named_height: 0,
+        };
+        if entry.holders.len() >= SETTLEMENT_QUORUM {
+            self.queue.promote(rank, true);
+        } else if lane == Lane::Instructions && self.roster.is_standby(now_ms, &digest) {
+            self.queue.stand_by(now_ms, rank);
+        }
+        self.insert(digest, entry);
+        if let Some(requirement) = missing.and_then(|missing| missing.requirement) {
+            self.pin_entry(&digest, requirement);
+        }
+    }
+
+    pub fn take_round(&mut self, now_ms: u64) -> Option<Round> {
+        self.queue.take_round(now_ms)
+    }
+
+    /// Records the results of a round, and returns the records that the log must sync.
+    pub fn finish_round(
+        &mut self,
+        now_ms: u64,
+        is_dispute: bool,
+        results: Vec<(Digest, Result<VerifiedSubmission, String>)>,
+    ) -> Vec<SubmissionRecord> {
+        self.queue.finish_round(is_dispute);
+        let mut records = Vec::new();
+        for (digest, result) in results {
+            let Some(entry) = self.entries.get_mut(&digest) else { continue };
+            let Stage::Unverified { source, admission } = entry.stage else { continue };
+            let is_over_quota = entry.named_height == 0
+                && entry.challenger.is_some_and(|account| !self.quotas.has_room(&account, admission));
+            match result {
+                Ok(_) if is_over_quota => {
+                    _ = self.remove(&digest, &SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS })
+                }
+                Ok(verified) => {
+                    if let Some(account) = entry.challenger {
+                        self.quotas.charge_bytes(account, get_charged_bytes(&entry.encoded));
+                    }
+                    entry.stage = Stage::Syncing(Arc::new(verified));
+                    records.push(SubmissionRecord {
+                        digest,
+                        sequence: entry.rank.sequence,
+                        admission_height: entry.admission_height,
+                        deadline_ms: entry.rank.deadline_ms,
+                        encoded: entry.encoded.clone(),
+                    });
+                }
+                Err(reason) => {
+                    self.queue.penalize_source(now_ms, source);
+                    self.remove(&digest, &SubmitStatus::Invalid { reason });
+                }
+            }
+        }
+        records
+    }
+
+    /// Marks `digests` as synced, and returns those to announce.
+    pub fn mark_synced(&mut self, now_ms: u64, mut digests: Vec<Digest>) -> Vec<Digest> {
+        digests.retain(|digest| {
+            let Some(entry) = self.entries.get_mut(digest) else { return false };
+            let Stage::Syncing(verified) = &entry.stage else { return false };
+            entry.stage = Stage::Stored { verified: verified.clone(), stored_at_ms: now_ms };
+            self.replies
+                .extend(entry.waiters.drain(..).map(|waiter| (waiter, *digest, SubmitStatus::Stored)));
+            // A quorum's announcements suffice. If some reached only this node, the retransmission follows.
+            let is_needed = entry.holders.len() < SETTLEMENT_QUORUM;
+            self.add_holder(now_ms, *digest, self.own_index);
+            is_needed && !self.is_finalized(digest)
+        });
+        digests
+    }
+
+    /// Records that node `holder` has announced `digest`.
+    pub fn add_holder(&mut self, now_ms: u64, digest: Digest, holder: NodeIndex) {
+        self.roster.record_announcement(now_ms, holder);
+        if self.is_finalized(&digest) {
+            return;
+        }
+        let Some(entry) = self.entries.get_mut(&digest) else {
+            return self.fetcher.add_holder(now_ms, digest, holder);
+        };
+        entry.holders.insert(holder);
+        if entry.holders.len() < SETTLEMENT_QUORUM {
+            return;
+        }
+        if entry.holders.contains(self.own_index) {
+            self.proposable.insert(entry.rank, digest);
+        } else {
+            self.queue.promote(entry.rank, true);
+        }
+    }
+
+    /// Returns the submissions stored before `stored_before_ms` that no finalized block names, oldest first.
+    pub fn list_unfinalized(&self, stored_before_ms: u64) -> impl Iterator<Item = Digest> {
+        self.digests_by_sequence.values().copied().filter(move |digest| {
+            matches!(self.entries[digest].stage, Stage::Stored { stored_at_ms, .. } if stored_at_ms < stored_before_ms)
+                && !self.is_finalized(digest)
+        })
+    }
+
+    /// Fills each lane's share of a block in rank order, omitting the submissions of the block's `ancestors`.
+    ///
+    /// A dispute with no new [`DisputeSubject`] comes after all the others of its lane.
+    pub fn select_submissions(&self, ancestors: &HashSet<Digest>) -> Vec<Digest> {
+        let mut usage = BlockUsage::default();
+        let mut selected = Vec::new();
+        for lane in Lane::ALL {
+            let ranked =
+                self.proposable.range(Rank::get_lowest(lane)..).take_while(|(rank, _)| rank.lane == lane);
+            let mut seen_subjects = HashSet::new();
+            let (mut distinct, redundant): (Vec<Digest>, Vec<Digest>) = (ranked
+                .map(|(_, digest)| *digest)
+                .filter(|digest| !ancestors.contains(digest)))
+            .partition(|digest| {
+                let seen_count = seen_subjects.len();
+                seen_subjects.extend(self.entries[digest].subjects.iter().copied());
+                seen_subjects.len() > seen_count
+            });
+            if lane == Lane::Challenges {
+                // Four batches of the largest size fill the lane, so four bond accounts could displace all others.
+                distinct.sort_by_key(|digest| self.entries[digest].encoded.0.len());
+            }
+            selected.extend(
+                (distinct.into_iter().chain(redundant))
+                    .take_while(|digest| usage.try_add(lane, self.entries[digest].encoded.0.len())),
+            );
+        }
+        selected
+    }
+
+    fn pin_entry(&mut self, digest: &Digest, requirement: Requirement) -> bool {
+        let Some(entry) = self.entries.get_mut(digest) else { return false };
+        let (Requirement::Proposed { height, .. } | Requirement::Finalized { height }) = requirement;
+        entry.named_height = entry.named_height.max(height);
+        self.queue.promote(entry.rank, matches!(requirement, Requirement::Finalized { .. }));
+        true
+    }
+
+    /// Keeps, fetches or expedites each of the submissions that a block names.
+    pub fn require_submissions(&mut self, now_ms: u64, digests: &[Digest], requirement: Requirement) {
+        for digest in digests {
+            if !self.pin_entry(digest, requirement) {
+                self.fetcher.require(now_ms, *digest, requirement);
+            }
+        }
+    }
+
+    pub fn check_availability(&self, digests: &[Digest]) -> Availability {
+        let mut usage = BlockUsage::default();
+        for digest in digests {
+            let Some(entry @ Entry { stage: Stage::Stored { .. }, .. }) = self.entries.get(digest) else {
+                return Availability::Pending;
+            };
+            if !usage.try_add(entry.rank.lane, entry.encoded.0.len()) {
+                return Availability::OverCapacity;
+            }
+        }
+        Availability::Stored
+    }
+
+    /// Returns the input of execution for `digests`, if all of them are stored.
+    pub fn list_verified(&self, digests: &[Digest]) -> Option<Vec<Arc<VerifiedSubmission>>> {
+        let get_verified = |digest| match &self.entries.get(digest)?.stage {
+            Stage::Stored { verified, .. } => Some(verified.clone()),
+            _ => None,
+        };
+        digests.iter().map(get_verified).collect()
+    }
+
+    /// Returns the bytes of a verified submission. A peer would penalize this node for an invalid one.
+    pub fn get_encoded(&self, digest: &Digest) -> Option<&EncodedSubmission> {
+        let entry = self.entries.get(digest)?;
+        (!matches!(entry.stage, Stage::Unverified { .. })).then_some(&entry.encoded)
+    }
+
+    /// Records that the finalized block at `height` names `digests`.
+    pub fn mark_finalized(&mut self, now_ms: u64, height: u64, digests: &[Digest]) {
+        for digest in digests {
+            let finalized_height = self.finalized_heights.entry(*digest).or_default();
+            *finalized_height = height.max(*finalized_height);
+            if let Some(entry) = self.entries.get(digest) {
+                self.proposable.remove(&entry.rank);
+            }
+        }
+        if height <= self.certified_height {
+            self.drop_certified(digests);
+        } else {
+            self.require_submissions(now_ms, digests, Requirement::Finalized { height });
+        }
+    }
+
+    /// Drops the submissions of a block whose height is certified.
+    pub fn drop_certified(&mut self, digests: &[Digest]) {
+        for digest in digests {
+            if self.is_certified(digest) {
+                self.fetcher.remove(digest);
+                self.remove(digest, &SubmitStatus::Stored);
+            }
+        }
+    }
+
+    /// Forgets that the block at `height`, which the chain has pruned, names `digests`.
+    pub fn remove_finalized(&mut self, height: u64, digests: &[Digest]) {
+        for digest in digests {
+            if self.finalized_heights.get(digest) == Some(&height) {
+                self.finalized_heights.remove(digest);
+            }
+        }
+    }
+
+    /// Advances the certified height, and drops the submissions whose time to live has ended.
+    pub fn set_certified_height(&mut self, certified_height: u64) {
+        self.certified_height = certified_height;
+        let expired: Vec<Digest> = (self.digests_by_sequence.values().copied())
+            .take_while(|digest| {
+                self.entries[digest].admission_height + TIME_TO_LIVE_BLOCKS <= certified_height
+            })
+            .filter(|digest| self.entries[digest].named_height <= certified_height)
+            .collect();
+        for digest in &expired {
+            self.remove(digest, &SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS });
+        }
+    }
+
+    /// Returns the sequence below which the log holds only submissions that this node no longer needs.
+    pub fn get_lowest_sequence(&self) -> u64 {
+        self.digests_by_sequence.first_key_value().map_or(self.next_sequence, |(&sequence, _)| sequence)
+    }
+
+    pub fn take_requests(&mut self, now_ms: u64) -> BTreeMap<NodeIndex, Vec<Digest>> {
+        self.fetcher.take_requests(now_ms, self.certified_height)
+    }
+
+    pub fn take_replies(&mut self) -> Vec<(PublicKey, Digest, SubmitStatus)> {
+        self.replies.iter().for_each(|(_, _, status)| self.reply_counts.increment(status));
+        std::mem::take(&mut self.replies)
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.queue.get_next_deadline_ms().into_iter().chain(self.fetcher.get_next_deadline_ms()).min()
+    }
+}

@@ -1,0 +1,193 @@
+//! The recent part of the certified chain, indexed in memory. The tables index everything older.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::MerkleTree;
+use vireo_ledger_rules::StateTree;
+use vireo_protocol::{CertifiedHeader, Record, StateKey, StateValue, Stream};
+use vireo_runtime::LogPosition;
+
+use crate::tables::{Table, WriteBatch};
+
+/// The encoded size of the blocks that stay in memory with their record trees. The latest always does.
+const MAX_RECENT_BYTES: usize = 16 << 20;
+/// What a block counts towards a byte limit besides its records.
+pub(crate) const BLOCK_OVERHEAD_BYTES: usize = 1 << 10;
+const MAX_POSITIONS_PER_CHUNK: usize = 256;
+
+/// A certified block, ready to prove any of its records.
+pub(crate) struct Block {
+    pub certificate: Arc<CertifiedHeader>,
+    pub records: Vec<Record>,
+    pub record_tree: MerkleTree,
+    /// The encoded size of `records`, plus [`BLOCK_OVERHEAD_BYTES`].
+    pub byte_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlockLocation {
+    pub block: LogPosition,
+    pub certificate: LogPosition,
+}
+
+/// Positions sort in ledger order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RecordPosition {
+    pub height: u64,
+    pub index: u32,
+}
+
+/// The positions of consecutive records of one stream.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StreamChunk {
+    pub first_sequence: u64,
+    first_height: u64,
+    /// Each record's height above `first_height`, and its index in that block.
+    offsets: Vec<(u32, u32)>,
+}
+
+impl StreamChunk {
+    /// Returns the key of the chunk of `stream` whose last record is `last_sequence`.
+    pub fn create_key(stream: Stream, last_sequence: u64) -> impl BorshSerialize {
+        (stream, last_sequence.to_be_bytes())
+    }
+
+    pub fn list_positions(&self) -> impl Iterator<Item = RecordPosition> {
+        let create_position = |&(offset, index): &(u32, u32)| RecordPosition {
+            height: self.first_height + u64::from(offset),
+            index,
+        };
+        self.offsets.iter().map(create_position)
+    }
+}
+
+/// The positions of a stream's records from `first_sequence` to its end.
+#[derive(Default)]
+pub(crate) struct StreamTail {
+    pub first_sequence: u64,
+    pub positions: Vec<RecordPosition>,
+}
+
+impl StreamTail {
+    /// Adds the index rows of the positions at `indexes`.
+    pub fn add_rows(&self, stream: Stream, indexes: Range<usize>, batch: &mut WriteBatch) {
+        let mut first_sequence = self.first_sequence + indexes.start as u64;
+        for positions in self.positions[indexes].chunks(MAX_POSITIONS_PER_CHUNK) {
+            let first_height = positions[0].height;
+            let compute_offsets = |position: &RecordPosition| {
+                let offset = u32::try_from(position.height - first_height);
+                (offset.expect("a checkpoint spans fewer than 2^32 blocks"), position.index)
+            };
+            let offsets = positions.iter().map(compute_offsets).collect();
+            let chunk = StreamChunk { first_sequence, first_height, offsets };
+            first_sequence += positions.len() as u64;
+            batch.insert(Table::Streams, &StreamChunk::create_key(stream, first_sequence - 1), &chunk);
+        }
+    }
+
+    /// Returns the number of positions below `height`.
+    fn count_below(&self, height: u64) -> usize {
+        self.positions.partition_point(|position| position.height < height)
+    }
+}
+
+pub(crate) struct History {
+    /// The certificate of the latest block, if there is one.
+    pub certificate: Option<Arc<CertifiedHeader>>,
+    /// The state after the latest block.
+    pub tree: StateTree,
+    /// Has an entry for every stream with a record, so that a poll costs one lookup for each cursor.
+    pub streams: HashMap<Stream, StreamTail>,
+    /// The locations of the latest blocks, oldest first.
+    locations: VecDeque<BlockLocation>,
+    /// The latest blocks, oldest first.
+    recent_blocks: VecDeque<Arc<Block>>,
+    recent_bytes: usize,
+}
+
+impl History {
+    /// Starts after a checkpoint, or at genesis if there is no `certificate`.
+    pub fn new(certificate: Option<CertifiedHeader>, tree: StateTree) -> Self {
+        let streams = tree.list_entries().into_iter().filter_map(|entry| match entry {
+            (StateKey::RecordCount(stream), StateValue::RecordCount(first_sequence)) => {
+                Some((stream, StreamTail { first_sequence, positions: Vec::new() }))
+            }
+            _ => None,
+        });
+        Self {
+            certificate: certificate.map(Arc::new),
+            streams: streams.collect(),
+            tree,
+            locations: VecDeque::new(),
+            recent_blocks: VecDeque::new(),
+            recent_bytes: 0,
+        }
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.certificate.as_ref().map_or(0, |certificate| certificate.header.height)
+    }
+
+    pub fn get_recent_block(&self, height: u64) -> Option<Arc<Block>> {
+        self.get_by_height(&self.recent_blocks, height).cloned()
+    }
+
+    pub fn get_location(&self, height: u64) -> Option<BlockLocation> {
+        self.get_by_height(&self.locations, height).copied()
+    }
+
+    /// Appends the next block. `tree` is the state after it.
+    pub fn append_block(&mut self, block: Block, location: BlockLocation, tree: StateTree) {
+        let height = block.certificate.header.height;
+        for (index, record) in (0..).zip(&block.records) {
+            for stream in record.event.list_streams() {
+                self.streams.entry(stream).or_default().positions.push(RecordPosition { height, index });
+            }
+        }
+        (self.certificate, self.tree) = (Some(block.certificate.clone()), tree);
+        self.locations.push_back(location);
+        self.recent_bytes += block.byte_count;
+        while self.recent_bytes > MAX_RECENT_BYTES
+            && let Some(oldest) = self.recent_blocks.pop_front()
+        {
+            self.recent_bytes -= oldest.byte_count;
+        }
+        self.recent_blocks.push_back(Arc::new(block));
+    }
+
+    /// Adds the index rows of the blocks at `heights`, which must not have been pruned.
+    pub fn add_rows(&self, heights: RangeInclusive<u64>, batch: &mut WriteBatch) {
+        for (&stream, tail) in &self.streams {
+            let indexes = tail.count_below(*heights.start())..tail.count_below(heights.end() + 1);
+            tail.add_rows(stream, indexes, batch);
+        }
+        for height in heights {
+            let location = self.get_location(height).expect("a block is pruned only after its checkpoint");
+            batch.insert(Table::Blocks, &height.to_be_bytes(), &location);
+        }
+    }
+
+    /// Forgets the index of the blocks up to `height`, which the tables must hold.
+    pub fn prune_index(&mut self, height: u64) {
+        for tail in self.streams.values_mut() {
+            let pruned_count = tail.count_below(height + 1);
+            if pruned_count > 0 {
+                tail.first_sequence += pruned_count as u64;
+                tail.positions = tail.positions.split_off(pruned_count);
+            }
+        }
+        let retained_count = (self.get_height() - height) as usize;
+        self.locations.drain(..self.locations.len().saturating_sub(retained_count));
+    }
+
+    /// Returns the item at `height`, given that the last of `items` is at the latest height.
+    fn get_by_height<'a, T>(&self, items: &'a VecDeque<T>, height: u64) -> Option<&'a T> {
+        let age = usize::try_from(self.get_height().checked_sub(height)?).ok()?;
+        items.iter().nth_back(age)
+    }
+}

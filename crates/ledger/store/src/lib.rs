@@ -1,0 +1,39 @@
+//! A settlement node's durable ledger state, receipts and read service.
+//!
+//! ```text
+//! directory/log       every block's records and certificate, written once and kept for ever
+//! directory/backfill  the same for the blocks up to the snapshot, if the store began with one
+//! directory/tables    notes, nullifiers, claims, the state tree and the indexes, as of the last checkpoint
+//! ```
+//!
+//! The log is the source of truth and the write-ahead log, so a block costs one append and one sync. Changes to
+//! the tables collect in memory, and a background thread writes them as one atomic checkpoint once their last
+//! block is certified and synced. A restart loads the checkpoint and replays the log from there. Deleted tables
+//! are rebuilt from a log that begins at genesis.
+
+mod backfill;
+mod cache;
+mod checkpoint;
+mod codec;
+mod entry;
+mod error;
+mod history;
+mod metrics;
+mod open_claims;
+mod prefetch;
+mod query;
+mod reader;
+mod snapshot;
+mod store;
+mod tables;
+mod writer;
+
+pub use backfill::Backfill;
+pub use codec::{CompressedRecords, RecordDecoder};
+pub use entry::{Entry as LedgerLogEntry, Format};
+pub use error::StoreError;
+pub use query::MAX_RESULT_BYTES;
+pub use reader::StoreReader;
+pub use snapshot::{MAX_ROWS_PER_CHUNK, SnapshotChunk, SnapshotExport, SnapshotImport};
+pub use store::{Store, StoreOptions};
+pub use vireo_ledger_rules::{BlockInput, ClaimStatus, ClaimSummary};

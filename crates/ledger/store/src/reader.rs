@@ -1,0 +1,126 @@
+//! The reading side of a store.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use vireo_crypto::PublicKey;
+use vireo_ledger_rules::ClaimSummary;
+use vireo_protocol::{BondBalance, CertifiedBlock, CertifiedHeader, Header, Nullifier, build_record_tree};
+
+use crate::{
+    codec::{CompressedRecords, RecordDecoder},
+    entry::Entry,
+    error::{Result, StoreError},
+    history::{BLOCK_OVERHEAD_BYTES, Block},
+    tables::Table,
+    writer::SharedState,
+};
+
+/// Serves certified and synced blocks from any thread, and gives hints about the executed state.
+///
+/// A hint is local and may lag. It may delay or refuse a client's submission, but must never decide a vote.
+#[derive(Clone)]
+pub struct StoreReader {
+    pub(crate) shared: Arc<SharedState>,
+    log: RecordDecoder,
+    backfill_log: RecordDecoder,
+}
+
+impl StoreReader {
+    pub(crate) fn new(shared: Arc<SharedState>, log: RecordDecoder, backfill_log: RecordDecoder) -> Self {
+        Self { shared, log, backfill_log }
+    }
+
+    /// Returns the latest synced certificate.
+    pub fn get_certificate(&self) -> Option<Arc<CertifiedHeader>> {
+        self.shared.history.read().certificate.clone()
+    }
+
+    /// Returns the block at `height`, or `None` if it is not certified yet or is yet to be backfilled.
+    pub fn read_block(&self, height: u64) -> Result<Option<CertifiedBlock>> {
+        Ok(self.load_block(height)?.map(|block| block.to_certified_block()))
+    }
+
+    /// Returns the header of [`Self::read_block`], without decoding the records.
+    pub fn read_header(&self, height: u64) -> Result<Option<Header>> {
+        if let Some(block) = self.shared.history.read().get_recent_block(height) {
+            return Ok(Some(block.certificate.header));
+        }
+        Ok(self.read_entries(height)?.map(|(certificate, _)| certificate.header))
+    }
+
+    /// Returns the lowest certified height that is yet to be backfilled, if there is one.
+    pub fn find_missing_height(&self) -> Option<u64> {
+        Some(self.shared.backfilled_height.load(Relaxed) + 1)
+            .filter(|&height| height <= self.shared.snapshot_height)
+    }
+
+    /// A hint: returns the open claim of the order `nullifier`.
+    pub fn get_claim(&self, nullifier: &Nullifier) -> Option<ClaimSummary> {
+        self.shared.claims.get(nullifier).map(|claim| claim.get_summary())
+    }
+
+    /// A hint: returns the bond balance of `account`.
+    pub fn get_bond(&self, account: &PublicKey) -> BondBalance {
+        self.shared.executed.read().1.get_bond(account)
+    }
+
+    /// Returns the height of the latest executed block, which may not be certified yet.
+    pub fn get_executed_height(&self) -> u64 {
+        self.shared.executed.read().0.height
+    }
+
+    /// A hint: returns the ledger time of the latest executed block.
+    pub fn get_ledger_time_ms(&self) -> u64 {
+        self.shared.executed.read().0.ledger_time_ms
+    }
+
+    /// Returns the block at `height` from memory, or else from the log, checked against its header.
+    pub(crate) fn load_block(&self, height: u64) -> Result<Option<Arc<Block>>> {
+        if let Some(block) = self.shared.history.read().get_recent_block(height) {
+            return Ok(Some(block));
+        }
+        let Some((certificate, records)) = self.read_entries(height)? else { return Ok(None) };
+        let byte_count = records.uncompressed_bytes as usize + BLOCK_OVERHEAD_BYTES;
+        let records = self.get_log(height).decompress(&records)?;
+        let record_tree = build_record_tree(&records);
+        if certificate.header.record_root != record_tree.get_root() {
+            return Err(create_missing_error(height));
+        }
+        Ok(Some(Arc::new(Block { certificate: Arc::new(certificate), records, record_tree, byte_count })))
+    }
+
+    fn get_log(&self, height: u64) -> &RecordDecoder {
+        if height <= self.shared.snapshot_height { &self.backfill_log } else { &self.log }
+    }
+
+    fn read_entries(&self, height: u64) -> Result<Option<(CertifiedHeader, CompressedRecords)>> {
+        let recent_location = self.shared.history.read().get_location(height);
+        let location = match recent_location {
+            Some(location) => Some(location),
+            None => self.shared.tables.get_row(Table::Blocks, &height.to_be_bytes())?,
+        };
+        let Some(location) = location else { return Ok(None) };
+        let log = self.get_log(height);
+        match (log.read_entry(location.block)?, log.read_entry(location.certificate)?) {
+            (Some(Entry::Block { header, records }), Some(Entry::Certificate { signatures, .. }))
+                if header.height == height =>
+            {
+                Ok(Some((CertifiedHeader { header, signatures }, records)))
+            }
+            _ => Err(create_missing_error(height)),
+        }
+    }
+}
+
+fn create_missing_error(height: u64) -> StoreError {
+    StoreError::Corrupt(format!("the log does not hold the block at height {height}"))
+}
+
+impl Block {
+    pub fn to_certified_block(&self) -> CertifiedBlock {
+        CertifiedBlock {
+            certificate: CertifiedHeader::clone(&self.certificate),
+            records: self.records.clone(),
+        }
+    }
+}

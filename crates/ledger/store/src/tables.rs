@@ -1,0 +1,243 @@
+//! The checkpointed state, in two LSM trees whose keys start with a [`Table`] byte.
+//!
+//! The *live* tree holds the rows that come and go, and stays small. The *permanent* tree holds those that are only
+//! ever added. In one tree, every spent note and settled claim would be merged into a year's nullifiers.
+//!
+//! Neither has a journal or a memtable: a checkpoint is sorted in memory and ingested as one run in each, which is
+//! atomic and durable. The permanent tree goes first, so a crash leaves it ahead at worst, and replaying the log
+//! then adds the same rows again. `journal/state-storage.md` has the measurements behind the settings.
+
+use std::{ops::RangeInclusive, path::Path, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, Guard, SeqNo,
+    SequenceNumberCounter, Slice,
+    compaction::Leveled,
+    config::{
+        BlockSizePolicy, BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry,
+        PartitioningPolicy, PinningPolicy,
+    },
+};
+use parking_lot::{Mutex, MutexGuard};
+use vireo_protocol::{Nullifier, wire::encode};
+use vireo_runtime::{create_private_directory, sync_directory};
+
+use crate::error::{Result, StoreError, decode};
+
+const DATA_BLOCK_BYTES: u32 = 4 << 10;
+const FILE_BYTES: u64 = 16 << 20;
+/// The number of checkpoints that accumulate before they are merged into the first level.
+const MAX_UNMERGED_RUNS: u8 = 8;
+/// Enough for 64 GiB of tables.
+const MAX_OPEN_FILES: usize = 4096;
+
+/// The key of a table that has one row.
+pub(crate) const ONLY_KEY: u8 = 0;
+
+struct TreeSettings {
+    directory_name: &'static str,
+    cache_bytes: u64,
+    filter_bits_per_key: f32,
+}
+
+const LIVE_SETTINGS: TreeSettings =
+    TreeSettings { directory_name: "live", cache_bytes: 32 << 20, filter_bits_per_key: 10.0 };
+
+/// Almost every lookup is of an absent key, and a false positive reads the disk.
+const PERMANENT_SETTINGS: TreeSettings =
+    TreeSettings { directory_name: "permanent", cache_bytes: 16 << 20, filter_bits_per_key: 14.0 };
+
+/// The numbers are part of the disk format. [`Table::Nullifiers`] and the later tables are in the permanent tree.
+#[derive(Clone, Copy, Debug)]
+#[repr(u8)]
+pub(crate) enum Table {
+    /// The format and the [`crate::checkpoint::CheckpointSummary`].
+    Summary = 0,
+    /// Nullifier to [`vireo_ledger_rules::Claim`].
+    Claims = 1,
+    /// Note ids, without values.
+    Notes = 2,
+    /// State key to the pair of key and value.
+    State = 3,
+    /// Nullifiers, without values.
+    Nullifiers = 4,
+    /// Big-endian height to [`crate::history::BlockLocation`].
+    Blocks = 5,
+    /// Stream and big-endian end sequence to [`crate::history::StreamChunk`].
+    Streams = 6,
+    /// The [`crate::backfill::BackfillProgress`].
+    Backfill = 7,
+    /// The [`crate::checkpoint::Extent`] of the permanent tree.
+    Extent = 8,
+}
+
+impl Table {
+    pub fn create_key(self, key: &impl BorshSerialize) -> Vec<u8> {
+        encode(&(self as u8, key))
+    }
+
+    /// Equals [`Self::create_key`], without an allocation.
+    fn create_id_key(self, id: &Nullifier) -> [u8; 33] {
+        let mut key = [self as u8; 33];
+        key[1..].copy_from_slice(&id.0);
+        key
+    }
+
+    /// Returns a range that contains exactly the keys of the tables from `self` to `last`, which share a tree.
+    pub fn create_range_to(self, last: Self) -> RangeInclusive<Vec<u8>> {
+        vec![self as u8]..=vec![last as u8 + 1]
+    }
+}
+
+fn is_permanent(key: &[u8]) -> bool {
+    key[0] >= Table::Nullifiers as u8
+}
+
+type Row = (Slice, Option<Slice>);
+
+/// Rows to write together. Each key may occur once.
+#[derive(Default)]
+pub(crate) struct WriteBatch(Vec<Row>);
+
+impl WriteBatch {
+    pub fn insert(&mut self, table: Table, key: &impl BorshSerialize, value: &impl BorshSerialize) {
+        self.0.push((table.create_key(key).into(), Some(encode(value).into())));
+    }
+
+    /// Writes the row of `id`, or deletes it if `value` is `None`.
+    pub fn set_by_id(&mut self, table: Table, id: &Nullifier, value: Option<&impl BorshSerialize>) {
+        let encode_value =
+            |value| if size_of_val(value) == 0 { Slice::empty() } else { encode(value).into() };
+        self.0.push((table.create_id_key(id).into(), value.map(encode_value)));
+    }
+}
+
+#[derive(Clone)]
+struct Tree {
+    tree: AnyTree,
+    sequence_counter: SequenceNumberCounter,
+    strategy: Arc<Leveled>,
+}
+
+impl Tree {
+    fn open(directory: &Path, settings: &TreeSettings) -> Result<Self> {
+        let sequence_counter = SequenceNumberCounter::default();
+        let filter =
+            FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(settings.filter_bits_per_key));
+        let directory = directory.join(settings.directory_name);
+        // Ingested files use the settings of level 1 and are never pinned, so their filters are partitioned to
+        // fit the cache. Deeper filters stay in memory, so that a new nullifier rarely reads the disk.
+        let tree = Config::new(directory, sequence_counter.clone(), SequenceNumberCounter::default())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(settings.cache_bytes)))
+            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))))
+            .data_block_size_policy(BlockSizePolicy::all(DATA_BLOCK_BYTES))
+            .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
+            .filter_policy(FilterPolicy::all(filter))
+            .filter_block_partitioning_policy(PartitioningPolicy::new([true, true, false]))
+            .filter_block_pinning_policy(PinningPolicy::all(true))
+            .index_block_partitioning_policy(PartitioningPolicy::all(true))
+            .open()?;
+        sequence_counter.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
+        let strategy =
+            Leveled::default().with_l0_threshold(MAX_UNMERGED_RUNS).with_table_target_size(FILE_BYTES);
+        Ok(Self { tree, sequence_counter, strategy: Arc::new(strategy) })
+    }
+
+    /// Writes `rows`, which are sorted, atomically and durably.
+    fn ingest_rows(&self, rows: Vec<Row>) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let mut ingestion = self.tree.ingestion()?;
+        for (key, value) in rows {
+            match value {
+                Some(value) => ingestion.write(key, value)?,
+                None => ingestion.write_tombstone(key)?,
+            }
+        }
+        Ok(ingestion.finish()?)
+    }
+
+    /// Merges runs until every level is within its size.
+    fn merge_runs(&self) -> Result<()> {
+        loop {
+            // A compaction that changes the tree takes a sequence number. Every read is of the latest version
+            // and keeps its files open, so the watermark lets older values and files go at once.
+            let sequence = self.sequence_counter.get();
+            self.tree.compact(self.strategy.clone(), SeqNo::MAX)?;
+            if self.sequence_counter.get() == sequence {
+                return Ok(());
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Tables {
+    live: Tree,
+    permanent: Tree,
+    /// Checkpoints and the backfill take turns.
+    write_lock: Arc<Mutex<()>>,
+    /// Held while the two trees may differ by a batch.
+    ingestion_lock: Arc<Mutex<()>>,
+}
+
+impl Tables {
+    pub fn open(directory: &Path) -> Result<Self> {
+        create_private_directory(directory)
+            .map_err(|source| StoreError::Io { path: directory.to_owned(), source })?;
+        let tables = Self {
+            live: Tree::open(directory, &LIVE_SETTINGS)?,
+            permanent: Tree::open(directory, &PERMANENT_SETTINGS)?,
+            write_lock: Arc::default(),
+            ingestion_lock: Arc::default(),
+        };
+        sync_directory(directory).map_err(|source| StoreError::Io { path: directory.to_owned(), source })?;
+        Ok(tables)
+    }
+
+    fn get_tree(&self, key: &[u8]) -> &AnyTree {
+        if is_permanent(key) { &self.permanent.tree } else { &self.live.tree }
+    }
+
+    pub fn contains_id(&self, table: Table, id: &Nullifier) -> lsm_tree::Result<bool> {
+        let key = table.create_id_key(id);
+        self.get_tree(&key).contains_key(key, SeqNo::MAX)
+    }
+
+    pub fn get_row<T: BorshDeserialize>(&self, table: Table, key: &impl BorshSerialize) -> Result<Option<T>> {
+        let key = table.create_key(key);
+        let value = self.get_tree(&key).get(&key, SeqNo::MAX)?;
+        value.map(|bytes| decode("a table row", &bytes)).transpose()
+    }
+
+    /// Returns the keys and values within `range` in the tree of its start, as that tree is now.
+    pub fn scan_range(
+        &self,
+        range: RangeInclusive<Vec<u8>>,
+    ) -> impl Iterator<Item = Result<(Slice, Slice)>> + Send + use<> {
+        self.get_tree(range.start()).range(range, SeqNo::MAX, None).map(|guard| Ok(guard.into_inner()?))
+    }
+
+    pub fn list_values<T: BorshDeserialize>(&self, table: Table) -> Result<Vec<T>> {
+        self.scan_range(table.create_range_to(table)).map(|row| decode("a table row", &row?.1)).collect()
+    }
+
+    /// Until the guard is dropped, reads see either all of a batch or none of it.
+    pub fn pause_writes(&self) -> MutexGuard<'_, ()> {
+        self.ingestion_lock.lock()
+    }
+
+    /// Writes `batch` durably, and then merges runs.
+    pub fn write_batch(&self, WriteBatch(mut rows): WriteBatch) -> Result<()> {
+        rows.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        let permanent_rows = rows.split_off(rows.partition_point(|(key, _)| !is_permanent(key)));
+        let (_write_guard, ingestion_guard) = (self.write_lock.lock(), self.pause_writes());
+        self.permanent.ingest_rows(permanent_rows)?;
+        self.live.ingest_rows(rows)?;
+        drop(ingestion_guard);
+        self.live.merge_runs()?;
+        self.permanent.merge_runs()
+    }
+}

@@ -1,0 +1,188 @@
+//! The state and the outputs that all components of a gateway share.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rand::{SeedableRng, rngs::ChaCha12Rng};
+use vireo_crypto::{Digest, PublicKey};
+use vireo_ledger_client::LedgerClient;
+use vireo_market::Market;
+use vireo_protocol::{Configuration, EncodedSubmission, Nullifier, Payment, Receipt, Submission};
+use vireo_prover::PaymentError;
+use vireo_runtime::{Effects, Priority};
+
+use crate::{
+    accounts::{AccountIndex, Accounts},
+    api::{
+        ApiError, ErrorCode, EventKind, FailedOrder, GatewayResponse, LedgerPosition, MAX_ID_BYTES,
+        MemberEvent, Reply,
+    },
+    auctions::AuctionRecorder,
+    dealers::{SignedQuote, VerifiedAsks},
+    event_buffer::EventBuffer,
+    failures::FailureLog,
+    finished::FinishedIndex,
+    orders::{AttemptId, SignedAttempt},
+    storage::LogWriter,
+    venues::Venues,
+};
+
+/// A message to an API client is cut after the item that takes it past this size.
+pub(crate) const TARGET_MESSAGE_BYTES: usize = 2 << 20;
+/// How long after the quote timeout the ledger honours an attempt at an order.
+const ORDER_EXPIRY_MARGIN_MS: u64 = 6_000;
+
+/// One call of one API client.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Caller {
+    pub key: PublicKey,
+    pub call_id: u64,
+}
+
+/// The reply to a call, or `None` if the component replies later.
+pub(crate) type CallResult = Result<Option<Reply>, ApiError>;
+
+/// Something that must wait until the changes logged before it are synced.
+pub(crate) enum SyncAction {
+    Reply(Caller, Reply),
+    ReportFailure(AccountIndex, FailedOrder),
+    ConfirmOrder(Nullifier),
+    ConfirmAttempt(AttemptId),
+}
+
+pub(crate) enum Completed {
+    Synced(Vec<SyncAction>),
+    CheckpointEncoded(Vec<u8>),
+    CheckpointPartSynced,
+    Signed(Vec<SignedAttempt>),
+    VerifiedAsks(VerifiedAsks),
+    SignedQuotes(Vec<SignedQuote>),
+    /// The attempt of operation `nullifier` that expires at `expiry_ms` is proved.
+    Proved {
+        nullifier: Nullifier,
+        expiry_ms: u64,
+        result: Result<Payment, PaymentError>,
+    },
+    /// A certified decision backs these claims.
+    Verified(Vec<Nullifier>),
+}
+
+/// The result of one of a gateway's jobs or syncs.
+pub struct Completion(pub(crate) Completed);
+
+pub(crate) struct Context {
+    pub now_ms: u64,
+    /// The driver's effects, for the duration of one call of the core.
+    pub effects: Effects<Completion>,
+    pub configuration: Arc<Configuration>,
+    pub market: Arc<Market>,
+    pub rng: ChaCha12Rng,
+    pub ledger: LedgerClient,
+    /// The latest block up to which every account's events are applied. `None` until the gateway has caught up.
+    pub complete: Option<LedgerPosition>,
+    /// The accounts from this index on were added after `complete`, and may lack events.
+    pub complete_account_count: usize,
+    pub accounts: Accounts,
+    pub venues: Venues,
+    pub auctions: AuctionRecorder,
+    pub finished: FinishedIndex,
+    pub failures: FailureLog,
+    pub log: LogWriter,
+    pub events: EventBuffer,
+    pub metrics: crate::metrics::Metrics,
+    pub responses: BTreeMap<PublicKey, GatewayResponse>,
+}
+
+impl Context {
+    pub fn estimate_ledger_time_ms(&self) -> u64 {
+        self.ledger.estimate_ledger_time_ms(self.now_ms)
+    }
+
+    pub fn get_order_lifetime_ms(&self) -> u64 {
+        self.market.quote_timeout_ms + ORDER_EXPIRY_MARGIN_MS
+    }
+
+    pub fn is_suspended(&self, account: AccountIndex) -> bool {
+        let member = self.market.get_member_by_account(&self.accounts[account].keys.get_account());
+        member.is_some_and(|member| member.is_suspended)
+    }
+
+    /// Returns an independent generator for a job.
+    pub fn fork_rng(&mut self) -> ChaCha12Rng {
+        ChaCha12Rng::from_rng(&mut self.rng)
+    }
+
+    /// Drains `items` into jobs of at most `max_job_length`, each of which passes its items to `run`.
+    ///
+    /// Many items accumulate only when the core's thread is busy, and a few cost less than waking a worker.
+    pub fn spawn_jobs<T: Send + 'static>(
+        &mut self,
+        items: &mut Vec<T>,
+        max_job_length: usize,
+        run: impl Fn(Vec<T>, &mut ChaCha12Rng) -> Completed + Clone + Send + 'static,
+    ) {
+        const MAX_INLINE_ITEM_COUNT: usize = 16;
+        let priority = if items.len() <= MAX_INLINE_ITEM_COUNT { Priority::Inline } else { Priority::Urgent };
+        let mut items = items.drain(..).peekable();
+        while items.peek().is_some() {
+            let (batch, run, mut rng) =
+                (items.by_ref().take(max_job_length).collect(), run.clone(), self.fork_rng());
+            self.effects.spawn_job(priority, move || Completion(run(batch, &mut rng)));
+        }
+    }
+
+    pub fn submit(&mut self, submission: &Submission) -> Digest {
+        self.ledger.submit(self.now_ms, EncodedSubmission::new(submission), &mut self.effects.outbox)
+    }
+
+    pub fn emit_event(&mut self, account: AccountIndex, kind: EventKind, receipt: Option<Arc<Receipt>>) {
+        // While it catches up, a gateway repeats events that an earlier process has counted.
+        if self.complete.is_some() {
+            self.metrics.count_event(&kind);
+        }
+        if let Some(member) = self.accounts[account].member.clone() {
+            self.events.push_event(self.now_ms, account, MemberEvent { member, kind, receipt });
+        }
+    }
+
+    pub fn send_reply(&mut self, caller: Caller, result: Result<Reply, ApiError>) {
+        if let Err(error) = &result {
+            self.metrics.errors.increment(error.code);
+        }
+        let response = self.responses.entry(caller.key).or_insert_with(|| GatewayResponse(Vec::new()));
+        response.0.push((caller.call_id, result));
+    }
+
+    /// Sends the accumulated replies, in as few messages as their size allows.
+    pub fn flush_replies(&mut self) {
+        for (key, GatewayResponse(replies)) in std::mem::take(&mut self.responses) {
+            let (mut replies, mut byte_count) = (replies.into_iter().peekable(), 0);
+            let mut response = GatewayResponse(Vec::new());
+            while let Some(reply) = replies.next() {
+                byte_count += count_bytes(&reply);
+                response.0.push(reply);
+                if byte_count >= TARGET_MESSAGE_BYTES || replies.peek().is_none() {
+                    self.effects.outbox.send(key, &response);
+                    response.0.clear();
+                    byte_count = 0;
+                }
+            }
+        }
+    }
+}
+
+pub(crate) fn count_bytes(value: &impl borsh::BorshSerialize) -> usize {
+    borsh::object_length(value).expect("counting bytes cannot fail")
+}
+
+/// Returns an [`ErrorCode::InvalidArgument`].
+pub(crate) fn create_argument_error(message: impl ToString) -> ApiError {
+    ApiError::new(ErrorCode::InvalidArgument, message.to_string())
+}
+
+pub(crate) fn check_id(field: &str, id: &str) -> Result<(), ApiError> {
+    if (1..=MAX_ID_BYTES).contains(&id.len()) {
+        Ok(())
+    } else {
+        Err(create_argument_error(format!("{field} must have 1 to {MAX_ID_BYTES} bytes, got {}", id.len())))
+    }
+}

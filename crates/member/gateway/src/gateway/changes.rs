@@ -1,0 +1,61 @@
+//! Follows the changes of the market and of the venues.
+
+use std::sync::Arc;
+
+use vireo_ledger_client::LedgerUpdate;
+use vireo_market::Market;
+use vireo_market_sync::MarketCore;
+use vireo_protocol::{Configuration, Stream, rpc::Cursor};
+use vireo_runtime::Effects;
+
+use super::GatewayCore;
+use crate::{accounts::BOND_ACCOUNT, api::MembersFile, context::Completion};
+
+impl MarketCore for GatewayCore {
+    fn get_configuration(&self) -> &Arc<Configuration> {
+        self.context.ledger.get_configuration()
+    }
+
+    fn set_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<Completion>) {
+        self.context.market = market;
+        self.run_with_effects(now_ms, effects, |Self { context, orders, dealers, .. }| {
+            orders.handle_market_change(context);
+            dealers.handle_market_change(context);
+        });
+    }
+}
+
+impl GatewayCore {
+    pub(super) fn apply_configuration(&mut self) {
+        let context = &mut self.context;
+        context.configuration = context.ledger.get_configuration().clone();
+        let start_ms = context.complete.map(|_| context.now_ms);
+        context.venues.set_configuration(&context.configuration, start_ms);
+    }
+
+    /// After a start, receipts may name instruments and members of a market update that the gateway lacks, so
+    /// they wait for it. A gateway that has caught up once needs no such update: it signed every new trade.
+    pub(super) fn is_waiting_for_market(&self) -> bool {
+        self.context.complete.is_none() && self.context.market.is_behind(&self.context.configuration)
+    }
+
+    /// Returns whether `market` lists a member at this gateway that it does not host.
+    pub fn lacks_member(&self, market: &Market) -> bool {
+        let accounts = &self.context.accounts;
+        let own_key = accounts[BOND_ACCOUNT].keys.get_account();
+        market.members.iter().any(|member| member.gateway == own_key && !accounts.is_hosted(&member.id))
+    }
+
+    /// Hosts the members of `file` that `market` has admitted. Each is served once its stream has been read.
+    pub fn add_members(&mut self, now_ms: u64, market: &Market, file: MembersFile) -> anyhow::Result<()> {
+        let context = &mut self.context;
+        for index in context.accounts.add_members(market, file)? {
+            let stream = Stream::Account(context.accounts[index].keys.get_account());
+            context.ledger.subscribe(Cursor { stream, sequence: 0 });
+        }
+        // A queued header says nothing of the new streams.
+        self.ledger_updates.retain(|update| !matches!(update, LedgerUpdate::Complete(_)));
+        context.ledger.request_audit(now_ms);
+        Ok(())
+    }
+}

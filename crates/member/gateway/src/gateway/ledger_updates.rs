@@ -1,0 +1,178 @@
+//! Applies verified ledger events to the wallets, and tells the components what they mean.
+//!
+//! A busy gateway's share of one block takes tens of milliseconds to apply, so it is applied in slices, between
+//! which the core serves its other inputs. See `journal/member-interfaces.md`.
+
+use std::sync::Arc;
+
+use vireo_ledger_client::LedgerUpdate;
+use vireo_protocol::{BondChange, Event, Header, Party, Receipt, Stream};
+use vireo_wallet::{OpenedEvent, open_events};
+
+use super::GatewayCore;
+use crate::{
+    accounts::AccountIndex,
+    api::EventKind,
+    trades::{PendingTrade, create_trade_status, record_trade, report_pending_trades, update_trade_status},
+    watcher::Claim,
+};
+
+/// A slice takes about as long as a sync, and holds a whole block's updates for all but the busiest gateways.
+const MAX_UPDATES_PER_SLICE: usize = 64;
+/// No read of the ledger starts while this many updates are queued, which bounds the queue.
+const MAX_QUEUED_UPDATES: usize = 4_096;
+
+impl GatewayCore {
+    pub(super) fn queue_ledger_updates(&mut self, updates: Vec<LedgerUpdate>) {
+        for update in updates {
+            match update {
+                LedgerUpdate::Configuration(_) => self.apply_configuration(),
+                LedgerUpdate::Receipt { stream: Stream::Changes, .. } => {}
+                update => self.ledger_updates.push_back(update),
+            }
+        }
+    }
+
+    pub(super) fn can_read_ledger(&self) -> bool {
+        self.ledger_updates.len() < if self.is_waiting_for_market() { 1 } else { MAX_QUEUED_UPDATES }
+    }
+
+    pub(super) fn can_apply_ledger_updates(&self) -> bool {
+        !self.ledger_updates.is_empty()
+            && !self.is_waiting_for_market()
+            && !self.context.log.is_encoding_checkpoint()
+    }
+
+    /// Applies one slice of the queued updates.
+    pub(super) fn apply_ledger_updates(&mut self) {
+        if !self.can_apply_ledger_updates() {
+            return;
+        }
+        let update_count = self.ledger_updates.len().min(MAX_UPDATES_PER_SLICE);
+        let updates: Vec<_> = self.ledger_updates.drain(..update_count).collect();
+        let accounts = &self.context.accounts;
+        let find_account = |stream: &Stream| match stream {
+            Stream::Account(key) => accounts.find_account(key),
+            _ => None,
+        };
+        let receipts: Vec<_> = (updates.iter())
+            .filter_map(|update| match update {
+                LedgerUpdate::Receipt { stream, receipt, .. } => Some((
+                    find_account(stream).expect("only hosted accounts are subscribed"),
+                    receipt.clone(),
+                )),
+                _ => None,
+            })
+            .collect();
+        let events =
+            receipts.iter().map(|(account, receipt)| (&accounts[*account].keys, receipt.get_event()));
+        let mut opened_events = receipts.iter().zip(open_events(events, &mut self.context.rng));
+        for update in updates {
+            match update {
+                LedgerUpdate::Receipt { sequence, .. } => {
+                    let ((account, receipt), opened) = opened_events.next().expect("each receipt was opened");
+                    self.apply_receipt(*account, sequence, receipt, &opened);
+                }
+                LedgerUpdate::Configuration(_) => {}
+                LedgerUpdate::Complete(header) => self.handle_complete(&header),
+                LedgerUpdate::Submission { digest, outcome } => {
+                    self.payments.handle_submission(&mut self.context, &digest, &outcome);
+                    self.watcher.handle_submission(&mut self.context, &digest, outcome);
+                }
+                LedgerUpdate::Read { request_id, result } => {
+                    self.reads.handle_result(&mut self.context, request_id, result)
+                }
+            }
+        }
+    }
+
+    fn apply_receipt(
+        &mut self,
+        account: AccountIndex,
+        sequence: u64,
+        receipt: &Arc<Receipt>,
+        opened: &OpenedEvent,
+    ) {
+        let Self { context, orders, dealers, payments, watcher, .. } = self;
+        let own_key = context.accounts[account].keys.get_account();
+        context.log.count_event();
+        context.accounts.update_funds(account).apply_event(opened);
+        if let Some(status) = create_trade_status(&context.market, own_key, receipt, opened) {
+            let order = match status.party {
+                Party::Client => orders.handle_trade(context, &status),
+                Party::Dealer => {
+                    dealers.handle_trade(context, &status.nullifier, account);
+                    None
+                }
+            };
+            record_trade(
+                context,
+                account,
+                PendingTrade { status, order, first_sequence: sequence },
+                sequence,
+                receipt,
+            );
+        }
+        match *receipt.get_event() {
+            Event::ClaimAccepted { ref effects, challenge_deadline_ms, .. } => {
+                let (trade_digest, venue) = (effects.reference.trade_digest, effects.reference.venue);
+                watcher.watch_claim(
+                    effects.reference.nullifier,
+                    Claim { trade_digest, venue, challenge_deadline_ms },
+                );
+            }
+            Event::ClaimChallenged { reference, .. }
+            | Event::ClaimDefended { reference, .. }
+            | Event::ClaimSettled { reference, .. }
+            | Event::ClaimRejected { reference, .. } => {
+                watcher.remove_claim(&reference.nullifier);
+                if let Some(mut trade) =
+                    context.accounts[account].update_pending_trades().remove(&reference.nullifier)
+                {
+                    update_trade_status(&mut trade.status, receipt);
+                    record_trade(context, account, trade, sequence, receipt);
+                }
+            }
+            Event::InstructionRefused { reference, attempt, refusal } if reference.client == own_key => {
+                orders.handle_ledger_refusal(context, &reference, attempt, refusal);
+            }
+            Event::InstructionRefused { reference, attempt, .. } => {
+                dealers.handle_ledger_refusal(context, &reference.nullifier, attempt, account);
+            }
+            Event::PaymentApplied(ref effects) => {
+                let event = EventKind::Payment { nullifier: effects.nullifier, kind: effects.kind };
+                context.emit_event(account, event, Some(receipt.clone()));
+                if effects.sender == own_key {
+                    payments.handle_receipt(context, &effects.nullifier, sequence, receipt);
+                }
+            }
+            Event::BondChanged { nullifier, change: BondChange::Withdrawal(_), account: owner, .. }
+                if owner == own_key =>
+            {
+                payments.handle_receipt(context, &nullifier, sequence, receipt);
+            }
+            Event::OperationRefused { nullifier, digest, refusal, .. } => {
+                payments.handle_refusal(context, &nullifier, digest, refusal)
+            }
+            Event::TradeSettled(_)
+            | Event::BondChanged { .. }
+            | Event::BatchExecuted { .. }
+            | Event::ConfigurationChanged(_) => {}
+        }
+    }
+
+    fn handle_complete(&mut self, header: &Header) {
+        let Self { context, orders, dealers, payments, reads, .. } = self;
+        context.complete_account_count = context.accounts.iter().len();
+        if context.complete.replace(header.into()).is_none() {
+            tracing::info!(height = header.height, "caught up with the ledger");
+            report_pending_trades(context);
+        }
+        orders.handle_complete(context, header.ledger_time_ms);
+        dealers.handle_complete(context, header.ledger_time_ms);
+        payments.handle_complete(context, header.ledger_time_ms);
+        for (caller, call) in reads.take_ready_calls(context.now_ms, header.height) {
+            self.handle_call(caller, call);
+        }
+    }
+}

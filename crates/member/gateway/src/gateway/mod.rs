@@ -1,0 +1,294 @@
+//! The gateway's core, which routes each input to its component.
+
+mod calls;
+mod changes;
+mod ledger_updates;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    path::Path,
+    sync::Arc,
+};
+
+use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
+use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
+use vireo_market::{Market, messages::ToMember};
+use vireo_protocol::{
+    Stream,
+    rpc::Cursor,
+    wire::{Channel, Envelope},
+};
+use vireo_runtime::{Core, Effects, Input, NodeContext};
+use vireo_wallet::{Allocation, Shortfall};
+
+use crate::{
+    accounts::{Accounts, Holder},
+    api::{EventKind, Failure, MembersFile, Reply},
+    auctions::AuctionRecorder,
+    context::{Completed, Completion, Context, SyncAction},
+    dealers::Dealers,
+    event_buffer::EventBuffer,
+    orders::Orders,
+    payments::Payments,
+    reads::Reads,
+    storage::{flush_log, recover_state},
+    venues::Venues,
+    watcher::Watcher,
+};
+
+pub struct GatewayCore {
+    context: Context,
+    orders: Orders,
+    dealers: Dealers,
+    payments: Payments,
+    watcher: Watcher,
+    reads: Reads,
+    /// Verified and not yet applied, oldest first.
+    ledger_updates: VecDeque<LedgerUpdate>,
+}
+
+impl GatewayCore {
+    /// Recovers the state in `node.entries`, which may be empty or old.
+    pub fn new(node: NodeContext, market: Arc<Market>, members: MembersFile) -> anyhow::Result<Self> {
+        let mut rng = ChaCha12Rng::from_seed(*node.seed.derive_secret("vireo/gateway", &()).expose_bytes());
+        let mut context = Context {
+            now_ms: 0,
+            effects: Effects::default(),
+            ledger: LedgerClient::new(node.configuration.clone(), &node.seed, ClientOptions::for_gateway()),
+            complete: None,
+            complete_account_count: 0,
+            accounts: Accounts::new(&node.secret, &market, members)?,
+            venues: Venues::new(&node.configuration, rng.random::<u16>().into()),
+            auctions: Default::default(),
+            finished: Default::default(),
+            failures: Default::default(),
+            log: Default::default(),
+            events: EventBuffer::new(rng.random()),
+            metrics: Default::default(),
+            responses: BTreeMap::new(),
+            configuration: node.configuration,
+            market,
+            rng,
+        };
+        let (mut orders, mut watcher) = Default::default();
+        recover_state(node.entries.as_slice(), &mut context, &mut orders, &mut watcher)?;
+        for account in context.accounts.iter() {
+            let stream = Stream::Account(account.keys.get_account());
+            context.ledger.subscribe(Cursor { stream, sequence: account.get_wallet().get_event_count() });
+        }
+        context.ledger.subscribe_to_changes();
+        let (dealers, payments, reads) = Default::default();
+        Ok(Self { context, orders, dealers, payments, watcher, reads, ledger_updates: VecDeque::new() })
+    }
+
+    /// Replaces the default bound on the finished orders and payments whose outcomes a repeated id returns.
+    pub fn set_max_finished_count(&mut self, max_count: usize) {
+        self.context.finished.max_entry_count = max_count;
+    }
+
+    /// Keeps the auctions of hosted clients from now on, in an archive under `data_directory`.
+    pub(crate) fn with_auction_archive(
+        mut self,
+        data_directory: &Path,
+        byte_budget: Option<u64>,
+    ) -> anyhow::Result<Self> {
+        self.context.auctions = AuctionRecorder::start(data_directory, byte_budget)?;
+        Ok(self)
+    }
+
+    /// Runs `run` with the driver's time and effects in the context.
+    fn run_with_effects(
+        &mut self,
+        now_ms: u64,
+        effects: &mut Effects<Completion>,
+        run: impl FnOnce(&mut Self),
+    ) {
+        self.context.now_ms = now_ms;
+        std::mem::swap(&mut self.context.effects, effects);
+        run(self);
+        std::mem::swap(&mut self.context.effects, effects);
+    }
+
+    fn handle_message(&mut self, envelope: &Envelope) {
+        let result = match envelope.channel {
+            Channel::LedgerResponse => {
+                let updates = self.context.ledger.handle_message(self.context.now_ms, envelope);
+                return self.queue_ledger_updates(updates);
+            }
+            Channel::ToMember => self.handle_venue_message(envelope),
+            Channel::IssuerResponse => (envelope.decode()).map(|response| {
+                self.payments.handle_issuer_response(&mut self.context, &envelope.peer, response)
+            }),
+            _ => envelope.decode().map(|request| self.handle_request(envelope.peer, request)),
+        };
+        if let Err(error) = result {
+            tracing::debug!(peer = %envelope.peer, %error, "dropping a message");
+        }
+    }
+
+    fn handle_venue_message(&mut self, envelope: &Envelope) -> Result<(), vireo_protocol::wire::DecodeError> {
+        let Self { context, orders, dealers, watcher, .. } = self;
+        let Some(sender) = context.venues.find_node(&envelope.peer) else { return Ok(()) };
+        match envelope.decode()? {
+            ToMember::Opened { order_digest } => orders.handle_opened(context, sender, &order_digest),
+            ToMember::Refused { order_digest, refusal } => {
+                orders.handle_refusal(context, sender, &order_digest, &refusal)
+            }
+            ToMember::Unmatched { order_digest, verdict } => {
+                orders.handle_verdict(context, sender, &order_digest, verdict)
+            }
+            ToMember::Request { dealer, request } => {
+                if let Some(dealer) = context.accounts.find_account(&dealer) {
+                    dealers.handle_request(context, envelope.peer, sender.venue, dealer, request);
+                }
+            }
+            ToMember::Matched { certificate, notices } => {
+                context.auctions.record_notices(sender, &certificate, &notices);
+                let certificate = Arc::new(certificate);
+                for notice in notices {
+                    orders.handle_match(context, sender, &notice);
+                    if let Some(winner) =
+                        notice.quotes.first().and_then(|quote| context.accounts.find_account(&quote.dealer))
+                    {
+                        dealers.handle_match(context, &notice.order_digest, winner);
+                    }
+                    watcher.add_notice(context.now_ms, sender, &certificate, notice.decision);
+                }
+            }
+            ToMember::Unsigned { claims } => watcher.add_denials(sender, &claims),
+            ToMember::Lost { quotes } => {
+                for (order_digest, dealer) in quotes {
+                    if let Some(dealer) = context.accounts.find_account(&dealer) {
+                        dealers.handle_loss(context, sender.venue, &order_digest, dealer);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_completion(&mut self, completed: Completed) {
+        let Self { context, orders, dealers, payments, watcher, .. } = self;
+        match completed {
+            Completed::Synced(actions) => actions.into_iter().for_each(|action| match action {
+                SyncAction::Reply(caller, reply) => context.send_reply(caller, Ok(reply)),
+                SyncAction::ReportFailure(account, order) => {
+                    context.failures.confirm_failure();
+                    context.emit_event(account, EventKind::Order(order.into()), None);
+                }
+                SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
+                SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
+            }),
+            Completed::CheckpointEncoded(bytes) => context.log.handle_encoded_checkpoint(bytes),
+            Completed::CheckpointPartSynced => context.log.confirm_checkpoint_part(),
+            Completed::Signed(attempts) => {
+                attempts.into_iter().for_each(|attempt| orders.handle_signed(context, attempt))
+            }
+            Completed::VerifiedAsks(asks) => dealers.handle_verified_asks(context, asks),
+            Completed::SignedQuotes(quotes) => {
+                quotes.into_iter().for_each(|quote| dealers.handle_signed_quote(context, quote))
+            }
+            Completed::Proved { nullifier, expiry_ms, result } => {
+                payments.handle_proof(context, &nullifier, expiry_ms, result)
+            }
+            Completed::Verified(claims) => watcher.finish_check(context, claims),
+        }
+    }
+
+    fn serve_allocations(&mut self) {
+        let Self { context, orders, dealers, payments, .. } = self;
+        while let Some((account, allocations)) = context.accounts.poll_allocator(context.now_ms) {
+            for allocation in allocations {
+                match allocation {
+                    Allocation::Granted { holder, inputs } => match holder {
+                        Holder::Order(nullifier) => orders.start_attempt(context, nullifier, &inputs),
+                        Holder::Quote(digest) => dealers.send_quote(context, &digest, account, &inputs),
+                        Holder::Payment(nullifier) => payments.start_attempt(context, &nullifier, &inputs),
+                    },
+                    Allocation::Insufficient { holder } => match holder {
+                        Holder::Order(nullifier) => orders.fail_order(context, nullifier, Failure::Unfunded),
+                        Holder::Quote(digest) => {
+                            dealers.handle_shortfall(context, &digest, account, Shortfall::Insufficient)
+                        }
+                        Holder::Payment(nullifier) => payments.handle_insufficient(context, &nullifier),
+                    },
+                    Allocation::Split { asset, inputs, amounts } => {
+                        payments.start_split(context, account, asset, &inputs, &amounts)
+                    }
+                }
+            }
+        }
+    }
+
+    fn advance_components(&mut self) {
+        if self.can_read_ledger() {
+            let updates = self.context.ledger.advance(self.context.now_ms, &mut self.context.effects.outbox);
+            self.queue_ledger_updates(updates);
+        }
+        self.apply_ledger_updates();
+        self.dealers.spawn_verification_jobs(&mut self.context);
+        self.orders.advance(&mut self.context);
+        self.serve_allocations();
+        let Self { context, orders, dealers, watcher, .. } = self;
+        orders.spawn_signing_jobs(context);
+        dealers.share_overdue_notes(context);
+        dealers.spawn_signing_jobs(context);
+        dealers.reply_to_callers(context);
+        watcher.advance(context);
+        flush_log(context, orders, watcher);
+        for (caller, batch) in context.events.serve_polls(context.now_ms, &context.accounts) {
+            context.send_reply(caller, Ok(Reply::Events(batch)));
+        }
+        context.flush_replies();
+    }
+}
+
+impl Core for GatewayCore {
+    type Completion = Completion;
+
+    fn handle_input(&mut self, now_ms: u64, input: Input<Completion>, effects: &mut Effects<Completion>) {
+        self.run_with_effects(now_ms, effects, |core| match input {
+            Input::Message(envelope) => core.handle_message(&envelope),
+            Input::Connected(_) => {}
+            Input::Disconnected(peer) => {
+                core.context.ledger.handle_disconnect(now_ms, &peer);
+                if let Some(node) = core.context.venues.find_node(&peer) {
+                    core.context.venues.get_node_health(node).record_failure(now_ms);
+                }
+            }
+            Input::Completed(Completion(completed)) => core.handle_completion(completed),
+        });
+    }
+
+    fn advance(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
+        self.run_with_effects(now_ms, effects, Self::advance_components);
+    }
+
+    fn get_next_deadline_ms(&self) -> Option<u64> {
+        let context = &self.context;
+        let deadlines_ms = [
+            context.ledger.get_next_deadline_ms().filter(|_| self.can_read_ledger()),
+            self.can_apply_ledger_updates().then_some(0),
+            context.accounts.get_next_deadline_ms(),
+            context.events.get_next_deadline_ms(),
+            self.orders.get_next_deadline_ms(context.now_ms),
+            self.dealers.get_next_deadline_ms(),
+            self.watcher.get_next_deadline_ms(),
+        ];
+        deadlines_ms.into_iter().flatten().min()
+    }
+
+    fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
+        self.context.ledger.get_header()
+    }
+
+    fn report_metrics(&self, _now_ms: u64, report: &mut vireo_metrics::Report) {
+        self.context.metrics.report_metrics(report);
+        self.orders.report_metrics(report);
+        self.watcher.report_metrics(report);
+    }
+
+    fn is_ready(&self) -> bool {
+        self.context.complete.is_some()
+    }
+}

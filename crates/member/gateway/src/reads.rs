@@ -1,0 +1,312 @@
+//! The API calls that read balances, or read the ledger.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use vireo_crypto::PublicKey;
+use vireo_ledger_client::{ReadTimeout, VerifiedRead};
+use vireo_protocol::{
+    BondBalance, Receipt, StateKey, StateValue, Stream, VenueId, VenueStatus,
+    rpc::{Cursor, Query},
+};
+use vireo_wallet::{Balance, EscrowTotals, open_events};
+
+use crate::{
+    accounts::AccountIndex,
+    api::{
+        ApiError, AssetBalance, Balances, BondReport, Call, ErrorCode, LedgerPosition, MAX_RECEIPTS_PER_CALL,
+        OrderReport, OrderState, OrderStatus, Reply, StreamHead, TradeStatus, VenueReport,
+    },
+    context::{CallResult, Caller, Context, create_argument_error},
+    trades::{create_trade_status, create_trade_updates, update_trade_status},
+};
+
+const MAX_LEDGER_READS: usize = 256;
+const MAX_DEFERRED_CALLS: usize = 16_384;
+/// How long a call waits for its `min_height`, unless its caller repeats it.
+const MAX_DEFERRAL_MS: u64 = 10_000;
+
+/// What the result of a ledger read becomes.
+enum Purpose {
+    Bond,
+    Venue,
+    Receipt,
+    Receipts {
+        max_count: usize,
+    },
+    TradeUpdates {
+        account: AccountIndex,
+        first_sequence: u64,
+    },
+    /// The first event of a finished trade, and then its final event if that is another.
+    Trade {
+        account: AccountIndex,
+        order_id: String,
+        status: Option<TradeStatus>,
+        final_sequence: u64,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    /// By the id that the ledger client has given the read.
+    reads: BTreeMap<u64, (Caller, Purpose)>,
+    /// The calls that wait for a height, each with that height and its time of arrival.
+    deferred_calls: BTreeMap<Caller, (Call, u64, u64)>,
+}
+
+fn create_records_query(
+    context: &Context,
+    account: AccountIndex,
+    sequence: u64,
+    max_record_count: u32,
+) -> Query {
+    let cursor = Cursor { stream: Stream::Account(context.accounts[account].keys.get_account()), sequence };
+    Query::Records { cursors: vec![cursor], max_record_count, with_counts: false }
+}
+
+pub(crate) fn get_balances(context: &Context, account: AccountIndex) -> Balances {
+    let account = &context.accounts[account];
+    let create_balance = |(asset_id, Balance { available, reserved, escrow, note_count })| {
+        let (asset, EscrowTotals { incoming, outgoing }) =
+            (context.market.get_asset(&asset_id)?.clone(), escrow);
+        let note_count = u32::try_from(note_count).unwrap_or(u32::MAX);
+        Some(AssetBalance { asset, available, reserved, incoming, outgoing, note_count })
+    };
+    let mut assets: Vec<_> =
+        account.get_funds().list_balances().into_iter().filter_map(create_balance).collect();
+    assets.sort_by(|left, right| left.asset.cmp(&right.asset));
+    Balances {
+        complete: context.complete.unwrap_or_default(),
+        event_count: account.get_wallet().get_event_count(),
+        assets,
+        unreadable_note_count: u32::try_from(account.get_wallet().get_unreadable_note_count())
+            .unwrap_or(u32::MAX),
+    }
+}
+
+pub(crate) fn get_stream_head(context: &Context, account: AccountIndex) -> StreamHead {
+    let account = &context.accounts[account];
+    StreamHead {
+        complete: context.complete.unwrap_or_default(),
+        event_count: account.get_wallet().get_event_count(),
+        last_failure_tag: context.failures.get_last_tag(&account.keys.get_account()),
+        live_cursor: context.events.get_end_cursor(),
+    }
+}
+
+impl Reads {
+    /// Holds `call` until the accounts are complete at `min_height`.
+    pub fn defer_call(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        call: Call,
+        min_height: u64,
+    ) -> CallResult {
+        if self.deferred_calls.len() >= MAX_DEFERRED_CALLS {
+            return Err(ApiError::new(
+                ErrorCode::Unavailable,
+                format!("the gateway is below min_height {min_height}"),
+            ));
+        }
+        self.deferred_calls.insert(caller, (call, min_height, context.now_ms));
+        context.ledger.request_audit(context.now_ms);
+        Ok(None)
+    }
+
+    /// Returns the deferred calls that can be answered at `height`.
+    pub fn take_ready_calls(&mut self, now_ms: u64, height: u64) -> Vec<(Caller, Call)> {
+        self.deferred_calls.retain(|_, (.., arrival_ms)| now_ms < *arrival_ms + MAX_DEFERRAL_MS);
+        let ready_calls = self.deferred_calls.extract_if(.., |_, (_, min_height, _)| *min_height <= height);
+        ready_calls.map(|(caller, (call, ..))| (caller, call)).collect()
+    }
+
+    pub fn read_bond(&mut self, context: &mut Context, caller: Caller, account: PublicKey) -> CallResult {
+        self.start_read(context, caller, Query::State { keys: vec![StateKey::Bond(account)] }, Purpose::Bond)
+    }
+
+    pub fn read_venue(&mut self, context: &mut Context, caller: Caller, venue: VenueId) -> CallResult {
+        let listed = (context.configuration.get_venue(venue)).ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, format!("venue {venue} is not in the genesis file"))
+        })?;
+        let keys = vec![StateKey::Bond(listed.bond_account), StateKey::Venue(venue)];
+        self.start_read(context, caller, Query::State { keys }, Purpose::Venue)
+    }
+
+    pub fn read_receipt(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        account: AccountIndex,
+        sequence: u64,
+    ) -> CallResult {
+        self.start_read(
+            context,
+            caller,
+            create_records_query(context, account, sequence, 1),
+            Purpose::Receipt,
+        )
+    }
+
+    pub fn list_receipts(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        account: AccountIndex,
+        first_sequence: u64,
+        max_count: u32,
+    ) -> CallResult {
+        if !(1..=MAX_RECEIPTS_PER_CALL).contains(&max_count) {
+            return Err(create_argument_error(format!(
+                "max_count must be from 1 to {MAX_RECEIPTS_PER_CALL}, got {max_count}"
+            )));
+        }
+        if first_sequence >= context.accounts[account].get_wallet().get_event_count() {
+            return Ok(Some(Reply::Receipts(Vec::new())));
+        }
+        let query = create_records_query(context, account, first_sequence, max_count);
+        self.start_read(context, caller, query, Purpose::Receipts { max_count: max_count as usize })
+    }
+
+    pub fn list_trade_updates(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        account: AccountIndex,
+        first_sequence: u64,
+    ) -> CallResult {
+        if first_sequence >= context.accounts[account].get_wallet().get_event_count() {
+            return Ok(Some(Reply::TradeUpdates(create_trade_updates(
+                context,
+                account,
+                first_sequence,
+                &[],
+            ))));
+        }
+        let query = create_records_query(context, account, first_sequence, MAX_RECEIPTS_PER_CALL);
+        self.start_read(context, caller, query, Purpose::TradeUpdates { account, first_sequence })
+    }
+
+    /// Rebuilds the report of a finished order from the events of its trade.
+    pub fn read_trade(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        account: AccountIndex,
+        order_id: String,
+        first_sequence: u64,
+        final_sequence: u64,
+    ) -> CallResult {
+        let query = create_records_query(context, account, first_sequence, 1);
+        self.start_read(
+            context,
+            caller,
+            query,
+            Purpose::Trade { account, order_id, status: None, final_sequence },
+        )
+    }
+
+    pub fn handle_result(
+        &mut self,
+        context: &mut Context,
+        read_id: u64,
+        result: Result<VerifiedRead, ReadTimeout>,
+    ) {
+        let Some((caller, purpose)) = self.reads.remove(&read_id) else { return };
+        let result = match result {
+            Ok(VerifiedRead::State { header, values }) => {
+                Ok(Some(create_state_reply(&purpose, (&header).into(), &values)))
+            }
+            Ok(VerifiedRead::Records(receipts)) => self.handle_receipts(context, caller, purpose, receipts),
+            Ok(VerifiedRead::Blocks(_)) => Ok(None),
+            Err(error) => Err(ApiError::new(ErrorCode::Unavailable, error.to_string())),
+        };
+        if let Some(result) = result.transpose() {
+            context.send_reply(caller, result);
+        }
+    }
+
+    /// `receipts` is not empty.
+    fn handle_receipts(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        purpose: Purpose,
+        mut receipts: Vec<Arc<Receipt>>,
+    ) -> CallResult {
+        let receipt = receipts[0].clone();
+        let (account, order_id, status, final_sequence) = match purpose {
+            Purpose::Trade { account, order_id, status, final_sequence } => {
+                (account, order_id, status, final_sequence)
+            }
+            Purpose::Receipts { max_count } => {
+                receipts.truncate(max_count);
+                return Ok(Some(Reply::Receipts(receipts)));
+            }
+            Purpose::TradeUpdates { account, first_sequence } => {
+                let page = create_trade_updates(context, account, first_sequence, &receipts);
+                return Ok(Some(Reply::TradeUpdates(page)));
+            }
+            _ => return Ok(Some(Reply::Receipt(receipt))),
+        };
+        let status = match status {
+            Some(mut status) => {
+                update_trade_status(&mut status, &receipt);
+                Some(status).filter(TradeStatus::is_final)
+            }
+            None => {
+                let keys = &context.accounts[account].keys;
+                let opened = open_events([(keys, receipt.get_event())], &mut context.rng);
+                create_trade_status(&context.market, keys.get_account(), &receipt, &opened[0])
+            }
+        };
+        let status = status.ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, "the indexed event is not the order's trade")
+        })?;
+        if !status.is_final() {
+            let query = create_records_query(context, account, final_sequence, 1);
+            return self.start_read(
+                context,
+                caller,
+                query,
+                Purpose::Trade { account, order_id, status: Some(status), final_sequence },
+            );
+        }
+        let status = OrderStatus { order_id, nullifier: status.nullifier, state: OrderState::Traded(status) };
+        Ok(Some(Reply::Order(OrderReport { status, receipt: Some(receipt) })))
+    }
+
+    fn start_read(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        query: Query,
+        purpose: Purpose,
+    ) -> CallResult {
+        if self.reads.len() >= MAX_LEDGER_READS {
+            return Err(ApiError::new(
+                ErrorCode::Unavailable,
+                format!("{MAX_LEDGER_READS} ledger reads are in progress"),
+            ));
+        }
+        let read_id = context.ledger.read(context.now_ms, query, &mut context.effects.outbox);
+        self.reads.insert(read_id, (caller, purpose));
+        Ok(None)
+    }
+}
+
+/// A key without a value has never been written, so it has its default.
+fn create_state_reply(purpose: &Purpose, position: LedgerPosition, values: &[Option<StateValue>]) -> Reply {
+    let (mut bond, mut status) = (BondBalance::default(), VenueStatus::default());
+    for value in values.iter().flatten() {
+        match *value {
+            StateValue::Bond(value) => bond = value,
+            StateValue::Venue(value) => status = value,
+            StateValue::RecordCount(_) | StateValue::Account(_) | StateValue::Expiry(_) => {}
+        }
+    }
+    match purpose {
+        Purpose::Venue => Reply::Venue(VenueReport { position, bond, status }),
+        _ => Reply::Bond(BondReport { position, balance: bond }),
+    }
+}

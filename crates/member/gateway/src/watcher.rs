@@ -1,0 +1,336 @@
+//! Challenges each claim on a hosted account that no certified decision backs.
+//!
+//! Match notices are kept unverified until a claim needs one, and are then verified together at an interval, so a
+//! proven trade costs nothing here and a certificate is checked once for all its claims.
+//!
+//! A venue that does not answer may only be restarting, and a failed challenge costs a bond. So a decision is fetched
+//! in every check, and its claim is challenged only when the remaining ledger time requires it.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::rngs::ChaCha12Rng;
+use vireo_crypto::{Digest, SignatureBatch};
+use vireo_ledger_client::SubmissionOutcome;
+use vireo_market::messages::ToVenue;
+use vireo_protocol::{
+    ChallengeBatch, Configuration, DecisionCertificate, INCLUSION_MARGIN_MS, Nullifier, ProvedDecision,
+    Signed, Submission, VenueId, check_count,
+    limits::{DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH, MAX_QUOTES_PER_ORDER},
+};
+use vireo_runtime::Priority;
+
+use crate::{
+    accounts::BOND_ACCOUNT,
+    api::{ApiError, ErrorCode, Reply},
+    context::{CallResult, Caller, Completed, Completion, Context, create_argument_error},
+    storage::Change,
+    venues::DecisionNode,
+};
+
+const MAX_CHECK_INTERVAL_MS: u64 = 500;
+/// A short challenge window shortens the interval, so that it still has this many checks.
+const MIN_CHECKS_PER_WINDOW: u64 = 20;
+/// In the first half of its window, a claim is challenged only after this many fetches without result.
+const MIN_FETCH_COUNT: u32 = 8;
+/// The same in the second half.
+const MIN_URGENT_FETCH_COUNT: u32 = 2;
+const MAX_FETCHES_PER_CHECK: usize = 16_384;
+const MAX_CLAIMS_PER_FETCH: usize = 1_024;
+/// A challenge that is not on the ledger is repeated after this many checks.
+const CHALLENGE_REPEAT_CHECKS: u32 = 4;
+const CHALLENGE_LIFETIME_MS: u64 = 10_000;
+/// Past either bound a notice is dropped, and its claim has to fetch it.
+const MAX_NOTICES: usize = 1 << 17;
+const NOTICE_RETENTION_MS: u64 = 15_000;
+const MAX_CHALLENGE_CALLS: usize = 256;
+
+/// A pending, unchallenged claim that is not yet known to be backed.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Claim {
+    pub trade_digest: Digest,
+    pub venue: VenueId,
+    pub challenge_deadline_ms: u64,
+}
+
+struct WatchedClaim {
+    claim: Claim,
+    /// The ledger time that remained of the window when a check first looked for its notices.
+    initial_remaining_ms: Option<u64>,
+    fetch_count: u32,
+    /// A bit for each member that has answered that it signed no decision for the trade.
+    denying_members: u8,
+    /// The number of checks since the first challenge.
+    challenge_age: u32,
+}
+
+impl WatchedClaim {
+    /// The second half of a long window is kept as a reserve against an outage of this gateway.
+    ///
+    /// A gateway that was down finds claims late. A venue that is silent then, because it is down or overloaded, gets
+    /// half of what remains. A quorum's denials end that wait, since they include a correct signer of any certificate.
+    fn is_challenge_due(&self, ledger_time_ms: u64, window_ms: u64) -> bool {
+        let remaining_ms = self.claim.challenge_deadline_ms.saturating_sub(ledger_time_ms);
+        if remaining_ms <= window_ms / 2 {
+            let has_waited =
+                self.initial_remaining_ms.is_some_and(|initial_ms| remaining_ms <= initial_ms / 2);
+            let is_denied = self.denying_members.count_ones() as usize >= DECISION_QUORUM;
+            (has_waited || is_denied) && self.fetch_count >= MIN_URGENT_FETCH_COUNT
+        } else {
+            remaining_ms <= INCLUSION_MARGIN_MS && self.fetch_count >= MIN_FETCH_COUNT
+        }
+    }
+}
+
+/// One decision node's unverified word on a trade.
+struct Notice {
+    sender_index: usize,
+    certificate: Arc<DecisionCertificate>,
+    decision: ProvedDecision,
+}
+
+#[derive(Default)]
+pub(crate) struct Watcher {
+    claims: BTreeMap<Nullifier, WatchedClaim>,
+    /// Claims that the log shows as backed, whose events the gateway reads again while it catches up.
+    backed_claims: HashSet<Nullifier>,
+    /// By venue and trade digest, with at most one notice from each member.
+    notices: HashMap<(VenueId, Digest), Vec<Notice>>,
+    notice_times: VecDeque<(u64, (VenueId, Digest))>,
+    /// `None` while a check is in progress, or while there is no claim.
+    next_check_ms: Option<u64>,
+    is_verifying: bool,
+    /// The callers of manual challenges, by the digest of their submission.
+    callers: BTreeMap<Digest, Caller>,
+}
+
+/// Returns the valid ones of `certificates`, which it finds by bisection.
+fn select_valid_certificates<'a>(
+    configuration: &Configuration,
+    certificates: &[&'a DecisionCertificate],
+    rng: &mut ChaCha12Rng,
+) -> Vec<&'a DecisionCertificate> {
+    let mut batch = SignatureBatch::new();
+    let is_well_formed =
+        certificates.iter().all(|certificate| certificate.add_signatures(configuration, &mut batch).is_ok());
+    if is_well_formed && batch.verify(rng).is_ok() {
+        return certificates.to_vec();
+    }
+    if certificates.len() == 1 {
+        return Vec::new();
+    }
+    let (left, right) = certificates.split_at(certificates.len() / 2);
+    [
+        select_valid_certificates(configuration, left, rng),
+        select_valid_certificates(configuration, right, rng),
+    ]
+    .concat()
+}
+
+/// Returns the claims among `candidates` whose notice is valid.
+fn verify_notices(
+    configuration: &Configuration,
+    candidates: &[(Nullifier, Notice)],
+    rng: &mut ChaCha12Rng,
+) -> Vec<Nullifier> {
+    let mut certificates: Vec<_> = candidates.iter().map(|(_, notice)| &*notice.certificate).collect();
+    certificates.sort_by_key(|certificate| certificate.root);
+    certificates.dedup();
+    let valid_roots: HashSet<_> = (select_valid_certificates(configuration, &certificates, rng).into_iter())
+        .map(|certificate| (certificate.venue, Some(certificate.root)))
+        .collect();
+    let is_valid =
+        |notice: &Notice| valid_roots.contains(&(notice.certificate.venue, notice.decision.compute_root()));
+    candidates.iter().filter(|(_, notice)| is_valid(notice)).map(|(nullifier, _)| *nullifier).collect()
+}
+
+fn submit_challenges(context: &mut Context, claims: Vec<Nullifier>) -> Digest {
+    let keys = &context.accounts[BOND_ACCOUNT].keys;
+    let expiry_ms = context.estimate_ledger_time_ms() + CHALLENGE_LIFETIME_MS;
+    let body = ChallengeBatch { challenger: keys.get_account(), claims, expiry_ms };
+    let signature = keys.signing_key.sign(&body.compute_digest(context.configuration.get_network_id()));
+    context.submit(&Submission::Challenges(Signed { body, signature }))
+}
+
+impl Watcher {
+    pub fn report_metrics(&self, report: &mut vireo_metrics::Report) {
+        report.add_gauge(
+            "vireo_gateway_unchecked_claims",
+            "Claims not yet matched to a certified decision",
+            self.claims.len(),
+        );
+    }
+
+    /// Records that `sender` has signed no decision for any of `claims`.
+    pub fn add_denials(&mut self, sender: DecisionNode, claims: &[Nullifier]) {
+        for nullifier in claims {
+            if let Some(watched) =
+                self.claims.get_mut(nullifier).filter(|watched| watched.claim.venue == sender.venue)
+            {
+                watched.denying_members |= 1 << sender.index;
+            }
+        }
+    }
+
+    pub fn list_claims(&self) -> Vec<(Nullifier, Claim)> {
+        self.claims.iter().map(|(nullifier, watched)| (*nullifier, watched.claim.clone())).collect()
+    }
+
+    pub fn restore_backed_claims(&mut self, claims: Vec<Nullifier>) {
+        claims.iter().for_each(|nullifier| self.remove_claim(nullifier));
+        self.backed_claims.extend(claims);
+    }
+
+    pub fn watch_claim(&mut self, nullifier: Nullifier, claim: Claim) {
+        if !self.backed_claims.contains(&nullifier) {
+            self.claims.entry(nullifier).or_insert(WatchedClaim {
+                claim,
+                initial_remaining_ms: None,
+                fetch_count: 0,
+                denying_members: 0,
+                challenge_age: 0,
+            });
+        }
+    }
+
+    /// Stops watching a claim that is challenged or final.
+    pub fn remove_claim(&mut self, nullifier: &Nullifier) {
+        self.claims.remove(nullifier);
+    }
+
+    pub fn add_notice(
+        &mut self,
+        now_ms: u64,
+        sender: DecisionNode,
+        certificate: &Arc<DecisionCertificate>,
+        decision: ProvedDecision,
+    ) {
+        let is_well_formed = certificate.venue == sender.venue
+            && certificate.signatures.len() == DECISION_QUORUM
+            && decision.decision.rivals.len() < MAX_QUOTES_PER_ORDER;
+        if !is_well_formed {
+            return;
+        }
+        let is_full = self.notice_times.len() >= MAX_NOTICES;
+        let min_time_ms =
+            if is_full { self.notice_times[0].0 + 1 } else { now_ms.saturating_sub(NOTICE_RETENTION_MS) };
+        while let Some((_, key)) = self.notice_times.pop_front_if(|(time_ms, _)| *time_ms < min_time_ms) {
+            self.notices.remove(&key);
+        }
+        let key = (sender.venue, decision.decision.trade_digest);
+        let notices = self.notices.entry(key).or_default();
+        if notices.iter().all(|notice| notice.sender_index != sender.index) {
+            notices.push(Notice { sender_index: sender.index, certificate: certificate.clone(), decision });
+            self.notice_times.push_back((now_ms, key));
+        }
+    }
+
+    /// Starts a check if one is due: the notices of the watched claims go to a worker thread.
+    pub fn advance(&mut self, context: &mut Context) {
+        if context.complete.is_none() || self.is_verifying {
+            return;
+        }
+        self.backed_claims = HashSet::new();
+        let window_ms = context.configuration.parameters.challenge_window_ms;
+        let check_ms = context.now_ms + (window_ms / MIN_CHECKS_PER_WINDOW).clamp(1, MAX_CHECK_INTERVAL_MS);
+        self.next_check_ms = (!self.claims.is_empty()).then(|| self.next_check_ms.unwrap_or(check_ms));
+        if self.next_check_ms.take_if(|due_ms| *due_ms <= context.now_ms).is_none() {
+            return;
+        }
+        let (mut candidates, ledger_time_ms) = (Vec::new(), context.estimate_ledger_time_ms());
+        for (&nullifier, WatchedClaim { claim, initial_remaining_ms, .. }) in &mut self.claims {
+            initial_remaining_ms.get_or_insert(claim.challenge_deadline_ms.saturating_sub(ledger_time_ms));
+            let notices = self.notices.remove(&(claim.venue, claim.trade_digest)).unwrap_or_default();
+            candidates.extend(notices.into_iter().map(|notice| (nullifier, notice)));
+        }
+        self.is_verifying = true;
+        let (configuration, mut rng) = (context.configuration.clone(), context.fork_rng());
+        context.effects.spawn_job(Priority::Urgent, move || {
+            Completion(Completed::Verified(verify_notices(&configuration, &candidates, &mut rng)))
+        });
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.next_check_ms
+    }
+
+    /// Ends a check: each claim that is still unbacked is fetched from its venue, and challenged if that is due.
+    pub fn finish_check(&mut self, context: &mut Context, mut backed_claims: Vec<Nullifier>) {
+        self.is_verifying = false;
+        backed_claims.retain(|nullifier| self.claims.remove(nullifier).is_some());
+        if !backed_claims.is_empty() {
+            context.log.append_change(Change::ClaimsBacked(backed_claims));
+            context.log.request_sync();
+        }
+        let (ledger_time_ms, window_ms) =
+            (context.estimate_ledger_time_ms(), context.configuration.parameters.challenge_window_ms);
+        let mut unbacked: Vec<_> =
+            self.claims.iter_mut().filter(|(_, watched)| watched.initial_remaining_ms.is_some()).collect();
+        let mut challenges = Vec::new();
+        for (nullifier, watched) in &mut unbacked {
+            if watched.is_challenge_due(ledger_time_ms, window_ms) {
+                challenges.extend(
+                    watched.challenge_age.is_multiple_of(CHALLENGE_REPEAT_CHECKS).then_some(**nullifier),
+                );
+                watched.challenge_age += 1;
+            }
+        }
+        // A challenge requires fetches, so the claims with the fewest have priority.
+        unbacked.sort_by_key(|(_, watched)| watched.fetch_count);
+        let mut fetches = BTreeMap::<_, Vec<_>>::new();
+        for (&nullifier, watched) in unbacked.into_iter().take(MAX_FETCHES_PER_CHECK) {
+            fetches.entry(watched.claim.venue).or_default().push((nullifier, watched.claim.trade_digest));
+            watched.fetch_count += 1;
+        }
+        for (venue, claims) in fetches {
+            for claims in claims.chunks(MAX_CLAIMS_PER_FETCH) {
+                let members = context.configuration.venues[usize::from(venue)].decision_nodes;
+                context
+                    .effects
+                    .outbox
+                    .broadcast(members, &ToVenue::FetchDecisions { claims: claims.to_vec() });
+            }
+        }
+        for claims in challenges.chunks(MAX_CHALLENGES_PER_BATCH) {
+            tracing::warn!(claim_count = claims.len(), "challenging claims that no certified decision backs");
+            submit_challenges(context, claims.to_vec());
+        }
+    }
+
+    /// Challenges any claims for an operator.
+    pub fn challenge_claims(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        mut claims: Vec<Nullifier>,
+    ) -> CallResult {
+        check_count("claims", claims.len(), 1, MAX_CHALLENGES_PER_BATCH).map_err(create_argument_error)?;
+        if self.callers.len() >= MAX_CHALLENGE_CALLS {
+            return Err(ApiError::new(
+                ErrorCode::Overloaded,
+                format!("{MAX_CHALLENGE_CALLS} challenges are in progress"),
+            ));
+        }
+        if !self.callers.values().any(|other| *other == caller) {
+            claims.sort_unstable();
+            claims.dedup();
+            self.callers.insert(submit_challenges(context, claims), caller);
+        }
+        Ok(None)
+    }
+
+    pub fn handle_submission(&mut self, context: &mut Context, digest: &Digest, outcome: SubmissionOutcome) {
+        let Some(caller) = self.callers.remove(digest) else { return };
+        let result = match outcome {
+            SubmissionOutcome::Stored => Ok(Reply::ChallengesStored),
+            SubmissionOutcome::Invalid { reason } => Err(ApiError::new(ErrorCode::Refused, reason)),
+            SubmissionOutcome::TimedOut => {
+                Err(ApiError::new(ErrorCode::Unavailable, "no quorum stored the challenges"))
+            }
+        };
+        context.send_reply(caller, result);
+    }
+}

@@ -1,0 +1,317 @@
+//! Market and venue changes, while orders are in flight and nodes lag or restart.
+
+use std::sync::Arc;
+
+use vireo_crypto::{PublicKey, hash};
+use vireo_gateway::api::*;
+use vireo_market::{CommittedUpdate, Date, InstrumentKind, MarketChange, MarketUpdate, Member, MemberRole};
+use vireo_market_sync::MarketMessage;
+use vireo_protocol::{
+    ChangeAction, Event, Mode, NodeAddress, Submission, Venue,
+    rpc::SubmitStatus,
+    wire::{Channel, Envelope},
+};
+use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
+
+use crate::fixture::*;
+
+const OVERLAP_MS: u64 = 10_000;
+
+fn parse_date(text: &str) -> Date {
+    text.parse().unwrap()
+}
+
+/// Returns once the ledger has executed the change.
+fn commit_change(fixture: &mut Fixture, action: ChangeAction, new_keys: &[PublicKey]) {
+    let create_address = |&key| NodeAddress { key, address: "node:1".to_owned(), consensus_address: None };
+    let signed = fixture.network.sign_change(action, new_keys.iter().map(create_address).collect());
+    let number = signed.change.number;
+    assert_eq!(fixture.committee.submit(&Submission::Change(Box::new(signed))), SubmitStatus::Stored);
+    fixture.run_until(|fixture| fixture.network.configuration.get_change_count() == number);
+}
+
+/// Commits to `change` on the ledger, and returns the message that holds its plaintext.
+fn commit_update(fixture: &mut Fixture, change: MarketChange) -> MarketMessage {
+    let first_index = fixture.network.market.get_sequence();
+    let update = MarketUpdate { salt: hash("test", &first_index), changes: vec![change] };
+    commit_change(fixture, ChangeAction::ChangeMarket { digest: update.compute_digest() }, &[]);
+    let ledger_time_ms =
+        fixture.network.configuration.list_changes().last().unwrap().get_header().ledger_time_ms;
+    fixture.network.market =
+        Arc::new(fixture.network.market.apply_update(&CommittedUpdate { ledger_time_ms, update }));
+    fixture.run_for(100);
+    MarketMessage::from_market(&fixture.network.market, first_index)
+}
+
+/// Returns the answers of one decision node to `message` from `sender`.
+fn ask_node(fixture: &mut Fixture, sender: &str, message: &MarketMessage) -> Vec<MarketMessage> {
+    fixture.simulation.send_message(derive_test_key(sender), Envelope::new(get_decision_node(0, 3), message));
+    fixture.run_for(20);
+    let envelopes = fixture.simulation.take_messages(derive_test_key(sender));
+    envelopes.iter().map(|envelope| envelope.decode().unwrap()).collect()
+}
+
+/// Gives the plaintext to one decision node, so that all other nodes must fetch it.
+fn start_update(fixture: &mut Fixture, change: MarketChange) {
+    let message = commit_update(fixture, change);
+    let sequence = fixture.network.market.get_sequence();
+    assert_eq!(ask_node(fixture, "operator-0", &message), [MarketMessage::Stored { sequence }]);
+}
+
+fn change_market(fixture: &mut Fixture, change: MarketChange) {
+    start_update(fixture, change);
+    fixture.run_for(3_000);
+}
+
+fn create_roll(fixture: &Fixture, date: &str) -> MarketChange {
+    MarketChange::RollDate {
+        previous_date: fixture.network.market.settlement_date,
+        settlement_date: parse_date(date),
+    }
+}
+
+fn settle_order(fixture: &mut Fixture, order: &NewOrder, dealer: &str) -> TradeStatus {
+    fixture.submit_order(order).unwrap();
+    fixture.wait_for_settlement(&order.order_id, dealer)
+}
+
+/// Starts an order every 50 ms for `duration_ms`, and adds its id to `order_ids`.
+fn start_orders(fixture: &mut Fixture, order_ids: &mut Vec<String>, mode: Mode, duration_ms: u64) {
+    for _ in 0..duration_ms / 50 {
+        let order_id = format!("order-{}", order_ids.len());
+        fixture.start_order(&create_order(&order_id, MILLION / 100, mode));
+        order_ids.push(order_id);
+        fixture.run_for(50);
+    }
+}
+
+fn wait_for_trades(fixture: &mut Fixture, order_ids: &[String]) -> Vec<TradeStatus> {
+    let trades = order_ids.iter().map(|order_id| fixture.wait_for_settlement(order_id, DEALERS[1])).collect();
+    assert_eq!(fixture.count_trades(), order_ids.len());
+    trades
+}
+
+/// Returns a network whose wallets have enough notes for many orders at once.
+fn create_busy_fixture(seed: u64) -> Fixture {
+    let mut fixture = Fixture::new(seed);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 100]);
+    DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &[MILLION; 100]));
+    fixture
+}
+
+/// Drops the market messages to `keys`.
+fn withhold_updates(fixture: &mut Fixture, keys: Vec<PublicKey>) {
+    let is_delivered =
+        move |envelope: &Envelope| envelope.channel != Channel::Market || !keys.contains(&envelope.peer);
+    fixture.simulation.set_message_filter(move |_, envelope| is_delivered(envelope));
+}
+
+#[test]
+fn price_every_order_for_one_date_while_nodes_learn_of_a_roll_at_different_times() {
+    for seed in 0..4 {
+        let (mut fixture, mut order_ids) = (create_busy_fixture(seed), Vec::new());
+        start_orders(&mut fixture, &mut order_ids, Mode::Proven, 500);
+        let roll = create_roll(&fixture, "2027-02-01");
+        start_update(&mut fixture, roll);
+        start_orders(&mut fixture, &mut order_ids, Mode::Proven, 2_500);
+
+        let lines = wait_for_trades(&mut fixture, &order_ids).into_iter().flat_map(|trade| trade.lines);
+        let mut terms: Vec<_> = lines.map(|line| (line.settlement_date, line.accrued)).collect();
+        assert_eq!(terms.len(), order_ids.len());
+        terms.sort();
+        terms.dedup();
+        assert_eq!(terms, [(parse_date("2027-01-29"), 17_585), (parse_date("2027-02-01"), 17_901)]);
+    }
+}
+
+#[test]
+fn retry_an_order_until_its_gateway_learns_of_a_roll_unless_it_names_the_old_date() {
+    let mut fixture = create_busy_fixture(1);
+    withhold_updates(&mut fixture, vec![get_gateway(CLIENT)]);
+    let roll = create_roll(&fixture, "2027-02-01");
+    change_market(&mut fixture, roll);
+    fixture.run_for(5_000);
+    let settlement_date = Some(parse_date("2027-01-29"));
+    fixture.submit_order(&create_order("undated", MILLION / 100, Mode::Proven)).unwrap();
+    fixture
+        .submit_order(&NewOrder { settlement_date, ..create_order("dated", MILLION / 100, Mode::Proven) })
+        .unwrap();
+    fixture.run_for(3_000);
+    assert_eq!(fixture.count_trades(), 0);
+
+    withhold_updates(&mut fixture, Vec::new());
+    let trade = fixture.wait_for_settlement("undated", DEALERS[1]);
+    assert_eq!(trade.lines[0].settlement_date, parse_date("2027-02-01"));
+    let state = fixture.wait_for_state("dated", OrderStatus::is_final);
+    assert_eq!(state, OrderState::Failed { failure: Failure::Refused, is_final: true });
+}
+
+#[test]
+fn trade_for_an_admitted_member_in_a_listed_instrument_and_restore_both_after_a_wipe() {
+    let mut fixture = Fixture::new(2);
+    let member = Member {
+        id: parse_member(NEW_CLIENT),
+        role: MemberRole::Client,
+        address: derive_test_keys(NEW_CLIENT).address,
+        gateway: get_gateway(CLIENT),
+        is_suspended: false,
+    };
+    let mut instrument = fixture.get_bond().clone();
+    instrument.id = "NEW".parse().unwrap();
+    let InstrumentKind::Bond(bond) = &mut instrument.kind else { unreachable!() };
+    bond.coupon_percent = "7.75".parse().unwrap();
+    let mut order = create_order("a", MILLION, Mode::Optimistic);
+    order.lines[0].instrument = instrument.id.clone();
+    let submit = Call::SubmitOrder { member: member.id.clone(), order };
+    assert_eq!(fixture.send_call(NEW_CLIENT, submit.clone()).unwrap_err().code, ErrorCode::Unauthorized);
+
+    change_market(&mut fixture, MarketChange::AdmitMember(member));
+    change_market(&mut fixture, MarketChange::ListInstrument { instrument, issuer_indexes: [].into() });
+    fixture.deposit_notes(NEW_CLIENT, "USD", &[2 * MILLION]);
+    fixture.deposit_notes(DEALERS[1], "NEW", &[MILLION]);
+    fixture.send_call(NEW_CLIENT, submit).unwrap();
+    let lines = fixture.wait_for_settlement("a", DEALERS[1]).lines;
+    assert_eq!(lines[0].accrued, 3_516_984);
+
+    let roll = create_roll(&fixture, "2027-02-01");
+    change_market(&mut fixture, roll);
+    fixture.events.clear();
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+    withhold_updates(&mut fixture, vec![get_gateway(CLIENT)]);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.run_for(2_000);
+    withhold_updates(&mut fixture, Vec::new());
+    fixture.run_for(2_000);
+    assert_eq!(fixture.get_balance(NEW_CLIENT, "NEW"), [MILLION, 0, 0, 0]);
+    let call = Call::GetOrder { member: parse_member(NEW_CLIENT), order_id: "a".to_owned() };
+    let Ok(Reply::Order(report)) = fixture.send_call(NEW_CLIENT, call) else {
+        panic!("the order is unknown")
+    };
+    assert!(matches!(report.status.state, OrderState::Traded(trade) if trade.lines == lines));
+}
+
+#[test]
+fn settle_the_claim_of_a_suspended_client_and_refuse_its_orders_until_it_is_reinstated() {
+    let mut fixture = Fixture::new_funded(3);
+    fixture.submit_order(&create_order("pending", MILLION, Mode::Optimistic)).unwrap();
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+    change_market(&mut fixture, MarketChange::SuspendMember(parse_member(CLIENT)));
+    assert_eq!(fixture.count_events(|event| matches!(event, Event::ClaimSettled { .. })), 0);
+
+    let order = create_order("later", MILLION, Mode::Proven);
+    assert_eq!(fixture.submit_order(&order).unwrap_err().code, ErrorCode::Refused);
+    fixture.wait_for_settlement("pending", DEALERS[1]);
+    let action = PaymentAction::Withdraw { amount: MILLION };
+    let payment = NewPayment { payment_id: "p".to_owned(), asset: BOND_ID.parse().unwrap(), action };
+    fixture.send_call(CLIENT, Call::SubmitPayment { member: parse_member(CLIENT), payment }).unwrap();
+
+    change_market(&mut fixture, MarketChange::ReinstateMember(parse_member(CLIENT)));
+    settle_order(&mut fixture, &order, DEALERS[1]);
+}
+
+#[test]
+fn recognize_a_repeated_order_to_all_dealers_after_the_dealers_have_changed() {
+    let mut fixture = Fixture::new_funded(7);
+    change_market(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
+    let order = NewOrder { dealers: Vec::new(), ..create_order("a", MILLION, Mode::Proven) };
+    let trade = settle_order(&mut fixture, &order, DEALERS[0]);
+
+    change_market(&mut fixture, MarketChange::ReinstateMember(parse_member(DEALERS[1])));
+    assert_eq!(fixture.submit_order(&order).unwrap().status.state, OrderState::Traded(trade));
+    settle_order(&mut fixture, &NewOrder { order_id: "b".to_owned(), ..order }, DEALERS[1]);
+}
+
+#[test]
+fn enforce_a_suspension_at_the_venue_if_the_gateways_ignore_it() {
+    let mut fixture = Fixture::new_funded(4);
+    withhold_updates(&mut fixture, [CLIENT, DEALERS[1]].map(get_gateway).into());
+    change_market(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
+    settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[0]);
+
+    change_market(&mut fixture, MarketChange::SuspendMember(parse_member(CLIENT)));
+    fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(20_000);
+    assert_eq!(fixture.count_trades(), 1);
+}
+
+#[test]
+fn accept_only_the_committed_update_and_serve_it_only_to_holders_of_the_market() {
+    let mut fixture = Fixture::new_funded(5);
+    let message = commit_update(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
+    let MarketMessage::Updates { first_index, mut updates } = message.clone() else { unreachable!() };
+    updates[0].changes = vec![MarketChange::SuspendMember(parse_member(DEALERS[0]))];
+    let forged = MarketMessage::Updates { first_index, updates };
+    assert_eq!(ask_node(&mut fixture, "operator-0", &forged), [MarketMessage::Stored { sequence: 0 }]);
+    // Trading goes on while no node has the plaintext.
+    settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[1]);
+
+    assert_eq!(ask_node(&mut fixture, "operator-0", &message), [MarketMessage::Stored { sequence: 1 }]);
+    let fetch = MarketMessage::Fetch { first_index: 0 };
+    assert_eq!(ask_node(&mut fixture, "gateway-client-1", &fetch), [message]);
+    assert_eq!(ask_node(&mut fixture, "challenger", &fetch), []);
+}
+
+#[test]
+fn keep_trading_and_defend_every_claim_while_a_coordinator_is_replaced() {
+    for seed in 0..3 {
+        let (mut fixture, mut order_ids) = (create_busy_fixture(seed), Vec::new());
+        add_decision_node(&mut fixture.simulation, &fixture.network, "successor");
+        start_orders(&mut fixture, &mut order_ids, Mode::Optimistic, 1_000);
+        let key = derive_test_key("successor");
+        let action = ChangeAction::ReplaceDecisionNode { venue: 0, index: 0, key, overlap_ms: OVERLAP_MS };
+        commit_change(&mut fixture, action, &[key]);
+        start_orders(&mut fixture, &mut order_ids, Mode::Optimistic, 500);
+        // With two others down, no certificate of venue 0 lacks the successor's signature.
+        [0, 5, 6].into_iter().for_each(|index| fixture.simulation.crash_node(get_decision_node(0, index)));
+        let first_auction_index = fixture.auctions.len();
+        start_orders(&mut fixture, &mut order_ids, Mode::Optimistic, 1_000);
+        let claim_count = challenge_claims(&mut fixture);
+
+        wait_for_trades(&mut fixture, &order_ids);
+        assert!(fixture.auctions[first_auction_index..].iter().any(|(venue, _)| *venue == 0));
+        assert_eq!(fixture.count_events(|event| matches!(event, Event::ClaimDefended { .. })), claim_count);
+    }
+}
+
+/// Challenges every claim so far, and returns their number.
+fn challenge_claims(fixture: &mut Fixture) -> usize {
+    let get_claim = |event: &Event| match event {
+        Event::ClaimAccepted { effects, .. } => Some(effects.reference.nullifier),
+        _ => None,
+    };
+    let claims: Vec<_> = fixture.committee.list_events().iter().filter_map(get_claim).collect();
+    let claim_count = claims.len();
+    assert!(claim_count > 0);
+    fixture.send_call(DEALERS[0], Call::Challenge { claims }).unwrap();
+    claim_count
+}
+
+#[test]
+fn route_to_an_added_venue_and_away_from_a_retired_one_that_still_defends_its_claims() {
+    let (mut fixture, mut order_ids) = (create_busy_fixture(6), Vec::new());
+    let list_keys = |role| std::array::from_fn(|index| derive_test_key(&format!("{role}-2-{index}")));
+    let keys = Box::new(Venue {
+        decision_nodes: list_keys("decision"),
+        instruction_nodes: list_keys("instruction"),
+        instruction_key: derive_test_key("quorum-2"),
+        bond_account: derive_test_key("venue-2"),
+    });
+    for index in 0..7 {
+        add_decision_node(&mut fixture.simulation, &fixture.network, &format!("decision-2-{index}"));
+    }
+    fixture.instruction_nodes.extend(keys.instruction_nodes);
+    let roll = create_roll(&fixture, "2027-02-01");
+    change_market(&mut fixture, roll);
+    start_orders(&mut fixture, &mut order_ids, Mode::Optimistic, 500);
+    fixture.run_until(|fixture| fixture.count_trades() == 10);
+
+    let new_keys = [keys.decision_nodes, keys.instruction_nodes].concat();
+    commit_change(&mut fixture, ChangeAction::AddVenue { venue: 2, keys }, &new_keys);
+    commit_change(&mut fixture, ChangeAction::RetireVenue { venue: 0, overlap_ms: 0 }, &[]);
+    let claim_count = challenge_claims(&mut fixture);
+    start_orders(&mut fixture, &mut order_ids, Mode::Proven, 3_000);
+
+    let venues: Vec<_> = wait_for_trades(&mut fixture, &order_ids).iter().map(|trade| trade.venue).collect();
+    assert!(venues[..10].contains(&0) && !venues[10..].contains(&0) && venues.contains(&2), "{venues:?}");
+    assert_eq!(fixture.count_events(|event| matches!(event, Event::ClaimDefended { .. })), claim_count);
+}

@@ -1,0 +1,450 @@
+//! A simulated network of one client and two dealers, driven through the member API.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use vireo_crypto::{Digest, MerkleTree, PublicKey};
+use vireo_decision::DecisionCore;
+use vireo_gateway::{GatewayCore, api::*};
+use vireo_issuer::IssuerCore;
+use vireo_market::{Auction, Instrument, Market, MemberId, messages::CertifiedBatch};
+use vireo_market_sync::{Joining, MarketFollower, MarketStore};
+use vireo_mock_settlement::MemoryCommittee;
+use vireo_protocol::{
+    Configuration, Decision, Event, Mode, Parameters, ProvedDecision, Side, Submission, VenueId,
+    rpc::SubmitStatus,
+    wire::{Channel, Envelope},
+};
+use vireo_prover::{BatchDraft, CertifiedDecision, InstructionDraft, derive_trade, testing::*};
+use vireo_runtime::simulation::{NodeHandle, Simulation};
+
+pub const CLIENT: &str = "client-0";
+/// In the members file of the gateway of [`CLIENT`], and not in the market.
+pub const NEW_CLIENT: &str = "client-new";
+pub const DEALERS: [&str; 2] = ["dealer-0", "dealer-1"];
+pub const CHALLENGE_WINDOW_MS: u64 = 4_000;
+/// One million units of a currency, or of a bond's face, in minor units.
+pub const MILLION: u64 = 100_000_000;
+const STEP_MS: u64 = 5;
+const RESEND_INTERVAL_MS: u64 = 3_000;
+const TIMEOUT_MS: u64 = 60_000;
+
+pub fn parse_member(name: &str) -> MemberId {
+    name.parse().unwrap()
+}
+
+pub fn get_gateway(member: &str) -> PublicKey {
+    derive_test_key(&format!("gateway-{}", if member == NEW_CLIENT { CLIENT } else { member }))
+}
+
+pub fn get_decision_node(venue: VenueId, index: usize) -> PublicKey {
+    derive_test_key(&format!("decision-{venue}-{index}"))
+}
+
+/// Saves nothing, so a restarted node must fetch every market update again.
+struct NoStore;
+
+impl MarketStore for NoStore {
+    fn save_market(&mut self, _market: &Market) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+/// Adds the node with the test key `name`, which waits for its slot if it has none.
+pub fn add_decision_node(simulation: &mut Simulation, network: &TestNetwork, name: &str) {
+    let (configuration, market) = (network.configuration.clone(), network.market.clone());
+    let (key, signing_key) = (derive_test_key(name), derive_test_keys(name).signing_key);
+    simulation.add_node(key, move |startup| {
+        let (market, signing_key, seed) = (market.clone(), signing_key.clone(), startup.seed.clone());
+        let entries: Vec<_> = startup.entries.collect();
+        let create_core = move |configuration: &Arc<Configuration>| {
+            let core = DecisionCore::new(
+                configuration.clone(),
+                market.clone(),
+                signing_key.clone(),
+                &seed,
+                entries.clone(),
+            );
+            Some(MarketFollower::new(core.ok()?, market.clone(), NoStore, key, &seed))
+        };
+        match create_core(&configuration) {
+            Some(core) => Joining::from_core(core),
+            None => Joining::new(configuration.clone(), &startup.seed, create_core),
+        }
+    });
+}
+
+struct PendingCall {
+    member: &'static str,
+    call: Call,
+    due_ms: u64,
+}
+
+pub struct Fixture {
+    pub simulation: Simulation,
+    pub client_gateway: NodeHandle<MarketFollower<GatewayCore>>,
+    pub committee: MemoryCommittee,
+    pub network: TestNetwork,
+    /// The price that each dealer quotes for every line. A dealer without one does not answer.
+    pub prices: BTreeMap<&'static str, &'static str>,
+    pub events: Vec<MemberEvent>,
+    /// The certified auctions, each once, with their venues.
+    pub auctions: Vec<(VenueId, Auction)>,
+    /// Whether the stand-in for the instruction quorums submits what the decision committees certify.
+    pub is_instructing: bool,
+    api_key: PublicKey,
+    pub instruction_nodes: Vec<PublicKey>,
+    calls: BTreeMap<u64, PendingCall>,
+    replies: BTreeMap<u64, Result<Reply, ApiError>>,
+    next_call_id: u64,
+    certified_roots: BTreeSet<Digest>,
+}
+
+impl Fixture {
+    pub fn new(seed: u64) -> Self {
+        Self::with_challenge_window(seed, CHALLENGE_WINDOW_MS)
+    }
+
+    pub fn with_challenge_window(seed: u64, challenge_window_ms: u64) -> Self {
+        let spec = create_genesis_spec(Parameters {
+            challenge_window_ms,
+            response_window_ms: 2_000,
+            ..Parameters::default()
+        });
+        let (network, committee) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
+        let api_key = derive_test_key("api");
+        let mut simulation = Simulation::new(seed);
+        for key in network.configuration.settlement_nodes {
+            let committee = committee.clone();
+            simulation.add_node(key, move |_| committee.create_node());
+        }
+        for name in
+            (0..VENUE_COUNT).flat_map(|venue| (0..7).map(move |index| format!("decision-{venue}-{index}")))
+        {
+            add_decision_node(&mut simulation, &network, &name);
+        }
+        let (configuration, market) = (network.configuration.clone(), network.market.clone());
+        simulation.add_node(derive_test_key("issuer"), move |startup| {
+            let secret = derive_test_secret("issuer");
+            let core = IssuerCore::new(
+                &secret,
+                configuration.clone(),
+                market.clone(),
+                api_key,
+                &startup.seed,
+                startup.entries,
+            );
+            MarketFollower::new(
+                core.unwrap(),
+                market.clone(),
+                NoStore,
+                derive_test_key("issuer"),
+                &startup.seed,
+            )
+        });
+        let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(|member| {
+            let (configuration, market) = (network.configuration.clone(), network.market.clone());
+            simulation.add_node(get_gateway(member), move |startup| {
+                let host =
+                    |name| HostedMember::new(parse_member(name), derive_test_secret(name), vec![api_key]);
+                let names = [member].into_iter().chain((member == CLIENT).then_some(NEW_CLIENT));
+                let (file, seed) =
+                    (MembersFile::new(names.map(host).collect(), vec![api_key]), startup.seed.clone());
+                let node = startup
+                    .into_context(derive_test_secret(&format!("gateway-{member}")), configuration.clone());
+                let core = GatewayCore::new(node, market.clone(), file.clone()).unwrap();
+                MarketFollower::new(core, market.clone(), NoStore, get_gateway(member), &seed).with_observer(
+                    move |core, now_ms, market| core.add_members(now_ms, market, file.clone()).unwrap(),
+                )
+            })
+        });
+        let mut fixture = Self {
+            instruction_nodes: network
+                .configuration
+                .venues
+                .iter()
+                .flat_map(|venue| venue.instruction_nodes)
+                .collect(),
+            simulation,
+            client_gateway: gateways[0],
+            committee,
+            network,
+            prices: [(DEALERS[0], "99.75"), (DEALERS[1], "99.5")].into(),
+            events: Vec::new(),
+            auctions: Vec::new(),
+            is_instructing: true,
+            api_key,
+            calls: BTreeMap::new(),
+            replies: BTreeMap::new(),
+            next_call_id: 0,
+            certified_roots: BTreeSet::new(),
+        };
+        for member in [CLIENT, DEALERS[0], DEALERS[1]] {
+            fixture.poll_events(member, None);
+        }
+        fixture
+    }
+
+    /// Returns a network in which the client can buy ten million of the bond from either dealer.
+    pub fn new_funded(seed: u64) -> Self {
+        Self::new(seed).fund_members()
+    }
+
+    pub fn fund_members(mut self) -> Self {
+        self.deposit_notes(CLIENT, "USD", &[11 * MILLION]);
+        DEALERS.into_iter().for_each(|dealer| self.deposit_notes(dealer, BOND_ID, &[10 * MILLION]));
+        self
+    }
+
+    /// Returns once the member's gateway has the notes.
+    pub fn deposit_notes(&mut self, member: &'static str, asset: &str, amounts: &[u64]) {
+        let asset = self.network.get_asset_id(asset);
+        self.network.create_funding(member, amounts.iter().map(|amount| (asset, *amount)).collect());
+        let deposit = self.network.deposits.pop().unwrap();
+        assert_eq!(self.committee.submit(&Submission::Payment(deposit)), SubmitStatus::Stored);
+        self.get_balances(member);
+    }
+
+    pub fn get_bond(&self) -> &Instrument {
+        self.network.market.get_instrument(&BOND_ID.parse().unwrap()).unwrap()
+    }
+
+    /// Returns the cash of `quantity` of the bond at `price`.
+    pub fn compute_cash(&self, quantity: u64, price: &str) -> u64 {
+        let bond = self.get_bond();
+        bond.compute_cash(quantity, bond.parse_price(price).unwrap(), self.network.market.settlement_date)
+            .unwrap()
+    }
+
+    pub fn start_call(&mut self, member: &'static str, call: Call) -> u64 {
+        self.next_call_id += 1;
+        self.calls.insert(self.next_call_id, PendingCall { member, call, due_ms: 0 });
+        self.next_call_id
+    }
+
+    pub fn wait_for_reply(&mut self, call_id: u64) -> Result<Reply, ApiError> {
+        self.run_until(|fixture| fixture.replies.contains_key(&call_id));
+        self.replies.remove(&call_id).unwrap()
+    }
+
+    pub fn send_call(&mut self, member: &'static str, call: Call) -> Result<Reply, ApiError> {
+        let call_id = self.start_call(member, call);
+        self.wait_for_reply(call_id)
+    }
+
+    pub fn start_order(&mut self, order: &NewOrder) -> u64 {
+        self.start_call(CLIENT, Call::SubmitOrder { member: parse_member(CLIENT), order: order.clone() })
+    }
+
+    pub fn submit_order(&mut self, order: &NewOrder) -> Result<OrderReport, ApiError> {
+        let call_id = self.start_order(order);
+        self.wait_for_reply(call_id).map(|reply| match reply {
+            Reply::Order(report) => report,
+            reply => panic!("unexpected reply {reply:?}"),
+        })
+    }
+
+    /// Returns the member's balances, complete at the next block.
+    pub fn get_balances(&mut self, member: &'static str) -> Balances {
+        let min_height = self.committee.inspect_ledger(|ledger| ledger.get_header().height) + 1;
+        match self.send_call(member, Call::GetBalances { member: parse_member(member), min_height }) {
+            Ok(Reply::Balances(balances)) => balances,
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    }
+
+    /// Returns the available, reserved, incoming and outgoing amounts of one asset.
+    pub fn get_balance(&mut self, member: &'static str, asset: &str) -> [u64; 4] {
+        let balance =
+            self.get_balances(member).assets.into_iter().find(|balance| balance.asset.as_str() == asset);
+        balance.map_or([0; 4], |balance| {
+            [balance.available, balance.reserved, balance.incoming, balance.outgoing]
+                .map(|amount| amount as u64)
+        })
+    }
+
+    pub fn list_order_statuses(&self, order_id: &str) -> Vec<&OrderStatus> {
+        let statuses = self.events.iter().filter_map(|event| match &event.kind {
+            EventKind::Order(status) => Some(status),
+            _ => None,
+        });
+        statuses.filter(|status| status.order_id == order_id).collect()
+    }
+
+    pub fn list_quote_states(&self, dealer: &str) -> Vec<QuoteState> {
+        let events = self.events.iter().filter(|event| event.member.as_str() == dealer);
+        let states = events.filter_map(|event| match event.kind {
+            EventKind::Quote { state, .. } => Some(state),
+            _ => None,
+        });
+        states.collect()
+    }
+
+    pub fn wait_for_state(
+        &mut self,
+        order_id: &str,
+        is_expected: impl Fn(&OrderStatus) -> bool,
+    ) -> OrderState {
+        let find_state = |fixture: &Self| {
+            fixture
+                .list_order_statuses(order_id)
+                .into_iter()
+                .find(|status| is_expected(status))
+                .map(|status| status.state.clone())
+        };
+        self.run_until(|fixture| find_state(fixture).is_some());
+        find_state(self).unwrap()
+    }
+
+    /// Waits for the order's final status, and returns its trade after checking that `dealer` has won it.
+    pub fn wait_for_settlement(&mut self, order_id: &str, dealer: &str) -> TradeStatus {
+        let state = self.wait_for_state(order_id, OrderStatus::is_final);
+        let OrderState::Traded(trade) = state else { panic!("order {order_id} ended as {state:?}") };
+        assert!(matches!(trade.stage, TradeStage::Settled(_)), "{trade:?}");
+        assert_eq!(trade.counterparty, Some(parse_member(dealer)));
+        trade
+    }
+
+    pub fn count_events(&self, is_counted: impl Fn(&Event) -> bool) -> usize {
+        self.committee.list_events().iter().filter(|event| is_counted(event)).count()
+    }
+
+    pub fn count_trades(&self) -> usize {
+        self.count_events(|event| matches!(event, Event::TradeSettled(_) | Event::ClaimAccepted { .. }))
+    }
+
+    pub fn submit_batch(&mut self, draft: BatchDraft) {
+        let batch = self.network.complete_batch(draft);
+        assert_eq!(self.committee.submit(&Submission::Instructions(batch)), SubmitStatus::Stored);
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / STEP_MS {
+            self.run_step();
+        }
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let deadline_ms = self.simulation.get_time_ms() + TIMEOUT_MS;
+        while !condition(self) {
+            assert!(
+                self.simulation.get_time_ms() < deadline_ms,
+                "timed out after these events: {:#?}",
+                self.describe_events()
+            );
+            self.run_step();
+        }
+    }
+
+    fn describe_events(&self) -> Vec<String> {
+        self.events.iter().rev().take(20).map(|event| format!("{} {:?}", event.member, event.kind)).collect()
+    }
+
+    fn poll_events(&mut self, member: &'static str, cursor: Option<EventCursor>) {
+        self.start_call(
+            member,
+            Call::PollEvents(EventPoll { cursor, with_receipts: true, cached_heights: Vec::new() }),
+        );
+    }
+
+    fn run_step(&mut self) {
+        let now_ms = self.simulation.get_time_ms();
+        for (call_id, pending) in self.calls.iter_mut().filter(|(_, pending)| pending.due_ms <= now_ms) {
+            pending.due_ms = now_ms + RESEND_INTERVAL_MS;
+            let request = GatewayRequest(vec![(*call_id, pending.call.clone())]);
+            self.simulation.send_message(self.api_key, Envelope::new(get_gateway(pending.member), &request));
+        }
+        self.simulation.run_for(STEP_MS);
+        self.network.configuration = self.committee.get_configuration();
+        for envelope in self.simulation.take_messages(self.api_key) {
+            let GatewayResponse(replies) = envelope.decode().unwrap();
+            replies.into_iter().for_each(|(call_id, reply)| self.handle_reply(call_id, reply));
+        }
+        for node in self.instruction_nodes.clone() {
+            for envelope in self.simulation.take_messages(node) {
+                if envelope.channel == Channel::ToInstruction {
+                    self.handle_batch(envelope.decode().unwrap());
+                }
+            }
+        }
+    }
+
+    fn handle_reply(&mut self, call_id: u64, reply: Result<Reply, ApiError>) {
+        let Some(pending) = self.calls.remove(&call_id) else { return };
+        match reply {
+            Err(ApiError { code: ErrorCode::Unavailable, .. }) => {
+                self.calls
+                    .insert(call_id, PendingCall { due_ms: self.simulation.get_time_ms() + 50, ..pending });
+            }
+            Ok(Reply::Events(batch)) => {
+                self.poll_events(pending.member, Some(batch.next_cursor));
+                for event in batch.unpack_events(&mut BTreeMap::new()) {
+                    if let (EventKind::Request(request), Some(price)) =
+                        (&event.kind, self.prices.get(pending.member))
+                    {
+                        let market = &self.network.market;
+                        let parse_price = |line: &RequestedLine| {
+                            market.get_instrument(&line.instrument).unwrap().parse_price(price).unwrap()
+                        };
+                        let prices = request.lines.iter().map(parse_price).collect();
+                        self.start_call(
+                            pending.member,
+                            Call::Quote {
+                                member: event.member.clone(),
+                                request_id: request.request_id,
+                                prices,
+                                lifetime_ms: None,
+                            },
+                        );
+                    }
+                    self.events.push(event);
+                }
+            }
+            reply => drop(self.replies.insert(call_id, reply)),
+        }
+    }
+
+    fn handle_batch(&mut self, CertifiedBatch { certificate, decisions, auctions, .. }: CertifiedBatch) {
+        let (venue, certificate) = (certificate.venue, Arc::new(certificate));
+        if !self.certified_roots.insert(vireo_crypto::hash("test", &(venue, certificate.root))) {
+            return;
+        }
+        let tree = MerkleTree::new(decisions.iter().map(Decision::compute_digest).collect());
+        let drafts = (auctions.iter().zip(decisions).enumerate()).map(|(index, (auction, decision))| {
+            InstructionDraft {
+                derived: derive_trade(auction).unwrap(),
+                decision: CertifiedDecision {
+                    proved: ProvedDecision { decision, path: tree.create_path(index) },
+                    certificate: certificate.clone(),
+                },
+                mode: if auction.order.get_authorization().is_claim_allowed {
+                    Mode::Optimistic
+                } else {
+                    Mode::Proven
+                },
+            }
+        });
+        if self.is_instructing {
+            self.submit_batch(BatchDraft::new(&self.network.configuration, venue, drafts.collect()));
+        }
+        self.auctions.extend(auctions.into_iter().map(|auction| (venue, auction)));
+    }
+}
+
+/// Returns an order to buy `quantity` of the bond from either dealer, without a limit.
+pub fn create_order(order_id: &str, quantity: u64, mode: Mode) -> NewOrder {
+    let line =
+        NewOrderLine { instrument: BOND_ID.parse().unwrap(), side: Side::Buy, quantity, limit_price: None };
+    NewOrder {
+        order_id: order_id.to_owned(),
+        reference: order_id.to_owned(),
+        lines: vec![line],
+        dealers: DEALERS.map(parse_member).into(),
+        mode,
+        path_count: 1,
+        settlement_date: None,
+    }
+}

@@ -1,0 +1,149 @@
+//! A disclosure shows the trade and every quote as they were, or does not verify.
+
+use vireo_audit::{
+    CertifiedAuction, DisclosedTrade, Disclosure, DisclosureError, read_disclosure_file,
+    write_disclosure_file,
+};
+use vireo_crypto::{Digest, Opening};
+use vireo_market::Auction;
+use vireo_mock_settlement::TestChain;
+use vireo_protocol::{Decision, Mode, Side, Submission};
+use vireo_prover::testing::{BOND_ID, FX_ID, TestNetwork, derive_test_key, derive_test_secret};
+use vireo_reports::{TradeState, Viewer};
+
+fn create_viewer(member: &str) -> Viewer {
+    Viewer::from_seed(&derive_test_secret(member))
+}
+
+/// Settles `auction`, and returns its client's disclosure.
+fn disclose_auction(chain: &mut TestChain, auction: Auction, mode: Mode) -> Disclosure {
+    let quotes = auction.select_winner().unwrap().list_quoted_prices(&auction);
+    let (draft, mut defences) = chain.network.create_batch_draft(0, &[auction], mode);
+    let batch = Submission::Instructions(chain.network.complete_batch(draft));
+    let submissions = chain.prepend_deposits(vec![batch]);
+    chain.execute_block(Digest::default(), &submissions);
+    let viewer = create_viewer("client-0");
+    let first_receipt = chain.list_receipts(viewer.account).pop().unwrap();
+    (0..20).for_each(|_| chain.execute_block(Digest::default(), &[]));
+    let final_receipt = chain.list_receipts(viewer.account).pop().filter(|_| mode == Mode::Optimistic);
+    let decision = defences.remove(0).decision;
+    let auction = Some(CertifiedAuction::new((*decision.certificate).clone(), decision.proved, quotes));
+    Disclosure { auction, ..Disclosure::new(&viewer, first_receipt, final_receipt).unwrap() }
+}
+
+fn disclose_bond_trade(chain: &mut TestChain, order_id: &str, mode: Mode) -> Disclosure {
+    let auction = chain.network.create_bond_auction(order_id);
+    disclose_auction(chain, auction, mode)
+}
+
+fn verify_disclosure(chain: &TestChain, disclosure: &Disclosure) -> Result<DisclosedTrade, DisclosureError> {
+    disclosure.verify(&chain.network.configuration, &chain.network.market)
+}
+
+fn list_scores(trade: &DisclosedTrade) -> Vec<i128> {
+    trade.quotes.iter().map(|quote| quote.score).collect()
+}
+
+#[test]
+fn show_a_trade_with_its_losing_quotes() {
+    for mode in [Mode::Proven, Mode::Optimistic] {
+        let (mut chain, directory) = (TestChain::new(TestNetwork::default()), tempfile::tempdir().unwrap());
+        let path = directory.path().join("trade.json");
+        let disclosure = disclose_bond_trade(&mut chain, "A1", mode);
+        write_disclosure_file(&path, &disclosure, &chain.network.configuration).unwrap();
+        let trade = verify_disclosure(
+            &chain,
+            &read_disclosure_file(&path, &mut chain.network.configuration.clone()).unwrap(),
+        )
+        .unwrap();
+        assert!(matches!(trade.state, TradeState::Settled(_)));
+        assert_eq!((trade.mode, trade.reference.dealer), (mode, derive_test_key("dealer-1")));
+        assert_eq!((trade.lines[0].quantity, trade.lines[0].cash), (100_000_000, 101_274_117));
+        assert_eq!(list_scores(&trade), [995_156_250_000, 996_250_000_000, 998_750_000_000]);
+    }
+}
+
+#[test]
+fn rank_a_package_by_net_cash_without_the_quote_beyond_its_limit() {
+    let mut chain = TestChain::new(TestNetwork::default());
+    let network = &mut chain.network;
+    let lines = vec![
+        network.create_line(BOND_ID, Side::Sell, "1000", Some("99")),
+        network.create_line(FX_ID, Side::Buy, "100", None),
+    ];
+    let draft = network.create_order_draft("P1", lines, 3);
+    let auction = network.create_auction(draft, &[&["100", "1.10"], &["101", "1.12"], &["98", "0.5"]]);
+    let disclosure = disclose_auction(&mut chain, auction, Mode::Proven);
+    // The client receives 17.58 of accrued interest as well.
+    assert_eq!(list_scores(&verify_disclosure(&chain, &disclosure).unwrap()), [-91_558, -90_758]);
+}
+
+#[test]
+fn refuse_every_tampered_disclosure() {
+    let mut chain = TestChain::new(TestNetwork::default());
+    let [original, other] =
+        ["A1", "A2"].map(|order_id| disclose_bond_trade(&mut chain, order_id, Mode::Optimistic));
+    let find_error = |edit: &dyn Fn(&mut Disclosure)| {
+        let mut disclosure = original.clone();
+        edit(&mut disclosure);
+        verify_disclosure(&chain, &disclosure).unwrap_err()
+    };
+    let find_auction_error = |edit: fn(&mut CertifiedAuction)| {
+        find_error(&|disclosure| edit(disclosure.auction.as_mut().unwrap()))
+    };
+
+    assert_eq!(
+        find_error(&|disclosure| disclosure.memo.lines[0].quantity += 1),
+        DisclosureError::WrongAmounts
+    );
+    assert_eq!(find_error(&|disclosure| disclosure.memo = other.memo.clone()), DisclosureError::WrongAmounts);
+    assert_eq!(
+        find_error(&|disclosure| disclosure.memo.lines[0].price += 1_000_000),
+        DisclosureError::WrongPricing { line_number: 1 }
+    );
+    assert_eq!(find_error(&|disclosure| disclosure.memo.lines[0].price += 1), DisclosureError::WrongQuotes);
+    assert_eq!(
+        find_error(&|disclosure| disclosure.final_receipt = other.final_receipt.clone()),
+        DisclosureError::WrongFinalReceipt
+    );
+    assert_eq!(
+        find_error(&|disclosure| disclosure.auction = other.auction.clone()),
+        DisclosureError::UncertifiedDecision
+    );
+    assert_eq!(
+        find_auction_error(|auction| auction.certificate.signatures[0].1.0[0] ^= 1),
+        DisclosureError::UncertifiedDecision
+    );
+    assert_eq!(
+        find_auction_error(|auction| auction.decision.decision.rivals.truncate(1)),
+        DisclosureError::UncertifiedDecision
+    );
+    assert_eq!(find_auction_error(|auction| auction.quotes.truncate(2)), DisclosureError::WrongQuotes);
+    assert_eq!(find_auction_error(|auction| auction.quotes.clear()), DisclosureError::WrongQuotes);
+    assert_eq!(find_auction_error(|auction| auction.quotes[1].prices[0] += 1), DisclosureError::WrongQuotes);
+    assert_eq!(find_auction_error(|auction| auction.quotes.swap(0, 1)), DisclosureError::WrongQuotes);
+}
+
+#[test]
+fn expose_a_certified_decision_that_passed_over_a_better_quote() {
+    let mut chain = TestChain::new(TestNetwork::default());
+    let mut disclosure = disclose_bond_trade(&mut chain, "A1", Mode::Optimistic);
+    let CertifiedAuction { decision, mut quotes, .. } = disclosure.auction.take().unwrap();
+    quotes.truncate(2);
+    quotes[1].prices[0] = quotes[0].prices[0] - 1;
+    let rivals = vec![Opening::new(quotes[1].prices[0], quotes[1].score_blinding.unwrap()).commit()];
+    let certified =
+        chain.network.certify_decisions(0, vec![Decision { rivals, ..decision.decision }]).remove(0);
+    disclosure.auction =
+        Some(CertifiedAuction::new((*certified.certificate).clone(), certified.proved, quotes));
+    assert_eq!(verify_disclosure(&chain, &disclosure), Err(DisclosureError::BetterQuoteLost));
+}
+
+#[test]
+fn let_only_the_two_parties_disclose() {
+    let mut chain = TestChain::new(TestNetwork::default());
+    let receipt = disclose_bond_trade(&mut chain, "A1", Mode::Proven).first_receipt;
+    let dealer_disclosure = Disclosure::new(&create_viewer("dealer-1"), receipt.clone(), None).unwrap();
+    assert_eq!(verify_disclosure(&chain, &dealer_disclosure).unwrap().quotes, []);
+    assert_eq!(Disclosure::new(&create_viewer("dealer-0"), receipt, None), None);
+}

@@ -1,0 +1,265 @@
+//! Each tampered history is signed by a whole quorum, so only the audit's own checks can expose it.
+
+use vireo_audit::{
+    ArchiveError, ArchiveReader, ArchiveWriter, AuditError, AuditReport, HistoryBlock, HistoryError,
+    HistoryReader, HistoryWriter, Violation, audit_history,
+};
+use vireo_crypto::Digest;
+use vireo_ledger_rules::ValidationError;
+use vireo_mock_settlement::TestChain;
+use vireo_protocol::{
+    BondChange, BondOperation, EncodedSubmission, Event, Header, Mode, Nullifier, Parameters, Record, Signed,
+    Submission, build_record_tree,
+};
+use vireo_prover::{
+    create_evidence_batch,
+    testing::{TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys},
+};
+use vireo_settlement::Block;
+
+struct History {
+    chain: TestChain,
+    blocks: Vec<HistoryBlock>,
+}
+
+impl History {
+    fn new() -> Self {
+        let parameters =
+            Parameters { challenge_window_ms: 3_000, response_window_ms: 3_000, ..Parameters::default() };
+        Self { chain: TestChain::new(TestNetwork::new(create_genesis_spec(parameters))), blocks: Vec::new() }
+    }
+
+    /// Has a proven trade at height 1, a defended and a rejected claim at height 2, and a bond top-up.
+    fn with_trading_day() -> Self {
+        let mut history = Self::new();
+        let batch = history.create_proven_trade("proven");
+        history.add_block(vec![batch]);
+        let network = &mut history.chain.network;
+        let auctions = ["defended", "rejected"].map(|order_id| network.create_bond_auction(order_id));
+        let (draft, defences) = network.create_batch_draft(0, &auctions, Mode::Optimistic);
+        let batch = Submission::Instructions(network.complete_batch(draft));
+        let evidence =
+            create_evidence_batch(&network.configuration, &defences[..1], &mut network.rng).unwrap();
+        let (account, change) = (derive_test_key("challenger"), BondChange::TopUp(500));
+        let body =
+            BondOperation { account, change, operation_tag: Digest::default(), expiry_ms: network.expiry_ms };
+        let signature = derive_test_keys("issuer")
+            .signing_key
+            .sign(&body.compute_digest(network.configuration.get_network_id()));
+        history.add_block(vec![batch]);
+        history.add_block(
+            defences.iter().map(|defence| history.chain.create_challenge(defence.claim)).collect(),
+        );
+        history.add_block(vec![Submission::Evidence(evidence), Submission::Bond(Signed { body, signature })]);
+        (0..3).for_each(|_| history.add_block(Vec::new()));
+        history
+    }
+
+    fn create_proven_trade(&mut self, order_id: &str) -> Submission {
+        let network = &mut self.chain.network;
+        let auction = network.create_bond_auction(order_id);
+        let (draft, _) = network.create_batch_draft(0, &[auction], Mode::Proven);
+        Submission::Instructions(network.complete_batch(draft))
+    }
+
+    fn add_block(&mut self, submissions: Vec<Submission>) {
+        let submissions = self.chain.prepend_deposits(submissions);
+        let encoded: Vec<_> = submissions.iter().map(EncodedSubmission::new).collect();
+        let consensus = Block {
+            view: 0,
+            parent: Digest::default(),
+            height: self.chain.get_height() + 1,
+            wall_time_ms: self.chain.get_next_wall_time_ms(),
+            submissions: encoded.iter().map(EncodedSubmission::compute_digest).collect(),
+        };
+        self.chain.execute_block(
+            consensus.compute_digest(self.chain.network.configuration.get_network_id()),
+            &submissions,
+        );
+        self.blocks.push(HistoryBlock {
+            certified: self.chain.blocks.last().unwrap().clone(),
+            consensus: Some(consensus),
+            submissions: encoded.into_iter().map(Some).collect(),
+        });
+    }
+
+    /// Signs the records of the block at `height` as they are now.
+    fn certify_records(&mut self, height: usize) {
+        let certified = &mut self.blocks[height - 1].certified;
+        let record_root = build_record_tree(&certified.records).get_root();
+        certified.certificate =
+            self.chain.network.certify_header(Header { record_root, ..certified.certificate.header });
+    }
+
+    fn encode_file(&self) -> Vec<u8> {
+        let (mut bytes, network_id) = (Vec::new(), *self.chain.network.configuration.get_network_id());
+        let mut writer = HistoryWriter::new(&mut bytes, network_id, self.blocks.len() as u64).unwrap();
+        self.blocks.iter().for_each(|block| writer.write_block(block).unwrap());
+        bytes
+    }
+
+    fn audit_file(&self, bytes: &[u8]) -> Result<AuditReport, AuditError> {
+        let configuration = &self.chain.network.configuration;
+        audit_history(configuration, HistoryReader::new(bytes, *configuration.get_network_id())?)
+    }
+
+    fn find_violation(&self) -> (u64, Violation) {
+        match self.audit_file(&self.encode_file()) {
+            Err(AuditError::Violation { height, violation }) => (height, violation),
+            result => panic!("expected a violation, got {result:?}"),
+        }
+    }
+}
+
+#[test]
+fn verify_an_honest_history() {
+    let history = History::with_trading_day();
+    let report = history.audit_file(&history.encode_file()).unwrap();
+    let opening_total: u64 =
+        history.chain.network.configuration.opening_bonds.iter().map(|bond| bond.amount).sum();
+    assert_eq!([report.trade_count, report.challenged_claim_count, report.rejected_claim_count], [3, 2, 1]);
+    assert_eq!(
+        [report.payment_count, report.verified_submission_count, report.nullifier_count],
+        [12, 18, 22]
+    );
+    assert_eq!((report.last_header.height, report.bond_total), (7, i128::from(opening_total) + 500));
+    assert_eq!(report.proof_gaps.count_heights(), 0);
+}
+
+#[test]
+fn name_the_heights_that_lack_proofs() {
+    let mut history = History::with_trading_day();
+    (history.blocks[1].consensus, history.blocks[1].submissions) = (None, Vec::new());
+    history.blocks[0].submissions[1] = None;
+    history.blocks[3].submissions[0] = None;
+    history.blocks[4..].iter_mut().for_each(|block| block.consensus = None);
+    let report = history.audit_file(&history.encode_file()).unwrap();
+    assert_eq!((report.proof_gaps.to_string(), report.unproved_trade_count), ("1-2, 4".to_owned(), 3));
+}
+
+#[test]
+fn expose_a_certified_trade_with_the_proof_of_another() {
+    let mut history = History::new();
+    let batches = ["A1", "A2"].map(|order_id| history.create_proven_trade(order_id));
+    let [Submission::Instructions(mut forged), Submission::Instructions(other)] = batches else {
+        unreachable!()
+    };
+    forged.proof = other.proof;
+    history.add_block(Vec::new());
+    history.add_block(vec![Submission::Instructions(forged)]);
+    let violation = history.find_violation();
+    assert!(
+        matches!(
+            violation,
+            (2, Violation::InvalidSubmission { index: 0, source: ValidationError::Proof(_) })
+        ),
+        "{violation:?}"
+    );
+}
+
+#[test]
+fn expose_a_certified_challenge_without_its_signature() {
+    let mut history = History::new();
+    let Submission::Challenges(mut challenge) = history.chain.create_challenge(Nullifier([1; 32])) else {
+        unreachable!()
+    };
+    challenge.body.expiry_ms += 1;
+    history.add_block(vec![Submission::Challenges(challenge)]);
+    let source = ValidationError::InvalidSignature;
+    assert_eq!(history.find_violation(), (1, Violation::InvalidSubmission { index: 0, source }));
+}
+
+#[test]
+fn expose_a_nullifier_that_is_consumed_twice_even_without_proofs() {
+    let mut history = History::with_trading_day();
+    let is_trade = |record: &&Record| matches!(record.event, Event::TradeSettled(_));
+    let trade = history.blocks[0].certified.records.iter().find(is_trade).unwrap().clone();
+    history.blocks[6].certified.records.push(trade);
+    history.blocks[6].consensus = None;
+    history.certify_records(7);
+    assert!(matches!(history.find_violation(), (7, Violation::DuplicateNullifier(_))));
+}
+
+#[test]
+fn expose_a_bond_that_no_submission_paid_for() {
+    let mut history = History::with_trading_day();
+    history.blocks.truncate(4);
+    for record in &mut history.blocks[3].certified.records {
+        if let Event::BondChanged { change, .. } = &mut record.event {
+            *change = BondChange::TopUp(501);
+        }
+    }
+    history.certify_records(4);
+    assert_eq!(history.find_violation(), (4, Violation::WrongExecution));
+    history.blocks[3].submissions[1] = None;
+    assert!(matches!(history.find_violation(), (4, Violation::Ledger(_))));
+}
+
+#[test]
+fn expose_a_claim_that_settles_before_its_deadline() {
+    let mut history = History::with_trading_day();
+    let settlement = history.blocks[4].certified.records[0].clone();
+    assert!(matches!(settlement.event, Event::ClaimSettled { .. }));
+    history.blocks.truncate(3);
+    history.blocks[2].certified.records = vec![settlement];
+    (history.blocks[2].consensus, history.blocks[2].submissions) = (None, Vec::new());
+    history.certify_records(3);
+    assert_eq!(history.find_violation(), (3, Violation::WrongExecution));
+}
+
+#[test]
+fn expose_a_missing_block_and_a_weak_certificate() {
+    let mut history = History::with_trading_day();
+    history.blocks.remove(4);
+    assert_eq!(history.find_violation(), (5, Violation::WrongHeight(6)));
+    history.blocks[2].certified.certificate.signatures.pop();
+    assert!(matches!(history.find_violation(), (3, Violation::Uncertified(_))));
+}
+
+#[test]
+fn refuse_every_damaged_or_truncated_file() {
+    let history = History::with_trading_day();
+    let bytes = history.encode_file();
+    for index in (0..60).chain((60..bytes.len()).step_by(bytes.len() / 150)) {
+        let mut damaged = bytes.clone();
+        damaged[index] ^= 0x40;
+        assert!(history.audit_file(&damaged).is_err(), "byte {index} is not checked");
+        assert!(matches!(history.audit_file(&bytes[..index]), Err(AuditError::History(_))), "length {index}");
+    }
+    let extended = [&bytes[..], &[0]].concat();
+    assert!(matches!(history.audit_file(&extended), Err(AuditError::History(HistoryError::TrailingBytes))));
+}
+
+#[test]
+fn continue_an_archive_after_a_torn_write_and_refuse_a_block_that_does_not_extend_it() {
+    let (history, directory) = (History::with_trading_day(), tempfile::tempdir().unwrap());
+    let network_id = *history.chain.network.configuration.get_network_id();
+    let mut writer = ArchiveWriter::open(directory.path(), network_id).unwrap();
+    history.blocks[..2].iter().for_each(|block| writer.append_block(block).unwrap());
+    writer.sync().unwrap();
+    assert!(matches!(ArchiveWriter::open(directory.path(), network_id), Err(ArchiveError::File(_))));
+    drop(writer);
+    let path = directory.path().join("blocks/0000000000.segment");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).unwrap() - 5);
+    std::fs::write(path, bytes).unwrap();
+
+    let mut writer = ArchiveWriter::open(directory.path(), network_id).unwrap();
+    assert_eq!(writer.get_height(), 1);
+    assert!(matches!(
+        writer.append_block(&history.blocks[2]),
+        Err(ArchiveError::WrongParent { height: 3, .. })
+    ));
+    history.blocks[1..].iter().for_each(|block| writer.append_block(block).unwrap());
+    writer.sync().unwrap();
+
+    let (reader, mut blocks) = (ArchiveReader::open(directory.path(), network_id).unwrap(), Vec::new());
+    let collect_block = |block| {
+        blocks.push(block);
+        Ok::<_, ArchiveError>(())
+    };
+    reader.visit_blocks(reader.get_height(), collect_block).unwrap();
+    assert_eq!(blocks, history.blocks);
+    let other_network = ArchiveReader::open(directory.path(), vireo_protocol::NetworkId([1; 32]));
+    assert!(matches!(other_network, Err(ArchiveError::WrongNetwork { .. })));
+}

@@ -1,0 +1,168 @@
+//! An in-memory settlement committee for the tests of its clients.
+//!
+//! It validates and executes with the production ledger and speaks the production RPC, but one shared ledger
+//! takes the place of consensus: a block is final as soon as any running node creates it.
+
+mod chain;
+mod history;
+
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
+
+use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, VerifiedSubmission, verify_submissions};
+use vireo_protocol::{
+    CertifiedBlock, Configuration, EncodedSubmission, Event, GenesisSpec, Submission,
+    rpc::{LedgerRequest, LedgerResponse, ReadRequest, SubmitStatus},
+};
+use vireo_prover::testing::TestNetwork;
+use vireo_runtime::{Core, Effects, Input};
+
+pub use self::{chain::TestChain, history::History};
+
+pub const BLOCK_INTERVAL_MS: u64 = 100;
+
+struct Chain {
+    network: TestNetwork,
+    ledger: Ledger<MemoryStorage>,
+    history: History,
+    stored_digests: BTreeSet<Digest>,
+    mempool: Vec<Arc<VerifiedSubmission>>,
+    is_halted: bool,
+}
+
+impl Chain {
+    fn submit(&mut self, encoded: &EncodedSubmission) -> SubmitStatus {
+        let digest = encoded.compute_digest();
+        if !self.stored_digests.contains(&digest) {
+            let verified = encoded.decode().map_err(|error| error.to_string()).and_then(|submission| {
+                let mut results =
+                    verify_submissions(&self.network.configuration, &[submission], &mut self.network.rng);
+                results.remove(0).map_err(|error| error.to_string())
+            });
+            match verified {
+                Ok(verified) => self.mempool.push(Arc::new(verified)),
+                Err(reason) => return SubmitStatus::Invalid { reason },
+            }
+            self.stored_digests.insert(digest);
+        }
+        SubmitStatus::Stored
+    }
+
+    fn execute_block(&mut self, wall_time_ms: u64) {
+        let submissions = std::mem::take(&mut self.mempool);
+        let block_digest = hash("vireo/testing", &self.history.get_height());
+        let input = BlockInput { block_digest, wall_time_ms, submissions: &submissions };
+        let executed = self.ledger.execute_block(input).expect("memory storage cannot fail");
+        let certificate = self.network.certify_header(executed.header);
+        if executed.header.change_count > self.network.configuration.get_change_count() {
+            let block =
+                CertifiedBlock { certificate: certificate.clone(), records: executed.records.clone() };
+            self.network.apply_changes(&block);
+        }
+        self.history.push_block(certificate, Arc::new(executed), self.ledger.get_state().tree.clone());
+    }
+}
+
+/// A handle to the shared ledger. `spec` must have the settlement keys of `vireo_prover::testing`.
+#[derive(Clone)]
+pub struct MemoryCommittee(Rc<RefCell<Chain>>);
+
+impl MemoryCommittee {
+    pub fn new(spec: GenesisSpec) -> Self {
+        let network = TestNetwork::new(spec);
+        let ledger = Ledger::new(network.configuration.clone(), MemoryStorage::default());
+        let chain = Chain {
+            network,
+            ledger,
+            history: History::default(),
+            stored_digests: BTreeSet::new(),
+            mempool: Vec::new(),
+            is_halted: false,
+        };
+        Self(Rc::new(RefCell::new(chain)))
+    }
+
+    /// Returns a core to run under the key of any settlement node. All nodes must share one clock.
+    pub fn create_node(&self) -> MemoryNode {
+        MemoryNode { committee: self.clone(), waiting_reads: Vec::new(), next_block_ms: 0 }
+    }
+
+    /// Adds `submission` to the next block, if it is valid.
+    pub fn submit(&self, submission: &Submission) -> SubmitStatus {
+        self.0.borrow_mut().submit(&EncodedSubmission::new(submission))
+    }
+
+    /// Returns the genesis file with the changes that the ledger has executed.
+    pub fn get_configuration(&self) -> Arc<Configuration> {
+        self.0.borrow().network.configuration.clone()
+    }
+
+    /// Stops or resumes the creation of blocks, as the loss of a quorum would.
+    pub fn set_halted(&self, is_halted: bool) {
+        self.0.borrow_mut().is_halted = is_halted;
+    }
+
+    /// Returns every event so far, in ledger order.
+    pub fn list_events(&self) -> Vec<Event> {
+        let chain = self.0.borrow();
+        chain.history.list_records().map(|record| record.event.clone()).collect()
+    }
+
+    pub fn inspect_ledger<T>(&self, inspect: impl FnOnce(&Ledger<MemoryStorage>) -> T) -> T {
+        inspect(&self.0.borrow().ledger)
+    }
+}
+
+pub struct MemoryNode {
+    committee: MemoryCommittee,
+    /// Each reader with its request and the end of its wait.
+    waiting_reads: Vec<(PublicKey, ReadRequest, u64)>,
+    next_block_ms: u64,
+}
+
+impl Core for MemoryNode {
+    type Completion = ();
+
+    fn handle_input(&mut self, now_ms: u64, input: Input<()>, effects: &mut Effects<()>) {
+        let Input::Message(envelope) = input else { return };
+        match envelope.decode() {
+            Ok(LedgerRequest::Submit(submission)) => {
+                let (digest, status) =
+                    (submission.compute_digest(), self.committee.0.borrow_mut().submit(&submission));
+                effects.outbox.send(envelope.peer, &LedgerResponse::Submitted { digest, status });
+            }
+            Ok(LedgerRequest::Read(request)) => {
+                let due_ms = now_ms + u64::from(request.max_wait_ms);
+                self.waiting_reads.push((envelope.peer, request, due_ms));
+            }
+            Ok(LedgerRequest::GetChanges { change_count }) => {
+                let response =
+                    LedgerResponse::from_changes(&self.committee.get_configuration(), change_count);
+                effects.outbox.send(envelope.peer, &response);
+            }
+            Err(_) => {}
+        }
+    }
+
+    fn advance(&mut self, now_ms: u64, effects: &mut Effects<()>) {
+        let mut chain = self.committee.0.borrow_mut();
+        let block_time_ms = now_ms - now_ms % BLOCK_INTERVAL_MS;
+        if !chain.is_halted && block_time_ms > chain.ledger.get_header().wall_time_ms {
+            chain.execute_block(block_time_ms);
+        }
+        self.next_block_ms = block_time_ms + BLOCK_INTERVAL_MS;
+        self.waiting_reads.retain(|(peer, request, due_ms)| {
+            let Some(result) = chain.history.answer_read(request, now_ms >= *due_ms) else { return true };
+            effects.outbox.send(*peer, &LedgerResponse::Read { request_id: request.request_id, result });
+            false
+        });
+    }
+
+    fn get_next_deadline_ms(&self) -> Option<u64> {
+        Some(self.next_block_ms)
+    }
+
+    fn is_ready(&self) -> bool {
+        true
+    }
+}

@@ -1,0 +1,274 @@
+//! Checks the promises against a model that knows every secret and shares no rule with the ledger.
+
+mod claims;
+mod notes;
+mod outcomes;
+mod privacy;
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    sync::Arc,
+};
+
+use vireo_crypto::{Digest, PublicKey};
+use vireo_ledger_rules::{ExecutedBlock, Ledger, MemoryStorage};
+use vireo_market::messages::{CertifiedBatch, ToMember, ToVenue};
+use vireo_protocol::{
+    CertifiedHeader, Event, Header, Receipt, Refusal, Stream,
+    limits::SETTLEMENT_QUORUM,
+    wire::{Channel, Envelope},
+};
+use vireo_settlement::{Block, MAX_CLOCK_SKEW_MS};
+
+use self::{claims::Claims, notes::Notes, privacy::Scanner};
+use crate::{
+    Counter, Plan,
+    directory::{DIRECTORY, get_name},
+    report::{CheckResult, Recorder, require},
+    workload::Workload,
+};
+
+pub type SharedOracle = Rc<RefCell<Oracle>>;
+
+pub struct Oracle {
+    plan: Rc<Plan>,
+    workload: Rc<Workload>,
+    recorder: Recorder,
+    scanner: Scanner,
+    notes: Notes,
+    claims: Claims,
+    /// Every consensus block that a node has logged.
+    proposed_blocks: BTreeMap<Digest, Arc<Block>>,
+    /// The blocks that consensus has finalized, by height.
+    finalized_digests: BTreeMap<u64, Digest>,
+    /// The first execution of each height.
+    blocks: Vec<Arc<ExecutedBlock>>,
+    /// For each account, the height of each event of its stream and its holdings after that event.
+    account_histories: BTreeMap<PublicKey, Vec<(u64, notes::Holdings)>>,
+    /// The final state that each order's client was told, by order id.
+    outcomes: BTreeMap<String, vireo_gateway::api::OrderState>,
+    /// The trades that a corrupt quorum or venue has made up.
+    pub forged_trades: BTreeSet<Digest>,
+    /// The trades of every certified batch that a decision node has sent, whether or not it arrived.
+    certified_trades: BTreeSet<Digest>,
+}
+
+impl Oracle {
+    pub fn new(plan: Rc<Plan>, workload: Rc<Workload>, recorder: Recorder) -> Self {
+        Self {
+            scanner: Scanner::new(&workload),
+            notes: Notes::default(),
+            claims: Claims::new(),
+            proposed_blocks: BTreeMap::new(),
+            finalized_digests: BTreeMap::new(),
+            blocks: Vec::new(),
+            account_histories: BTreeMap::new(),
+            outcomes: BTreeMap::new(),
+            forged_trades: BTreeSet::new(),
+            certified_trades: BTreeSet::new(),
+            plan,
+            workload,
+            recorder,
+        }
+    }
+
+    pub fn get_blocks(&self) -> &[Arc<ExecutedBlock>] {
+        &self.blocks
+    }
+
+    pub fn get_header(&self) -> Header {
+        self.blocks.last().map(|block| block.header).unwrap_or_default()
+    }
+
+    pub fn has_open_claims(&self) -> bool {
+        self.claims.has_open_claims()
+    }
+
+    /// Learns the plaintext of orders and quotes, and scans what goes to settlement nodes for it.
+    pub fn check_message(&mut self, sender: &PublicKey, envelope: &Envelope) -> CheckResult {
+        match envelope.channel {
+            Channel::ToVenue => match envelope.decode() {
+                Ok(ToVenue::Order { order, .. }) => {
+                    let is_found = self.scanner.find_plaintext(&envelope.payload).is_some();
+                    require!(P8, is_found, "the scanner finds nothing in an order to a decision node");
+                    self.recorder.increment_counter(Counter::PlaintextAtVenues);
+                    self.notes.record_order(order);
+                }
+                Ok(ToVenue::Response { order_digest, response }) => {
+                    self.notes.record_response(order_digest, response)
+                }
+                _ => {}
+            },
+            Channel::ToInstruction => {
+                let decisions =
+                    envelope.decode().into_iter().flat_map(|batch: CertifiedBatch| batch.decisions);
+                self.certified_trades.extend(decisions.map(|decision| decision.trade_digest));
+            }
+            // Signers can also complete a certificate among themselves, and serve it to a watcher.
+            Channel::ToMember => {
+                if let Ok(ToMember::Matched { certificate, notices }) = envelope.decode() {
+                    let decisions = notices.iter().map(|notice| &notice.decision);
+                    let certified =
+                        decisions.filter(|proved| proved.compute_root() == Some(certificate.root));
+                    self.certified_trades.extend(certified.map(|proved| proved.decision.trade_digest));
+                }
+            }
+            // Settlement nodes learn nothing except through these, so the scan covers what they store and relay.
+            Channel::LedgerRequest => {
+                let offset = self.scanner.find_plaintext(&envelope.payload);
+                require!(
+                    P8,
+                    offset.is_none(),
+                    "a request of {} has plaintext at offset {offset:?}",
+                    get_name(sender)
+                );
+            }
+            Channel::SettlementPeer | Channel::LedgerResponse => {}
+            channel => {
+                let is_to_settlement = DIRECTORY.configuration.settlement_nodes.contains(&envelope.peer);
+                require!(
+                    P8,
+                    !is_to_settlement,
+                    "{} sent a {channel:?} to a settlement node",
+                    get_name(sender)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub fn record_block(&mut self, digest: Digest, block: &Arc<Block>) {
+        self.proposed_blocks.entry(digest).or_insert_with(|| block.clone());
+    }
+
+    pub fn record_finalization(&mut self, mut digest: Digest) {
+        while let Some(block) = self.proposed_blocks.get(&digest)
+            && self.finalized_digests.insert(block.height, digest) != Some(digest)
+        {
+            digest = block.parent;
+        }
+    }
+
+    /// Checks a block that a node has just executed or applied. `ledger` is that node's.
+    pub fn check_execution(
+        &mut self,
+        block: &Arc<ExecutedBlock>,
+        ledger: &Ledger<MemoryStorage>,
+    ) -> CheckResult {
+        let Header { height, ledger_time_ms, block_digest, .. } = block.header;
+        if let Some(first_block) = self.blocks.get(height as usize - 1) {
+            require!(
+                P6,
+                first_block.header == block.header,
+                "two nodes have different headers at height {height}"
+            );
+            return Ok(());
+        }
+        let previous_time_ms = self.get_header().ledger_time_ms;
+        self.blocks.push(block.clone());
+        self.recorder.increment_counter(Counter::Blocks);
+        let is_finalized = self.finalized_digests.get(&height) == Some(&block_digest);
+        require!(P7, is_finalized, "the block executed at height {height} is not the finalized one");
+        let max_step_ms = DIRECTORY.configuration.parameters.max_time_step_ms;
+        // The first block takes a full step, and the two voters' clocks that bound the rest each have an offset.
+        let max_time_ms = (self.recorder.get_time_ms() + max_step_ms + 3 * MAX_CLOCK_SKEW_MS)
+            .min(previous_time_ms + max_step_ms);
+        require!(
+            P4,
+            (previous_time_ms..=max_time_ms).contains(&ledger_time_ms),
+            "ledger_time_ms {ledger_time_ms} at height {height} is outside {previous_time_ms}..={max_time_ms}"
+        );
+        for record in &block.records {
+            self.check_event(&block.header, &record.event)?;
+            for stream in record.event.list_streams() {
+                if let Stream::Account(account) = stream {
+                    self.account_histories
+                        .entry(account)
+                        .or_default()
+                        .push((height, self.notes.sum_holdings(&account)));
+                }
+            }
+        }
+        self.claims.check_state(&block.header, &ledger.get_state().tree)?;
+        self.notes.check_unspent(height, &ledger.get_storage().notes)
+    }
+
+    fn check_event(&mut self, header: &Header, event: &Event) -> CheckResult {
+        let (counter, reference) = match event {
+            Event::PaymentApplied(effects) => {
+                let (kind, sender) = (effects.kind, get_name(&effects.sender));
+                self.recorder.append_log(format_args!("block {}: {kind:?} of {sender}", header.height));
+                self.recorder.increment_counter(Counter::Payments);
+                return self.notes.apply_payment(effects);
+            }
+            Event::TradeSettled(effects) => {
+                self.notes.apply_trade(header, effects, false)?;
+                self.notes.release_escrow(&effects.reference, false)?;
+                (Counter::ProvenTrades, &effects.reference)
+            }
+            Event::ClaimAccepted { effects, .. } => {
+                self.notes.apply_trade(header, effects, true)?;
+                (Counter::Claims, &effects.reference)
+            }
+            Event::ClaimChallenged { reference, .. } => (Counter::Challenges, reference),
+            Event::ClaimDefended { reference, .. } => (Counter::DefendedClaims, reference),
+            Event::ClaimRejected { reference, .. } => {
+                self.notes.release_escrow(reference, true)?;
+                (Counter::RejectedClaims, reference)
+            }
+            Event::ClaimSettled { reference, .. } => {
+                self.notes.release_escrow(reference, false)?;
+                return self.check_dispute(header, event);
+            }
+            Event::InstructionRefused { refusal: Refusal::DuplicateNullifier, reference, .. } => {
+                (Counter::DuplicateNullifierRefusals, reference)
+            }
+            Event::InstructionRefused {
+                refusal: Refusal::InputSpent | Refusal::DealerInputSpent,
+                reference,
+                ..
+            } => (Counter::SpentInputRefusals, reference),
+            _ => return Ok(()),
+        };
+        self.recorder.increment_counter(counter);
+        self.recorder.append_log(format_args!(
+            "block {} at ledger_time_ms {}: {counter:?} {} (trade {:.8}, venue {}, {})",
+            header.height,
+            header.ledger_time_ms,
+            self.notes.get_order_id(&reference.nullifier),
+            reference.trade_digest,
+            reference.venue,
+            get_name(&reference.dealer),
+        ));
+        self.check_dispute(header, event)
+    }
+
+    /// Checks a certificate that a node is about to log, or that a client holds.
+    pub fn check_certificate(&mut self, certificate: &CertifiedHeader) -> CheckResult {
+        let (configuration, height) = (&DIRECTORY.configuration, certificate.header.height);
+        let is_executed =
+            self.blocks.get(height as usize - 1).is_some_and(|block| block.header == certificate.header);
+        require!(P1, is_executed, "the certified header at height {height} is not the executed one");
+        let digest = certificate.header.compute_digest(configuration.get_network_id());
+        let signers: BTreeSet<_> = (certificate.signatures.iter())
+            .filter(|(index, signature)| {
+                configuration.settlement_nodes[usize::from(*index)].verify(&digest, signature).is_ok()
+            })
+            .map(|(index, _)| index)
+            .collect();
+        require!(P1, signers.len() >= SETTLEMENT_QUORUM, "height {height} has only the signers {signers:?}");
+        Ok(())
+    }
+
+    pub fn check_receipt(&mut self, receipt: &Receipt) -> CheckResult {
+        self.recorder.increment_counter(Counter::ReceiptChecks);
+        self.check_certificate(&receipt.certificate)?;
+        let header = receipt.get_header();
+        let is_included = receipt.proved.check_inclusion(header).is_ok()
+            && self.blocks[header.height as usize - 1].records.contains(&receipt.proved.record);
+        require!(P1, is_included, "the record of a receipt is not in block {}", header.height);
+        Ok(())
+    }
+}

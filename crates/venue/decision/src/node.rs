@@ -1,0 +1,41 @@
+//! Runs a decision node as a process.
+
+use std::sync::Arc;
+
+use vireo_market_sync::{Joining, MarketFollower, UpdatesFile};
+use vireo_protocol::Configuration;
+use vireo_runtime::{NodeConfig, NodeContext, run_node};
+
+use crate::DecisionCore;
+
+/// Runs the decision node that `config` describes until the process is told to stop.
+pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
+    let (store, market) = UpdatesFile::open(config)?;
+    let market = Arc::new(market);
+    let gateways: Vec<_> = market.members.iter().map(|member| member.gateway).collect();
+    run_node(config, gateways, |NodeContext { configuration, signing_key, seed, entries, .. }| {
+        let own_key = signing_key.get_public_key();
+        let joining_seed = seed.clone();
+        let create_core = move |configuration: &Arc<Configuration>, entries: Vec<Vec<u8>>| {
+            let core = DecisionCore::new(
+                configuration.clone(),
+                market.clone(),
+                signing_key.clone(),
+                &seed,
+                entries,
+            )?;
+            anyhow::Ok(MarketFollower::new(core, market.clone(), store.clone(), own_key, &seed))
+        };
+        if configuration.find_slot(&own_key).is_some() {
+            return Ok(Joining::from_core(create_core(&configuration, entries.collect())?));
+        }
+        tracing::info!(key = %own_key, "waiting for a change that gives this key a slot");
+        let entries: Vec<_> = entries.collect();
+        Ok(Joining::new(configuration, &joining_seed, move |configuration| {
+            configuration.find_slot(&own_key)?;
+            create_core(configuration, entries.clone())
+                .inspect_err(|error| tracing::error!("cannot start: {error}"))
+                .ok()
+        }))
+    })
+}

@@ -1,0 +1,406 @@
+//! A committee of seven with gateways that follow the escalation protocol.
+
+use std::{
+    cell::{Ref, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    sync::Arc,
+};
+
+use vireo_crypto::{Digest, MerkleTree, PublicKey, SignatureBatch, SigningKey};
+use vireo_decision::{DecisionCore, peer::PeerMessage};
+use vireo_market::{
+    Auction, Unmatched,
+    messages::{CertifiedBatch, MatchNotice, OrderRefusal, ToMember, ToVenue},
+};
+use vireo_mock_settlement::MemoryCommittee;
+use vireo_protocol::{
+    Decision, DecisionCertificate, Parameters,
+    wire::{Channel, Envelope, Message},
+};
+use vireo_prover::{
+    derive_trade,
+    testing::{DEALER_COUNT, TestNetwork, create_genesis_spec, derive_test_key, derive_test_secret},
+};
+use vireo_runtime::{
+    Core,
+    simulation::{NodeHandle, Simulation},
+};
+
+const OPENED_TIMEOUT_MS: u64 = 150;
+const FIRST_ESCALATION_MS: u64 = 500;
+const ESCALATION_INTERVAL_MS: u64 = 300;
+pub const ORDER_LIFETIME_MS: u64 = 5_000;
+pub const CHALLENGE_WINDOW_MS: u64 = 4_000;
+pub const RESPONSE_WINDOW_MS: u64 = 8_000;
+/// The think times of `dealer-0` to `dealer-2`. `dealer-1` has the best quote in a bond auction.
+pub const PROMPT_DEALERS: &[u64] = &[10, 40, 20];
+pub const SILENT_MS: u64 = 1_000_000;
+
+pub fn get_member_key(member: usize) -> PublicKey {
+    derive_test_key(&format!("decision-0-{member}"))
+}
+
+pub fn get_gateway_key(name: &str) -> PublicKey {
+    derive_test_key(&format!("gateway-{name}"))
+}
+
+/// Returns `auction` without the response of `dealer`.
+pub fn omit_response(auction: &Auction, dealer: &str) -> Auction {
+    let mut auction = auction.clone();
+    auction.responses.retain(|response| *response.get_dealer() != derive_test_key(dealer));
+    auction
+}
+
+pub fn derive_decision(auction: &Auction) -> Decision {
+    derive_trade(auction).expect("the auction matches").decision
+}
+
+/// One order, with what its client and its dealers have seen.
+pub struct ScriptedOrder {
+    pub auction: Auction,
+    pub sent_ms: u64,
+    think_times_ms: BTreeMap<PublicKey, u64>,
+    /// When each dealer that has been asked has its response.
+    ready_times_ms: BTreeMap<PublicKey, u64>,
+    /// (dealer, member) for each request that is not answered yet.
+    open_requests: Vec<(PublicKey, PublicKey)>,
+    escalation_ms: Option<u64>,
+    pub escalation_count: usize,
+    pub notice: Option<MatchNotice>,
+    pub winner_notice: Option<MatchNotice>,
+    pub verdicts: BTreeMap<PublicKey, Unmatched>,
+    pub refusal: Option<OrderRefusal>,
+    pub lost_dealers: Vec<PublicKey>,
+    /// The time from sending the order to its outcome.
+    pub latency_ms: Option<u64>,
+}
+
+/// Alters a message of the given sender, or drops it by returning `false`.
+type Tamper = Box<dyn FnMut(&PublicKey, &mut Envelope) -> bool>;
+
+pub struct Fixture {
+    pub simulation: Simulation,
+    pub network: TestNetwork,
+    pub ledger: MemoryCommittee,
+    pub members: Vec<NodeHandle<DecisionCore>>,
+    pub orders: BTreeMap<Digest, ScriptedOrder>,
+    /// What has reached the first instruction node.
+    pub certified_batches: Vec<CertifiedBatch>,
+    /// Every message between members, as (sender, recipient, message).
+    peer_messages: Rc<RefCell<Vec<(PublicKey, PublicKey, PeerMessage)>>>,
+    tamper: Rc<RefCell<Tamper>>,
+    client_gateway: PublicKey,
+    gateways: Vec<PublicKey>,
+    auction_count: usize,
+}
+
+impl Fixture {
+    pub fn new(seed: u64) -> Self {
+        let spec = create_genesis_spec(Parameters {
+            challenge_window_ms: CHALLENGE_WINDOW_MS,
+            response_window_ms: RESPONSE_WINDOW_MS,
+            ..Parameters::default()
+        });
+        let (network, ledger) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
+        let mut simulation = Simulation::new(seed);
+        for key in network.configuration.settlement_nodes {
+            let ledger = ledger.clone();
+            simulation.add_node(key, move |_| ledger.create_node());
+        }
+        let add_member = |member| {
+            let (configuration, market) = (network.configuration.clone(), network.market.clone());
+            let signing_key = SigningKey::from_secret(&derive_test_secret(&format!("decision-0-{member}")));
+            simulation.add_node(signing_key.get_public_key(), move |startup| {
+                DecisionCore::new(
+                    configuration.clone(),
+                    market.clone(),
+                    signing_key.clone(),
+                    &startup.seed,
+                    startup.entries,
+                )
+                .expect("the log is valid")
+            })
+        };
+        let members = (0..7).map(add_member).collect();
+        let peer_messages = Rc::new(RefCell::new(Vec::new()));
+        let tamper = Rc::new(RefCell::new(Box::new(|_: &_, _: &mut _| true) as Tamper));
+        let (recorded_messages, current_tamper) = (peer_messages.clone(), tamper.clone());
+        simulation.set_message_filter(move |sender, envelope| {
+            if let Ok(message) = envelope.decode() {
+                recorded_messages.borrow_mut().push((*sender, envelope.peer, message));
+            }
+            current_tamper.borrow_mut()(sender, envelope)
+        });
+        let client_gateway = get_gateway_key("client-0");
+        let dealer_gateways = (0..DEALER_COUNT).map(|index| get_gateway_key(&format!("dealer-{index}")));
+        let mut fixture = Self {
+            gateways: dealer_gateways.chain([client_gateway]).collect(),
+            simulation,
+            network,
+            ledger,
+            members,
+            orders: BTreeMap::new(),
+            certified_batches: Vec::new(),
+            peer_messages,
+            tamper,
+            client_gateway,
+            auction_count: 0,
+        };
+        fixture.wait_until_ready();
+        fixture
+    }
+
+    pub fn wait_until_ready(&mut self) {
+        self.run_until(3_000, |Self { simulation, members, .. }| {
+            members
+                .iter()
+                .all(|member| !simulation.is_running(member.key) || simulation.get_core(*member).is_ready())
+        });
+    }
+
+    pub fn set_tamper(&mut self, tamper: impl FnMut(&PublicKey, &mut Envelope) -> bool + 'static) {
+        *self.tamper.borrow_mut() = Box::new(tamper);
+    }
+
+    /// Removes the member from the simulation, so that the test can speak with its key.
+    pub fn silence_member(&mut self, member: usize) {
+        self.simulation.pause_node(get_member_key(member));
+    }
+
+    pub fn list_peer_messages(&self) -> Ref<'_, Vec<(PublicKey, PublicKey, PeerMessage)>> {
+        self.peer_messages.borrow()
+    }
+
+    pub fn count_peer_messages(&self, is_counted: impl Fn(&PeerMessage) -> bool) -> usize {
+        self.list_peer_messages().iter().filter(|(.., message)| is_counted(message)).count()
+    }
+
+    /// Gives the next orders and quotes a realistic expiry, and returns a fresh order id.
+    pub fn prepare_order(&mut self) -> String {
+        self.network.expiry_ms = self.simulation.get_time_ms() + ORDER_LIFETIME_MS;
+        self.auction_count += 1;
+        format!("order-{}", self.auction_count)
+    }
+
+    pub fn create_auction(&mut self) -> Auction {
+        let order_id = self.prepare_order();
+        self.network.create_bond_auction(&order_id)
+    }
+
+    pub fn send<M: Message>(&mut self, sender: PublicKey, member: usize, message: &M) {
+        self.simulation.send_message(sender, Envelope::new(self.members[member].key, message));
+    }
+
+    /// Sends `auctions` from `coordinator` to all the other members.
+    pub fn forge_proposal(&mut self, coordinator: usize, batch_id: u64, auctions: &[Auction]) {
+        let proposal = PeerMessage::Proposal {
+            batch_id,
+            auctions: auctions.iter().cloned().map(Arc::new).collect(),
+            cash: Vec::new(),
+        };
+        for member in (0..7).filter(|member| *member != coordinator) {
+            self.send(get_member_key(coordinator), member, &proposal);
+        }
+    }
+
+    /// Makes the dealers answer requests for `auction`, whose client sends nothing.
+    pub fn script_dealers(&mut self, auction: &Auction, think_times_ms: &[u64]) -> Digest {
+        let order_digest =
+            auction.order.get_authorization().compute_digest(self.network.configuration.get_network_id());
+        let dealers = (0..).map(|index| derive_test_key(&format!("dealer-{index}")));
+        let order = ScriptedOrder {
+            auction: auction.clone(),
+            sent_ms: self.simulation.get_time_ms(),
+            think_times_ms: dealers.zip(think_times_ms.iter().copied()).collect(),
+            ready_times_ms: BTreeMap::new(),
+            open_requests: Vec::new(),
+            escalation_ms: None,
+            escalation_count: 0,
+            notice: None,
+            winner_notice: None,
+            verdicts: BTreeMap::new(),
+            refusal: None,
+            lost_dealers: Vec::new(),
+            latency_ms: None,
+        };
+        self.orders.insert(order_digest, order);
+        order_digest
+    }
+
+    /// Sends the order to member 0, and escalates it until it has an outcome.
+    pub fn submit_order(&mut self, auction: &Auction, think_times_ms: &[u64]) -> Digest {
+        let order_digest = self.script_dealers(auction, think_times_ms);
+        let order = self.orders.get_mut(&order_digest).expect("the order was just added");
+        order.escalation_ms = Some(order.sent_ms + OPENED_TIMEOUT_MS);
+        let message = ToVenue::Order { order: auction.order.clone(), age_ms: 0, is_escalated: false };
+        self.send(self.client_gateway, 0, &message);
+        order_digest
+    }
+
+    pub fn submit_bond_order(&mut self, think_times_ms: &[u64]) -> Digest {
+        let auction = self.create_auction();
+        self.submit_order(&auction, think_times_ms)
+    }
+
+    pub fn escalate_order(&mut self, order_digest: Digest) {
+        let order = self.orders.get_mut(&order_digest).expect("the order is scripted");
+        order.escalation_count += 1;
+        let age_ms = (self.simulation.get_time_ms() - order.sent_ms) as u32;
+        let message = ToVenue::Order { order: order.auction.order.clone(), age_ms, is_escalated: true };
+        (0..7).for_each(|member| self.send(self.client_gateway, member, &message));
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        (0..duration_ms).for_each(|_| self.run_millisecond());
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, timeout_ms: u64, condition: impl Fn(&Self) -> bool) {
+        for _ in 0..timeout_ms {
+            if condition(self) {
+                return;
+            }
+            self.run_millisecond();
+        }
+        assert!(condition(self), "the condition is false after timeout_ms {timeout_ms}");
+    }
+
+    /// Waits until every order has an outcome, and then for the messages that were sent with it.
+    #[track_caller]
+    pub fn wait_for_outcomes(&mut self, timeout_ms: u64) {
+        self.run_until(timeout_ms, |fixture| fixture.orders.values().all(|order| order.latency_ms.is_some()));
+        self.run_for(20);
+    }
+
+    /// Asserts that the client and the instruction quorum hold the decision of `auction`, and no other.
+    #[track_caller]
+    pub fn assert_decided_as(&self, order_digest: Digest, auction: &Auction) {
+        let expected = derive_decision(auction);
+        let notice = self.orders[&order_digest].notice.as_ref().expect("the client has a notice");
+        assert_eq!(notice.decision.decision, expected);
+        let decisions =
+            self.certified_batches.iter().flat_map(|batch| batch.auctions.iter().zip(&batch.decisions));
+        let decisions: Vec<_> = decisions.filter(|(certified, _)| certified.order == auction.order).collect();
+        assert!(!decisions.is_empty(), "the instruction quorum lacks the decision");
+        assert!(decisions.iter().all(|(_, decision)| **decision == expected));
+    }
+
+    #[track_caller]
+    pub fn assert_best_quote_won(&self, order_digest: Digest) {
+        self.assert_decided_as(order_digest, &self.orders[&order_digest].auction);
+    }
+
+    fn verify_certificate(&mut self, certificate: &DecisionCertificate) {
+        let mut signatures = SignatureBatch::new();
+        certificate
+            .add_signatures(&self.network.configuration, &mut signatures)
+            .expect("the signers are a quorum");
+        signatures.verify(&mut self.network.rng).expect("the signatures are valid");
+    }
+
+    fn run_millisecond(&mut self) {
+        self.simulation.run_for(1);
+        for gateway in self.gateways.clone() {
+            for envelope in self.simulation.take_messages(gateway) {
+                self.handle_member_message(
+                    gateway,
+                    envelope.peer,
+                    envelope.decode().expect("members send ToMember"),
+                );
+            }
+        }
+        for envelope in
+            self.simulation.take_messages(self.network.configuration.venues[0].instruction_nodes[0])
+        {
+            if envelope.channel == Channel::CertificateRequest {
+                continue;
+            }
+            assert_eq!(envelope.channel, Channel::ToInstruction);
+            let batch: CertifiedBatch = envelope.decode().expect("the batch is well formed");
+            self.verify_certificate(&batch.certificate);
+            let tree = MerkleTree::new(batch.decisions.iter().map(Decision::compute_digest).collect());
+            assert_eq!(tree.get_root(), batch.certificate.root);
+            assert_eq!(batch.auctions.iter().map(derive_decision).collect::<Vec<_>>(), batch.decisions);
+            self.certified_batches.push(batch);
+        }
+        let (now_ms, mut escalated_digests) = (self.simulation.get_time_ms(), Vec::new());
+        for (&order_digest, order) in &mut self.orders {
+            let is_ready = |(dealer, _): &mut (PublicKey, PublicKey)| order.ready_times_ms[dealer] <= now_ms;
+            for (dealer, member) in order.open_requests.extract_if(.., is_ready) {
+                let gateway =
+                    self.network.market.get_member_by_account(&dealer).expect("it is a member").gateway;
+                for response in
+                    order.auction.responses.iter().filter(|response| *response.get_dealer() == dealer)
+                {
+                    let message = ToVenue::Response { order_digest, response: response.clone() };
+                    self.simulation.send_message(gateway, Envelope::new(member, &message));
+                }
+            }
+            if order.latency_ms.is_none() && order.escalation_ms.is_some_and(|due_ms| due_ms <= now_ms) {
+                order.escalation_ms = Some(now_ms + ESCALATION_INTERVAL_MS);
+                escalated_digests.push(order_digest);
+            }
+        }
+        escalated_digests.into_iter().for_each(|order_digest| self.escalate_order(order_digest));
+    }
+
+    fn get_order_mut(&mut self, order_digest: &Digest) -> &mut ScriptedOrder {
+        self.orders.get_mut(order_digest).expect("the order is scripted")
+    }
+
+    fn conclude_order(&mut self, order_digest: &Digest) {
+        let now_ms = self.simulation.get_time_ms();
+        let order = self.get_order_mut(order_digest);
+        order.latency_ms.get_or_insert(now_ms - order.sent_ms);
+    }
+
+    fn handle_member_message(&mut self, gateway: PublicKey, member: PublicKey, message: ToMember) {
+        let now_ms = self.simulation.get_time_ms();
+        match message {
+            ToMember::Opened { order_digest } => {
+                let order = self.get_order_mut(&order_digest);
+                if order.escalation_count == 0 {
+                    order.escalation_ms = order.escalation_ms.map(|_| order.sent_ms + FIRST_ESCALATION_MS);
+                }
+            }
+            ToMember::Refused { order_digest, refusal } => {
+                self.get_order_mut(&order_digest).refusal = Some(refusal);
+                self.conclude_order(&order_digest);
+            }
+            ToMember::Request { dealer, request } => {
+                let order_digest =
+                    request.authorization.body.compute_digest(self.network.configuration.get_network_id());
+                let order = self.get_order_mut(&order_digest);
+                order.ready_times_ms.entry(dealer).or_insert(now_ms + order.think_times_ms[&dealer]);
+                order.open_requests.push((dealer, member));
+            }
+            ToMember::Matched { certificate, notices } => {
+                self.verify_certificate(&certificate);
+                for notice in notices {
+                    assert_eq!(notice.decision.compute_root(), Some(certificate.root));
+                    let order_digest = notice.order_digest;
+                    if gateway == self.client_gateway {
+                        self.get_order_mut(&order_digest).notice = Some(notice);
+                        self.conclude_order(&order_digest);
+                    } else {
+                        self.get_order_mut(&order_digest).winner_notice = Some(notice);
+                    }
+                }
+            }
+            ToMember::Unmatched { order_digest, verdict } => {
+                let verdicts = &mut self.get_order_mut(&order_digest).verdicts;
+                verdicts.insert(member, verdict.clone());
+                if verdicts.values().filter(|other| **other == verdict).count() >= 5 {
+                    self.conclude_order(&order_digest);
+                }
+            }
+            ToMember::Lost { quotes } => {
+                for (order_digest, dealer) in quotes {
+                    self.get_order_mut(&order_digest).lost_dealers.push(dealer);
+                }
+            }
+            ToMember::Unsigned { .. } => {}
+        }
+    }
+}
