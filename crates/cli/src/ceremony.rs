@@ -13,7 +13,7 @@ use vireo_ceremony::{
     NodeDescriptor, NodeOptions, Roster, Signed, add_members, compute_file_digest, create_key, create_node,
     generate_key_share, move_node, read_descriptor, renew_key_share,
 };
-use vireo_harness::network::{Endpoints, Profile};
+use vireo_deployment::{Endpoints, Profile};
 use vireo_market::{Currency, Date, MemberId, MemberRole};
 use vireo_protocol::{Parameters, limits::VENUE_COMMITTEE_SIZE};
 use vireo_runtime::{Role, write_json, write_toml};

@@ -176,7 +176,7 @@ fn check_stored_network(arguments: &UpArguments, workload: Option<&Workload>) ->
         "{} holds a network of profile {stored_profile}, but --profile is {profile}",
         directory.display()
     );
-    workload.map_or(Ok(()), |workload| network.check_spec(&NetworkSpec::from_workload(profile, workload)))
+    workload.map_or(Ok(()), |workload| NetworkSpec::from_workload(profile, workload).check_network(&network))
 }
 
 async fn print_status(directory: &Path) -> Result<ExitCode> {

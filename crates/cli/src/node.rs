@@ -3,8 +3,9 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
+use vireo_deployment::exit_with_parent;
 use vireo_gateway::front_end::{FrontEnd, Protocol};
-use vireo_harness::{faults::NodeFaults, network::exit_with_parent};
+use vireo_harness::faults::NodeFaults;
 use vireo_runtime::{NodeConfig, Role, SystemClock, WallClock, initialize_node_process};
 
 #[derive(clap::Args)]

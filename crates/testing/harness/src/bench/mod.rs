@@ -183,7 +183,7 @@ impl BenchPlan {
         }
         let network = match &self.options.network_directory {
             Some(directory) => {
-                Network::attach(directory)?.check_spec(&NetworkSpec::from_workload(profile, &workload))?;
+                NetworkSpec::from_workload(profile, &workload).check_network(&Network::attach(directory)?)?;
                 NetworkChoice::Running(directory.clone())
             }
             None => NetworkChoice::New { profile, proof_scheme },

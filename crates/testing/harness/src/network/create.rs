@@ -9,21 +9,14 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use vireo_ceremony::{MarketPlan, NewMember, NodeOptions, Roster, add_members, create_key, create_node};
+use vireo_deployment::{INCOMPLETE_MARKER_FILE, NodeId, PortBlock, PortRange, remove_incomplete_marker};
 use vireo_gateway::api::Token;
 use vireo_market::MemberId;
 use vireo_runtime::{NodeConfig, Role, lock_directory, raise_open_file_limit, write_toml};
 
-use super::{
-    Endpoints, Layout, NetworkSpec,
-    hosts::Placement,
-    key_generation::generate_key_shares,
-    ports::{PortBlock, PortRange},
-    spec::NodeId,
-};
+use super::{Endpoints, Layout, NetworkSpec, hosts::Placement, key_generation::generate_key_shares};
 use crate::sandbox::derive_api_key;
 
-/// Marks the network files beside it as the remains of an interrupted creation, which may be deleted.
-const INCOMPLETE_MARKER_FILE: &str = ".incomplete";
 const NETWORK_FILES: [&str; 11] = [
     Layout::ENDPOINTS_FILE,
     Layout::GENESIS_FILE,
@@ -41,7 +34,7 @@ const NETWORK_FILES: [&str; 11] = [
 /// Creates a stopped network in `directory`, which may hold other files but no network. `executable` is the
 /// `vireo` program, which each instruction node runs to generate its key share.
 pub async fn create_network(directory: &Path, spec: &NetworkSpec, executable: &Path) -> Result<()> {
-    PortRange::check_capacity(spec)?;
+    PortRange::check_capacity(&spec.list_nodes())?;
     create_network_at(directory, spec, None, executable).await
 }
 
@@ -143,13 +136,4 @@ fn begin_creation(directory: &Path) -> Result<Layout> {
     }
     File::create(&marker_path).with_context(|| format!("cannot create {}", marker_path.display()))?;
     Ok(Layout::create(directory)?)
-}
-
-/// Runs before any node has data, so that a later loss of `endpoints.json` cannot make that data deletable.
-pub(super) fn remove_incomplete_marker(layout: &Layout) -> Result<()> {
-    let marker_path = layout.resolve_path(INCOMPLETE_MARKER_FILE);
-    if marker_path.exists() {
-        fs::remove_file(&marker_path).with_context(|| format!("cannot remove {}", marker_path.display()))?;
-    }
-    Ok(())
 }

@@ -6,9 +6,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rayon::prelude::*;
 use serde::Deserialize;
 use vireo_ceremony::{NodeAddresses, move_node};
+use vireo_deployment::{NodeId, PortRange};
 use vireo_runtime::{FileError, NodeConfig, Role, create_private_directory, read_toml};
 
-use super::{Endpoints, Layout, NetworkSpec, ports::PortRange, spec::NodeId};
+use super::{Endpoints, Layout, NetworkSpec};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

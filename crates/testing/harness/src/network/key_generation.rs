@@ -4,12 +4,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::Result;
 use vireo_ceremony::Plan;
-
-use super::{
-    Layout,
-    ports::PortBlock,
-    process::{Process, create_command, create_exit_error},
-};
+use vireo_deployment::{Layout, PortBlock, Process, create_command, create_exit_error};
 
 const SUBCOMMAND: &[&str] = &["ceremony", "generate-key-share"];
 const KEY_GENERATION_TIMEOUT_SECONDS: u64 = 120;

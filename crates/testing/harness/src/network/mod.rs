@@ -4,23 +4,14 @@
 //! whose files it holds. [`create_distributed_network`] writes one such directory for each of several machines.
 
 mod create;
-mod endpoints;
-mod handle;
 mod hosts;
 mod key_generation;
-mod membership;
-mod ports;
-mod probe;
-mod process;
 mod spec;
 
 pub use create::{create_distributed_network, create_network};
-pub use endpoints::{Endpoints, GatewayEndpoint, MemberEndpoint, NodeEndpoint};
-pub use handle::{Network, NodeUsage};
 pub use hosts::Placement;
-pub use membership::Membership;
-pub use process::exit_with_parent;
-pub(crate) use process::{read_cpu_time, read_peak_memory_bytes};
-pub(crate) use spec::NodeId;
-pub use spec::{NetworkSpec, Profile};
-pub use vireo_ceremony::Layout;
+pub use spec::NetworkSpec;
+pub use vireo_deployment::{
+    Endpoints, GatewayEndpoint, Layout, MemberEndpoint, Membership, Network, NodeEndpoint, NodeUsage, Profile,
+};
+pub(crate) use vireo_deployment::{NodeId, read_cpu_time, read_peak_memory_bytes};

@@ -88,8 +88,8 @@ impl ReplayPlan {
                 let network = Network::attach(directory).map_err(InvalidReplay::Network)?;
                 let profile = network.get_endpoints().profile;
                 let workload = Workload::load_for_venues(workload_directory, profile.get_venue_count())?;
-                network
-                    .check_spec(&NetworkSpec::from_workload(profile, &workload))
+                NetworkSpec::from_workload(profile, &workload)
+                    .check_network(&network)
                     .map_err(InvalidReplay::Network)?;
                 if let Some(feature) = list_new_network_features(&workload.scenario).next() {
                     return Err(InvalidReplay::ScenarioNeedsNewNetwork(feature));

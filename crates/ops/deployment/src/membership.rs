@@ -6,7 +6,7 @@ use vireo_ceremony::{NodeDescriptor, read_descriptor};
 use vireo_protocol::{Configuration, VenueCommittee};
 use vireo_runtime::{CHANGES_FILE, FileError, Role, read_changes, read_configuration};
 
-use super::{Layout, NodeEndpoint, endpoints::describe_node};
+use crate::{Layout, NodeEndpoint, endpoints::describe_node};
 
 /// A node without a descriptor is named by this many hexadecimal digits of its key.
 const KEY_DIGITS_IN_NAME: usize = 8;
@@ -23,7 +23,7 @@ pub enum Membership {
 
 impl Membership {
     /// Gateways, issuers and challengers hold no slot, and are always current.
-    pub(super) fn find(configuration: &Configuration, node: &NodeEndpoint) -> Self {
+    pub(crate) fn find(configuration: &Configuration, node: &NodeEndpoint) -> Self {
         if !matches!(node.role, Role::Settlement | Role::Decision | Role::Instruction)
             || configuration.settlement_nodes.contains(&node.key)
         {
@@ -53,7 +53,7 @@ fn list_file_stems(layout: &Layout, name: &str) -> Vec<String> {
 }
 
 /// Reads the genesis file, with every change that the directory or one of its nodes has saved.
-pub(super) fn load_latest_configuration(layout: &Layout) -> Result<Arc<Configuration>, FileError> {
+pub(crate) fn load_latest_configuration(layout: &Layout) -> Result<Arc<Configuration>, FileError> {
     let mut configuration = read_configuration(layout.get_genesis_file())?;
     for name in list_file_stems(layout, Layout::NODES_DIRECTORY) {
         // A node's copy is only a cache, and that node reports a damaged one when it starts.
@@ -65,7 +65,7 @@ pub(super) fn load_latest_configuration(layout: &Layout) -> Result<Arc<Configura
 /// Returns the nodes that `listed_nodes` lacks: those of this directory, and those that a saved change introduces.
 ///
 /// It skips files that it cannot read, so that a damaged directory's processes can still be stopped.
-pub(super) fn list_added_nodes(layout: &Layout, listed_nodes: &[NodeEndpoint]) -> Vec<NodeEndpoint> {
+pub(crate) fn list_added_nodes(layout: &Layout, listed_nodes: &[NodeEndpoint]) -> Vec<NodeEndpoint> {
     let names = list_file_stems(layout, Layout::DESCRIPTORS_DIRECTORY).into_iter();
     let descriptors: Vec<NodeDescriptor> = names
         .filter(|name| listed_nodes.iter().all(|node| node.name != *name))

@@ -15,9 +15,9 @@ use vireo_market::Market;
 use vireo_protocol::Configuration;
 use vireo_runtime::{Addresses, Role, Status, lock_directory, raise_open_file_limit, read_json};
 
-use super::{
-    Endpoints, Layout, Membership, NetworkSpec, NodeEndpoint,
-    create::remove_incomplete_marker,
+use crate::{
+    Endpoints, Layout, Membership, NodeEndpoint,
+    marker::remove_incomplete_marker,
     membership::{list_added_nodes, load_latest_configuration},
     ports::PortBlock,
     probe::StatusProbe,
@@ -191,8 +191,8 @@ impl Network {
         Process::spawn(command)
     }
 
-    /// Makes every later start of node `name` apply the [`crate::faults::NodeFaults`] in `path`.
-    pub(crate) fn set_faults_file(&mut self, name: &str, path: PathBuf) {
+    /// Makes every later start of node `name` apply the injected faults in `path`.
+    pub fn set_faults_file(&mut self, name: &str, path: PathBuf) {
         self.faults_files.insert(name.to_owned(), path);
     }
 
@@ -214,15 +214,6 @@ impl Network {
 
     pub fn load_market(&self) -> Result<Arc<Market>> {
         self.endpoints.load_market(&self.layout).map(Arc::new)
-    }
-
-    /// Fails if this network lacks a member, an instrument or a currency of `spec`, or has other settings.
-    pub fn check_spec(&self, spec: &NetworkSpec) -> Result<()> {
-        let (configuration, market) = (self.load_configuration()?, self.load_market()?);
-        let result = spec.check_network(&configuration, &market);
-        result.with_context(|| {
-            format!("the network in {} does not fit the workload", self.layout.get_directory().display())
-        })
     }
 
     /// Waits until every current node that runs on this machine reports that it is ready. Fails as soon as one exits.

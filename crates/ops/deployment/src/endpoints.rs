@@ -15,7 +15,7 @@ use vireo_market_sync::{UpdatesFile, read_market};
 use vireo_runtime::{FormatVersion, NodeConfig, Role, read_json, read_key_file, write_secret_json};
 use vireo_transport::AddressBook;
 
-use super::{Layout, Profile};
+use crate::{Layout, Profile};
 
 /// It holds tokens, so only its owner may read the file. In the file, a relative path starts at the network's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +100,7 @@ fn to_relative_path(layout: &Layout, path: PathBuf) -> PathBuf {
 }
 
 /// Returns the node's entry, and the URL of the console if it serves one from this directory.
-pub(super) fn describe_node(
+pub(crate) fn describe_node(
     layout: &Layout,
     descriptor: &NodeDescriptor,
 ) -> Result<(NodeEndpoint, Option<String>)> {
@@ -134,7 +134,7 @@ fn describe_member(layout: &Layout, gateway: &str, member: Member) -> MemberEndp
 
 impl Endpoints {
     /// Lists every node of `roster`, and the members and command keys that the directory of `layout` holds.
-    pub(super) fn describe_directory(layout: &Layout, roster: &Roster) -> Result<Self> {
+    pub fn describe_directory(layout: &Layout, roster: &Roster) -> Result<Self> {
         let (mut nodes, mut console_url) = (Vec::new(), None);
         for descriptor in &roster.nodes {
             let (node, node_console_url) = describe_node(layout, descriptor)?;
@@ -182,7 +182,7 @@ impl Endpoints {
         endpoints.write(layout)
     }
 
-    pub(super) fn write(&self, layout: &Layout) -> Result<()> {
+    pub fn write(&self, layout: &Layout) -> Result<()> {
         Ok(write_secret_json(layout.get_endpoints_file(), self)?)
     }
 
@@ -223,7 +223,7 @@ impl Endpoints {
         self.nodes.iter().map(|node| (node.key, node.address.clone())).collect()
     }
 
-    pub(super) fn get_node_index(&self, name: &str) -> Result<usize> {
+    pub(crate) fn get_node_index(&self, name: &str) -> Result<usize> {
         self.nodes
             .iter()
             .position(|node| node.name == name)

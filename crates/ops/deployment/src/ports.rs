@@ -22,7 +22,7 @@ use vireo_runtime::{
     Addresses, NodeConfig, Role, read_json, read_toml, write_json, write_secret_json, write_toml,
 };
 
-use super::{Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NetworkSpec, NodeEndpoint, NodeId};
+use crate::{Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint, NodeId};
 
 const MAX_NODE_COUNT: usize = 255;
 const MAX_GATEWAY_COUNT: usize = 64;
@@ -32,13 +32,13 @@ const EPHEMERAL_RANGE_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
 /// Assigns each node its ports, by its index in the profile.
 #[derive(Clone, Copy)]
-pub(super) struct PortRange {
+pub struct PortRange {
     first_port: u16,
     max_node_count: usize,
     max_gateway_count: usize,
 }
 
-pub(super) struct PortBlock {
+pub struct PortBlock {
     range: PortRange,
     reservation: TcpListener,
 }
@@ -53,7 +53,7 @@ impl Deref for PortBlock {
 
 impl PortBlock {
     /// Reserves a free block at random. It overlaps the ephemeral range only if no other block is free.
-    pub(super) fn reserve_any() -> Result<Self> {
+    pub fn reserve_any() -> Result<Self> {
         let (first_ephemeral_port, last_ephemeral_port) =
             read_ephemeral_range().with_context(|| format!("cannot read {EPHEMERAL_RANGE_FILE}"))?;
         let mut first_ports: Vec<_> =
@@ -67,7 +67,7 @@ impl PortBlock {
     }
 
     /// Reserves the block of a stopped network again. If it is taken, moves the network to another block.
-    pub(super) fn reserve_for_network(layout: &Layout) -> Result<Self> {
+    pub(crate) fn reserve_for_network(layout: &Layout) -> Result<Self> {
         let mut endpoints: Endpoints = read_json(layout.get_endpoints_file())?;
         let first_node = endpoints.nodes.first().context("the network has no node")?;
         let port = first_node.address.parse::<SocketAddr>().context("the network is not local")?.port();
@@ -114,7 +114,7 @@ impl PortBlock {
     }
 
     /// Returns a standard input that keeps the block reserved.
-    pub(super) fn share_reservation(&self) -> io::Result<Stdio> {
+    pub fn share_reservation(&self) -> io::Result<Stdio> {
         Ok(OwnedFd::from(self.reservation.try_clone()?).into())
     }
 }
@@ -125,7 +125,7 @@ impl PortRange {
     }
 
     /// Returns a range that nothing reserves, for `node_count` nodes of any role.
-    pub(super) fn new(first_port: u16, node_count: usize) -> Result<Self> {
+    pub fn new(first_port: u16, node_count: usize) -> Result<Self> {
         let range = Self { first_port, max_node_count: node_count, max_gateway_count: node_count };
         let max_first_port = usize::from(u16::MAX) - range.count_ports();
         ensure!(
@@ -135,9 +135,8 @@ impl PortRange {
         Ok(range)
     }
 
-    /// Fails if the nodes of `spec` do not fit in a block.
-    pub(super) fn check_capacity(spec: &NetworkSpec) -> Result<()> {
-        let nodes = spec.list_nodes();
+    /// Fails if `nodes` do not fit in a block.
+    pub fn check_capacity(nodes: &[NodeId]) -> Result<()> {
         let gateway_count = nodes.iter().filter(|id| id.get_role() == Role::Gateway).count();
         ensure!(
             nodes.len() <= MAX_NODE_COUNT && gateway_count <= MAX_GATEWAY_COUNT,
@@ -161,7 +160,7 @@ impl PortRange {
         self.get_console_offset() + 1 + self.max_node_count
     }
 
-    pub(super) fn get_node_addresses(&self, node_index: usize, role: Role) -> NodeAddresses {
+    pub fn get_node_addresses(&self, node_index: usize, role: Role) -> NodeAddresses {
         NodeAddresses {
             address: self.get_rpc_address(node_index).to_string(),
             consensus_address: self
@@ -171,7 +170,7 @@ impl PortRange {
     }
 
     /// Sets the addresses that no descriptor holds. REST and FIX have no TLS here, so they stay on loopback.
-    pub(super) fn set_service_addresses(&self, node_index: usize, config: &mut NodeConfig) {
+    pub fn set_service_addresses(&self, node_index: usize, config: &mut NodeConfig) {
         let interface = config.listen_address.ip();
         let move_to_interface = |address: SocketAddr| SocketAddr::new(interface, address.port());
         config.metrics_listen_address = Some(move_to_interface(self.get_metrics_address(node_index)));
@@ -185,44 +184,44 @@ impl PortRange {
         }
     }
 
-    pub(super) fn get_rpc_address(&self, node_index: usize) -> SocketAddr {
+    pub fn get_rpc_address(&self, node_index: usize) -> SocketAddr {
         self.get_address(1 + SETTLEMENT_NODE_COUNT + node_index)
     }
 
     /// The settlement nodes come first in every profile.
-    pub(super) fn get_consensus_address(&self, node_index: usize, role: Role) -> Option<SocketAddr> {
+    pub fn get_consensus_address(&self, node_index: usize, role: Role) -> Option<SocketAddr> {
         (role == Role::Settlement).then(|| self.get_address(1 + node_index))
     }
 
     /// The gateways are consecutive in every profile, so their indexes differ modulo `max_gateway_count`.
-    pub(super) fn get_rest_address(&self, node_index: usize) -> SocketAddr {
+    pub(crate) fn get_rest_address(&self, node_index: usize) -> SocketAddr {
         self.get_address(self.get_front_end_offset() + node_index % self.max_gateway_count)
     }
 
-    pub(super) fn get_fix_address(&self, node_index: usize) -> SocketAddr {
+    pub(crate) fn get_fix_address(&self, node_index: usize) -> SocketAddr {
         self.get_address(
             self.get_front_end_offset() + self.max_gateway_count + node_index % self.max_gateway_count,
         )
     }
 
-    pub(super) fn get_metrics_address(&self, node_index: usize) -> SocketAddr {
+    pub(crate) fn get_metrics_address(&self, node_index: usize) -> SocketAddr {
         self.get_address(self.get_console_offset() + 1 + node_index)
     }
 
-    pub(super) fn get_metrics_url(&self, node_index: usize) -> String {
+    pub(crate) fn get_metrics_url(&self, node_index: usize) -> String {
         format!("http://{}/metrics", self.get_metrics_address(node_index))
     }
 
-    pub(super) fn get_console_address(&self) -> SocketAddr {
+    pub(crate) fn get_console_address(&self) -> SocketAddr {
         self.get_address(self.get_console_offset())
     }
 
-    pub(super) fn get_console_url(&self) -> String {
+    pub(crate) fn get_console_url(&self) -> String {
         format!("http://{}/", self.get_console_address())
     }
 
     /// `tokens` are in the order of `members`.
-    pub(super) fn list_gateways(
+    pub fn list_gateways(
         &self,
         nodes: &[NodeEndpoint],
         members: &[MemberEndpoint],
@@ -246,7 +245,7 @@ impl PortRange {
         (Ipv4Addr::LOCALHOST, self.first_port.saturating_add(offset as u16)).into()
     }
 
-    pub(super) fn create_addresses(&self, nodes: &[NodeEndpoint]) -> Addresses {
+    pub(crate) fn create_addresses(&self, nodes: &[NodeEndpoint]) -> Addresses {
         let mut addresses = Addresses::default();
         for (index, node) in nodes.iter().enumerate() {
             addresses.rpc.insert(node.key, self.get_rpc_address(index).to_string());

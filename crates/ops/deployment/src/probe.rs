@@ -12,14 +12,14 @@ use vireo_protocol::wire::Envelope;
 use vireo_runtime::{Status, StatusRequest};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
-pub(super) struct StatusProbe {
+pub(crate) struct StatusProbe {
     endpoint: Endpoint,
     events: Receiver<TransportEvent>,
     statuses: HashMap<PublicKey, Status>,
 }
 
 impl StatusProbe {
-    pub(super) async fn start(addresses: AddressBook) -> Result<Self> {
+    pub(crate) async fn start(addresses: AddressBook) -> Result<Self> {
         let signing_key = SigningKey::generate(&mut rand::rng());
         let (endpoint, events) =
             Endpoint::start(EndpointConfig { addresses, ..EndpointConfig::new(signing_key) }).await?;
@@ -27,13 +27,13 @@ impl StatusProbe {
     }
 
     /// Returns the latest answer of the node with `key`.
-    pub(super) fn get_status(&self, key: &PublicKey) -> Option<Status> {
+    pub(crate) fn get_status(&self, key: &PublicKey) -> Option<Status> {
         self.statuses.get(key).copied()
     }
 
     /// Asks the nodes with `keys`, and records answers until each has sent one that satisfies `is_final`, or
     /// until `timeout`.
-    pub(super) async fn request_statuses(
+    pub(crate) async fn request_statuses(
         &mut self,
         keys: &[PublicKey],
         timeout: Duration,

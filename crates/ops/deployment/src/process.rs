@@ -29,11 +29,11 @@ use rustix::{
     },
 };
 
-use super::Layout;
+use crate::Layout;
 
 /// The subcommand of a production node, and the hidden one of a node with injected faults.
-pub(super) const NODE_SUBCOMMAND: &str = "node";
-pub(super) const FAULTY_NODE_SUBCOMMAND: &str = "faulty-node";
+pub(crate) const NODE_SUBCOMMAND: &str = "node";
+pub(crate) const FAULTY_NODE_SUBCOMMAND: &str = "faulty-node";
 const LOG_TAIL_BYTES: u64 = 2_000;
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -46,7 +46,7 @@ pub fn exit_with_parent(parent_id: i32) -> Result<()> {
 
 /// Returns the command that runs `subcommand` for node `name`, with its output appended to the node's log.
 /// With `is_owned`, the process dies with this one.
-pub(super) fn create_command(
+pub fn create_command(
     executable: &Path,
     subcommand: &[&str],
     layout: &Layout,
@@ -83,7 +83,7 @@ fn spawn_on_permanent_thread(command: Command) -> Result<Child> {
 }
 
 /// Dropping a process that was spawned here kills it, unless it was detached.
-pub(super) struct Process {
+pub struct Process {
     pidfd: OwnedFd,
     proc_entry: procfs::process::Process,
     /// Stays unreaped until drop, which keeps the CPU time of an exited process readable.
@@ -91,7 +91,7 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub(super) fn spawn(command: Command) -> Result<Self> {
+    pub fn spawn(command: Command) -> Result<Self> {
         let mut child = spawn_on_permanent_thread(command)?;
         match procfs::process::Process::new(child.id() as i32).map_err(Into::into).and_then(Self::open) {
             Ok(mut process) => {
@@ -115,7 +115,7 @@ impl Process {
     }
 
     /// Finds the processes that run `node --config FILE` for a file inside `layout`, by that file.
-    pub(super) fn find_nodes(layout: &Layout) -> Result<HashMap<PathBuf, Self>> {
+    pub(crate) fn find_nodes(layout: &Layout) -> Result<HashMap<PathBuf, Self>> {
         let open_node = |proc_entry: procfs::process::Process| match &proc_entry.cmdline().ok()?[..] {
             [_, subcommand, option, config_file, ..]
                 if [NODE_SUBCOMMAND, FAULTY_NODE_SUBCOMMAND].contains(&subcommand.as_str())
@@ -132,29 +132,29 @@ impl Process {
         Ok(procfs::process::all_processes()?.flatten().filter_map(open_node).collect())
     }
 
-    pub(super) fn get_id(&self) -> i32 {
+    pub(crate) fn get_id(&self) -> i32 {
         self.proc_entry.pid
     }
 
     /// Lets the process outlive this value.
-    pub(super) fn detach(&mut self) {
+    pub(crate) fn detach(&mut self) {
         self.child = None;
     }
 
     /// Does nothing if the process has exited.
-    pub(super) fn send_signal(&self, signal: Signal) -> Result<()> {
+    pub(crate) fn send_signal(&self, signal: Signal) -> Result<()> {
         match pidfd_send_signal(&self.pidfd, signal) {
             Ok(()) | Err(Errno::SRCH) => Ok(()),
             Err(error) => Err(anyhow!(error).context(format!("cannot signal process {}", self.get_id()))),
         }
     }
 
-    pub(super) fn has_exited(&self) -> bool {
+    pub fn has_exited(&self) -> bool {
         self.wait_for_exit(Instant::now())
     }
 
     /// Returns whether the process has exited by `deadline`.
-    pub(super) fn wait_for_exit(&self, deadline: Instant) -> bool {
+    pub(crate) fn wait_for_exit(&self, deadline: Instant) -> bool {
         let poll_pidfd = || {
             let timeout = Timespec::try_from(deadline.saturating_duration_since(Instant::now())).ok();
             poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], timeout.as_ref())
@@ -163,12 +163,12 @@ impl Process {
     }
 
     /// Returns whether every thread has stopped, so that no system call is in progress.
-    pub(super) fn is_paused(&self) -> Result<bool> {
+    pub(crate) fn is_paused(&self) -> Result<bool> {
         Ok(self.proc_entry.tasks()?.flatten().all(|task| task.stat().is_ok_and(|stat| stat.state == 'T')))
     }
 
     /// Sends SIGKILL and waits for the exit.
-    pub(super) fn kill(&self) -> Result<()> {
+    pub(crate) fn kill(&self) -> Result<()> {
         self.send_signal(Signal::KILL)?;
         let has_exited = self.wait_for_exit(Instant::now() + KILL_TIMEOUT);
         ensure!(has_exited, "process {} has not exited {KILL_TIMEOUT:?} after SIGKILL", self.get_id());
@@ -176,27 +176,27 @@ impl Process {
     }
 
     /// Returns the wait status of an exited process that has not been reaped.
-    pub(super) fn read_exit_status(&self) -> Option<ExitStatus> {
+    pub fn read_exit_status(&self) -> Option<ExitStatus> {
         self.proc_entry.stat().ok()?.exit_code.map(ExitStatus::from_raw)
     }
 
-    pub(super) fn read_cpu_time(&self) -> Option<Duration> {
+    pub fn read_cpu_time(&self) -> Option<Duration> {
         read_cpu_time(&self.proc_entry)
     }
 
-    pub(super) fn read_peak_memory_bytes(&self) -> Option<u64> {
+    pub fn read_peak_memory_bytes(&self) -> Option<u64> {
         read_peak_memory_bytes(&self.proc_entry)
     }
 }
 
 /// Returns the user and system time of all threads.
-pub(crate) fn read_cpu_time(proc_entry: &procfs::process::Process) -> Option<Duration> {
+pub fn read_cpu_time(proc_entry: &procfs::process::Process) -> Option<Duration> {
     let stat = proc_entry.stat().ok()?;
     Some(Duration::from_millis((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second()))
 }
 
 /// Returns the peak resident set size, which the kernel reports only until the process exits.
-pub(crate) fn read_peak_memory_bytes(proc_entry: &procfs::process::Process) -> Option<u64> {
+pub fn read_peak_memory_bytes(proc_entry: &procfs::process::Process) -> Option<u64> {
     Some(proc_entry.status().ok()?.vmhwm? * 1024)
 }
 
@@ -209,7 +209,7 @@ impl Drop for Process {
 }
 
 /// Describes the unexpected exit of node `name`, with the end of its log.
-pub(super) fn create_exit_error(layout: &Layout, name: &str, process: &Process) -> anyhow::Error {
+pub fn create_exit_error(layout: &Layout, name: &str, process: &Process) -> anyhow::Error {
     let log_path = layout.get_log_file(name);
     let status = process.read_exit_status().map_or("status unknown".into(), |status| status.to_string());
     let log_tail = read_tail(&log_path).unwrap_or_else(|error| format!("(unreadable: {error})"));
