@@ -11,7 +11,8 @@ use vireo_crypto::{Digest, PublicKey, define_bytes, hash, is_small_order_x25519}
 use vireo_protocol::{AssetId, LineAssets, Side};
 
 use crate::{
-    Asset, Currency, Date, Instrument, InstrumentError, InstrumentId, InstrumentKind, MarketHistory, MemberId,
+    Asset, Calendar, Currency, Date, Instrument, InstrumentError, InstrumentId, InstrumentKind,
+    MarketHistory, MemberId, ReferenceData,
 };
 
 pub const MARKET_VERSION: u32 = 1;
@@ -75,6 +76,13 @@ pub struct MarketSpec {
     pub currencies: Vec<Currency>,
     pub instruments: Vec<Instrument>,
     pub members: Vec<Member>,
+    #[serde(default)]
+    pub calendar: Calendar,
+    #[serde(default)]
+    pub reference_data: ReferenceData,
+    /// The key that signs the daily reference data. The operators appoint it.
+    #[serde(default)]
+    pub price_publisher: Option<PublicKey>,
     /// The updates that the other fields already reflect.
     #[serde(default)]
     pub history: MarketHistory,

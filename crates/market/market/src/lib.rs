@@ -2,6 +2,7 @@
 
 mod accrued;
 mod auction;
+mod calendar;
 mod change;
 mod currency;
 mod date;
@@ -12,11 +13,13 @@ mod instrument;
 pub mod messages;
 mod order;
 mod quote;
+mod reference;
 mod text_encoding;
 mod verifier;
 
 pub use accrued::{BondInstrument, CouponFrequency, CouponRate, DayCount};
 pub use auction::*;
+pub use calendar::{Calendar, TimeZone};
 pub use change::*;
 pub use currency::{Asset, Currency};
 pub use date::Date;
@@ -28,5 +31,6 @@ pub use identifier::{InstrumentId, MAX_IDENTIFIER_BYTES, MemberId};
 pub use instrument::{Instrument, InstrumentError, InstrumentKind};
 pub use order::*;
 pub use quote::*;
+pub use reference::*;
 pub use text_encoding::ParseError;
 pub use verifier::*;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, MerkleTree, PublicKey, Secret, Signature, SigningKey, hash};
 use vireo_market::{
-    Asset, Auction, BondInstrument, CouponFrequency, DayCount, Instrument, InstrumentKind, MARKET_VERSION,
-    Market, MarketSpec, Member, MemberRole, Response,
+    Asset, Auction, BondInstrument, Collar, CouponFrequency, DayCount, Instrument, InstrumentKind,
+    MARKET_VERSION, Market, MarketSpec, Member, MemberRole, PRICE_SCALE, ReferenceData, ReferencePrice,
+    Response,
 };
 use vireo_protocol::{
     AssetId, CertifiedBlock, CertifiedHeader, ChangeAction, Configuration, Decision, DecisionCertificate,
@@ -111,6 +112,8 @@ pub fn create_market_spec() -> MarketSpec {
         gateway: derive_test_key(&format!("gateway-{name}")),
         is_suspended: false,
     };
+    let create_price =
+        |encoded_price| ReferencePrice { encoded_price, collar_percent: Collar::from_percent(20) };
     MarketSpec {
         version: MARKET_VERSION,
         settlement_date: parse("2027-01-29"),
@@ -128,6 +131,17 @@ pub fn create_market_spec() -> MarketSpec {
             },
         ],
         members: list_member_names().map(create_member).collect(),
+        calendar: Default::default(),
+        reference_data: ReferenceData {
+            // The market prices are 100 and 1.08.
+            prices: [
+                (parse(BOND_ID), create_price(PRICE_SCALE)),
+                (parse(FX_ID), create_price(PRICE_SCALE / 100 * 108)),
+            ]
+            .into(),
+            currency_values: [(parse("USD"), parse("1")), (parse("EUR"), parse("1.08"))].into(),
+        },
+        price_publisher: None,
         history: Default::default(),
     }
 }

@@ -86,6 +86,9 @@ impl Roster {
             currencies: plan.currencies,
             instruments,
             members,
+            calendar: Default::default(),
+            reference_data: Default::default(),
+            price_publisher: None,
             history: Default::default(),
         })?;
         write_secret_json::<MarketSpec>(self.layout.get_market_file(), &market)?;
