@@ -97,7 +97,7 @@ fn format_trade_line(line: &TradeLine, line_number: usize, market: &Market) -> O
         instrument.format_price(line.price),
         format_thirty_seconds(instrument, line.price).unwrap_or_default(),
         instrument.format_cash(line.principal),
-        instrument.format_cash(line.accrued),
+        instrument.format_accrued(line.accrued),
         instrument.format_cash(line.cash),
         instrument.currency.to_string(),
     ])

@@ -102,7 +102,7 @@ pub fn list_planted_values(workload: &Workload) -> anyhow::Result<BTreeMap<Plain
                 values.extend([(Plaintext::Number(number), kind), (Plaintext::Decimal(text), kind)]);
             };
             add_number(Kind::Quantity, line.quantity);
-            add_number(Kind::Accrued, instrument.compute_accrued(line.quantity, date)?);
+            add_number(Kind::Accrued, instrument.compute_accrued(line.quantity, date)?.unsigned_abs());
             line.limit_price.into_iter().for_each(|limit| add_number(Kind::Limit, limit));
             for price in order.iter_quotes().filter_map(|quote| quote.iter_prices().nth(line_index)) {
                 add_number(Kind::Price, price);

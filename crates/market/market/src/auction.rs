@@ -70,7 +70,7 @@ impl Request {
     pub fn compute_cash(&self, prices: &[u64]) -> Option<Vec<u64>> {
         let mut total: u64 = 0;
         let compute_line_cash = |(line, &price): (&crate::RequestLine, &u64)| {
-            let cash = compute_principal(line.quantity, price).ok()?.checked_add(line.accrued)?;
+            let cash = compute_principal(line.quantity, price).ok()?.checked_add_signed(line.accrued)?;
             total = total.checked_add(cash).filter(|total| *total <= MAX_AMOUNT)?;
             Some(cash)
         };

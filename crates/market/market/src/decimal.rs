@@ -28,6 +28,8 @@ pub enum DecimalError {
     AmountTooLarge,
     #[error("the encoded price exceeds 64 bits")]
     PriceTooLarge,
+    #[error("the negative accrued interest exceeds the principal")]
+    NegativeCash,
 }
 
 /// Parses a non-negative decimal in major units and returns it in minor units. It never rounds.

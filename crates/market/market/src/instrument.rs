@@ -139,10 +139,18 @@ impl Instrument {
         format_amount(cash, self.currency.get_minor_digits())
     }
 
+    /// Formats `accrued` minor units of the cash currency, with a minus sign if they are negative.
+    pub fn format_accrued(&self, accrued: i64) -> String {
+        let sign = if accrued < 0 { "-" } else { "" };
+        format!("{sign}{}", self.format_cash(accrued.unsigned_abs()))
+    }
+
     /// Returns the interest accrued on `quantity` at `settlement_date`, in cash minor units. It is zero for FX.
-    pub fn compute_accrued(&self, quantity: u64, settlement_date: Date) -> Result<u64, DecimalError> {
+    pub fn compute_accrued(&self, quantity: u64, settlement_date: Date) -> Result<i64, DecimalError> {
         match &self.kind {
-            InstrumentKind::Bond(bond) => bond.compute_accrued(quantity, settlement_date),
+            InstrumentKind::Bond(bond) => {
+                bond.compute_accrued(quantity, settlement_date).map(u64::cast_signed)
+            }
             InstrumentKind::Fx { .. } => Ok(0),
         }
     }
@@ -154,7 +162,10 @@ impl Instrument {
         price: u64,
         settlement_date: Date,
     ) -> Result<u64, DecimalError> {
-        let cash = compute_principal(quantity, price)? + self.compute_accrued(quantity, settlement_date)?;
+        let accrued = self.compute_accrued(quantity, settlement_date)?;
+        let cash = compute_principal(quantity, price)?
+            .checked_add_signed(accrued)
+            .ok_or(DecimalError::NegativeCash)?;
         if cash > MAX_AMOUNT { Err(DecimalError::AmountTooLarge) } else { Ok(cash) }
     }
 }

@@ -29,10 +29,13 @@ impl RequestField {
         request_secret: &Secret,
         settlement_date: Date,
         line_index: usize,
-        amount: u64,
+        amount: impl Into<i128>,
     ) -> Opening {
         let context = (self, settlement_date, line_index);
-        Opening::new(amount, request_secret.derive_blinding("vireo/request-blinding", &context))
+        Opening {
+            value: amount.into(),
+            blinding: request_secret.derive_blinding("vireo/request-blinding", &context),
+        }
     }
 }
 
@@ -40,7 +43,7 @@ impl RequestField {
 pub struct RequestLine {
     pub instrument: InstrumentId,
     pub quantity: u64,
-    pub accrued: u64,
+    pub accrued: i64,
 }
 
 /// The plaintext that a dealer needs in order to quote.

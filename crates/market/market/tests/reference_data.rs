@@ -36,7 +36,7 @@ fn create_pair(base_currency: &str, currency: &str) -> Instrument {
 
 fn format_accrued(instrument: &Instrument, quantity: &str, settlement_date: &str) -> String {
     let quantity = instrument.parse_quantity(quantity).unwrap();
-    instrument.format_cash(instrument.compute_accrued(quantity, settlement_date.parse().unwrap()).unwrap())
+    instrument.format_accrued(instrument.compute_accrued(quantity, settlement_date.parse().unwrap()).unwrap())
 }
 
 fn format_total_cash(instrument: &Instrument, quantity: &str, price: &str, settlement_date: &str) -> String {

@@ -351,7 +351,7 @@ impl TradeReporter<'_> {
         match &instrument.kind {
             InstrumentKind::Bond(bond) => (body.add_field(tag::PRICE_TYPE, 1))
                 .add_field(tag::NUM_DAYS_INTEREST, bond.count_accrued_days(line.settlement_date))
-                .add_field(tag::ACCRUED_INTEREST_AMT, instrument.format_cash(line.accrued)),
+                .add_field(tag::ACCRUED_INTEREST_AMT, instrument.format_accrued(line.accrued)),
             InstrumentKind::Fx { .. } => (body
                 .add_field(tag::SETTL_CURR_AMT, instrument.format_cash(line.cash)))
             .add_field(tag::SETTL_CURRENCY, instrument.currency),

@@ -56,7 +56,7 @@ fn create_trade_line(market: &Market, legs: &LineLegs, amounts: &LineAmounts) ->
     let principal = compute_principal(quantity, price).ok()?;
     let accrued = instrument.compute_accrued(quantity, settlement_date).ok()?;
     let (instrument, side) = (instrument.id.clone(), legs.assets.side);
-    (principal.checked_add(accrued) == Some(cash)).then_some(TradeLine {
+    (principal.checked_add_signed(accrued) == Some(cash)).then_some(TradeLine {
         instrument,
         side,
         quantity,

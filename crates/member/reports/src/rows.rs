@@ -84,7 +84,7 @@ pub fn create_blotter_table<'a>(
                 priced.and_then(|(instrument, pricing)| format_thirty_seconds(instrument, pricing.price)),
             ),
             format_optional(priced.map(|(instrument, pricing)| instrument.format_cash(pricing.principal))),
-            format_optional(priced.map(|(instrument, pricing)| instrument.format_cash(pricing.accrued))),
+            format_optional(priced.map(|(instrument, pricing)| instrument.format_accrued(pricing.accrued))),
             format_leg(&cash),
             format_optional(cash.as_ref().map(|(asset, _)| &asset.name)),
             trade.mode.get_keyword().to_owned(),

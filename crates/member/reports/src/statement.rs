@@ -26,7 +26,7 @@ impl From<&Header> for BlockTime {
 pub struct Pricing {
     pub price: u64,
     pub principal: u64,
-    pub accrued: u64,
+    pub accrued: i64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,7 +49,11 @@ impl TradeLine {
             let instrument = market.get_instrument_by_assets(&assets)?;
             let principal = compute_principal(quantity, price).ok()?;
             let accrued = instrument.compute_accrued(quantity, settlement_date).ok()?;
-            (principal.checked_add(accrued) == Some(cash)).then_some(Pricing { price, principal, accrued })
+            (principal.checked_add_signed(accrued) == Some(cash)).then_some(Pricing {
+                price,
+                principal,
+                accrued,
+            })
         };
         Self { assets, quantity, cash, settlement_date, pricing: compute_pricing() }
     }

@@ -133,10 +133,8 @@ impl<'a> OrderAudit<'a> {
         let instrument = market.get_instrument_by_assets(&legs.assets)?;
         let accrued = instrument.compute_accrued(amounts.quantity, amounts.settlement_date).ok()?;
         let scale = u128::from(PRICE_SCALE);
-        Some(
-            (u128::from(amounts.quantity) * u128::from(amounts.price) + scale / 2) / scale
-                + u128::from(accrued),
-        )
+        ((u128::from(amounts.quantity) * u128::from(amounts.price) + scale / 2) / scale)
+            .checked_add_signed(accrued.into())
     }
 
     fn check_amounts(

@@ -112,7 +112,7 @@ impl ModelGateway {
                 price,
                 principal,
                 accrued,
-                cash: principal + accrued,
+                cash: principal.strict_add_signed(accrued),
                 settlement_date: self.market.settlement_date,
             }
         };

@@ -29,7 +29,7 @@ pub struct TradeLine {
     pub quantity: u64,
     pub price: u64,
     pub principal: u64,
-    pub accrued: u64,
+    pub accrued: i64,
     /// `principal` plus `accrued`.
     pub cash: u64,
     /// The date to which the interest accrued.
@@ -195,7 +195,7 @@ pub struct RequestedLine {
     /// The client's side.
     pub side: Side,
     pub quantity: u64,
-    pub accrued: u64,
+    pub accrued: i64,
 }
 
 /// A verified request for quote. Each attempt at an order is a request of its own with the same `nullifier`.

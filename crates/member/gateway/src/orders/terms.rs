@@ -151,7 +151,10 @@ impl LastPrices {
             (None, None, InstrumentKind::Fx { .. }) => DEFAULT_FX_PRICE,
         };
         let accrued = instrument.compute_accrued(line.quantity, market.settlement_date).unwrap_or(0);
-        compute_principal(line.quantity, price).unwrap_or(MAX_AMOUNT).saturating_add(accrued).min(MAX_AMOUNT)
+        compute_principal(line.quantity, price)
+            .unwrap_or(MAX_AMOUNT)
+            .saturating_add_signed(accrued)
+            .min(MAX_AMOUNT)
     }
 }
 

@@ -23,7 +23,10 @@ fn settle_claim_at_best_quote_with_exact_balances() {
     assert_eq!(fixture.get_balance(CLIENT, BOND_ID), [0, 0, MILLION, 0]);
     let trade = fixture.wait_for_settlement("a", DEALERS[1]);
     let line = &trade.lines[0];
-    assert_eq!((line.principal, line.accrued, line.cash), (99_500_000, cash - 99_500_000, cash));
+    assert_eq!(
+        (line.principal, line.accrued, line.cash),
+        (99_500_000, cash.cast_signed() - 99_500_000, cash)
+    );
     assert_eq!(trade.challenge_deadline_ledger_ms, Some(trade.accepted.ledger_time_ms + CHALLENGE_WINDOW_MS));
     assert!(!trade.was_challenged);
     assert!(

@@ -154,7 +154,8 @@ pub fn write_settlement_confirmation(
         let Some(pricing) = line.pricing else { return Ok(()) };
         writer.write_group("OthrAmts", |writer| {
             writer.write_group("AcrdIntrstAmt", |writer| {
-                writer.write_amount(&currency, pricing.accrued.into())
+                writer.write_amount(&currency, pricing.accrued.unsigned_abs().into())?;
+                writer.write_text("CdtDbtInd", get_direction_code(is_buyer == (pricing.accrued < 0)))
             })?;
             writer.write_group("TradAmt", |writer| writer.write_amount(&currency, pricing.principal.into()))
         })

@@ -203,7 +203,7 @@ impl TradeLine {
             price: Price::new(instrument, line.price),
             currency: instrument.currency.to_string(),
             principal: instrument.format_cash(line.principal),
-            accrued: instrument.format_cash(line.accrued),
+            accrued: instrument.format_accrued(line.accrued),
             net: instrument.format_cash(line.cash),
             settlement_date: line.settlement_date.to_string(),
         })

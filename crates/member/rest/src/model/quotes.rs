@@ -44,7 +44,7 @@ impl QuoteRequest {
                 side: line.side.into(),
                 quantity: instrument.format_quantity(line.quantity),
                 currency: instrument.currency.to_string(),
-                accrued: instrument.format_cash(line.accrued),
+                accrued: instrument.format_accrued(line.accrued),
             })
         };
         Some(Self {

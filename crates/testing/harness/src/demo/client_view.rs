@@ -78,8 +78,8 @@ fn describe_trade(workload: &Workload, order: &Order, trade: &TradeStatus) -> Ve
                 let verb = if line.side == Side::Buy { "paid" } else { "received" };
                 let format_cash = |cash| group_digits(&instrument.format_cash(cash));
                 texts.push(format!("  {verb} {} {}", instrument.currency, format_cash(line.cash)));
-                if line.accrued > 0 {
-                    texts.push(format!("    with accrued interest {}", format_cash(line.accrued)));
+                if let Ok(accrued @ 1..) = u64::try_from(line.accrued) {
+                    texts.push(format!("    with accrued interest {}", format_cash(accrued)));
                 }
             }
             texts

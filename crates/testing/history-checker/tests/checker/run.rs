@@ -216,7 +216,7 @@ impl Run {
         let instrument = market.get_instrument(&BOND_ID.parse().unwrap()).unwrap();
         let (price, principal) = (PRICES[0], 99_515_625);
         let accrued = instrument.compute_accrued(QUANTITY, market.settlement_date).unwrap();
-        let (instrument, cash) = (instrument.id.clone(), principal + accrued);
+        let (instrument, cash) = (instrument.id.clone(), u64::strict_add_signed(principal, accrued));
         TradeStatus {
             nullifier: reference.nullifier,
             party: Party::Client,
