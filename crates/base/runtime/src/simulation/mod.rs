@@ -16,8 +16,8 @@ use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use vireo_crypto::{PublicKey, Secret};
 use vireo_protocol::wire::Envelope;
 
-pub use self::node::Startup;
 use self::node::{Completion, Disk, Node, Process, erase_effects};
+pub use self::node::{DiskCopy, Startup};
 use crate::{Core, Effects, Input};
 
 /// How long after sending to a crashed node the sender sees [`Input::Disconnected`].
@@ -235,6 +235,18 @@ impl Simulation {
     pub fn roll_back_node(&mut self, key: PublicKey, entry_count: usize) {
         self.crash_node(key);
         self.get_node(key).disk.entries.truncate(entry_count);
+    }
+
+    pub fn copy_disk(&self, key: PublicKey) -> DiskCopy {
+        self.nodes[&key].disk.create_copy()
+    }
+
+    /// Crashes the node and replaces its log with `copy`, which may hold entries that it has pruned since.
+    pub fn restore_disk(&mut self, key: PublicKey, copy: DiskCopy) {
+        self.crash_node(key);
+        let disk = &mut self.get_node(key).disk;
+        *disk = Disk::default();
+        disk.entries = copy.0;
     }
 
     /// Removes every entry that the node has permitted its log to prune, which otherwise happens at random.

@@ -82,7 +82,20 @@ pub(super) struct Disk {
     pub(super) unsynced_commands: VecDeque<LogCommand<Completion>>,
 }
 
+/// A node's log at one instant, as a copy of its files would hold it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct DiskCopy(pub(super) Vec<(u64, Vec<u8>)>);
+
 impl Disk {
+    /// A copy reads the page cache, so it includes the unsynced entries.
+    pub(super) fn create_copy(&self) -> DiskCopy {
+        let unsynced_entries = self.unsynced_commands.iter().filter_map(|command| match command {
+            LogCommand::Append { entry, retention_key, .. } => Some((*retention_key, entry.clone())),
+            LogCommand::Prune { .. } => None,
+        });
+        DiskCopy(self.entries.iter().cloned().chain(unsynced_entries).collect())
+    }
+
     /// Returns how many commands the next sync must cover.
     pub(super) fn count_awaited_commands(&self) -> usize {
         let is_awaited = |command: &_| !matches!(command, &LogCommand::Append { on_synced: None, .. });
