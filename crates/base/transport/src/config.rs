@@ -30,7 +30,7 @@ impl PeerQuota {
         max_payload_bytes: MAX_MESSAGE_BYTES,
         max_inbound_bytes: 2 * MAX_MESSAGE_BYTES,
         max_outbound_bytes: 2 * MAX_MESSAGE_BYTES,
-        max_bytes_per_second: None,
+        max_bytes_per_second: Some(256 << 20),
     };
 
     pub const UNTRUSTED: Self = Self {

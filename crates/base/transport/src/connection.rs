@@ -5,7 +5,6 @@ use std::{convert::Infallible, io, sync::Arc};
 use bytes::Bytes;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    sync::OwnedSemaphorePermit,
     time::Instant,
 };
 use vireo_protocol::wire::Envelope;
@@ -14,6 +13,7 @@ use crate::{
     TransportEvent,
     endpoint::Shared,
     frame::{get_charged_bytes, read_header, read_payload, write_frames},
+    inbound::Reservation,
     peer::{ConnectionId, Peer, Registration},
     tls::TlsStream,
 };
@@ -21,7 +21,7 @@ use crate::{
 /// A payload that counts towards its sender's memory quota until it is dropped.
 struct ChargedPayload {
     bytes: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
+    _reservation: Reservation,
 }
 
 impl AsRef<[u8]> for ChargedPayload {
@@ -73,19 +73,14 @@ async fn receive_messages(
     loop {
         let (channel, payload_bytes) = read_header(&mut reader, peer.quota.max_payload_bytes).await?;
         let charged_bytes = get_charged_bytes(payload_bytes);
-        if let Some(rate_limiter) = &peer.rate_limiter {
-            rate_limiter.acquire(charged_bytes as u64).await;
-        }
-        let permit_count = charged_bytes.min(peer.quota.max_inbound_bytes) as u32;
-        let permit = peer.inbound_memory.clone().acquire_many_owned(permit_count).await;
-        let _permit = permit.map_err(io::Error::other)?;
+        let _reservation = peer.inbound_budget.reserve_message(charged_bytes).await?;
         let bytes = read_payload(&mut reader, payload_bytes).await?;
         if !is_trusted {
             // The shared rate is charged after the read, so that a header alone cannot consume it.
             shared.untrusted_rate_limiter.acquire(charged_bytes as u64).await;
             *peer.last_received_at.lock() = Instant::now();
         }
-        let payload = Bytes::from_owner(ChargedPayload { bytes, _permit });
+        let payload = Bytes::from_owner(ChargedPayload { bytes, _reservation });
         shared.emit_event(TransportEvent::Message(Envelope { peer: peer.key, channel, payload })).await;
     }
 }

@@ -22,6 +22,7 @@ use vireo_protocol::{
 use crate::{
     AddressBook, EndpointConfig, LocalPeer,
     frame::Frame,
+    inbound::InboundBudget,
     local::create_loopback,
     peer::{ConnectionId, Direction, Peer, Registration},
     rate_limit::RateLimiter,
@@ -33,7 +34,7 @@ const EVENT_QUEUE_CAPACITY: usize = 1024;
 
 #[derive(Debug)]
 pub enum TransportEvent {
-    /// The payload counts towards its sender's [`crate::PeerQuota::max_inbound_bytes`] until it is dropped.
+    /// The payload counts towards its sender's quota until it is dropped, so decode it and do not keep it.
     Message(Envelope),
     /// A connection is established. Messages on an earlier one may have been lost.
     Connected(PublicKey),
@@ -70,6 +71,7 @@ impl Endpoint {
             addresses: RwLock::new(std::mem::take(&mut config.addresses)),
             config,
             peers: Mutex::default(),
+            trusted_budgets: Mutex::default(),
             event_sender,
             runtime: Handle::current(),
             shutdown: CancellationToken::new(),
@@ -182,6 +184,8 @@ pub(crate) struct Shared {
     pub(crate) untrusted_rate_limiter: RateLimiter,
     /// Locked before any peer's state.
     peers: Mutex<PeerTable>,
+    /// Kept across connections, so that reconnecting renews no quota. No other lock is taken while it is held.
+    trusted_budgets: Mutex<HashMap<PublicKey, Arc<InboundBudget>>>,
     event_sender: mpsc::Sender<TransportEvent>,
     runtime: Handle,
     shutdown: CancellationToken,
@@ -208,7 +212,13 @@ impl Shared {
 
     fn create_peer(&self, key: PublicKey, is_trusted: bool) -> Arc<Peer> {
         let quota = if is_trusted { self.config.trusted_quota } else { self.config.untrusted_quota };
-        Arc::new(Peer::new(key, quota, self.config.max_queue_age))
+        let create_budget = || Arc::new(InboundBudget::new(&quota));
+        let inbound_budget = if self.is_trusted(&key) {
+            self.trusted_budgets.lock().entry(key).or_insert_with(create_budget).clone()
+        } else {
+            create_budget()
+        };
+        Arc::new(Peer::new(key, quota, inbound_budget, self.config.max_queue_age))
     }
 
     fn find_recipient(&self, key: PublicKey) -> Option<Arc<Peer>> {

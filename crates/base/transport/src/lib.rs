@@ -10,6 +10,7 @@ mod config;
 mod connection;
 mod endpoint;
 mod frame;
+mod inbound;
 mod local;
 mod peer;
 mod rate_limit;

@@ -15,16 +15,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Semaphore, oneshot},
-    time::Instant,
-};
+use tokio::{sync::oneshot, time::Instant};
 use vireo_crypto::PublicKey;
 
 use crate::{
     PeerQuota,
     frame::{Frame, get_charged_bytes},
-    rate_limit::RateLimiter,
+    inbound::InboundBudget,
 };
 
 /// A write stops taking frames from the queue at this size, so that the remainder can still expire.
@@ -98,9 +95,7 @@ impl PeerState {
 pub(crate) struct Peer {
     pub(crate) key: PublicKey,
     pub(crate) quota: PeerQuota,
-    /// One permit for each byte of `quota.max_inbound_bytes`.
-    pub(crate) inbound_memory: Arc<Semaphore>,
-    pub(crate) rate_limiter: Option<RateLimiter>,
+    pub(crate) inbound_budget: Arc<InboundBudget>,
     /// Maintained for untrusted peers only.
     pub(crate) last_received_at: Mutex<Instant>,
     max_queue_age: Duration,
@@ -108,12 +103,16 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub(crate) fn new(key: PublicKey, quota: PeerQuota, max_queue_age: Duration) -> Self {
+    pub(crate) fn new(
+        key: PublicKey,
+        quota: PeerQuota,
+        inbound_budget: Arc<InboundBudget>,
+        max_queue_age: Duration,
+    ) -> Self {
         Self {
             key,
             quota,
-            inbound_memory: Arc::new(Semaphore::new(quota.max_inbound_bytes)),
-            rate_limiter: quota.max_bytes_per_second.map(RateLimiter::new),
+            inbound_budget,
             last_received_at: Mutex::new(Instant::now()),
             max_queue_age,
             state: Mutex::default(),
