@@ -57,7 +57,7 @@ pub fn compute_change<T: Committed>(
     Ok(change)
 }
 
-/// Returns the value by which quotes are ranked, and the side that says which direction is better.
+/// Returns the score with which evidence compares the rivals' scores, and the side that says which direction is better.
 ///
 /// For one line it is the price. For a package it is the net cash that the client pays in the currency of the
 /// first line, which ranks like a buyer's price.

@@ -106,6 +106,7 @@ fn create_claim(
     let (mut rng, expiry_ms, venue) = (rand::rng(), network.expiry_ms, (index % 2) as u16);
     let quantity = format!("{}000", rng.random_range(1..5_000));
     let draft = OrderDraft {
+        currency_values: Vec::new(),
         order_tag: client.keys.viewing_key.derive_order_tag(&index.to_string()),
         attempt: 0,
         reference: String::new(),

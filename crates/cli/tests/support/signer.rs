@@ -81,6 +81,7 @@ impl Signer {
         let TestNetwork { configuration, market, rng, expiry_ms, .. } = &mut self.builder;
         let create_auction = |((cash, bonds), order_id): (_, &String)| {
             let draft = OrderDraft {
+                currency_values: Vec::new(),
                 order_tag: client.viewing_key.derive_order_tag(order_id),
                 attempt: venue,
                 reference: order_id.clone(),

@@ -3,10 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Opening, Secret, impl_redacted_debug};
 use vireo_protocol::{
-    AssetId, LineValues, Party, Side, compute_change, compute_margin, compute_score, list_input_assets,
+    AssetId, LineValues, Party, compute_change, compute_margin, compute_score, list_input_assets,
 };
 
-use crate::{MAX_AMOUNT, Order, Quote, Request, Response, compute_principal, messages::QuotedPrices};
+use crate::{
+    CurrencyValue, Order, Quote, RankedLine, Request, Response,
+    messages::QuotedPrices,
+    ranking::{NetCost, compute_cash},
+};
 
 /// A closed auction: the input of the rule, and the witness behind its decision.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,20 +46,32 @@ pub struct Match<'a> {
 }
 
 impl Match<'_> {
-    /// Returns the winning quote, then its rivals best first, then the quotes of `auction` that are not ranked.
-    pub fn list_quoted_prices(&self, auction: &Auction) -> Vec<QuotedPrices> {
-        let ranked: Vec<_> = [&self.winner].into_iter().chain(&self.rivals).collect();
-        let is_ranked = |quote: &Quote| ranked.iter().any(|candidate| std::ptr::eq(candidate.quote, quote));
-        let unranked =
-            auction.responses.iter().filter_map(Response::as_quote).filter(|quote| !is_ranked(quote));
-        (ranked.iter().map(|candidate| (candidate.quote, Some(compute_score(&candidate.lines).1.blinding))))
-            .chain(unranked.map(|quote| (quote, None)))
-            .map(|(quote, score_blinding)| QuotedPrices {
-                dealer: quote.authorization.body.dealer,
-                prices: quote.terms.prices.clone(),
-                score_blinding,
+    /// Returns the winning quote, then its rivals best first.
+    pub fn list_ranked_prices(&self) -> Vec<QuotedPrices> {
+        ([&self.winner].into_iter().chain(&self.rivals))
+            .map(|candidate| {
+                describe_quote(candidate.quote, Some(compute_score(&candidate.lines).1.blinding))
             })
             .collect()
+    }
+
+    /// Returns [`Self::list_ranked_prices`], then the quotes of `auction` that are not ranked.
+    pub fn list_quoted_prices(&self, auction: &Auction) -> Vec<QuotedPrices> {
+        let mut quotes = self.list_ranked_prices();
+        for quote in auction.responses.iter().filter_map(Response::as_quote) {
+            if quotes.iter().all(|listed| listed.dealer != quote.authorization.body.dealer) {
+                quotes.push(describe_quote(quote, None));
+            }
+        }
+        quotes
+    }
+}
+
+fn describe_quote(quote: &Quote, score_blinding: Option<vireo_crypto::Blinding>) -> QuotedPrices {
+    QuotedPrices {
+        dealer: quote.authorization.body.dealer,
+        prices: quote.terms.prices.clone(),
+        score_blinding,
     }
 }
 
@@ -64,17 +80,21 @@ pub fn derive_cash_opening(trade_secret: &Secret, line_index: usize, cash: u64) 
 }
 
 impl Request {
-    /// Returns the cash of each line at `prices`, or `None` if their total exceeds [`MAX_AMOUNT`].
+    /// Returns the cash of each line at `prices`, or `None` if their total exceeds [`crate::MAX_AMOUNT`].
     ///
     /// The bound on the total keeps the difference between two packages' net cash below 2^64.
     pub fn compute_cash(&self, prices: &[u64]) -> Option<Vec<u64>> {
-        let mut total: u64 = 0;
-        let compute_line_cash = |(line, &price): (&crate::RequestLine, &u64)| {
-            let cash = compute_principal(line.quantity, price).ok()?.checked_add_signed(line.accrued)?;
-            total = total.checked_add(cash).filter(|total| *total <= MAX_AMOUNT)?;
-            Some(cash)
-        };
-        self.terms.lines.iter().zip(prices).map(compute_line_cash).collect()
+        compute_cash(self.terms.lines.iter().map(|line| (line.quantity, line.accrued)), prices)
+    }
+
+    pub fn list_ranked_lines(&self) -> Vec<RankedLine> {
+        (self.authorization.body.lines.iter().zip(&self.terms.lines))
+            .map(|(signed, line)| RankedLine {
+                assets: signed.assets,
+                quantity: line.quantity,
+                accrued: line.accrued,
+            })
+            .collect()
     }
 
     /// Returns how much of each asset `payer` delivers if the lines' cash is `cash`. Lines are not netted.
@@ -104,7 +124,9 @@ impl<'a> Candidate<'a> {
                 ..*line
             })
             .collect::<Vec<_>>();
-        (!lines.is_empty()).then_some(Self { quote, trade_secret, lines })
+        let is_complete =
+            [order.get_authorization().lines.len(), quote.terms.prices.len()] == [lines.len(); 2];
+        (is_complete && !lines.is_empty()).then_some(Self { quote, trade_secret, lines })
     }
 
     fn is_within_limits(&self) -> bool {
@@ -113,11 +135,11 @@ impl<'a> Candidate<'a> {
             .all(|line| compute_margin(line.assets.side, line.price.value, line.limit.value) >= 0)
     }
 
-    /// Returns a key that is lowest for the best quote: its score, then its price line by line.
-    fn compute_rank(&self) -> Vec<i128> {
-        let prices = self.lines.iter().map(|line| (line.assets.side, line.price));
-        let orient = |(side, opening): (Side, Opening)| -compute_margin(side, opening.value, 0);
-        [compute_score(&self.lines)].into_iter().chain(prices).map(orient).collect()
+    /// Returns a key that is lowest for the best quote: a package's net cost, then the price line by line.
+    fn compute_rank(&self, currency_values: &[CurrencyValue]) -> (NetCost, Vec<i128>) {
+        let legs = self.lines.iter().map(|line| (line.assets.side, line.cash.value));
+        let prices = self.lines.iter().map(|line| -compute_margin(line.assets.side, line.price.value, 0));
+        (NetCost::new(legs, currency_values), prices.collect())
     }
 }
 
@@ -152,7 +174,7 @@ impl Auction {
         if order_values.len() > 1 {
             candidates.retain(Candidate::is_within_limits);
         }
-        candidates.sort_by_cached_key(Candidate::compute_rank);
+        candidates.sort_by_cached_key(|candidate| candidate.compute_rank(&order.terms.currency_values));
         if !candidates.first().is_some_and(Candidate::is_within_limits) {
             return Err(Unmatched::NoTrade);
         }

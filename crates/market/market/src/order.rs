@@ -87,6 +87,8 @@ pub struct AuctionTerms {
     pub dealers: Vec<PublicKey>,
     /// The committed limit of each line.
     pub limits: Vec<u64>,
+    /// The currency of each line of a package, with the value at which it is ranked. Empty for a single line.
+    pub currency_values: Vec<crate::CurrencyValue>,
     /// The total of the input notes, in the order of [`vireo_protocol::list_input_assets`].
     pub funding: Vec<Opening>,
     /// Fresh for each attempt. It determines the blindings of the limits, and contributes to those of the cash.

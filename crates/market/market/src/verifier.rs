@@ -33,6 +33,8 @@ pub enum VerificationError {
     InvalidInstrument(usize),
     #[error("line index {0} has a zero quantity or the wrong accrued interest")]
     InvalidAmounts(usize),
+    #[error("currency_values does not list the currency of each line of the package")]
+    InvalidCurrencyValues,
     #[error("a price is zero, or the total cash exceeds the largest amount")]
     InvalidPrice,
     #[error("the funding totals are malformed, or do not cover the dealer's legs")]
@@ -91,6 +93,14 @@ pub fn check_order(market: &Market, order: &Order, venue: VenueId) -> Result<(),
     let is_ascending = terms.dealers.is_sorted_by(|left, right| left < right);
     ensure(is_ascending && terms.dealers.iter().all(is_dealer), VerificationError::InvalidDealers)?;
     check_request(market, &order.request, venue)?;
+    let lines = &order.request.terms.lines;
+    let instruments =
+        lines.iter().filter(|_| lines.len() > 1).filter_map(|line| market.get_instrument(&line.instrument));
+    let valued_currencies = terms.currency_values.iter().map(|(currency, _)| *currency);
+    ensure(
+        valued_currencies.eq(instruments.map(|instrument| instrument.currency)),
+        VerificationError::InvalidCurrencyValues,
+    )?;
     check_funding(&authorization.inputs, &terms.funding)
 }
 

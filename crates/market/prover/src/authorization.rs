@@ -3,8 +3,8 @@
 use rand::{CryptoRng, RngExt};
 use vireo_crypto::{Digest, Opening, PublicKey, Secret};
 use vireo_market::{
-    AuctionTerms, DecimalError, InstrumentId, Market, Order, Quote, QuoteTerms, Request, RequestLine,
-    RequestTerms, Response, compute_decline_digest,
+    AuctionTerms, CurrencyValue, DecimalError, InstrumentId, Market, MissingReferenceData, Order, Quote,
+    QuoteTerms, Request, RequestLine, RequestTerms, Response, compute_decline_digest,
 };
 use vireo_protocol::{
     InputNote, NetworkId, OrderAuthorization, OrderLine, QuoteAuthorization, Side, Signed, VenueId,
@@ -62,6 +62,8 @@ pub struct OrderDraft {
     pub attempt: u16,
     pub reference: String,
     pub lines: Vec<DraftLine>,
+    /// The values at which a package's currencies are ranked. Empty for the market's.
+    pub currency_values: Vec<CurrencyValue>,
     pub dealers: Vec<PublicKey>,
     pub venues: Vec<VenueId>,
     pub is_claim_allowed: bool,
@@ -75,6 +77,8 @@ pub enum DraftError {
     UnknownInstrument(InstrumentId),
     #[error("the accrued interest cannot be computed: {0}")]
     InvalidAccrued(#[from] DecimalError),
+    #[error(transparent)]
+    MissingReferenceData(#[from] MissingReferenceData),
 }
 
 /// Returns the signed order and its digest.
@@ -86,6 +90,7 @@ pub fn create_order(
     rng: &mut impl CryptoRng,
 ) -> Result<(Order, Digest), DraftError> {
     let (mut line_assets, mut request_lines, mut limits) = (Vec::new(), Vec::new(), Vec::new());
+    let mut currencies = Vec::new();
     for DraftLine { instrument: id, side, quantity, limit_price } in draft.lines {
         let Some((instrument, assets)) = market.get_instrument(&id).zip(market.get_line_assets(&id, side))
         else {
@@ -93,6 +98,7 @@ pub fn create_order(
         };
         let accrued = instrument.compute_accrued(quantity, market.settlement_date)?;
         line_assets.push(assets);
+        currencies.push(instrument.currency);
         request_lines.push(RequestLine { instrument: id, quantity, accrued });
         limits.push(limit_price.unwrap_or(if side == Side::Buy { u64::MAX } else { 0 }));
     }
@@ -102,6 +108,7 @@ pub fn create_order(
     let auction_terms = AuctionTerms {
         dealers,
         limits,
+        currency_values: market.list_currency_values(&currencies, &draft.currency_values)?,
         funding: draft.funding.totals,
         client_secret: Secret::generate(rng),
         memo_key: keys.viewing_key.derive_memo_key(rng.random()),

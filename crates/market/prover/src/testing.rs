@@ -226,6 +226,7 @@ impl TestNetwork {
         OrderDraft {
             order_tag: derive_test_keys("client-0").viewing_key.derive_order_tag(order_id),
             attempt: 0,
+            currency_values: Vec::new(),
             reference: order_id.to_owned(),
             dealers: (0..dealer_count).map(|index| derive_test_key(&format!("dealer-{index}"))).collect(),
             venues: (0..VENUE_COUNT).collect(),

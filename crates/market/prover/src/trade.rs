@@ -2,10 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Opening, Relation};
-use vireo_market::{Auction, Candidate, Match, Order, Unmatched};
-use vireo_protocol::{
-    Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change, compute_score,
-};
+use vireo_market::{Auction, Candidate, Match, Order, Unmatched, open_scores};
+use vireo_protocol::{Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change};
 
 use crate::{LineAmounts, TradeMemo};
 
@@ -33,22 +31,21 @@ pub struct DerivedTrade {
     pub witness: RankingWitness,
 }
 
-fn derive_score(candidate: &Candidate) -> (Side, Commitment, Opening) {
-    let (side, score) = compute_score(&candidate.lines);
-    let commitment = match candidate.quote.authorization.body.prices[..] {
-        [price] => price,
-        _ => score.commit(),
-    };
-    (side, commitment, score)
-}
-
 /// Returns the ranking, the rivals' commitments and their witness, without deriving the trade.
-pub fn derive_ranking(matched: &Match) -> (Ranking, Vec<Commitment>, RankingWitness) {
-    let (side, winner_commitment, winner) = derive_score(&matched.winner);
-    let mut scores: Vec<_> = matched.rivals.iter().map(derive_score).collect();
-    scores.sort_by_key(|(_, commitment, _)| *commitment);
-    let (rival_commitments, rivals) =
-        scores.into_iter().map(|(_, commitment, score)| (commitment, score)).unzip();
+pub fn derive_ranking(order: &Order, matched: &Match) -> (Ranking, Vec<Commitment>, RankingWitness) {
+    let (lines, quotes) = (order.request.list_ranked_lines(), matched.list_ranked_prices());
+    let (side, openings) = open_scores(&lines, &order.terms.currency_values, &quotes)
+        .expect("the auction rule ranks only quotes that price every line");
+    let commit_score =
+        |(candidate, score): (&Candidate, Opening)| match candidate.quote.authorization.body.prices[..] {
+            [price] => (price, score),
+            _ => (score.commit(), score),
+        };
+    let mut scores: Vec<_> =
+        [&matched.winner].into_iter().chain(&matched.rivals).zip(openings).map(commit_score).collect();
+    let (winner_commitment, winner) = scores.remove(0);
+    scores.sort_by_key(|(commitment, _)| *commitment);
+    let (rival_commitments, rivals) = scores.into_iter().unzip();
     (Ranking { side, winner: winner_commitment }, rival_commitments, RankingWitness { side, winner, rivals })
 }
 
@@ -95,7 +92,7 @@ pub fn derive_matched_trade(
     };
     let client_change = derive_change(Party::Client, &order.terms.funding)?;
     let dealer_change = derive_change(Party::Dealer, &quote.terms.funding)?;
-    let (ranking, rivals, witness) = derive_ranking(matched);
+    let (ranking, rivals, witness) = derive_ranking(order, matched);
     let decision = Decision { trade_digest: trade.compute_digest(), ranking, rivals };
     Ok(DerivedTrade { trade, decision, values: TradeValues { lines, client_change, dealer_change }, witness })
 }

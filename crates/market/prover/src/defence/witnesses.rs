@@ -84,7 +84,7 @@ impl DefenceBatch {
         let derive_witness = |auction: &Auction| {
             let matched =
                 auction.order.get_authorization().is_claim_allowed.then(|| auction.select_winner())?;
-            Some(derive_ranking(&matched.ok()?).2)
+            Some(derive_ranking(&auction.order, &matched.ok()?).2)
         };
         let leaves = batch.decisions.iter().zip(batch.auctions.iter().map(derive_witness));
         let expiry_ms =

@@ -63,6 +63,7 @@ impl Orders {
         let draft = OrderDraft {
             order_tag: account.keys.viewing_key.derive_order_tag(&order.order_id),
             attempt: number,
+            currency_values: Vec::new(),
             reference: order.reference.clone(),
             lines: order.lines.iter().map(create_line).collect(),
             dealers: history.list_dealers(&context.market, stored),

@@ -88,6 +88,7 @@ impl Adversary {
                 limit_price: line.limit_price,
             });
             let draft = OrderDraft {
+                currency_values: Vec::new(),
                 order_tag: keys.viewing_key.derive_order_tag(&order.order_id),
                 attempt: 0,
                 reference: order.reference.clone(),
