@@ -27,6 +27,8 @@ pub enum Unmatched {
     NoTrade,
     /// The client's input notes do not cover the best quote, which requires these amounts.
     Underfunded { required_amounts: Vec<(AssetId, u64)> },
+    /// No quote can trade, and a named dealer did not answer before the quote timeout.
+    Timeout,
 }
 
 impl_redacted_debug!(Unmatched);
@@ -176,7 +178,7 @@ impl Auction {
         }
         candidates.sort_by_cached_key(|candidate| candidate.compute_rank(&order.terms.currency_values));
         if !candidates.first().is_some_and(Candidate::is_within_limits) {
-            return Err(Unmatched::NoTrade);
+            return Err(if self.is_complete() { Unmatched::NoTrade } else { Unmatched::Timeout });
         }
         let winner = candidates.remove(0);
         let change =

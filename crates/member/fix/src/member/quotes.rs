@@ -137,7 +137,7 @@ impl Member {
         reply: Result<Reply, ApiError>,
     ) {
         let error = match reply {
-            Ok(Reply::Quote(state @ QuoteState::Declined(_))) => {
+            Ok(Reply::Quote(state @ (QuoteState::Declined(_) | QuoteState::Late))) => {
                 return self.report_quote_state(context, request_id, state);
             }
             // After a timeout the quote may be live, so it is not reported as refused.
@@ -178,7 +178,7 @@ impl Member {
                 );
             }
             QuoteState::Lost => 5,
-            QuoteState::Expired => 3,
+            QuoteState::Expired | QuoteState::Late => 3,
         };
         let body = Body::new(MessageType::QuoteResponse)
             .add_field(tag::QUOTE_RESP_ID, self.session.create_unique_id(context))
@@ -186,7 +186,7 @@ impl Member {
             .add_field(tag::QUOTE_RESP_TYPE, response_type)
             .add_field(tag::CL_ORD_ID, request.nullifier);
         self.session.send_transient(context, &add_subject(body, &context.market, &request.lines));
-        if state == QuoteState::Expired {
+        if matches!(state, QuoteState::Expired | QuoteState::Late) {
             self.requests.open.remove(&request_id);
         }
     }
@@ -219,6 +219,7 @@ fn describe_decline(reason: DeclineReason) -> &'static str {
         DeclineReason::SizeLimit => "size_limit",
         DeclineReason::PriceBand => "price_band",
         DeclineReason::Suspended => "suspended",
+        DeclineReason::ClientLimit => "client_limit",
     }
 }
 

@@ -227,6 +227,8 @@ pub enum DeclineReason {
     PriceBand,
     /// The operators have suspended the dealer.
     Suspended,
+    /// The client has too many unfilled requests, or the ledger has refused its notes.
+    ClientLimit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -243,6 +245,8 @@ pub enum QuoteState {
     Lost,
     /// Final: the ledger can no longer honour the quote.
     Expired,
+    /// Final: the quote came after the quote timeout, and cannot trade.
+    Late,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

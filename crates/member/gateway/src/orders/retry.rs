@@ -85,7 +85,7 @@ impl Orders {
             AttemptOutcome::Unmatched { verdict: Unmatched::Underfunded { required_amounts }, .. } => {
                 history.required_amounts = required_amounts;
             }
-            AttemptOutcome::Unmatched { verdict: Unmatched::NoTrade, was_disrupted } => {
+            AttemptOutcome::Unmatched { verdict: Unmatched::NoTrade | Unmatched::Timeout, was_disrupted } => {
                 history.disrupted_count += 1;
                 if !was_disrupted || history.disrupted_count > MAX_DISRUPTED_RETRIES {
                     return self.fail_order(context, nullifier, Failure::NoTrade);

@@ -89,6 +89,7 @@ impl NewQuote {
 /// - `matched`: provisional. A venue has certified it as the best quote.
 /// - `lost`: provisional.
 /// - `expired`: final. The ledger can no longer honour it.
+/// - `late`: final. It came after the quote timeout, and cannot trade.
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum QuoteStatus {
@@ -98,6 +99,7 @@ pub(crate) enum QuoteStatus {
     Matched,
     Lost,
     Expired,
+    Late,
 }
 
 mirror_enum!(
@@ -105,7 +107,8 @@ mirror_enum!(
     /// - `insufficient`: its settled holdings do not cover the quote.
     /// - `reserved`: its holdings suffice, but trades that it has won hold them.
     /// - `kill_switch`, `size_limit`, `price_band`: one of its controls stopped the quote.
-    DeclineReason = api::DeclineReason { Dealer, Insufficient, Reserved, KillSwitch, SizeLimit, PriceBand, Suspended }
+    /// - `client_limit`: the client has too many unfilled requests, or the ledger has refused its notes.
+    DeclineReason = api::DeclineReason { Dealer, Insufficient, Reserved, KillSwitch, SizeLimit, PriceBand, Suspended, ClientLimit }
 );
 
 #[derive(Serialize, ToSchema)]
@@ -127,6 +130,7 @@ impl Quote {
             QuoteState::Matched => (QuoteStatus::Matched, None),
             QuoteState::Lost => (QuoteStatus::Lost, None),
             QuoteState::Expired => (QuoteStatus::Expired, None),
+            QuoteState::Late => (QuoteStatus::Late, None),
         };
         Self { request_id, status, reason }
     }
