@@ -108,14 +108,41 @@ impl Fixture {
     }
 
     pub fn with_challenge_window(seed: u64, challenge_window_ms: u64) -> Self {
-        let spec = create_genesis_spec(Parameters {
-            challenge_window_ms,
-            response_window_ms: 2_000,
-            ..Parameters::default()
-        });
+        let parameters =
+            Parameters { challenge_window_ms, response_window_ms: 2_000, ..Parameters::default() };
+        Self::from_parameters(seed, parameters, false)
+    }
+
+    /// Uses the default parameters, and production instruction nodes in place of the stand-in.
+    pub fn with_instruction_nodes(seed: u64) -> Self {
+        Self::from_parameters(seed, Parameters::default(), true)
+    }
+
+    fn from_parameters(seed: u64, parameters: Parameters, has_instruction_nodes: bool) -> Self {
+        let mut spec = create_genesis_spec(parameters);
+        let mut key_shares = Vec::new();
+        for venue in spec.venues.iter_mut().filter(|_| has_instruction_nodes) {
+            let secret = derive_test_secret("key generation");
+            let shares =
+                vireo_instruction::simulate_key_generation(venue.instruction_nodes, &secret).unwrap();
+            venue.instruction_key = shares[0].get_group_key();
+            key_shares.extend(venue.instruction_nodes.into_iter().zip(shares));
+        }
         let (network, committee) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
         let api_key = derive_test_key("api");
         let mut simulation = Simulation::new(seed);
+        for (key, key_share) in key_shares {
+            let configuration = network.configuration.clone();
+            simulation.add_node(key, move |startup| {
+                vireo_instruction::InstructionCore::new(
+                    configuration.clone(),
+                    key,
+                    key_share.clone(),
+                    &startup.seed,
+                )
+                .unwrap()
+            });
+        }
         for key in network.configuration.settlement_nodes {
             let committee = committee.clone();
             simulation.add_node(key, move |_| committee.create_node());

@@ -3,6 +3,7 @@
 mod changes;
 mod client;
 mod controls;
+mod dishonest_members;
 mod faults;
 mod fixture;
 mod orders;
