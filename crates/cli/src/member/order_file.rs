@@ -49,6 +49,9 @@ pub fn create_order(
         mode,
         path_count: 1,
         settlement_date: None,
+        lifetime_ms: None,
+        received_unix_ms: None,
+        currency_values: Vec::new(),
     }
 }
 

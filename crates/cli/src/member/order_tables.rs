@@ -25,6 +25,11 @@ pub fn describe_state(state: &OrderState) -> (&'static str, String) {
                 Failure::Unfunded => ("unfunded", "the settled holdings do not cover the order"),
                 Failure::Refused => ("refused", "the venues refused every attempt"),
                 Failure::Duplicate => ("duplicate", "an earlier order with this id has traded"),
+                Failure::Expired => ("expired", "the lifetime ended before an auction had an outcome"),
+                Failure::Cancelled => ("cancelled", "by the member or its kill switch"),
+                Failure::QuoteTimeout => {
+                    ("quote_timeout", "a dealer's answer was late, and no other quote could trade")
+                }
             };
             (name, if *is_final { cause.into() } else { format!("provisional, {cause}") })
         }

@@ -97,6 +97,9 @@ pub(crate) fn decode_order(context: &Context, message: &Message) -> Result<NewOr
             Mode::Optimistic
         },
         path_count: 1,
+        lifetime_ms: None,
+        received_unix_ms: None,
+        currency_values: Vec::new(),
         settlement_date,
     })
 }

@@ -102,6 +102,9 @@ pub(crate) fn describe_failure(failure: Failure) -> &'static str {
         Failure::Unfunded => "unfunded",
         Failure::Refused => "refused",
         Failure::Duplicate => "duplicate",
+        Failure::Expired => "expired",
+        Failure::Cancelled => "cancelled",
+        Failure::QuoteTimeout => "quote_timeout",
     }
 }
 

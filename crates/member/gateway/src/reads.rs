@@ -272,7 +272,7 @@ impl Reads {
                 Purpose::Trade { account, order_id, status: Some(status), final_sequence },
             );
         }
-        let status = OrderStatus { order_id, nullifier: status.nullifier, state: OrderState::Traded(status) };
+        let status = OrderStatus::new(order_id, status.nullifier, OrderState::Traded(status));
         Ok(Some(Reply::Order(OrderReport { status, receipt: Some(receipt) })))
     }
 

@@ -6,6 +6,8 @@
 //! A checkpoint is a snapshot of one instant. A worker encodes it, and it is appended in parts, between the changes
 //! that follow that instant, so no order waits for more than one part. See `journal/member-interfaces.md`.
 
+mod version3;
+
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use anyhow::{Context as _, ensure};
@@ -16,16 +18,16 @@ use vireo_runtime::{Log, Priority};
 use vireo_wallet::{Funds, Wallet};
 
 use crate::{
-    api::{Controls, FailedOrder, NewOrder},
+    api::{Controls, FailedOrder, Failure, NewOrder},
     context::{Completed, Completion, Context, SyncAction},
     failures::FailureLog,
     finished::{Finished, FinishedEntries, FinishedIndex, Outcome},
-    orders::Orders,
+    orders::{Lifetime, Orders},
     trades::PendingTrade,
     watcher::{Claim, Watcher},
 };
 
-const LOG_VERSION: u32 = 3;
+const LOG_VERSION: u32 = 4;
 /// A checkpoint is written after this many changes and events, or after one for each
 /// [`CHECKPOINT_BYTES_PER_CHANGE`] of the previous checkpoint if that is more.
 const MIN_CHECKPOINT_CHANGES: usize = 20_000;
@@ -37,8 +39,9 @@ pub(crate) struct StoredOrder {
     pub client: PublicKey,
     pub order: NewOrder,
     pub attempt_count: u16,
-    /// The latest expiry of any attempt.
-    pub max_expiry_ms: u64,
+    pub lifetime: Lifetime,
+    /// Why the order gets no further attempt.
+    pub failure: Option<Failure>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -46,7 +49,7 @@ pub(crate) enum Change {
     OrderAccepted(StoredOrder),
     AttemptSigned {
         nullifier: Nullifier,
-        expiry_ms: u64,
+        lease_end_ms: u64,
     },
     Finished(Nullifier, Finished),
     /// A certified decision backs these claims. It is synced, since their venue may be down after a power loss.
@@ -236,13 +239,15 @@ pub(crate) fn recover_state(
     watcher: &mut Watcher,
 ) -> anyhow::Result<()> {
     let (mut change_lists, mut parts, mut checkpoint_generation) = (Vec::new(), Vec::new(), None);
+    let mut checkpoint_version = LOG_VERSION;
     for entry in entries.iter().rev() {
         let mut body = &entry[..];
         let header = EntryHeader::deserialize(&mut body).context("a log entry has no header")?;
         ensure!(
-            header.version == LOG_VERSION,
-            "log version {} is not supported, expected {LOG_VERSION}",
-            header.version
+            (version3::VERSION..=LOG_VERSION).contains(&header.version),
+            "log version {} is not supported, expected {} to {LOG_VERSION}",
+            header.version,
+            version3::VERSION
         );
         let network_id = *context.configuration.get_network_id();
         ensure!(
@@ -255,11 +260,11 @@ pub(crate) fn recover_state(
             break;
         }
         if header.kind == EntryKind::LastCheckpointPart {
-            checkpoint_generation = Some(header.generation);
+            (checkpoint_generation, checkpoint_version) = (Some(header.generation), header.version);
         }
         // A part that follows the last complete checkpoint belongs to one that a crash has interrupted.
         if header.kind == EntryKind::Changes {
-            change_lists.push(decode_body::<Vec<Change>>(body)?);
+            change_lists.push(decode_changes(header.version, body)?);
         } else if checkpoint_generation.is_some() {
             parts.push(body);
         }
@@ -267,13 +272,20 @@ pub(crate) fn recover_state(
     if checkpoint_generation.is_some() {
         parts.reverse();
         context.log.checkpoint = parts.concat();
-        restore_checkpoint(decode_body(&context.log.checkpoint)?, context, orders, watcher);
+        restore_checkpoint(
+            decode_checkpoint(checkpoint_version, &context.log.checkpoint)?,
+            context,
+            orders,
+            watcher,
+        );
     }
     for change in change_lists.into_iter().rev().flatten() {
         context.log.change_count += 1;
         match change {
             Change::OrderAccepted(order) => orders.restore_order(context, order),
-            Change::AttemptSigned { nullifier, expiry_ms } => orders.restore_attempt(&nullifier, expiry_ms),
+            Change::AttemptSigned { nullifier, lease_end_ms } => {
+                orders.restore_attempt(&nullifier, lease_end_ms)
+            }
             Change::Finished(nullifier, finished) => {
                 if let Some((_, StoredOrder { client, order, .. })) = orders.remove_order(context, &nullifier)
                     && let Outcome::Failed(failure) = finished.outcome
@@ -295,6 +307,20 @@ pub(crate) fn recover_state(
         }
     }
     Ok(())
+}
+
+fn decode_changes(version: u32, body: &[u8]) -> anyhow::Result<Vec<Change>> {
+    if version == version3::VERSION {
+        return Ok(decode_body::<Vec<version3::Change>>(body)?.into_iter().map(Into::into).collect());
+    }
+    decode_body(body)
+}
+
+fn decode_checkpoint(version: u32, body: &[u8]) -> anyhow::Result<Checkpoint> {
+    if version == version3::VERSION {
+        return Ok(decode_body::<version3::Checkpoint>(body)?.into());
+    }
+    decode_body(body)
 }
 
 /// Omits the decoder's own message, which can quote the entry.

@@ -39,11 +39,11 @@ impl PendingTrade {
     pub fn create_event(&self) -> EventKind {
         let status = self.status.clone();
         match &self.order {
-            Some(OrderIdentity { order_id, .. }) => EventKind::Order(OrderStatus {
-                order_id: order_id.clone(),
-                nullifier: status.nullifier,
-                state: OrderState::Traded(status),
-            }),
+            Some(OrderIdentity { order_id, .. }) => EventKind::Order(OrderStatus::new(
+                order_id.clone(),
+                status.nullifier,
+                OrderState::Traded(status),
+            )),
             None => EventKind::Trade(status),
         }
     }

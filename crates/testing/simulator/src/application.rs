@@ -256,7 +256,7 @@ impl Application {
         status: &OrderStatus,
         receipt: Option<&Receipt>,
     ) -> CheckResult {
-        let OrderStatus { order_id, nullifier, state } = status;
+        let OrderStatus { order_id, nullifier, state, .. } = status;
         match state {
             OrderState::Traded(trade) => {
                 self.recorder.append_log(format_args!("{order_id} is {:?}", trade.stage))

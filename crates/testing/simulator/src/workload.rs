@@ -130,6 +130,9 @@ fn create_order(
         mode: if rng.random_bool(0.6) { Mode::Optimistic } else { Mode::Proven },
         path_count: 1 + u8::from(rng.random_bool(0.2)),
         settlement_date: None,
+        lifetime_ms: None,
+        received_unix_ms: None,
+        currency_values: Vec::new(),
     };
     let silent_dealer = dealers.get(quote_count).copied().filter(|_| rng.random_bool(0.3));
     PlannedOrder { time_ms: 0, client, order, quotes, eligible_count, silent_dealer, is_undisturbed: false }

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure, NewOrder, OrderState, Reply};
+use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure, NewOrder, NewOrderV1, OrderState, Reply};
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
 
@@ -37,8 +37,17 @@ enum Phase {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredOrder {
+    #[borsh(serialize_with = "serialize_order", deserialize_with = "deserialize_order")]
     order: NewOrder,
     phase: Phase,
+}
+
+fn serialize_order(order: &NewOrder, writer: &mut impl std::io::Write) -> std::io::Result<()> {
+    NewOrderV1::from(order.clone()).serialize(writer)
+}
+
+fn deserialize_order(reader: &mut impl std::io::Read) -> std::io::Result<NewOrder> {
+    NewOrderV1::deserialize_reader(reader).map(Into::into)
 }
 
 struct OpenOrder {

@@ -220,7 +220,7 @@ impl ModelGateway {
                     .find(|identity| identity.member == member)
                     .unwrap();
                 let nullifier = identity.compute_order_nullifier(&self.network_id, &key.1);
-                let status = OrderStatus { order_id: key.1.clone(), nullifier, state: OrderState::Open };
+                let status = OrderStatus::new(key.1.clone(), nullifier, OrderState::Open);
                 self.orders.insert(key.clone(), (order, status));
             }
         }

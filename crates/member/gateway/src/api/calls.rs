@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
-use vireo_market::{Asset, CommittedUpdate, Date, InstrumentId, MemberId};
+use vireo_market::{Asset, CommittedUpdate, Currency, Date, InstrumentId, MemberId, ReferenceValue};
 use vireo_protocol::{
     BondBalance, Mode, Nullifier, Receipt, Side, VenueId, VenueStatus,
     wire::{Channel, Message},
@@ -18,6 +18,10 @@ use super::{
 
 /// The length limit of an order id, a payment id and an operation id.
 pub const MAX_ID_BYTES: usize = 128;
+/// An order outlives the quote timeout by at least this much, so that its trade can reach the ledger.
+pub const MIN_LIFETIME_MARGIN_MS: u64 = 2_000;
+pub const DEFAULT_LIFETIME_MARGIN_MS: u64 = 9_000;
+pub const MAX_LIFETIME_MS: u64 = 3_600_000;
 pub const MAX_CALLS_PER_MESSAGE: usize = 256;
 pub const MAX_FAILURES_PER_CALL: usize = 1024;
 pub const MAX_NULLIFIERS_PER_CALL: usize = 4096;
@@ -47,6 +51,57 @@ pub struct NewOrder {
     pub path_count: u8,
     /// With a date, the order fails rather than trade for another. Without, each attempt takes the market's.
     pub settlement_date: Option<Date>,
+    /// How long after its acceptance the order may trade: from the quote timeout plus [`MIN_LIFETIME_MARGIN_MS`] to
+    /// [`MAX_LIFETIME_MS`]. The default is the quote timeout plus [`DEFAULT_LIFETIME_MARGIN_MS`].
+    ///
+    /// It is not a term of the trade, so a repeated order may state another, and keeps its first deadline.
+    #[serde(default)]
+    pub lifetime_ms: Option<u64>,
+    /// The Unix time at which a front end received the order, from which its lifetime counts. `None` for now. A new
+    /// order that is older than its lifetime ends as [`super::Failure::Expired`] without an attempt. It is no term.
+    #[serde(default)]
+    pub received_unix_ms: Option<u64>,
+    /// The values that rank a package over several cash currencies. Empty for the market's.
+    #[serde(default)]
+    pub currency_values: Vec<(Currency, ReferenceValue)>,
+}
+
+/// The frozen encoding of an order in gateway log 3, in FIX log 1, and in the fingerprint of an order.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct NewOrderV1 {
+    order_id: String,
+    reference: String,
+    lines: Vec<NewOrderLine>,
+    dealers: Vec<MemberId>,
+    mode: Mode,
+    path_count: u8,
+    settlement_date: Option<Date>,
+}
+
+impl From<NewOrderV1> for NewOrder {
+    fn from(order: NewOrderV1) -> Self {
+        let NewOrderV1 { order_id, reference, lines, dealers, mode, path_count, settlement_date } = order;
+        let (lifetime_ms, currency_values) = Default::default();
+        Self {
+            order_id,
+            reference,
+            lines,
+            dealers,
+            mode,
+            path_count,
+            settlement_date,
+            lifetime_ms,
+            received_unix_ms: None,
+            currency_values,
+        }
+    }
+}
+
+impl From<NewOrder> for NewOrderV1 {
+    fn from(order: NewOrder) -> Self {
+        let NewOrder { order_id, reference, lines, dealers, mode, path_count, settlement_date, .. } = order;
+        Self { order_id, reference, lines, dealers, mode, path_count, settlement_date }
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -99,6 +154,7 @@ pub enum Call {
     SetKillSwitch { member: MemberId, is_on: bool },
     ListMarketUpdates { first_index: u64 },
     CheckOrder { member: MemberId, order: NewOrder },
+    CancelOrder { member: MemberId, order_id: String },
 }
 
 impl_redacted_debug!(Call);

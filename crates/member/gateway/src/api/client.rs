@@ -145,6 +145,13 @@ impl GatewayClient {
         call!(self, Call::GetOrder { member, order_id }, Reply::Order(report) => report)
     }
 
+    /// Stops the order's attempts, and returns its status once that is durable. An attempt that is already at a
+    /// venue can still trade, so [`super::Failure::Cancelled`] is provisional at first, like every failure. An order
+    /// that has traded or failed keeps its status.
+    pub async fn cancel_order(&self, member: MemberId, order_id: String) -> Result<OrderReport, ApiError> {
+        call!(self, Call::CancelOrder { member, order_id }, Reply::Order(report) => report)
+    }
+
     /// Answers a request with a price for each line. The gateway declines if the dealer cannot fund the quote.
     /// A request takes one answer, and [`ErrorCode::NotFound`] means that it has expired.
     pub async fn submit_quote(

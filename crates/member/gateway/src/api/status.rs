@@ -125,6 +125,12 @@ pub enum Failure {
     Refused,
     /// An order with this id traded so long ago that the gateway no longer indexes it.
     Duplicate,
+    /// The order's lifetime ended before an auction had an outcome.
+    Expired,
+    /// The member cancelled the order, or turned its kill switch on.
+    Cancelled,
+    /// There was no trade, and a dealer did not answer within the quote timeout.
+    QuoteTimeout,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -152,6 +158,9 @@ pub struct OrderStatus {
     pub order_id: String,
     pub nullifier: Nullifier,
     pub state: OrderState,
+    /// No attempt is valid after it. `None` once the order has traded or has finally failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_ledger_ms: Option<u64>,
 }
 
 /// An order whose failure is final.
@@ -175,11 +184,16 @@ impl FailedOrder {
 
 impl From<FailedOrder> for OrderStatus {
     fn from(FailedOrder { order_id, nullifier, failure }: FailedOrder) -> Self {
-        Self { order_id, nullifier, state: OrderState::Failed { failure, is_final: true } }
+        Self::new(order_id, nullifier, OrderState::Failed { failure, is_final: true })
     }
 }
 
 impl OrderStatus {
+    /// Returns a status without a deadline.
+    pub fn new(order_id: String, nullifier: Nullifier, state: OrderState) -> Self {
+        Self { order_id, nullifier, state, deadline_ledger_ms: None }
+    }
+
     pub fn is_final(&self) -> bool {
         match &self.state {
             OrderState::Open | OrderState::Matched { .. } => false,

@@ -18,6 +18,7 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
     match call {
         Call::SubmitOrder { member, .. }
         | Call::CheckOrder { member, .. }
+        | Call::CancelOrder { member, .. }
         | Call::GetOrder { member, .. }
         | Call::Quote { member, .. }
         | Call::Decline { member, .. }
@@ -81,6 +82,9 @@ impl GatewayCore {
             }
             Call::SubmitOrder { order, .. } => orders.submit_order(context, reads, caller, account, order),
             Call::CheckOrder { order, .. } => orders.check_order(context, account, &order),
+            Call::CancelOrder { order_id, .. } => {
+                orders.cancel_order(context, reads, caller, account, order_id)
+            }
             Call::GetOrder { order_id, .. } => orders.get_order(context, reads, caller, account, order_id),
             Call::Quote { request_id, prices, lifetime_ms, .. } => dealers.handle_call(
                 context,

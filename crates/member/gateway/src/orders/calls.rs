@@ -2,14 +2,18 @@
 
 use vireo_protocol::{Nullifier, check_count};
 
-use super::{Orders, compute_nullifier, terms::validate_order};
+use super::{
+    Orders, compute_nullifier,
+    terms::{compute_fingerprint, validate_order},
+};
 use crate::{
     accounts::AccountIndex,
     api::{
-        ApiError, ErrorCode, MAX_NULLIFIERS_PER_CALL, NewOrder, OrderReport, OrderState, OrderStatus, Reply,
+        ApiError, ErrorCode, Failure, MAX_NULLIFIERS_PER_CALL, NewOrder, OrderReport, OrderState,
+        OrderStatus, Reply,
     },
     context::{CallResult, Caller, Context, SyncAction, check_id, create_argument_error},
-    finished::{Fingerprint, Outcome},
+    finished::Outcome,
     reads::Reads,
     storage::{Change, StoredOrder},
     trades::OrderIdentity,
@@ -42,10 +46,10 @@ impl Orders {
         order: NewOrder,
     ) -> CallResult {
         check_id("order_id", &order.order_id)?;
-        let (order_id, fingerprint) = (order.order_id.clone(), Fingerprint::new(&order));
+        let (order_id, fingerprint) = (order.order_id.clone(), compute_fingerprint(&order));
         let nullifier = compute_nullifier(context, account, &order_id);
         let original = if let Some(open) = self.orders.get(&nullifier) {
-            Some(Fingerprint::new(&open.stored.order))
+            Some(compute_fingerprint(&open.stored.order))
         } else if let Some(trade) = context.accounts[account].pending_trades.get(&nullifier) {
             let original = trade.order.as_ref().map(|order| order.fingerprint);
             if original.is_none() {
@@ -59,13 +63,27 @@ impl Orders {
         } else {
             self.check_new_order(context, account, &order)?;
             let client = context.accounts[account].keys.get_account();
-            let stored = StoredOrder { client, order, attempt_count: 0, max_expiry_ms: 0 };
+            let stored =
+                StoredOrder { client, order, attempt_count: 0, lifetime: Default::default(), failure: None };
             context.log.append_change(Change::OrderAccepted(stored.clone()));
             context.log.run_after_sync(SyncAction::ConfirmOrder(nullifier));
             self.insert_order(context, account, nullifier, stored, false);
             None
         };
         fingerprint.check_duplicate(original, "order_id", &order_id)?;
+        self.get_order(context, reads, caller, account, order_id)
+    }
+
+    pub fn cancel_order(
+        &mut self,
+        context: &mut Context,
+        reads: &mut Reads,
+        caller: Caller,
+        account: AccountIndex,
+        order_id: String,
+    ) -> CallResult {
+        let nullifier = compute_nullifier(context, account, &order_id);
+        self.fail_order(context, nullifier, Failure::Cancelled);
         self.get_order(context, reads, caller, account, order_id)
     }
 
@@ -133,7 +151,7 @@ impl Orders {
             }
         };
         let reply =
-            Reply::Order(OrderReport { status: OrderStatus { order_id, nullifier, state }, receipt: None });
+            Reply::Order(OrderReport { status: OrderStatus::new(order_id, nullifier, state), receipt: None });
         if is_synced {
             return Ok(Some(reply));
         }

@@ -6,6 +6,7 @@
 mod admission;
 mod attempt;
 mod calls;
+mod lifetime;
 mod retry;
 mod signing;
 mod terms;
@@ -15,10 +16,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use admission::{Admission, TradeLatency};
 use attempt::Attempt;
 pub(crate) use calls::list_order_ids;
+pub(crate) use lifetime::Lifetime;
 use retry::RetryHistory;
 pub(crate) use signing::{AttemptId, SignedAttempt};
 use signing::{Signing, UnsignedAttempt};
-use terms::{LastPrices, validate_order};
+use terms::{LastPrices, compute_fingerprint, validate_order};
 use vireo_crypto::Digest;
 use vireo_market::{
     Unmatched,
@@ -30,7 +32,7 @@ use crate::{
     accounts::{AccountIndex, Holder},
     api::{DealerPrices, EventKind, FailedOrder, Failure, OrderState, OrderStatus, TradeStatus},
     context::{Context, SyncAction},
-    finished::{Fingerprint, Finished, Outcome},
+    finished::{Finished, Outcome},
     storage::{Change, StoredOrder},
     trades::OrderIdentity,
     venues::DecisionNode,
@@ -64,7 +66,12 @@ struct OpenOrder {
 
 impl OpenOrder {
     fn create_status(&self, nullifier: Nullifier) -> OrderStatus {
-        OrderStatus { order_id: self.stored.order.order_id.clone(), nullifier, state: self.state.clone() }
+        OrderStatus {
+            order_id: self.stored.order.order_id.clone(),
+            nullifier,
+            state: self.state.clone(),
+            deadline_ledger_ms: None,
+        }
     }
 
     fn report_state(&mut self, context: &mut Context, nullifier: Nullifier, state: OrderState) {
@@ -133,7 +140,7 @@ impl Orders {
     pub fn restore_attempt(&mut self, nullifier: &Nullifier, expiry_ms: u64) {
         if let Some(OpenOrder { stored, .. }) = self.orders.get_mut(nullifier) {
             stored.attempt_count += 1;
-            stored.max_expiry_ms = stored.max_expiry_ms.max(expiry_ms);
+            stored.lifetime.lease_end_ms = stored.lifetime.lease_end_ms.max(expiry_ms);
         }
     }
 
@@ -266,7 +273,7 @@ impl Orders {
         }
         context.venues.get_venue_health(trade.venue).record_success();
         let (_, StoredOrder { order, .. }) = self.remove_order(context, &trade.nullifier)?;
-        Some(OrderIdentity { fingerprint: Fingerprint::new(&order), order_id: order.order_id })
+        Some(OrderIdentity { fingerprint: compute_fingerprint(&order), order_id: order.order_id })
     }
 
     /// Retries the attempts that have expired unused, and finishes the failed orders that have no live attempt.
@@ -313,7 +320,7 @@ impl Orders {
     }
 
     fn get_failure_time_ms(&self, order: &OpenOrder) -> u64 {
-        order.stored.max_expiry_ms.max(self.min_failure_time_ms.unwrap_or(0))
+        order.stored.lifetime.lease_end_ms.max(self.min_failure_time_ms.unwrap_or(0))
     }
 
     fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
@@ -322,7 +329,7 @@ impl Orders {
             return;
         };
         let finished =
-            Finished { fingerprint: Some(Fingerprint::new(&order)), outcome: Outcome::Failed(failure) };
+            Finished { fingerprint: Some(compute_fingerprint(&order)), outcome: Outcome::Failed(failure) };
         context.finished.insert(&nullifier, finished);
         context.log.append_change(Change::Finished(nullifier, finished));
         let order = FailedOrder { order_id: order.order_id, nullifier, failure };

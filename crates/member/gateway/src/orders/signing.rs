@@ -83,7 +83,7 @@ impl Orders {
         self.signing_count += 1;
         self.expiries.insert((expiry_ms, nullifier));
         self.restore_attempt(&nullifier, expiry_ms);
-        context.log.append_change(Change::AttemptSigned { nullifier, expiry_ms });
+        context.log.append_change(Change::AttemptSigned { nullifier, lease_end_ms: expiry_ms });
         context.log.run_after_sync(SyncAction::ConfirmAttempt((nullifier, number)));
     }
 

@@ -14,8 +14,9 @@ use vireo_protocol::{
 use vireo_wallet::Need;
 
 use crate::{
-    api::{ApiError, ErrorCode, NewOrder, NewOrderLine},
+    api::{ApiError, ErrorCode, NewOrder, NewOrderLine, NewOrderV1},
     context::{check_id, create_argument_error},
+    finished::Fingerprint,
 };
 
 /// A buy is funded for a price that is higher than the last one by this fraction of it.
@@ -24,6 +25,17 @@ const PRICE_MARGIN_DIVISOR: u64 = 100;
 const DEFAULT_BOND_PRICE: u64 = PRICE_SCALE / 100 * 105;
 /// The same for a currency pair: two minor units for one, which covers the major pairs.
 const DEFAULT_FX_PRICE: u64 = 2 * PRICE_SCALE;
+
+/// Covers every term of `order`. An order without currency values has the fingerprint that log version 3 gave it.
+pub(super) fn compute_fingerprint(order: &NewOrder) -> Fingerprint {
+    let (terms, mut currency_values) = (NewOrderV1::from(order.clone()), order.currency_values.clone());
+    currency_values.sort();
+    if currency_values.is_empty() {
+        Fingerprint::new(&terms)
+    } else {
+        Fingerprint::new(&(terms, currency_values))
+    }
+}
 
 /// Returns the accounts of the dealers that `order` of `client` names and that are not suspended.
 pub(super) fn list_open_dealers(

@@ -47,7 +47,7 @@ impl ScriptedGateway {
 }
 
 fn create_status(state: OrderState) -> OrderStatus {
-    OrderStatus { order_id: "a".to_owned(), nullifier: Nullifier([1; 32]), state }
+    OrderStatus::new("a".to_owned(), Nullifier([1; 32]), state)
 }
 
 #[tokio::test]

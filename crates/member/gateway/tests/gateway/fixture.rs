@@ -473,5 +473,8 @@ pub fn create_order(order_id: &str, quantity: u64, mode: Mode) -> NewOrder {
         mode,
         path_count: 1,
         settlement_date: None,
+        lifetime_ms: None,
+        received_unix_ms: None,
+        currency_values: Vec::new(),
     }
 }

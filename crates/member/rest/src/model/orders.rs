@@ -92,6 +92,9 @@ impl NewOrder {
             mode: self.mode.unwrap_or(Mode::Optimistic).into(),
             path_count: self.path_count.unwrap_or(1),
             settlement_date: self.settlement_date,
+            lifetime_ms: None,
+            received_unix_ms: None,
+            currency_values: Vec::new(),
         })
     }
 }
@@ -121,6 +124,9 @@ pub(crate) enum OrderStatus {
 /// - `unfunded`: the client's settled holdings do not cover the order.
 /// - `refused`: the venues refused every attempt.
 /// - `duplicate`: an order with this id traded so long ago that the gateway no longer indexes it.
+/// - `expired`: the order's lifetime ended before an auction had an outcome.
+/// - `cancelled`: the member cancelled the order, or turned its kill switch on.
+/// - `quote_timeout`: there was no trade, and a dealer did not answer within the quote timeout.
 /// - `challenge_upheld`: no valid evidence arrived by the response deadline.
 #[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -129,6 +135,9 @@ pub(crate) enum Reason {
     Unfunded,
     Refused,
     Duplicate,
+    Expired,
+    Cancelled,
+    QuoteTimeout,
     ChallengeUpheld,
 }
 
@@ -139,6 +148,9 @@ impl From<Failure> for Reason {
             Failure::Unfunded => Self::Unfunded,
             Failure::Refused => Self::Refused,
             Failure::Duplicate => Self::Duplicate,
+            Failure::Expired => Self::Expired,
+            Failure::Cancelled => Self::Cancelled,
+            Failure::QuoteTimeout => Self::QuoteTimeout,
         }
     }
 }

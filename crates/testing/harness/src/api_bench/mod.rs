@@ -220,6 +220,9 @@ fn create_schedule(market: &Market, rate: u32, seconds: u32, seed: u32) -> Vec<(
         };
         let order = NewOrder {
             settlement_date: None,
+            lifetime_ms: None,
+            received_unix_ms: None,
+            currency_values: Vec::new(),
             order_id: format!("order-{index}"),
             reference: String::new(),
             lines: vec![line],

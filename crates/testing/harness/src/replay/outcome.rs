@@ -61,7 +61,9 @@ impl Outcome {
     pub fn get_status(&self) -> &'static str {
         match self.result {
             Ok(_) if self.get_settled_trade().is_some() => "settled",
-            Err(Failure::NoTrade) => "no_trade",
+            Err(Failure::NoTrade | Failure::QuoteTimeout | Failure::Expired | Failure::Cancelled) => {
+                "no_trade"
+            }
             Err(Failure::Unfunded) => "unfunded",
             Ok(_) | Err(Failure::Refused | Failure::Duplicate) => "rejected",
         }

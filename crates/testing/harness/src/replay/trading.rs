@@ -338,5 +338,8 @@ pub(crate) fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
         mode: order.mode,
         path_count: order.path_count,
         settlement_date: None,
+        lifetime_ms: None,
+        received_unix_ms: None,
+        currency_values: Vec::new(),
     }
 }

@@ -191,6 +191,9 @@ impl Run {
                 mode: if order_id == "proven" { Mode::Proven } else { Mode::Optimistic },
                 path_count: 2,
                 settlement_date: None,
+                lifetime_ms: None,
+                received_unix_ms: None,
+                currency_values: Vec::new(),
             };
             records.push(HistoryRecord::OrderSent { member: parse_member("client-0"), order });
             records.extend(dealers.into_iter().zip(PRICES).map(|(member, price)| HistoryRecord::Quote {
@@ -281,7 +284,7 @@ impl Run {
             history.push(HistoryRecord::OrderStatus {
                 member: parse_member("client-0"),
                 is_reply: false,
-                status: OrderStatus { order_id, nullifier, state: OrderState::Traded(trade) },
+                status: OrderStatus::new(order_id, nullifier, OrderState::Traded(trade)),
                 receipt: Some(ReceiptRecord { height, body: ReceiptBody::Proved(proved) }),
             });
         }

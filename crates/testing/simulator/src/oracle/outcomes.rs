@@ -18,7 +18,7 @@ impl Oracle {
 
     /// Checks a final status against the ledger so far.
     pub fn check_outcome(&mut self, status: &OrderStatus) -> CheckResult {
-        let OrderStatus { order_id, nullifier, state } = status;
+        let OrderStatus { order_id, nullifier, state, .. } = status;
         if let Some(first_state) = self.outcomes.get(order_id) {
             require!(Outcome, first_state == state, "{order_id} ended as {first_state:?} and as {state:?}");
             return Ok(());

@@ -1,0 +1,112 @@
+//! Reads the entries of log version 3. The types here are frozen copies of those that have changed since.
+//!
+//! A log may hold entries of both versions, until the first checkpoint of the current one replaces them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::BorshDeserialize;
+use vireo_crypto::PublicKey;
+use vireo_protocol::Nullifier;
+use vireo_wallet::Wallet;
+
+use crate::{
+    api::{self, Failure, NewOrderV1},
+    failures::FailureLog,
+    finished::{Finished, FinishedEntries},
+    orders::Lifetime,
+    trades::PendingTrade,
+    watcher::Claim,
+};
+
+pub(super) const VERSION: u32 = 3;
+
+#[derive(BorshDeserialize)]
+pub(super) struct StoredOrder {
+    client: PublicKey,
+    order: NewOrderV1,
+    attempt_count: u16,
+    max_expiry_ms: u64,
+}
+
+/// Such an order has no deadline, and a later copy of its disk may have reported its failure as final. So it ends
+/// with the attempts that it has already signed.
+impl From<StoredOrder> for super::StoredOrder {
+    fn from(StoredOrder { client, order, attempt_count, max_expiry_ms }: StoredOrder) -> Self {
+        let lifetime =
+            Lifetime { deadline_ms: max_expiry_ms, lease_end_ms: max_expiry_ms, wall_deadline_ms: 0 };
+        Self { client, order: order.into(), attempt_count, lifetime, failure: None }
+    }
+}
+
+#[derive(BorshDeserialize)]
+pub(super) enum Change {
+    OrderAccepted(StoredOrder),
+    AttemptSigned { nullifier: Nullifier, expiry_ms: u64 },
+    Finished(Nullifier, Finished),
+    ClaimsBacked(Vec<Nullifier>),
+    ControlsSet(PublicKey, api::Controls),
+    Restored,
+}
+
+impl From<Change> for super::Change {
+    fn from(change: Change) -> Self {
+        match change {
+            Change::OrderAccepted(order) => Self::OrderAccepted(order.into()),
+            Change::AttemptSigned { nullifier, expiry_ms } => {
+                Self::AttemptSigned { nullifier, lease_end_ms: expiry_ms }
+            }
+            Change::Finished(nullifier, finished) => Self::Finished(nullifier, finished),
+            Change::ClaimsBacked(claims) => Self::ClaimsBacked(claims),
+            Change::ControlsSet(key, controls) => Self::ControlsSet(key, controls),
+            Change::Restored => Self::Restored,
+        }
+    }
+}
+
+#[derive(BorshDeserialize)]
+struct StoredAccount {
+    key: PublicKey,
+    wallet: Arc<Wallet>,
+    pending_trades: Arc<BTreeMap<Nullifier, PendingTrade>>,
+    controls: api::Controls,
+}
+
+impl From<StoredAccount> for super::StoredAccount {
+    fn from(StoredAccount { key, wallet, pending_trades, controls }: StoredAccount) -> Self {
+        Self { key, wallet, pending_trades, controls }
+    }
+}
+
+#[derive(BorshDeserialize)]
+struct FailedOrder {
+    client: PublicKey,
+    order_id: String,
+    nullifier: Nullifier,
+    failure: Failure,
+}
+
+#[derive(BorshDeserialize)]
+pub(super) struct Checkpoint {
+    accounts: Vec<StoredAccount>,
+    finished: FinishedEntries,
+    failures: Vec<FailedOrder>,
+    orders: Vec<StoredOrder>,
+    claims: Vec<(Nullifier, Claim)>,
+}
+
+impl From<Checkpoint> for super::Checkpoint {
+    fn from(checkpoint: Checkpoint) -> Self {
+        let mut failures = FailureLog::default();
+        for FailedOrder { client, order_id, nullifier, failure } in checkpoint.failures {
+            failures.push_failure(client, api::FailedOrder { order_id, nullifier, failure });
+            failures.confirm_failure();
+        }
+        Self {
+            accounts: checkpoint.accounts.into_iter().map(Into::into).collect(),
+            finished: checkpoint.finished,
+            failures,
+            orders: checkpoint.orders.into_iter().map(Into::into).collect(),
+            claims: checkpoint.claims,
+        }
+    }
+}
