@@ -14,9 +14,10 @@ use vireo_ceremony::{
     generate_key_share, move_node, read_descriptor, renew_key_share,
 };
 use vireo_deployment::{Endpoints, Profile};
-use vireo_market::{Currency, Date, MemberId, MemberRole};
+use vireo_market::{Currency, Date, MemberId, MemberRole, ReferenceData};
 use vireo_protocol::{Parameters, limits::VENUE_COMMITTEE_SIZE};
 use vireo_runtime::{Role, write_json, write_toml};
+use vireo_tables::{instruments::InstrumentFile, reference_data::load_currency_values};
 
 use crate::{
     node::NodeArguments,
@@ -113,6 +114,9 @@ enum CeremonyCommand {
         /// In the format of a workload's instruments.csv
         #[arg(long, value_name = "FILE")]
         instruments: PathBuf,
+        /// The first currency values, in a file with the columns currency and reference_value
+        #[arg(long, value_name = "FILE")]
+        currencies: Option<PathBuf>,
     },
 }
 
@@ -150,7 +154,7 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
         CeremonyCommand::CreatePlan { profile, settlement_date, quote_timeout_ms, currencies } => {
             let (path, market_path) = (layout.get_plan_file(), layout.get_market_plan_file());
             ensure!(!path.exists(), "{} already exists", path.display());
-            MarketPlan::generate(settlement_date, quote_timeout_ms, currencies).write(&market_path)?;
+            MarketPlan::generate(settlement_date, quote_timeout_ms, currencies).create_files(&layout)?;
             write_toml(&path, &profile.create_plan(Parameters::default()))?;
             format!("Publish {}\nWithhold {} from settlement firms", path.display(), market_path.display())
         }
@@ -198,9 +202,13 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
             let addresses_digest = compute_file_digest(&layout.get_addresses_file())?;
             format!("Network id: {network_id}\nAddresses digest: {addresses_digest}")
         }
-        CeremonyCommand::BuildMarket { instruments } => {
+        CeremonyCommand::BuildMarket { instruments, currencies } => {
             let roster = Roster::load(&layout)?;
-            roster.write_market(vireo_workload::load_instruments(&instruments)?)?;
+            let file = InstrumentFile::load(&instruments)?;
+            let currency_values =
+                currencies.as_deref().map(load_currency_values).transpose()?.unwrap_or_default();
+            let reference_data = ReferenceData { prices: file.list_reference_prices(), currency_values };
+            roster.write_market(file.instruments, reference_data)?;
             Endpoints::update_directory(&layout, &roster)?;
             format!("Market digest: {}", compute_file_digest(&layout.get_market_file())?)
         }

@@ -111,9 +111,11 @@ impl MarketProposal {
             Self::AdmitMember { ids, gateway } => create_admissions(network, &market, &gateway, &ids)?,
             Self::SuspendMember { id } => vec![MarketChange::SuspendMember(id)],
             Self::ReinstateMember { id } => vec![MarketChange::ReinstateMember(id)],
-            Self::ListInstruments { file, issuer_index } => {
-                create_listings(&market, vireo_workload::load_instruments(&file)?, issuer_index)
-            }
+            Self::ListInstruments { file, issuer_index } => create_listings(
+                &market,
+                vireo_tables::instruments::InstrumentFile::load(&file)?.instruments,
+                issuer_index,
+            ),
             Self::RollDate { date } => {
                 vec![MarketChange::RollDate { previous_date: market.settlement_date, settlement_date: date }]
             }

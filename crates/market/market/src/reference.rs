@@ -67,6 +67,12 @@ impl Collar {
     pub const fn from_percent(percent: u64) -> Self {
         Self(percent.saturating_mul(Self::ONE_PERCENT))
     }
+
+    /// Returns the narrowest collar around the positive `reference_price` that admits `price`.
+    pub fn from_deviation(reference_price: u64, price: u64) -> Self {
+        let deviation = u128::from(price.abs_diff(reference_price)) * u128::from(100 * Self::ONE_PERCENT);
+        Self(deviation.div_ceil(reference_price.into()).try_into().unwrap_or(u64::MAX))
+    }
 }
 
 impl FromStr for Collar {

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use vireo_crypto::PublicKey;
 use vireo_market::Market;
 use vireo_protocol::Nullifier;
-use vireo_workload::table::Keyword;
+use vireo_tables::Keyword;
 
 use crate::{
     AssetFormat, Movement, Statement, Trade, TradeLine,

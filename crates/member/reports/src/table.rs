@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::ser::{Serialize, SerializeMap, Serializer};
-use vireo_workload::table::FORMULA_PREFIXES;
+use vireo_tables::FORMULA_PREFIXES;
 
 /// An empty cell of any kind is `null` in JSON.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

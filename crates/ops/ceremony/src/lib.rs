@@ -27,7 +27,7 @@ pub use error::CeremonyError;
 pub use genesis::{Roster, assemble_venue};
 pub use key_share::{generate_key_share, renew_key_share};
 pub use layout::Layout;
-pub use market::{MarketPlan, compute_file_digest};
+pub use market::{MarketPlan, PRICE_PUBLISHER_KEY_NAME, compute_file_digest};
 pub use members::{AddedMember, NewMember, add_members};
 pub use node::{NodeAddresses, NodeOptions, create_key, create_node, move_node};
 pub use plan::{Plan, VenuePlan};

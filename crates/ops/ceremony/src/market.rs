@@ -1,25 +1,43 @@
 //! Builds the market file. Its inputs, like the file itself, are withheld from settlement nodes.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
 
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
-use vireo_crypto::{Digest, hash};
-use vireo_market::{Address, Asset, Currency, Date, Instrument, MARKET_VERSION, Market, MarketSpec, Member};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
+use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_market::{
+    Address, Asset, Calendar, Currency, Date, Instrument, MARKET_VERSION, Market, MarketSpec, Member,
+    ReferenceData, TimeZone,
+};
 use vireo_runtime::{FileError, FormatVersion, read_toml, write_secret_json, write_secret_toml};
 
 use crate::{
-    Roster,
+    Layout, Roster,
     error::{CeremonyError, Result},
+    node::create_key_file,
     read_member_descriptors,
 };
+
+/// The name of the price publisher's file in `keys/`.
+pub const PRICE_PUBLISHER_KEY_NAME: &str = "price-publisher";
 
 /// `market.toml`: the fields of a [`MarketSpec`] that no descriptor and no instrument supplies.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MarketPlan {
     pub version: FormatVersion<1>,
+    #[serde(deserialize_with = "deserialize_date")]
     pub settlement_date: Date,
+    #[serde(default)]
+    pub time_zone: TimeZone,
+    #[serde(default, deserialize_with = "deserialize_dates")]
+    pub holidays: BTreeSet<Date>,
+    #[serde(default)]
+    pub price_publisher: Option<PublicKey>,
     pub quote_timeout_ms: u64,
     pub asset_salt: Digest,
     #[serde(default)]
@@ -28,12 +46,28 @@ pub struct MarketPlan {
     pub issuer_indexes: BTreeMap<Asset, u8>,
 }
 
+/// Reads a TOML date, with or without quotes.
+fn deserialize_date<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Date, D::Error> {
+    let value = toml::Value::deserialize(deserializer)?;
+    let text = value.as_str().map(str::to_owned).or(value.as_datetime().map(ToString::to_string));
+    text.unwrap_or_else(|| value.to_string()).parse().map_err(D::Error::custom)
+}
+
+fn deserialize_dates<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeSet<Date>, D::Error> {
+    #[derive(Deserialize)]
+    struct Entry(#[serde(deserialize_with = "deserialize_date")] Date);
+    Ok(Vec::deserialize(deserializer)?.into_iter().map(|Entry(date)| date).collect())
+}
+
 impl MarketPlan {
     /// Draws a new `asset_salt`.
     pub fn generate(settlement_date: Date, quote_timeout_ms: u64, currencies: Vec<Currency>) -> Self {
         Self {
             version: FormatVersion,
             settlement_date,
+            time_zone: TimeZone::default(),
+            holidays: BTreeSet::new(),
+            price_publisher: None,
             quote_timeout_ms,
             asset_salt: Digest(rand::random()),
             currencies,
@@ -41,12 +75,16 @@ impl MarketPlan {
         }
     }
 
-    /// Refuses to replace a file: the id of every asset depends on its salt.
-    pub fn write(&self, path: &Path) -> Result<()> {
+    /// Generates the price publisher's key, and writes `market.toml`.
+    ///
+    /// Refuses to replace that file: the id of every asset depends on its salt.
+    pub fn create_files(self, layout: &Layout) -> Result<()> {
+        let path = layout.get_market_plan_file();
         if path.exists() {
-            return Err(CeremonyError::FileExists(path.to_owned()));
+            return Err(CeremonyError::FileExists(path));
         }
-        Ok(write_secret_toml(path, self)?)
+        let publisher_key = create_key_file(&layout.get_key_file(PRICE_PUBLISHER_KEY_NAME))?;
+        Ok(write_secret_toml(path, &Self { price_publisher: Some(publisher_key.get_public_key()), ..self })?)
     }
 
     fn load(path: &Path) -> Result<Self> {
@@ -68,7 +106,11 @@ impl Roster {
     }
 
     /// Writes the market file, with its members in the order of their ids.
-    pub fn write_market(&self, instruments: Vec<Instrument>) -> Result<Market> {
+    pub fn write_market(
+        &self,
+        instruments: Vec<Instrument>,
+        reference_data: ReferenceData,
+    ) -> Result<Market> {
         let plan = MarketPlan::load(&self.layout.get_market_plan_file())?;
         let members = self.plan.gateways.par_iter().map(|gateway| self.list_members(gateway));
         let mut members = members.collect::<Result<Vec<_>>>()?.concat();
@@ -86,9 +128,9 @@ impl Roster {
             currencies: plan.currencies,
             instruments,
             members,
-            calendar: Default::default(),
-            reference_data: Default::default(),
-            price_publisher: None,
+            calendar: Calendar { time_zone: plan.time_zone, holidays: plan.holidays },
+            reference_data,
+            price_publisher: plan.price_publisher,
             history: Default::default(),
         })?;
         write_secret_json::<MarketSpec>(self.layout.get_market_file(), &market)?;

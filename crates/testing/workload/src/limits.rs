@@ -1,11 +1,10 @@
 //! The bounds of a workload. Input past any of them is refused with its location.
 
 pub use vireo_protocol::limits::{MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER};
+pub use vireo_tables::instruments::MAX_INSTRUMENTS;
 
-pub const MAX_TABLE_BYTES: u64 = 2 << 30;
 pub const MAX_SCENARIO_BYTES: u64 = 1 << 20;
 pub const MAX_MEMBERS: usize = 100_000;
-pub const MAX_INSTRUMENTS: usize = 100_000;
 pub const MAX_HOLDINGS: usize = 2_000_000;
 pub const MAX_ORDERS: usize = 10_000_000;
 /// Applies to every time, duration, delay and window: one day.

@@ -3,12 +3,21 @@
 //! Rows refer to members and instruments by index, which keeps millions of orders compact. Amounts are in minor
 //! units, and prices are encoded as in [`Instrument::parse_price`].
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
-use vireo_market::{Asset, Instrument, MemberId, MemberRole};
+use vireo_market::{Asset, Currency, Instrument, InstrumentId, MemberId, MemberRole, ReferenceValue};
 use vireo_protocol::{Mode, Side};
+use vireo_tables::{
+    InputError,
+    instruments::InstrumentFile,
+    reference_data::{StatedPrice, load_currency_values},
+};
 
-use crate::{InputError, Scenario, order_files, reference_files::ReferenceData, scenario, table::Keyword};
+use crate::{
+    Scenario, order_files,
+    reference_files::{CURRENCIES_FILE, Definitions},
+    scenario,
+};
 
 /// A trading period.
 #[derive(Clone, Debug, PartialEq)]
@@ -16,6 +25,9 @@ pub struct Workload {
     pub scenario: Scenario,
     pub members: Vec<Member>,
     pub instruments: Vec<Instrument>,
+    /// [`Workload::derive_reference_data`] completes these and `currency_values`.
+    pub stated_prices: BTreeMap<InstrumentId, StatedPrice>,
+    pub currency_values: BTreeMap<Currency, ReferenceValue>,
     /// At most one for each member and asset.
     pub holdings: Vec<Holding>,
     /// In order of `time_ms`.
@@ -31,11 +43,16 @@ impl Workload {
     /// Like [`Workload::load`], and also refuses a scenario that names a venue from `venue_count` on.
     pub fn load_for_venues(directory: &Path, venue_count: usize) -> Result<Self, InputError> {
         let scenario = Scenario::load(&directory.join(scenario::FILE_NAME), venue_count)?;
-        let reference_data = ReferenceData::load(directory)?;
-        let holdings = reference_data.load_holdings(directory)?;
-        let orders = order_files::load_orders(directory, &reference_data, scenario.settlement_date)?;
-        let ReferenceData { members, instruments, .. } = reference_data;
-        Ok(Self { scenario, members, instruments, holdings, orders })
+        let definitions = Definitions::load(directory)?;
+        let holdings = definitions.load_holdings(directory)?;
+        let orders = order_files::load_orders(directory, &definitions, scenario.settlement_date)?;
+        let Definitions {
+            members, instrument_file: InstrumentFile { instruments, stated_prices, .. }, ..
+        } = definitions;
+        let currencies_file = directory.join(CURRENCIES_FILE);
+        let currency_values =
+            if currencies_file.exists() { load_currency_values(&currencies_file)? } else { BTreeMap::new() };
+        Ok(Self { scenario, members, instruments, stated_prices, currency_values, holdings, orders })
     }
 
     pub fn get_member(&self, member_index: u32) -> &Member {
@@ -51,17 +68,6 @@ impl Workload {
 pub struct Member {
     pub id: MemberId,
     pub role: MemberRole,
-}
-
-impl Keyword for MemberRole {
-    const ALL: &[Self] = &[Self::Dealer, Self::Client];
-
-    fn get_keyword(self) -> &'static str {
-        match self {
-            Self::Dealer => "dealer",
-            Self::Client => "client",
-        }
-    }
 }
 
 /// A member's opening deposit of one asset.

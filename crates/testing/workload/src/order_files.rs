@@ -3,14 +3,15 @@
 use std::path::Path;
 
 use vireo_market::{Date, DecimalError, Instrument, MAX_AMOUNT, MemberRole, compute_principal};
+use vireo_tables::{
+    Column, ColumnKind, IdIndex, InputError, Row, RowPosition, Table, instruments::INSTRUMENT_ID,
+};
 
 use crate::{
-    InputError, Order, OrderLine,
-    id_index::IdIndex,
+    Order, OrderLine,
     limits::{MAX_LINES_PER_ORDER, MAX_ORDERS, MAX_QUOTES_PER_ORDER, MAX_TIME_MS},
     model::LineQuote,
-    reference_files::{INSTRUMENT_ID, ReferenceData},
-    table::{Column, ColumnKind, Row, RowPosition, Table},
+    reference_files::Definitions,
 };
 
 const ORDER_ID: Column = Column::required("order_id", ColumnKind::Text);
@@ -39,11 +40,11 @@ const UNREAD: u64 = 0;
 /// Returns the orders with their quotes, in order of `time_ms` and then of first appearance.
 pub(crate) fn load_orders(
     directory: &Path,
-    reference_data: &ReferenceData,
+    definitions: &Definitions,
     settlement_date: Date,
 ) -> Result<Vec<Order>, InputError> {
     let order_ids = IdIndex::new(ORDERS_FILE, MAX_ORDERS);
-    let mut loader = OrderLoader { reference_data, settlement_date, order_ids, orders: Vec::new() };
+    let mut loader = OrderLoader { definitions, settlement_date, order_ids, orders: Vec::new() };
     loader.read_orders(&Table::open(&directory.join(ORDERS_FILE), &ORDER_COLUMNS)?)?;
     loader.read_quotes(&Table::open(&directory.join(QUOTES_FILE), &QUOTE_COLUMNS)?)?;
     let mut orders = loader.orders;
@@ -52,7 +53,7 @@ pub(crate) fn load_orders(
 }
 
 struct OrderLoader<'a> {
-    reference_data: &'a ReferenceData,
+    definitions: &'a Definitions,
     settlement_date: Date,
     order_ids: IdIndex,
     orders: Vec<Order>,
@@ -91,7 +92,7 @@ impl OrderLoader<'_> {
     /// Returns the index of the row's order, after checking that the row agrees with the order's other rows.
     fn find_or_add_order(&mut self, row: &Row<'_>) -> Result<usize, InputError> {
         let time_ms = row.parse_integer(TIME_MS, 0..=MAX_TIME_MS)?;
-        let client_index = self.reference_data.resolve_member(row, CLIENT_ID, MemberRole::Client)?;
+        let client_index = self.definitions.resolve_member(row, CLIENT_ID, MemberRole::Client)?;
         let mode = row.parse_keyword(MODE)?;
         let path_count = row.parse_integer(PATH_COUNT, 1..=2)? as u8;
         let Some(order_index) = self.order_ids.get_exact_index(row.get_cell(ORDER_ID)) else {
@@ -117,7 +118,7 @@ impl OrderLoader<'_> {
     }
 
     fn parse_line(&self, row: &Row<'_>) -> Result<OrderLine, InputError> {
-        let (instrument_index, instrument) = self.reference_data.resolve_instrument(row, INSTRUMENT_ID)?;
+        let (instrument_index, instrument) = self.definitions.resolve_instrument(row, INSTRUMENT_ID)?;
         instrument
             .check_tradable(self.settlement_date)
             .map_err(|error| row.create_value_error(INSTRUMENT_ID, error))?;
@@ -194,8 +195,8 @@ impl OrderLoader<'_> {
                 format_args!("order {:?} has no such line in {ORDERS_FILE}", order.id),
             )
         })?;
-        let instrument = &self.reference_data.instruments[line.instrument_index as usize];
-        let dealer_index = self.reference_data.resolve_member(row, DEALER_ID, MemberRole::Dealer)?;
+        let instrument = &self.definitions.instrument_file.instruments[line.instrument_index as usize];
+        let dealer_index = self.definitions.resolve_member(row, DEALER_ID, MemberRole::Dealer)?;
         let price = row.parse_number(PRICE, |text| instrument.parse_price(text))?;
         check_cash_limit(instrument, line.quantity, price, self.settlement_date).map_err(|error| {
             row.create_value_error(PRICE, format_args!("cannot compute the cash amount: {error}"))

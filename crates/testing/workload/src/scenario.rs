@@ -9,15 +9,11 @@ use vireo_protocol::{
     VenueId,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
 };
+use vireo_tables::{InputError, Source, parse_date};
 
-use crate::{
-    InputError,
-    limits::{
-        MAX_CLOCK_OFFSET_MS, MAX_FALSE_CLAIMS, MAX_INVALID_CHALLENGES_PER_SECOND, MAX_QUOTE_TIMEOUT_MS,
-        MAX_SCENARIO_BYTES, MAX_TIME_MS, MAX_VENUE_BOND_CLAIMS,
-    },
-    source::Source,
-    table::date::parse_date,
+use crate::limits::{
+    MAX_CLOCK_OFFSET_MS, MAX_FALSE_CLAIMS, MAX_INVALID_CHALLENGES_PER_SECOND, MAX_QUOTE_TIMEOUT_MS,
+    MAX_SCENARIO_BYTES, MAX_TIME_MS, MAX_VENUE_BOND_CLAIMS,
 };
 
 pub(crate) const FILE_NAME: &str = "scenario.toml";

@@ -7,16 +7,17 @@ use std::{
 };
 
 use vireo_market::{Instrument, InstrumentKind, format_amount};
+use vireo_tables::{
+    Column, Keyword,
+    instruments::{INSTRUMENT_COLUMNS, INSTRUMENTS_FILE, Kind},
+    reference_data::CURRENCY_COLUMNS,
+};
 
 use crate::{
     Order, Workload,
     order_files::{ORDER_COLUMNS, ORDERS_FILE, QUOTE_COLUMNS, QUOTES_FILE},
-    reference_files::{
-        HOLDING_COLUMNS, HOLDINGS_FILE, INSTRUMENT_COLUMNS, INSTRUMENTS_FILE, Kind, MEMBER_COLUMNS,
-        MEMBERS_FILE,
-    },
+    reference_files::{CURRENCIES_FILE, HOLDING_COLUMNS, HOLDINGS_FILE, MEMBER_COLUMNS, MEMBERS_FILE},
     scenario,
-    table::{Column, Keyword},
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -40,8 +41,12 @@ impl Workload {
             directory.join(INSTRUMENTS_FILE),
             &INSTRUMENT_COLUMNS,
             &self.instruments,
-            write_instrument,
+            |writer, instrument| self.write_instrument(writer, instrument),
         )?;
+        let currency_values = Vec::from_iter(&self.currency_values);
+        write_table(directory.join(CURRENCIES_FILE), &CURRENCY_COLUMNS, &currency_values, |writer, row| {
+            writer.serialize(row)
+        })?;
         write_table(directory.join(HOLDINGS_FILE), &HOLDING_COLUMNS, &self.holdings, |writer, holding| {
             let amount = format_amount(holding.amount, holding.minor_digits);
             writer.write_record([
@@ -88,24 +93,22 @@ impl Workload {
             ))
         })
     }
-}
 
-fn write_instrument(writer: &mut csv::Writer<File>, instrument: &Instrument) -> csv::Result<()> {
-    let Instrument { id, currency, kind } = instrument;
-    match kind {
-        InstrumentKind::Bond(bond) => writer.serialize((
-            id,
-            Kind::Bond.get_keyword(),
-            currency,
-            "",
-            bond.coupon_percent,
-            bond.coupon_frequency,
-            bond.day_count,
-            bond.issue_date,
-            bond.maturity_date,
-        )),
-        InstrumentKind::Fx { base_currency } => {
-            writer.serialize((id, Kind::Fx.get_keyword(), currency, base_currency, [""; 5]))
+    fn write_instrument(&self, writer: &mut csv::Writer<File>, instrument: &Instrument) -> csv::Result<()> {
+        let Instrument { id, currency, kind } = instrument;
+        let stated = self.stated_prices.get(id).copied().unwrap_or_default();
+        let price_cells =
+            (stated.encoded_price.map(|price| instrument.format_price(price)), stated.collar_percent);
+        match kind {
+            InstrumentKind::Bond(bond) => writer.serialize((
+                (id, Kind::Bond.get_keyword(), currency, ""),
+                (bond.coupon_percent, bond.coupon_frequency, bond.day_count),
+                (bond.issue_date, bond.maturity_date),
+                price_cells,
+            )),
+            InstrumentKind::Fx { base_currency } => {
+                writer.serialize((id, Kind::Fx.get_keyword(), currency, base_currency, [""; 5], price_cells))
+            }
         }
     }
 }

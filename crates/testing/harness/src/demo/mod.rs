@@ -32,10 +32,11 @@ const PROFILE: Profile = Profile::Small;
 /// A scene takes about one challenge window. This bound only ends a demo that is stuck.
 const SCENE_TIMEOUT: Duration = Duration::from_secs(120);
 
-const WORKLOAD_FILES: [(&str, &str); 6] = [
+const WORKLOAD_FILES: [(&str, &str); 7] = [
     ("scenario.toml", include_str!("workload/scenario.toml")),
     ("members.csv", include_str!("workload/members.csv")),
     ("instruments.csv", include_str!("workload/instruments.csv")),
+    ("currencies.csv", include_str!("workload/currencies.csv")),
     ("holdings.csv", include_str!("workload/holdings.csv")),
     ("orders.csv", include_str!("workload/orders.csv")),
     ("quotes.csv", include_str!("workload/quotes.csv")),

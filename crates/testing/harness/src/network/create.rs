@@ -60,7 +60,7 @@ async fn create_network_at(
     let (plan, ports) = (spec.create_plan(), PortBlock::reserve_any()?);
     write_toml(layout.get_plan_file(), &plan)?;
     MarketPlan::generate(spec.settlement_date, spec.quote_timeout_ms, spec.currencies.clone())
-        .write(&layout.get_market_plan_file())?;
+        .create_files(&layout)?;
 
     plan.list_keys()
         .par_bridge()
@@ -86,7 +86,7 @@ async fn create_network_at(
 
     let roster = Roster::load(&layout)?;
     roster.write_genesis()?;
-    roster.write_market(spec.instruments.clone())?;
+    roster.write_market(spec.instruments.clone(), spec.reference_data.clone())?;
 
     let mut endpoints = Endpoints::describe_directory(&layout, &roster)?;
     let member_indexes: HashMap<_, _> = spec.members.iter().map(|(id, _)| id).zip(0..).collect();

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use vireo_ceremony::Plan;
 use vireo_deployment::Network;
-use vireo_market::{Asset, Currency, Date, Instrument, Market, MemberId, MemberRole};
+use vireo_market::{Asset, Currency, Date, Instrument, Market, MemberId, MemberRole, ReferenceData};
 use vireo_protocol::{Configuration, Parameters};
 use vireo_workload::Workload;
 
@@ -16,6 +16,7 @@ pub struct NetworkSpec {
     /// Spread round robin over the gateways of their role.
     pub members: Vec<(MemberId, MemberRole)>,
     pub instruments: Vec<Instrument>,
+    pub reference_data: ReferenceData,
     /// Currencies that members may hold besides those of `instruments`.
     pub currencies: Vec<Currency>,
     pub settlement_date: Date,
@@ -49,6 +50,7 @@ impl NetworkSpec {
             },
             members: workload.members.iter().map(|member| (member.id.clone(), member.role)).collect(),
             instruments: workload.instruments.clone(),
+            reference_data: workload.derive_reference_data(),
             currencies,
             settlement_date: scenario.settlement_date,
             quote_timeout_ms: scenario.quote_timeout_ms,

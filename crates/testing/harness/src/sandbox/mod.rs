@@ -10,8 +10,8 @@ use vireo_crypto::SigningKey;
 use vireo_gateway::api::{ClientConfig, GatewayClient};
 use vireo_issuer::IssuerClient;
 use vireo_market::{
-    Asset, BondInstrument, CouponFrequency, DayCount, Instrument, InstrumentKind, Market, MemberId,
-    MemberRole,
+    Asset, BondInstrument, Collar, CouponFrequency, DayCount, Instrument, InstrumentKind, Market, MemberId,
+    MemberRole, ReferenceData, ReferencePrice,
 };
 use vireo_protocol::Parameters;
 use vireo_runtime::{Role, read_key_file};
@@ -33,6 +33,9 @@ const BONDS: [(&str, &str, &str, &str, &str); 3] = [
 /// The base currency, quote currency and mid rate of each pair.
 const CURRENCY_PAIRS: [(&str, &str, &str); 3] =
     [("EUR", "USD", "1.1"), ("GBP", "USD", "1.3"), ("USD", "JPY", "150")];
+/// Each currency's value in USD, at the mid rates.
+const CURRENCY_VALUES: [(&str, &str); 4] =
+    [("USD", "1"), ("EUR", "1.1"), ("GBP", "1.3"), ("JPY", "0.006666666667")];
 /// What each member holds of each asset, in major units.
 const CLIENT_HOLDING: u64 = 1_000_000_000;
 const DEALER_HOLDING: u64 = 10_000_000_000;
@@ -65,6 +68,18 @@ fn list_instruments() -> Vec<(Instrument, u64)> {
     bonds.into_iter().chain(pairs).map(encode_price).collect()
 }
 
+fn create_reference_data() -> ReferenceData {
+    let create_price = |(instrument, encoded_price): (Instrument, _)| {
+        (instrument.id, ReferencePrice { encoded_price, collar_percent: Collar::DEFAULT })
+    };
+    ReferenceData {
+        prices: list_instruments().into_iter().map(create_price).collect(),
+        currency_values: CURRENCY_VALUES
+            .map(|(code, value)| (parse_constant(code), parse_constant(value)))
+            .into(),
+    }
+}
+
 pub fn list_automatic_dealers() -> Vec<MemberId> {
     AUTOMATIC_DEALERS.map(parse_constant).into()
 }
@@ -78,6 +93,7 @@ pub fn create_sandbox_spec(profile: Profile) -> NetworkSpec {
         parameters: Parameters { challenge_window_ms: 5_000, ..Parameters::default() },
         members: members.map(|(id, role)| (parse_constant(id), role)).collect(),
         instruments: list_instruments().into_iter().map(|(instrument, _)| instrument).collect(),
+        reference_data: create_reference_data(),
         currencies: Vec::new(),
         settlement_date: parse_constant(SETTLEMENT_DATE),
         quote_timeout_ms: 2_000,

@@ -11,9 +11,14 @@ mod order_flow;
 
 pub use options::{GeneratorError, GeneratorOptions};
 use rand::{SeedableRng, rngs::ChaCha8Rng};
-use vireo_market::MemberRole;
+use vireo_market::{Collar, MemberRole};
+use vireo_tables::reference_data::StatedPrice;
 
-use self::{funding::Funding, listing::create_listings, order_flow::OrderFlow};
+use self::{
+    funding::Funding,
+    listing::{Listing, create_listings},
+    order_flow::OrderFlow,
+};
 use crate::{Member, Scenario, Workload, limits::MAX_HOLDINGS};
 
 const SETTLEMENT_DATE: jiff::civil::Date = jiff::civil::date(2027, 1, 29);
@@ -44,8 +49,24 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Generat
         challenge_floods: Vec::new(),
         false_claims: Vec::new(),
     };
+    let state_price = |listing: &Listing| {
+        (
+            listing.instrument.id.clone(),
+            StatedPrice { encoded_price: Some(listing.mid_price), collar_percent: Some(Collar::DEFAULT) },
+        )
+    };
+    let stated_prices = listings.iter().map(state_price).collect();
     let instruments = listings.into_iter().map(|listing| listing.instrument).collect();
-    Ok(Workload { scenario, members, instruments, holdings, orders })
+    let workload = Workload {
+        scenario,
+        members,
+        instruments,
+        stated_prices,
+        currency_values: [].into(),
+        holdings,
+        orders,
+    };
+    Ok(Workload { currency_values: workload.derive_reference_data().currency_values, ..workload })
 }
 
 fn create_member(id: String, role: MemberRole) -> Member {

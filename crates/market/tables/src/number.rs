@@ -6,7 +6,7 @@ use std::borrow::Cow;
 const NEUTRAL_SEPARATORS: [char; 6] = ['\'', '\u{2019}', ' ', '\u{a0}', '\u{202f}', '\u{2009}'];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum DecimalMark {
+pub(crate) enum DecimalMark {
     Point,
     Comma,
 }
@@ -22,7 +22,7 @@ impl DecimalMark {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum NumberError {
+pub(crate) enum NumberError {
     #[error(
         "the number is ambiguous, because its separator could mark decimals or thousands; write it without a \
          thousands separator"
@@ -33,7 +33,7 @@ pub(super) enum NumberError {
 }
 
 /// Returns the decimal mark under which `text` is a number, if there is exactly one.
-pub(super) fn infer_decimal_mark(text: &str) -> Option<DecimalMark> {
+pub(crate) fn infer_decimal_mark(text: &str) -> Option<DecimalMark> {
     match (rewrite_number(text, DecimalMark::Point), rewrite_number(text, DecimalMark::Comma)) {
         (Some(_), None) => Some(DecimalMark::Point),
         (None, Some(_)) => Some(DecimalMark::Comma),
@@ -45,7 +45,7 @@ pub(super) fn infer_decimal_mark(text: &str) -> Option<DecimalMark> {
 ///
 /// A single point or comma before three digits is only ever read as the file's decimal mark, never as a group
 /// separator. Text that is a number under neither mark is returned unchanged, for its parser to judge.
-pub(super) fn normalize_number(text: &str, mark: Option<DecimalMark>) -> Result<Cow<'_, str>, NumberError> {
+pub(crate) fn normalize_number(text: &str, mark: Option<DecimalMark>) -> Result<Cow<'_, str>, NumberError> {
     let is_plain = |byte: u8| byte.is_ascii_digit() || (byte == b'.' && mark == Some(DecimalMark::Point));
     if text.bytes().all(is_plain) {
         return Ok(text.into());

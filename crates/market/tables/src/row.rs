@@ -3,20 +3,20 @@
 use std::{fmt::Display, ops::RangeInclusive, str::FromStr};
 
 use csv::StringRecord;
-use vireo_market::{Date, parse_amount};
+use vireo_market::{Date, MemberRole, parse_amount};
 use vireo_protocol::{Mode, Side};
 
-use super::{
-    Column, ColumnKind, Table,
+use crate::{
+    Column, ColumnKind, InputError, Table,
     date::parse_date,
+    error::quote_text,
     number::{DecimalMark, normalize_number},
-    trim_cell,
+    table::trim_cell,
 };
-use crate::{InputError, error::quote_text};
 
 /// The location of a row in its table, kept for errors that are found after the row was visited.
 #[derive(Clone, Copy, Debug)]
-pub struct RowPosition(pub(super) usize);
+pub struct RowPosition(pub(crate) usize);
 
 /// A value that a table spells as one of a few words, in any letter case.
 pub trait Keyword: Copy + 'static {
@@ -47,6 +47,17 @@ impl Keyword for Mode {
     }
 }
 
+impl Keyword for MemberRole {
+    const ALL: &[Self] = &[Self::Dealer, Self::Client];
+
+    fn get_keyword(self) -> &'static str {
+        match self {
+            Self::Dealer => "dealer",
+            Self::Client => "client",
+        }
+    }
+}
+
 /// A data row. Every `parse_` method refuses an empty cell; [`Row::parse_optional`] allows one.
 pub struct Row<'a> {
     table: &'a Table,
@@ -55,7 +66,7 @@ pub struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
-    pub(super) fn new(table: &'a Table, position: RowPosition, record: &'a StringRecord) -> Self {
+    pub(crate) fn new(table: &'a Table, position: RowPosition, record: &'a StringRecord) -> Self {
         Self { table, position, record }
     }
 
@@ -120,6 +131,10 @@ impl<'a> Row<'a> {
         parse: impl FnOnce(&str) -> Result<T, E>,
     ) -> Result<T, InputError> {
         let text = self.parse_text(column)?;
+        let text = match column.kind {
+            ColumnKind::Percent => text.strip_suffix('%').unwrap_or(text).trim_end(),
+            _ => text,
+        };
         let mark = match column.kind {
             ColumnKind::Percent if text.contains(',') => Some(DecimalMark::Comma),
             ColumnKind::Percent => Some(DecimalMark::Point),
@@ -129,6 +144,11 @@ impl<'a> Row<'a> {
         };
         let text = normalize_number(text, mark).map_err(|error| self.create_value_error(column, error))?;
         parse(&text).map_err(|error| self.create_value_error(column, error))
+    }
+
+    /// Parses a percentage, with or without its `%` sign.
+    pub fn parse_percent<T: FromStr<Err: Display>>(&self, column: Column) -> Result<T, InputError> {
+        self.parse_number(column, str::parse)
     }
 
     pub fn parse_integer(&self, column: Column, range: RangeInclusive<u64>) -> Result<u64, InputError> {

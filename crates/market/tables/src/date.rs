@@ -22,7 +22,7 @@ const UNAMBIGUOUS_FORMATS: [&str; 12] = [
 const MIN_YEAR: i16 = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum DateOrder {
+pub enum DateOrder {
     DayFirst,
     MonthFirst,
 }
@@ -40,7 +40,7 @@ impl DateOrder {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum DateError {
+pub enum DateError {
     #[error("expected a calendar date with a four-digit year, such as 2027-01-29")]
     Malformed,
     #[error("the date is ambiguous: write {day_first} or {month_first}")]
@@ -48,7 +48,7 @@ pub(crate) enum DateError {
 }
 
 /// Returns the order of day and month under which `text` is a date, if there is exactly one.
-pub(super) fn infer_date_order(text: &str) -> Option<DateOrder> {
+pub(crate) fn infer_date_order(text: &str) -> Option<DateOrder> {
     match (DateOrder::DayFirst.parse_date(text), DateOrder::MonthFirst.parse_date(text)) {
         (Some(_), None) => Some(DateOrder::DayFirst),
         (None, Some(_)) => Some(DateOrder::MonthFirst),
@@ -57,10 +57,7 @@ pub(super) fn infer_date_order(text: &str) -> Option<DateOrder> {
 }
 
 /// Parses `text`. `get_order` returns the file's order of day and month, and is called only if it matters.
-pub(crate) fn parse_date(
-    text: &str,
-    get_order: impl FnOnce() -> Option<DateOrder>,
-) -> Result<Date, DateError> {
+pub fn parse_date(text: &str, get_order: impl FnOnce() -> Option<DateOrder>) -> Result<Date, DateError> {
     if let Some(date) = text.parse().ok().or_else(|| parse_formats(text, &UNAMBIGUOUS_FORMATS)) {
         return Ok(date);
     }

@@ -9,7 +9,7 @@ use std::{
 
 use crate::InputError;
 
-pub(crate) struct Source {
+pub struct Source {
     path: PathBuf,
     pub text: String,
 }

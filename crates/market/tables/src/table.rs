@@ -4,19 +4,18 @@
 //! repeated headers, padded cells, and columns in any order and letter case. It reads numbers and dates in local
 //! spellings when the file leaves no doubt about their value, and otherwise refuses them with their location.
 
-pub(crate) mod date;
-mod header;
-mod number;
-mod row;
-
 use std::{cell::OnceCell, fmt::Display, path::Path};
 
 use csv::StringRecord;
-pub use row::{Keyword, Row, RowPosition};
 
-use self::{date::DateOrder, header::Header, number::DecimalMark};
-use crate::{InputError, limits::MAX_TABLE_BYTES, source::Source};
+use crate::{
+    InputError, Row, RowPosition, Source,
+    date::{self, DateOrder},
+    header::Header,
+    number::{self, DecimalMark},
+};
 
+pub const MAX_TABLE_BYTES: u64 = 2 << 30;
 /// The characters that make a spreadsheet run a cell as a formula.
 pub const FORMULA_PREFIXES: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
 
@@ -56,7 +55,7 @@ impl Column {
 /// A table file whose header has been matched against a schema.
 pub struct Table {
     source: Source,
-    header: Header,
+    pub(crate) header: Header,
     decimal_mark: OnceCell<Option<DecimalMark>>,
     date_order: OnceCell<Option<DateOrder>>,
 }
@@ -121,7 +120,7 @@ impl Table {
     }
 
     /// Returns the decimal mark that most of the file's unambiguous numbers use.
-    fn get_decimal_mark(&self) -> Option<DecimalMark> {
+    pub(crate) fn get_decimal_mark(&self) -> Option<DecimalMark> {
         *self.decimal_mark.get_or_init(|| {
             let marks =
                 self.sample_cells(&[ColumnKind::Amount, ColumnKind::Rate], number::infer_decimal_mark);
@@ -132,7 +131,7 @@ impl Table {
     }
 
     /// Returns the order of day and month on which all of the file's unambiguous dates agree.
-    fn get_date_order(&self) -> Option<DateOrder> {
+    pub(crate) fn get_date_order(&self) -> Option<DateOrder> {
         *self.date_order.get_or_init(|| {
             let orders = self.sample_cells(&[ColumnKind::Date], date::infer_date_order);
             orders.first().copied().filter(|first| orders.iter().all(|order| order == first))
@@ -155,7 +154,7 @@ impl Table {
 }
 
 /// Removes surrounding whitespace. Most cells have none, and are recognized without decoding a character.
-fn trim_cell(cell: &str) -> &str {
+pub(crate) fn trim_cell(cell: &str) -> &str {
     match (cell.as_bytes().first(), cell.as_bytes().last()) {
         (Some(first), Some(last)) if first.is_ascii_graphic() && last.is_ascii_graphic() => cell,
         _ => cell.trim(),
@@ -163,7 +162,7 @@ fn trim_cell(cell: &str) -> &str {
 }
 
 /// The non-empty records of a text, from a byte offset.
-struct Records<'a> {
+pub(crate) struct Records<'a> {
     text: &'a str,
     start_offset: usize,
     reader: csv::Reader<&'a [u8]>,
@@ -171,7 +170,7 @@ struct Records<'a> {
 }
 
 impl<'a> Records<'a> {
-    fn new(text: &'a str, start_offset: usize, delimiter: u8) -> Self {
+    pub fn new(text: &'a str, start_offset: usize, delimiter: u8) -> Self {
         let reader = csv::ReaderBuilder::new()
             .delimiter(delimiter)
             .has_headers(false)
@@ -181,11 +180,11 @@ impl<'a> Records<'a> {
     }
 
     /// Returns the offset of the first byte that has not been read.
-    fn get_offset(&self) -> usize {
+    pub fn get_offset(&self) -> usize {
         self.start_offset + self.reader.position().byte() as usize
     }
 
-    fn read_next(&mut self) -> Option<(RowPosition, &StringRecord)> {
+    pub fn read_next(&mut self) -> Option<(RowPosition, &StringRecord)> {
         loop {
             // The reader skips line ends before a record, and counts them as part of it.
             let offset = self.get_offset();

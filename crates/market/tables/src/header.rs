@@ -4,14 +4,13 @@ use std::cmp::Reverse;
 
 use csv::StringRecord;
 
-use super::{Column, Records};
-use crate::{InputError, source::Source};
+use crate::{Column, InputError, Source, table::Records};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many non-empty rows at the start of the file.
 const MAX_LEADING_ROWS: usize = 100;
 
-pub(super) struct Header {
+pub(crate) struct Header {
     pub delimiter: u8,
     /// The schema's columns that are present, each with its index in a record.
     pub fields: Vec<(Column, usize)>,

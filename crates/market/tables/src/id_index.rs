@@ -4,13 +4,10 @@ use std::{cell::OnceCell, collections::HashMap, sync::Arc};
 
 use vireo_market::MAX_IDENTIFIER_BYTES;
 
-use crate::{
-    InputError,
-    table::{Column, FORMULA_PREFIXES, Row},
-};
+use crate::{Column, FORMULA_PREFIXES, InputError, Row};
 
 /// Maps each identifier that a file defines to its index, in order of definition.
-pub(crate) struct IdIndex {
+pub struct IdIndex {
     file_name: &'static str,
     max_count: usize,
     indexes: HashMap<Arc<str>, u32>,

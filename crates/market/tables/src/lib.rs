@@ -1,0 +1,21 @@
+//! Delimited tables as people and spreadsheets save them, and the instrument and reference data files.
+//!
+//! Every failure is an [`InputError`] that names the file, line and column.
+
+mod date;
+mod error;
+mod header;
+mod id_index;
+pub mod instruments;
+mod number;
+pub mod reference_data;
+mod row;
+mod source;
+mod table;
+
+pub use date::{DateError, DateOrder, parse_date};
+pub use error::InputError;
+pub use id_index::IdIndex;
+pub use row::{Keyword, Row, RowPosition};
+pub use source::Source;
+pub use table::{Column, ColumnKind, FORMULA_PREFIXES, MAX_TABLE_BYTES, Table};
