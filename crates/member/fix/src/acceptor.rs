@@ -279,7 +279,8 @@ impl Acceptor {
             }
         }
         if let Some(connection) = self.connections.get_mut(&id) {
-            connection.input = rest.to_vec();
+            input.drain(..input.len() - rest.len());
+            connection.input = input;
         }
     }
 
@@ -295,6 +296,8 @@ impl Acceptor {
                 "the session is already logged on"
             }
             Some(index) => {
+                let member = self.members[index].get_id().clone();
+                self.context.immediate_actions.push(Action::Authenticate(id, member));
                 let connection = self.connections.get_mut(&id).expect("the connection is open");
                 connection.member_index = Some(index);
                 self.timers.remove(&(connection.logon_deadline_ms, Timer::Logon(id)));

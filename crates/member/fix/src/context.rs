@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::Digest;
 use vireo_gateway::api::Call;
-use vireo_market::Market;
+use vireo_market::{Market, MemberId};
 use vireo_protocol::{NetworkId, Nullifier};
 use vireo_runtime::LogCommand;
 
@@ -22,6 +22,8 @@ pub struct Time {
 }
 
 pub enum Action {
+    /// The connection has presented a token of the member, and replaces its previous one.
+    Authenticate(ConnectionId, MemberId),
     /// Answered by [`crate::Input::Written`].
     Write(ConnectionId, Vec<u8>),
     /// Closes the connection after its earlier writes.

@@ -1,18 +1,19 @@
 //! Runs the acceptor behind sockets, the gateway's API and a durable log.
 
-use std::{collections::HashMap, io, pin::pin, time::Duration};
+use std::{collections::HashMap, io, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, anyhow};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
     task::yield_now,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep_until},
 };
 use vireo_gateway::{
     api::GatewayClient,
-    front_end::{Connection, Directory, FrontEnd},
+    front_end::{ByteBudget, Connection, ConnectionSlot, Directory, FrontEnd, Reservation},
 };
+use vireo_market::MemberId;
 use vireo_runtime::{Log, SystemClock, WallClock, start_log_thread};
 
 use crate::{Acceptor, AcceptorConfig, Action, ConnectionId, Input, Time, codec::UtcTimestamp};
@@ -23,8 +24,6 @@ const MAX_QUEUED_INPUTS: usize = 1024;
 /// Few enough that their reports delay an order by less than a sync does.
 const MAX_EVENTS_PER_BURST: usize = 32;
 const READ_BUFFER_BYTES: usize = 16 << 10;
-/// A connection is dropped if its socket does not accept one group of messages within this time.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Serves FIX on `front_end` until its log fails.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
@@ -45,7 +44,7 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
     let (synced_sender, mut synced_actions) = mpsc::unbounded_channel();
     let (log_sender, mut log_exit) = start_log_thread(log, synced_sender)?;
     let (input_sender, mut input_receiver) = mpsc::channel(MAX_QUEUED_INPUTS);
-    let mut driver = Driver { client, input_sender, writers: HashMap::new() };
+    let mut driver = Driver { client, input_sender, budget: ByteBudget::default(), writers: HashMap::new() };
 
     let started_at = Instant::now();
     let get_time = || Time {
@@ -67,8 +66,8 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
             timer.as_mut().reset(deadline);
         }
         let is_due = deadline.is_some_and(|deadline| deadline <= Instant::now());
+        // The order is random, so that neither new connections nor the input of open ones starve the other.
         tokio::select! {
-            biased;
             result = &mut log_exit => {
                 result?.context("the FIX log has failed")?;
                 return Err(anyhow!("the FIX log has stopped"));
@@ -96,15 +95,31 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
 struct Driver {
     client: GatewayClient,
     input_sender: mpsc::Sender<Input>,
-    /// The acceptor bounds each queue by [`Input::Written`]. Dropping a sender closes its connection.
-    writers: HashMap<ConnectionId, mpsc::UnboundedSender<Vec<u8>>>,
+    budget: ByteBudget,
+    writers: HashMap<ConnectionId, Writer>,
+}
+
+/// Unsent bytes, which are charged to the connection's member if it has one.
+type Output = (Vec<u8>, Option<Reservation>);
+
+/// Dropping it closes its connection after the queued output.
+struct Writer {
+    sender: mpsc::UnboundedSender<Output>,
+    slot: Arc<ConnectionSlot>,
+    /// `None` before the Logon, when the only output is one Logout.
+    member: Option<MemberId>,
 }
 
 impl Driver {
     fn perform_actions(&mut self, actions: Vec<Action>) {
         for action in actions {
             match action {
-                Action::Write(id, bytes) => drop(self.writers.get(&id).map(|writer| writer.send(bytes))),
+                Action::Authenticate(id, member) => {
+                    if let Some(writer) = self.writers.get_mut(&id) {
+                        writer.slot.assign_member(writer.member.insert(member));
+                    }
+                }
+                Action::Write(id, bytes) => self.queue_output(id, bytes),
                 Action::Close(id) => drop(self.writers.remove(&id)),
                 Action::Call(call_id, call) => {
                     let (client, input_sender) = (self.client.clone(), self.input_sender.clone());
@@ -117,9 +132,21 @@ impl Driver {
         }
     }
 
+    /// Closes the connection instead if its member has exceeded its share of the budget.
+    fn queue_output(&mut self, id: ConnectionId, bytes: Vec<u8>) {
+        let Some(Writer { sender, member, .. }) = self.writers.get(&id) else { return };
+        match member.as_ref().map(|member| self.budget.reserve_bytes(member, bytes.len())).transpose() {
+            Ok(reservation) => drop(sender.send((bytes, reservation))),
+            Err(error) => {
+                tracing::info!(member = member.as_ref().map(MemberId::as_str), %error, "closing a FIX connection");
+                self.writers.remove(&id);
+            }
+        }
+    }
+
     fn start_connection(&mut self, id: ConnectionId, connection: Connection) {
-        let (writer, output) = mpsc::unbounded_channel();
-        self.writers.insert(id, writer);
+        let (sender, output) = mpsc::unbounded_channel();
+        self.writers.insert(id, Writer { sender, slot: connection.slot.clone(), member: None });
         let input_sender = self.input_sender.clone();
         tokio::spawn(async move {
             if let Err(error) = transfer_bytes(id, connection, output, &input_sender).await {
@@ -134,10 +161,10 @@ impl Driver {
 async fn transfer_bytes(
     id: ConnectionId,
     connection: Connection,
-    mut output: mpsc::UnboundedReceiver<Vec<u8>>,
+    mut output: mpsc::UnboundedReceiver<Output>,
     input_sender: &mpsc::Sender<Input>,
 ) -> io::Result<()> {
-    let (mut reader, mut writer) = tokio::io::split(connection);
+    let (mut reader, mut writer) = tokio::io::split(connection.stream);
     let read_input = async {
         let mut buffer = vec![0; READ_BUFFER_BYTES];
         while let byte_count @ 1.. = reader.read(&mut buffer).await? {
@@ -146,12 +173,12 @@ async fn transfer_bytes(
         Ok(())
     };
     let write_output = async {
-        while let Some(bytes) = output.recv().await {
-            timeout(WRITE_TIMEOUT, async { writer.write_all(&bytes).await.and(writer.flush().await) })
-                .await??;
+        while let Some((bytes, _reservation)) = output.recv().await {
+            writer.write_all(&bytes).await?;
+            writer.flush().await?;
             drop(input_sender.send(Input::Written(id, bytes.len())).await);
         }
-        timeout(WRITE_TIMEOUT, writer.shutdown()).await?
+        writer.shutdown().await
     };
     tokio::select! {
         result = read_input => result,

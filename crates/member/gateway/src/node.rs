@@ -44,8 +44,8 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         for (protocol, address, key) in front_ends {
             let peer = endpoint.connect_local_peer(key).await;
             let _runtime_guard = runtime.enter();
-            let listener = Listener::bind(address, tls_files)?;
-            metrics_sources.push(listener.register_metrics(protocol.into()));
+            let listener = Listener::bind(protocol, address, tls_files)?;
+            metrics_sources.push(listener.register_metrics());
             tasks.spawn(serve_front_end(FrontEnd {
                 protocol,
                 listener,

@@ -7,7 +7,10 @@ use axum::{
 };
 use serde::Serialize;
 use utoipa::ToSchema;
-use vireo_gateway::api::{self, ApiError};
+use vireo_gateway::{
+    api::{self, ApiError},
+    front_end::BudgetExceeded,
+};
 
 const DEFAULT_RETRY_AFTER_MS: u32 = 250;
 
@@ -98,6 +101,12 @@ impl From<ApiError> for Error {
             }
         };
         Self { code, message, retry_after_ms }
+    }
+}
+
+impl From<BudgetExceeded> for Error {
+    fn from(error: BudgetExceeded) -> Self {
+        Self::new(ErrorCode::Overloaded, error)
     }
 }
 

@@ -1,14 +1,13 @@
 //! Extractors whose rejections are the API's own errors.
 
-use std::{ops::Deref, sync::Arc, time::Duration};
+use std::{ops::Deref, sync::Arc};
 
 use axum::{
     body::Bytes,
     extract::{self, FromRequest, FromRequestParts, Request},
-    http::{StatusCode, header, request::Parts},
+    http::{HeaderMap, header, request::Parts},
 };
 use serde::de::DeserializeOwned;
-use tokio::sync::OwnedSemaphorePermit;
 use vireo_gateway::front_end::{Directory, Identity};
 use vireo_market::{Market, MemberId};
 
@@ -17,19 +16,26 @@ use crate::{
     service::Service,
 };
 
-pub(crate) const MAX_BODY_BYTES: usize = 2 << 20;
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-
 /// An authenticated request. It is the only way for a route to reach the [`Service`].
+#[derive(Clone)]
 pub(crate) struct Caller {
     pub identity: Arc<Identity>,
     /// As of the start of the request.
     pub market: Arc<Market>,
     pub service: Arc<Service>,
-    _permit: OwnedSemaphorePermit,
 }
 
 impl Caller {
+    pub fn authenticate(service: &Arc<Service>, headers: &HeaderMap) -> Result<Self> {
+        let create_error = |message| Error::new(ErrorCode::Unauthenticated, message);
+        let token = find_bearer_token(headers)
+            .ok_or_else(|| create_error("expected the header Authorization: Bearer TOKEN"))?;
+        let Directory { market, credentials } = service.directory.borrow().clone();
+        let identity = (credentials.authenticate(token).cloned())
+            .ok_or_else(|| create_error("the token belongs to no member of this gateway"))?;
+        Ok(Self { identity, market, service: service.clone() })
+    }
+
     pub fn get_member(&self) -> MemberId {
         self.identity.member.clone()
     }
@@ -43,23 +49,16 @@ impl Deref for Caller {
     }
 }
 
-fn find_bearer_token(parts: &Parts) -> Option<&str> {
-    let (scheme, token) = parts.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
 impl FromRequestParts<Arc<Service>> for Caller {
     type Rejection = Error;
 
-    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
-        let create_error = |message| Error::new(ErrorCode::Unauthenticated, message);
-        let token = find_bearer_token(parts)
-            .ok_or_else(|| create_error("expected the header Authorization: Bearer TOKEN"))?;
-        let Directory { market, credentials } = service.directory.borrow().clone();
-        let identity = (credentials.authenticate(token).cloned())
-            .ok_or_else(|| create_error("the token belongs to no member of this gateway"))?;
-        let _permit = service.acquire_request_permit(&identity.member)?;
-        Ok(Self { identity, market, service: service.clone(), _permit })
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Service>) -> Result<Self> {
+        Ok(parts.extensions.remove().expect("admit_request precedes every route"))
     }
 }
 
@@ -70,15 +69,8 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
-        let bytes = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state))
-            .await
-            .map_err(|_| Error::for_field("body", format!("incomplete after {BODY_TIMEOUT:?}")))?
-            .map_err(|rejection| match rejection.status() {
-                StatusCode::PAYLOAD_TOO_LARGE => {
-                    Error::new(ErrorCode::BodyTooLarge, format!("the body exceeds {MAX_BODY_BYTES} bytes"))
-                }
-                _ => Error::for_field("body", rejection.body_text()),
-            })?;
+        let bytes = (Bytes::from_request(request, state).await)
+            .map_err(|rejection| Error::for_field("body", rejection.body_text()))?;
         let mut deserializer = serde_json::Deserializer::from_slice(&bytes);
         let value = serde_path_to_error::deserialize(&mut deserializer)
             .map_err(|error| Error::for_field("body", error))?;

@@ -4,6 +4,7 @@
 //! so idempotence, limits and durability are the core's. The OpenAPI document is generated from the route and
 //! model types, whose documentation comments are written for the API's users.
 
+mod admission;
 mod error;
 mod events;
 mod extract;
@@ -13,18 +14,23 @@ mod service;
 
 use std::{sync::Arc, time::Duration};
 
-use hyper::server::conn::http1;
+use hyper::{
+    Request,
+    body::Incoming,
+    server::conn::http1,
+    service::{Service as _, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use vireo_gateway::front_end::FrontEnd;
+use vireo_gateway::front_end::{Connection, FrontEnd};
 
 use crate::service::Service;
 
 /// A connection that completes no request header for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
-const MAX_HEADER_BYTES: usize = 64 << 10;
+const MAX_HEADER_BYTES: usize = 16 << 10;
 
 /// Serves the API until the future is dropped.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
@@ -32,10 +38,16 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
     let router = routes::create_router(Arc::new(Service::new(client, directory, configuration)))?;
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
+    // Otherwise hyper copies each response into a buffer that no budget counts.
+    builder.writev(true);
     loop {
-        let (connection, address) = listener.accept_connection().await;
-        let service = TowerToHyperService::new(router.clone());
-        let connection = builder.serve_connection(TokioIo::new(connection), service).with_upgrades();
+        let (Connection { stream, slot }, address) = listener.accept_connection().await;
+        let router = TowerToHyperService::new(router.clone());
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(slot.clone());
+            router.call(request)
+        });
+        let connection = builder.serve_connection(TokioIo::new(stream), service).with_upgrades();
         tokio::spawn(async move {
             if let Err(error) = connection.await {
                 tracing::debug!(%address, %error, "an HTTP connection failed");

@@ -4,7 +4,10 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use vireo_gateway::{api::GatewayClient, front_end::Directory};
+use vireo_gateway::{
+    api::GatewayClient,
+    front_end::{ByteBudget, Directory},
+};
 use vireo_market::{Market, MemberId};
 use vireo_protocol::Configuration;
 
@@ -21,11 +24,14 @@ const MAX_HEIGHT_LEAD: u64 = 100;
 const MAX_REQUESTS_PER_MEMBER: usize = 2048;
 /// Counts WebSockets and the requests that wait for events.
 const MAX_STREAMS_PER_MEMBER: usize = 256;
+/// A page of history takes several MiB before its response can be charged. Further reads wait.
+const MAX_HISTORY_READS_PER_MEMBER: usize = 4;
 
 #[derive(Clone)]
 struct Quota {
     requests: Arc<Semaphore>,
     streams: Arc<Semaphore>,
+    history_reads: Arc<Semaphore>,
 }
 
 pub(crate) struct Service {
@@ -34,6 +40,7 @@ pub(crate) struct Service {
     pub directory: watch::Receiver<Directory>,
     pub configuration: Arc<Configuration>,
     pub hub: Arc<Hub>,
+    pub budget: ByteBudget,
     /// For each hosted member that has made a request.
     quotas: Mutex<HashMap<MemberId, Quota>>,
 }
@@ -52,7 +59,14 @@ impl Service {
     ) -> Self {
         let client = client.with_call_timeout(CALL_TIMEOUT);
         let hub = Arc::new(Hub::new(client.clone(), directory.clone()));
-        Self { client, directory, configuration, hub, quotas: Mutex::default() }
+        Self {
+            client,
+            directory,
+            configuration,
+            hub,
+            budget: ByteBudget::default(),
+            quotas: Mutex::default(),
+        }
     }
 
     pub fn get_market(&self) -> Arc<Market> {
@@ -63,6 +77,7 @@ impl Service {
         let create_quota = || Quota {
             requests: Arc::new(Semaphore::new(MAX_REQUESTS_PER_MEMBER)),
             streams: Arc::new(Semaphore::new(MAX_STREAMS_PER_MEMBER)),
+            history_reads: Arc::new(Semaphore::new(MAX_HISTORY_READS_PER_MEMBER)),
         };
         self.quotas.lock().entry(member.clone()).or_insert_with(create_quota).clone()
     }
@@ -73,6 +88,12 @@ impl Service {
 
     pub fn acquire_stream_permit(&self, member: &MemberId) -> Result<OwnedSemaphorePermit> {
         acquire_permit(&self.get_quota(member).streams, MAX_STREAMS_PER_MEMBER, "event streams and waits")
+    }
+
+    /// Runs `read`, which returns a page of the history of `member`, once few enough others of the member run.
+    pub async fn read_history<T>(&self, member: &MemberId, read: impl Future<Output = T>) -> T {
+        let _permit = self.get_quota(member).history_reads.acquire_owned().await;
+        read.await
     }
 
     /// Returns once the gateway is complete at `min_height`, after which no read predates that block.

@@ -12,6 +12,7 @@ use vireo_gateway::{
     api::{ApiError, Call, EventKind, MemberEvent, OrderState, OrderStatus, Reply},
     front_end::Identity,
 };
+use vireo_market::MemberId;
 
 use self::{orders::Orders, quotes::Requests, trades::Trades};
 use crate::{
@@ -44,6 +45,10 @@ impl Member {
         let (session, (orders, trades, requests)) =
             (Session::new(identity.member.clone()), Default::default());
         Self { index, identity, session, orders, trades, requests, open_call_count: 0, deadline_ms: None }
+    }
+
+    pub fn get_id(&self) -> &MemberId {
+        &self.identity.member
     }
 
     pub fn restore_change(&mut self, change: Change, generation: u64) {

@@ -134,7 +134,7 @@ impl Fixture {
                         self.deliver_input(Input::Written(id, bytes.len()));
                     }
                 }
-                Action::Write(..) => {}
+                Action::Write(..) | Action::Authenticate(..) => {}
                 Action::Close(id) => self.close_connection(id),
                 Action::Call(call_id, call) => self.calls.push_back((call_id, call)),
             }

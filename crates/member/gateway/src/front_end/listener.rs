@@ -1,14 +1,6 @@
 //! Accepts the connections of a front end, with TLS if the gateway has a certificate.
 
-use std::{
-    io,
-    net::SocketAddr,
-    path::Path,
-    pin::Pin,
-    sync::Arc,
-    task::{Context, Poll},
-    time::Duration,
-};
+use std::{io, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context as _;
 use rustls::{
@@ -16,16 +8,14 @@ use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
 };
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-/// The limit of each front end. A further connection is closed at once.
-pub const MAX_CONNECTIONS: usize = 8192;
+use super::{Connection, Protocol, Socket, slots::SlotTable};
+
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,13 +23,18 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Listener {
     socket: TcpListener,
     tls: Option<TlsAcceptor>,
-    permits: Arc<Semaphore>,
+    protocol: Protocol,
+    slots: SlotTable,
     handshakes: JoinSet<io::Result<(Connection, SocketAddr)>>,
 }
 
 impl Listener {
     /// Listens on the current Tokio runtime. `tls_files` are the certificate chain and the private key, in PEM.
-    pub fn bind(address: SocketAddr, tls_files: Option<(&Path, &Path)>) -> anyhow::Result<Self> {
+    pub fn bind(
+        protocol: Protocol,
+        address: SocketAddr,
+        tls_files: Option<(&Path, &Path)>,
+    ) -> anyhow::Result<Self> {
         let tls = tls_files.map(|(certificate_file, key_file)| load_acceptor(certificate_file, key_file));
         let tls = tls.transpose()?;
         let socket =
@@ -47,16 +42,17 @@ impl Listener {
         Ok(Self {
             socket,
             tls,
-            permits: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
+            protocol,
+            slots: SlotTable::new(protocol.get_max_connections_per_member()),
             handshakes: JoinSet::new(),
         })
     }
 
-    /// Exports the number of open connections under the label `protocol`, for as long as the result lives.
-    pub(crate) fn register_metrics(&self, protocol: &'static str) -> vireo_runtime::MetricsSource {
-        let permits = self.permits.clone();
+    /// Exports the number of open connections, for as long as the result lives.
+    pub(crate) fn register_metrics(&self) -> vireo_runtime::MetricsSource {
+        let (protocol, slots): (&str, _) = (self.protocol.into(), self.slots.clone());
         vireo_runtime::MetricsSource::register(move |report| {
-            let count = [(protocol, MAX_CONNECTIONS - permits.available_permits())];
+            let count = [(protocol, slots.count_connections())];
             report.add_gauges("vireo_gateway_connections", "Open connections of members", "protocol", count);
         })
     }
@@ -85,19 +81,17 @@ impl Listener {
     }
 
     fn start_handshake(&mut self, stream: TcpStream, address: SocketAddr) {
-        let Ok(_permit) = self.permits.clone().try_acquire_owned() else {
-            return tracing::debug!(%address, MAX_CONNECTIONS, "refusing a connection");
-        };
-        let tls = self.tls.clone();
+        let (slot, eviction) = self.slots.allocate_slot(address.ip());
+        let (tls, write_timeout) = (self.tls.clone(), self.protocol.get_write_timeout());
         self.handshakes.spawn(async move {
-            stream.set_nodelay(true)?;
+            let stream = Socket::new(stream, eviction, write_timeout)?;
             let stream = match tls {
                 Some(tls) => {
                     Either::Right(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??)
                 }
                 None => Either::Left(stream),
             };
-            Ok((Connection { stream, _permit }, address))
+            Ok((Connection { stream, slot: Arc::new(slot) }, address))
         });
     }
 }
@@ -113,34 +107,4 @@ fn load_acceptor(certificate_file: &Path, key_file: &Path) -> anyhow::Result<Tls
         .with_no_client_auth()
         .with_single_cert(certificates, key);
     Ok(Arc::new(config.context("tls_certificate_file does not match tls_key_file")?).into())
-}
-
-/// An accepted byte stream. A write must be followed by a flush.
-pub struct Connection {
-    stream: Either<TcpStream, TlsStream<TcpStream>>,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsyncRead for Connection {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
-    }
-}
-
-impl AsyncWrite for Connection {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
-    }
 }

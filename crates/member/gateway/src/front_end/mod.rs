@@ -3,13 +3,19 @@
 //! A front end is a client of the native API over an in-process connection. It runs on its own threads, so
 //! parsing and TLS never delay the core.
 
+mod budget;
+mod connection;
 mod credentials;
 mod listener;
+mod slots;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
+pub use budget::{BudgetExceeded, ByteBudget, Reservation};
+pub use connection::{Connection, Socket};
 pub use credentials::{Credentials, Identity};
-pub use listener::{Connection, Listener, MAX_CONNECTIONS};
+pub use listener::Listener;
+pub use slots::ConnectionSlot;
 use tokio::sync::watch;
 use vireo_market::Market;
 use vireo_protocol::Configuration;
@@ -21,6 +27,24 @@ use crate::api::GatewayClient;
 pub enum Protocol {
     Rest,
     Fix,
+}
+
+impl Protocol {
+    fn get_max_connections_per_member(self) -> usize {
+        match self {
+            // It exceeds the sum of a member's limits on requests and on event streams.
+            Self::Rest => 2560,
+            // A Logon thus discards the unread output of the member's previous connection.
+            Self::Fix => 1,
+        }
+    }
+
+    fn get_write_timeout(self) -> Duration {
+        match self {
+            Self::Rest => Duration::from_secs(30),
+            Self::Fix => Duration::from_secs(60),
+        }
+    }
 }
 
 /// The market, and the credentials of the hosted members that it lists. A later one only adds members.

@@ -117,9 +117,9 @@ impl Subscription {
     }
 
     async fn replay_ledger(&mut self, end: &StreamHead, max_count: usize) -> Result<Vec<Event>> {
-        let client = &self.service.client;
-        let page =
-            client.list_trade_updates(self.identity.member.clone(), self.cursor.ledger_sequence).await?;
+        let member = &self.identity.member;
+        let read = self.service.client.list_trade_updates(member.clone(), self.cursor.ledger_sequence);
+        let page = self.service.read_history(member, read).await?;
         let market = &self.service.get_market();
         let trades = page.updates.into_iter().map(|update| EventBody::from_trade(market, update));
         let payments = page.payments.into_iter().map(|update| EventBody::from_payment(market, update));

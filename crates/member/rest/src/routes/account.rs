@@ -72,7 +72,8 @@ pub(super) async fn list_receipts(
     let (first_sequence, limit) = page.parse()?;
     caller.wait_for_height(&caller.identity.member, page.min_height).await?;
     let event_count = caller.client.get_stream_head(caller.get_member(), 0).await?.event_count;
-    let receipts = caller.client.list_receipts(caller.get_member(), first_sequence, limit as u32).await?;
+    let read = caller.client.list_receipts(caller.get_member(), first_sequence, limit as u32);
+    let receipts = caller.read_history(&caller.identity.member, read).await?;
     let next_sequence = first_sequence + receipts.len() as u64;
     Ok(Json(Page {
         items: receipts.iter().map(|receipt| Receipt::new(caller.identity.account, receipt)).collect(),

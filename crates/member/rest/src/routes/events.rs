@@ -1,9 +1,9 @@
 //! A member's event stream, as pages and as a WebSocket.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::ws::{
         CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code, rejection::WebSocketUpgradeRejection,
     },
@@ -13,20 +13,22 @@ use futures_util::SinkExt;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa::IntoParams;
+use vireo_gateway::front_end::{ByteBudget, ConnectionSlot};
+use vireo_market::MemberId;
 
 use super::parameters::{MAX_PAGE_ITEMS, parse_limit, parse_wait};
 use crate::{
+    admission::count_charged_bytes,
     error::{Error, ErrorCode, Result},
     events::Subscription,
     extract::{Caller, Query},
-    model::{Event, EventPage},
+    model::EventPage,
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
-/// A reader that takes longer for one batch is disconnected, and can resume from its cursor.
-const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 /// A reader sends only control frames.
 const MAX_INCOMING_BYTES: usize = 1024;
+const WRITE_BUFFER_BYTES: usize = 16 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -86,6 +88,7 @@ pub(super) async fn list_events(
     responses((status = 101, description = "The WebSocket is open.")))]
 pub(super) async fn stream_events(
     caller: Caller,
+    Extension(slot): Extension<Arc<ConnectionSlot>>,
     Query(parameters): Query<StreamParameters>,
     upgrade: std::result::Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response> {
@@ -94,19 +97,31 @@ pub(super) async fn stream_events(
     let permit = caller.acquire_stream_permit(&caller.identity.member)?;
     let subscription = Subscription::start(&caller, parameters.cursor.as_deref()).await?;
     let upgrade = (upgrade.read_buffer_size(MAX_INCOMING_BYTES))
+        .write_buffer_size(WRITE_BUFFER_BYTES)
         .max_message_size(MAX_INCOMING_BYTES)
         .max_frame_size(MAX_INCOMING_BYTES);
+    let (budget, member) = (caller.budget.clone(), caller.get_member());
     Ok(upgrade.on_upgrade(async move |socket| {
-        if let Err(error) = forward_events(socket, subscription).await {
+        if let Err(error) = forward_events(socket, subscription, budget, member).await {
             tracing::debug!(%error, "an event stream failed");
         }
-        drop(permit);
+        drop((permit, slot));
     }))
 }
 
-async fn forward_events(mut socket: WebSocket, mut subscription: Subscription) -> anyhow::Result<()> {
+async fn forward_events(
+    mut socket: WebSocket,
+    mut subscription: Subscription,
+    budget: ByteBudget,
+    member: MemberId,
+) -> anyhow::Result<()> {
     let mut heartbeat_time = Instant::now();
-    send_events(&mut socket, &[subscription.create_heartbeat()], &mut heartbeat_time).await?;
+    send_events(
+        &mut socket,
+        vec![serde_json::to_string(&subscription.create_heartbeat())?],
+        &mut heartbeat_time,
+    )
+    .await?;
     let (code, reason) = loop {
         let events = tokio::select! {
             result = subscription.receive_events(MAX_PAGE_ITEMS) => match result {
@@ -120,25 +135,31 @@ async fn forward_events(mut socket: WebSocket, mut subscription: Subscription) -
             },
             () = sleep_until(heartbeat_time) => vec![subscription.create_heartbeat()],
         };
-        send_events(&mut socket, &events, &mut heartbeat_time).await?;
+        let events = events.into_iter().map(|event| serde_json::to_string(&event));
+        let events: Vec<_> = events.collect::<serde_json::Result<_>>()?;
+        let byte_count = count_charged_bytes(events.iter().map(String::len).sum());
+        let Ok(_reservation) = budget.reserve_bytes(&member, byte_count) else {
+            break (
+                close_code::AGAIN,
+                "the member has too much unread output; reconnect with the last cursor",
+            );
+        };
+        send_events(&mut socket, events, &mut heartbeat_time).await?;
     };
     let message = Message::Close(Some(CloseFrame { code, reason: reason.into() }));
-    Ok(timeout(SEND_TIMEOUT, socket.send(message)).await??)
+    Ok(socket.send(message).await?)
 }
 
 /// Sends `events` with one flush, and postpones `heartbeat_time`.
 async fn send_events(
     socket: &mut WebSocket,
-    events: &[Event],
+    events: Vec<String>,
     heartbeat_time: &mut Instant,
 ) -> anyhow::Result<()> {
-    let send_all = async {
-        for event in events {
-            socket.feed(Message::text(serde_json::to_string(event)?)).await?;
-        }
-        anyhow::Ok(socket.flush().await?)
-    };
-    timeout(SEND_TIMEOUT, send_all).await??;
+    for event in events {
+        socket.feed(Message::text(event)).await?;
+    }
+    socket.flush().await?;
     *heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
     Ok(())
 }

@@ -14,6 +14,7 @@ use axum::{
     body::Bytes,
     extract::DefaultBodyLimit,
     http::{Method, Uri, header},
+    middleware::from_fn_with_state,
     routing::get,
 };
 use utoipa::{
@@ -26,8 +27,8 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
+    admission::admit_request,
     error::{Error, ErrorCode, ErrorResponse},
-    extract::MAX_BODY_BYTES,
     service::Service,
 };
 
@@ -93,6 +94,7 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
     complete_document(&mut document);
     let document = Bytes::from(document.to_pretty_json()?);
     let router = router
+        .route_layer(from_fn_with_state(service.clone(), admit_request))
         .route("/openapi.json", get(async move || ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], document)))
         .fallback(async |uri: Uri| {
             Error::new(ErrorCode::NotFound, format!("{} is not a path of /openapi.json", uri.path()))
@@ -100,5 +102,5 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             Error::new(ErrorCode::MethodNotAllowed, format!("{} does not take {method}", uri.path()))
         });
-    Ok(router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(service))
+    Ok(router.layer(DefaultBodyLimit::disable()).with_state(service))
 }

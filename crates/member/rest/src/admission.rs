@@ -1,0 +1,90 @@
+//! The middleware that authenticates a request, and charges its body and its response to its member's share.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Extension,
+    body::{Body, Bytes, HttpBody, to_bytes},
+    extract::{Request, State},
+    middleware::Next,
+    response::Response,
+};
+use futures_util::TryStreamExt;
+use vireo_gateway::front_end::{ConnectionSlot, Reservation};
+
+use crate::{
+    error::{Error, ErrorCode, Result},
+    extract::Caller,
+    service::Service,
+};
+
+const MAX_BODY_BYTES: usize = 2 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The limit on connections bounds this part of each body and response. It is not charged, so an ordinary order
+/// and the kill switch work whatever the state of the budget.
+const UNCHARGED_BYTES: usize = 4 << 10;
+/// A request's body is charged this many times, since parsed JSON is larger than its text.
+const BODY_EXPANSION_FACTOR: usize = 8;
+
+pub(crate) async fn admit_request(
+    State(service): State<Arc<Service>>,
+    Extension(slot): Extension<Arc<ConnectionSlot>>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let (mut parts, body) = request.into_parts();
+    let caller = Caller::authenticate(&service, &parts.headers)?;
+    let member = caller.get_member();
+    slot.assign_member(&member);
+    let _permit = service.acquire_request_permit(&member)?;
+    let mut body_reservation = service.budget.reserve_bytes(&member, 0)?;
+    let body = tokio::time::timeout(BODY_TIMEOUT, read_body(body, &mut body_reservation))
+        .await
+        .map_err(|_| Error::for_field("body", format!("incomplete after {BODY_TIMEOUT:?}")))??;
+
+    // `overloaded` promises that the request had no effect.
+    let error_code = if parts.method.is_safe() { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
+    parts.extensions.insert(caller);
+    let (parts, body) = next.run(Request::from_parts(parts, body.into())).await.into_parts();
+    drop(body_reservation);
+    let bytes = to_bytes(body, usize::MAX).await.expect("every response is in memory");
+    let _reservation = (service.budget.reserve_bytes(&member, count_charged_bytes(bytes.len())))
+        .map_err(|error| Error::new(error_code, error))?;
+    Ok(Response::from_parts(parts, Bytes::from_owner(ChargedBytes { bytes, _reservation }).into()))
+}
+
+pub(crate) fn count_charged_bytes(byte_count: usize) -> usize {
+    byte_count.saturating_sub(UNCHARGED_BYTES)
+}
+
+/// Charges the declared length at once, and a chunked body as it arrives.
+async fn read_body(body: Body, reservation: &mut Reservation) -> Result<Vec<u8>> {
+    let mut charge_bytes =
+        |byte_count| reservation.grow_to(count_charged_bytes(byte_count) * BODY_EXPANSION_FACTOR);
+    let declared_bytes = body.size_hint().lower().min(MAX_BODY_BYTES as u64) as usize;
+    charge_bytes(declared_bytes)?;
+    let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::with_capacity(declared_bytes));
+    while let Some(chunk) = chunks.try_next().await.map_err(|error| Error::for_field("body", error))? {
+        if bytes.len() + chunk.len() > MAX_BODY_BYTES {
+            return Err(Error::new(
+                ErrorCode::BodyTooLarge,
+                format!("the body exceeds {MAX_BODY_BYTES} bytes"),
+            ));
+        }
+        charge_bytes(bytes.len() + chunk.len())?;
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
+}
+
+/// A response's body, which hyper drops once the socket has accepted its last byte.
+struct ChargedBytes {
+    bytes: Bytes,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
