@@ -37,6 +37,11 @@ pub enum PeerMessage {
         index: u32,
         part: SnapshotPart,
     },
+    /// Sent after a step of the sender's system clock, until the committee's clocks agree with it.
+    GetSystemTime,
+    SystemTime {
+        unix_time_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

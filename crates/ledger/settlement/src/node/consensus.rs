@@ -38,7 +38,7 @@ use vireo_protocol::{Configuration, limits::SETTLEMENT_NODE_COUNT};
 use vireo_transport::AddressBook;
 
 use super::{
-    consensus_clock::{ConsensusClock, SlowedContext},
+    consensus_clock::{ConsensusClock, MonotonicContext},
     driver::{Event, EventSender, Responder},
     vote_registry::VoteRegistry,
 };
@@ -163,7 +163,7 @@ fn parse_address(address: &str) -> anyhow::Result<Address> {
     Ok(Address::Asymmetric { ingress, egress: (Ipv4Addr::UNSPECIFIED, 0).into() })
 }
 
-type Channel = (lookup::Sender<ed25519::PublicKey, Context>, lookup::Receiver<ed25519::PublicKey>);
+type Channel = (lookup::Sender<ed25519::PublicKey, MonotonicContext>, lookup::Receiver<ed25519::PublicKey>);
 
 /// A running network whose engine has not started. It connects while the node is held back.
 pub(super) struct ConsensusNetwork {
@@ -182,8 +182,10 @@ impl ConsensusNetwork {
     ) -> anyhow::Result<Self> {
         let handshake = Sake {
             signer: committee.private_key.clone(),
-            synchrony_bound: Duration::from_secs(5),
-            max_handshake_age: Duration::from_secs(10),
+            // Any timestamp is accepted, so that links depend on no clock. Both sides sign fresh ephemeral keys, so a
+            // replayed message cannot complete a handshake.
+            synchrony_bound: Duration::from_millis(u64::MAX),
+            max_handshake_age: Duration::from_millis(u64::MAX),
             version: sake::Version::V1,
         };
         let defaults = lookup::Config::local(
@@ -208,6 +210,8 @@ impl ConsensusNetwork {
             block_duration: PEER_BAN_DURATION,
             ..defaults
         };
+        // The rate limiters and timers of the network need a monotonic clock. This one records no view, so it never slows.
+        let context = MonotonicContext { inner: context, clock: Arc::new(ConsensusClock::start()) };
         let (mut network, mut oracle) = lookup::Network::new(context, config);
         oracle.track(0, committee.parse_addresses(addresses, configuration)?);
         let channels =
@@ -226,7 +230,7 @@ impl ConsensusNetwork {
         let genesis_floor = Floor::Genesis(committee.base_digest.0.into());
         let floor = vote_registry.get_highest_finalization().map_or(genesis_floor, Floor::Finalized);
         let clock = Arc::new(ConsensusClock::start());
-        let context = SlowedContext { inner: context.child("simplex"), clock: clock.clone() };
+        let context = MonotonicContext { inner: context.child("simplex"), clock: clock.clone() };
         let application = Application { committee: committee.clone(), vote_registry, clock, events };
         let config = simplex::Config {
             scheme: committee.scheme.clone(),
@@ -300,7 +304,7 @@ impl Automaton for Application {
         let leader = self.committee.find_index(&context.leader).expect("Simplex elects a committee member");
         let (parent, digest) = (Digest(context.parent.1.0), Digest(payload.0));
         let input = Input::Validate { view, leader, parent, digest, slowdown: self.clock.get_slowdown() };
-        self.send_event(Event::Request { view, input, responder: Responder::Verdict(sender) });
+        self.send_event(Event::Request { view, input, responder: Responder::Vote(sender) });
         receiver
     }
 }

@@ -5,13 +5,15 @@
 
 use std::{
     fmt::Display,
+    net::{IpAddr, SocketAddr},
     ops::RangeInclusive,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage, StreamOf,
+    Supervisor,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
@@ -73,13 +75,13 @@ impl ConsensusClock {
 }
 
 /// A runtime context whose clock is a [`ConsensusClock`].
-pub(super) struct SlowedContext {
+pub(super) struct MonotonicContext {
     pub inner: Context,
     pub clock: Arc<ConsensusClock>,
 }
 
 /// A sleep keeps the slowdown that it starts with. That changes only as Simplex leaves a view, and so renews its timer.
-impl Clock for SlowedContext {
+impl Clock for MonotonicContext {
     fn current(&self) -> SystemTime {
         let state = self.clock.state.lock();
         state.get_reading(Instant::now())
@@ -96,7 +98,7 @@ impl Clock for SlowedContext {
     }
 }
 
-impl governor::clock::Clock for SlowedContext {
+impl governor::clock::Clock for MonotonicContext {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -104,9 +106,9 @@ impl governor::clock::Clock for SlowedContext {
     }
 }
 
-impl governor::clock::ReasonablyRealtime for SlowedContext {}
+impl governor::clock::ReasonablyRealtime for MonotonicContext {}
 
-impl Supervisor for SlowedContext {
+impl Supervisor for MonotonicContext {
     fn name(&self) -> Name {
         self.inner.name()
     }
@@ -120,7 +122,7 @@ impl Supervisor for SlowedContext {
     }
 }
 
-impl Spawner for SlowedContext {
+impl Spawner for MonotonicContext {
     fn shared(self, blocking: bool) -> Self {
         Self { inner: self.inner.shared(blocking), ..self }
     }
@@ -148,7 +150,7 @@ impl Spawner for SlowedContext {
     }
 }
 
-impl Metrics for SlowedContext {
+impl Metrics for MonotonicContext {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(
         &self,
         name: N,
@@ -163,7 +165,7 @@ impl Metrics for SlowedContext {
     }
 }
 
-impl Storage for SlowedContext {
+impl Storage for MonotonicContext {
     type Blob = <Context as Storage>::Blob;
 
     async fn open_versioned(
@@ -184,7 +186,25 @@ impl Storage for SlowedContext {
     }
 }
 
-impl TryRng for SlowedContext {
+impl Network for MonotonicContext {
+    type Listener = <Context as Network>::Listener;
+
+    async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, Error> {
+        self.inner.bind(address).await
+    }
+
+    async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
+        self.inner.dial(address).await
+    }
+}
+
+impl Resolver for MonotonicContext {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        self.inner.resolve(host).await
+    }
+}
+
+impl TryRng for MonotonicContext {
     type Error = <Context as TryRng>::Error;
 
     fn try_next_u32(&mut self) -> Result<u32, Self::Error> {
@@ -200,4 +220,4 @@ impl TryRng for SlowedContext {
     }
 }
 
-impl TryCryptoRng for SlowedContext {}
+impl TryCryptoRng for MonotonicContext {}

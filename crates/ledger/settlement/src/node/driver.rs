@@ -22,7 +22,7 @@ const MAX_INPUTS_PER_BURST: usize = 64;
 /// Where the replica's answer to a request of Simplex goes.
 pub(super) enum Responder {
     Proposal(oneshot::Sender<BlockDigest>),
-    Verdict(oneshot::Sender<bool>),
+    Vote(oneshot::Sender<bool>),
 }
 
 impl Responder {
@@ -31,7 +31,7 @@ impl Responder {
         match (self, digest) {
             (Self::Proposal(sender), Some(digest)) => _ = sender.send(digest.0.into()),
             (Self::Proposal(_), None) => {}
-            (Self::Verdict(sender), _) => _ = sender.send(digest.is_some()),
+            (Self::Vote(sender), _) => _ = sender.send(digest.is_some()),
         }
     }
 }
@@ -72,9 +72,12 @@ impl Driver {
         loop {
             let now = Now {
                 monotonic_ms: started_at.elapsed().as_millis() as u64,
-                wall_time_ms: self.wall_clock.get_unix_time_ms(),
+                wall_time_ms: self.shared.clock_steps.read_time_ms(&*self.wall_clock),
             };
             let mut effects = Effects::default();
+            if let Some(request) = self.shared.clock_steps.take_request() {
+                effects.outbox.broadcast(self.shared.configuration.settlement_nodes, &request);
+            }
             for event in burst.drain(..) {
                 let input = match event {
                     Event::Input(input) => input,
@@ -85,6 +88,9 @@ impl Driver {
                     Event::Failed(error) => return Err(error),
                 };
                 metrics.record_input(now, &input);
+                if let Input::Finalized { digest, .. } = &input {
+                    self.shared.participation.record_finalization(digest);
+                }
                 if let Input::StoreSynced { certified, .. } = &input
                     && let Some(header) = certified.last()
                     && header.change_count > self.shared.latest.get_configuration().get_change_count()
@@ -125,6 +131,9 @@ impl Driver {
             match command {
                 Command::Conclude { view, digest } => {
                     if let Some((_, responder)) = pending_request.take_if(|request| request.0 == view) {
+                        if let (Responder::Vote(_), Some(digest)) = (&responder, digest) {
+                            self.shared.participation.record_vote(digest);
+                        }
                         responder.send_vote(digest);
                     }
                 }

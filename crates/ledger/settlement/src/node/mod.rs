@@ -5,6 +5,7 @@
 
 mod block_log;
 mod changes;
+mod clock_steps;
 mod consensus;
 mod consensus_clock;
 mod driver;
@@ -12,6 +13,7 @@ mod epochs;
 mod fair_queue;
 mod ingress;
 mod metrics;
+mod participation;
 mod reads;
 mod router;
 mod snapshot_sync;
@@ -43,9 +45,11 @@ pub use self::submission_log::{Entry as SubmissionLogEntry, PENDING_DIRECTORY};
 use self::{
     block_log::BlockLog,
     changes::LatestConfiguration,
+    clock_steps::ClockStepFilter,
     consensus::{Committee, ConsensusNetwork},
     driver::{Driver, Event, EventSender},
     ingress::Ingress,
+    participation::Participation,
     reads::ReadServices,
     router::Router,
     snapshot_sync::SnapshotServer,
@@ -77,6 +81,8 @@ struct Shared {
     serving: OnceLock<()>,
     /// Set once Simplex runs.
     voting: OnceLock<()>,
+    participation: Participation,
+    clock_steps: ClockStepFilter,
     ingress_refusals: metrics::IngressRefusals,
 }
 
@@ -91,7 +97,7 @@ impl Shared {
 
     /// Until the node has backfilled, removing another could lose history.
     fn is_ready(&self) -> bool {
-        self.is_voting() && self.history.has_backfilled()
+        self.participation.is_active() && self.history.has_backfilled()
     }
 
     fn is_voting(&self) -> bool {
@@ -221,6 +227,8 @@ impl<'a> Node<'a> {
             vote_registry: self.vote_registry,
             serving: OnceLock::new(),
             voting: OnceLock::new(),
+            participation: Participation::default(),
+            clock_steps: ClockStepFilter::start(),
             ingress_refusals: Default::default(),
         });
         if was_serving

@@ -81,6 +81,12 @@ impl Router {
                 PeerMessage::Submission(encoded) => self.ingress.submit(Source::Peer(envelope.peer), encoded),
                 PeerMessage::GetSnapshotPart { index } => self.snapshots.submit(envelope.peer, index),
                 PeerMessage::SnapshotPart { .. } => {}
+                PeerMessage::GetSystemTime => {
+                    shared.endpoint.send(Envelope::new(envelope.peer, &shared.clock_steps.create_response()))
+                }
+                PeerMessage::SystemTime { unix_time_ms } => {
+                    shared.clock_steps.record_response(peer, unix_time_ms)
+                }
                 PeerMessage::GetVoteReport { epoch, .. }
                     if epoch != shared.configuration.get_current_epoch().number =>
                 {

@@ -11,7 +11,10 @@ use std::collections::VecDeque;
 
 use vireo_protocol::{Header, Parameters};
 
-use super::{BLOCK_INTERVAL_MS, Now, duty::MAX_TIMESTAMP_AGE_MS};
+use super::{
+    BLOCK_INTERVAL_MS, Now,
+    duty::{MAX_TIMESTAMP_AGE_MS, MIN_REWIND_LEAD_MS},
+};
 use crate::{
     Block,
     chain::{KnownBlock, MAX_UNCERTIFIED_BLOCKS},
@@ -181,6 +184,11 @@ impl Timeline<'_> {
         self.parent.wall_time_ms
     }
 
+    /// Returns how far the parent's timestamp is ahead of this node's clock.
+    pub fn get_parent_lead_ms(&self) -> u64 {
+        self.parent.wall_time_ms.saturating_sub(self.now.wall_time_ms)
+    }
+
     /// Returns the monotonic time at which a block can close the next window, so that an idle leader proposes one.
     pub fn get_next_release_ms(&self) -> Option<u64> {
         let (end_ms, remaining_ms) = self.list_open_windows().next()?;
@@ -205,6 +213,10 @@ impl Timeline<'_> {
     pub fn select_timestamp_ms(&self) -> u64 {
         let ClaimWindows { window_ms, max_step_ms, .. } = *self.claim_windows;
         let Now { monotonic_ms, wall_time_ms: clock_ms } = self.now;
+        // Doubled, so that voters whose clocks are ahead of the leader's accept the rewind too.
+        if self.get_parent_lead_ms() > 2 * MIN_REWIND_LEAD_MS {
+            return clock_ms;
+        }
         let step_ms = clock_ms.saturating_sub(self.parent.wall_time_ms).min(max_step_ms);
         let max_held_step_ms = (self.list_open_windows())
             .take_while(|(_, remaining_ms)| *remaining_ms <= 2 * max_step_ms)

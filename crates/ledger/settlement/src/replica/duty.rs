@@ -23,6 +23,10 @@ pub const MAX_CLOCK_SKEW_MS: u64 = 500;
 /// The most that it may trail. This outlasts a view, so a voter that reads a proposal late, under load, does not
 /// refuse it while it can still be notarized. It grows with the [`Slowdown`], as the view's timeout does.
 pub(super) const MAX_TIMESTAMP_AGE_MS: u64 = 1_350;
+/// A timestamp may return to the voter's clock from a parent that leads that clock by more than this. No voter accepts
+/// both such a parent and its child unless its own clock has stepped back, so lying leaders cannot gain ledger time by
+/// stepping back and forth. See `journal/clock-steps.md`.
+pub(super) const MIN_REWIND_LEAD_MS: u64 = 2 * MAX_CLOCK_SKEW_MS;
 
 pub(super) struct Duty {
     pub view: u64,
@@ -65,7 +69,7 @@ pub(super) enum Refusal {
 }
 
 /// Checks that `wall_time_ms` is after the parent's, and close to the voter's clock or to the timestamp that the voter
-/// would hold as leader. The smallest step is never too late, so that the chain continues if all clocks step back.
+/// would hold as leader. After all clocks have stepped back, it may be the smallest step, or return to the clock.
 fn check_wall_time(
     wall_time_ms: u64,
     timeline: &Timeline,
@@ -77,7 +81,11 @@ fn check_wall_time(
     let min_ms =
         clock_ms.saturating_sub(slowdown.scale_ms(MAX_TIMESTAMP_AGE_MS)).min(min_held_ms).max(next_ms);
     let max_ms = clock_ms.saturating_add(MAX_CLOCK_SKEW_MS).max(next_ms);
-    if (min_ms..=max_ms).contains(&wall_time_ms) {
+    let rewind_range = clock_ms.saturating_sub(slowdown.scale_ms(MAX_CLOCK_SKEW_MS))
+        ..=clock_ms.saturating_add(MAX_CLOCK_SKEW_MS);
+    let is_rewind =
+        timeline.get_parent_lead_ms() > MIN_REWIND_LEAD_MS && rewind_range.contains(&wall_time_ms);
+    if is_rewind || (min_ms..=max_ms).contains(&wall_time_ms) {
         Ok(())
     } else {
         Err(Refusal::WallTimeOutOfRange { wall_time_ms, min_ms, max_ms })
@@ -255,5 +263,85 @@ impl Replica {
         self.chain.add_block(now.monotonic_ms, digest, block.clone());
         self.chain.mark_accepted(&digest);
         Step::AwaitWindows { digest, block, deadline_ms: vote_ms }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
+    use vireo_protocol::{
+        Header, Parameters,
+        limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    };
+
+    use super::{super::ClaimWindows, *};
+
+    const VIEW_COUNT: u64 = 200;
+    const CLOCK_ERROR_MS: u64 = 200;
+
+    /// Returns how far ledger time advances in [`VIEW_COUNT`] block intervals, in the middle of which all clocks step
+    /// by `step_ms`. Five lying leaders vote for anything, and alternate the earliest and the latest timestamp that six
+    /// correct voters accept.
+    fn measure_ledger_time_ms(seed: u64, step_ms: i64) -> u64 {
+        const START_MS: u64 = 1 << 40;
+        let (mut rng, parameters) = (ChaCha12Rng::seed_from_u64(seed), Parameters::default());
+        let clock_errors_ms = [(); SETTLEMENT_QUORUM].map(|()| rng.random_range(0..=CLOCK_ERROR_MS));
+        let step_view = VIEW_COUNT / 2 + seed;
+        let mut windows = ClaimWindows::new(&parameters);
+        let mut header = Header { wall_time_ms: START_MS, ..Header::default() };
+        for view in 1..=VIEW_COUNT {
+            windows.record_header(&header);
+            let monotonic_ms = view * BLOCK_INTERVAL_MS;
+            let clock_ms =
+                (START_MS + monotonic_ms).strict_add_signed(if view < step_view { 0 } else { step_ms });
+            let create_timeline = |error_ms: u64| {
+                windows.create_timeline(
+                    Now { monotonic_ms, wall_time_ms: clock_ms + error_ms },
+                    &[],
+                    header.wall_time_ms,
+                )
+            };
+            let is_notarized = |timestamp_ms: &u64| {
+                let voters = clock_errors_ms.iter().filter(|&&error_ms| {
+                    check_wall_time(
+                        *timestamp_ms,
+                        &create_timeline(error_ms),
+                        clock_ms + error_ms,
+                        Slowdown::NONE,
+                    )
+                    .is_ok()
+                });
+                voters.count() + SETTLEMENT_FAULT_BOUND >= SETTLEMENT_QUORUM
+            };
+            let candidates = [clock_ms, header.wall_time_ms + 1]
+                .map(|time_ms| (time_ms - 3_000..time_ms + 3_000).step_by(50));
+            let candidates = candidates.into_iter().flatten().filter(is_notarized);
+            let timestamp_ms = match clock_errors_ms.get(view as usize % SETTLEMENT_NODE_COUNT) {
+                Some(&error_ms) => Some(create_timeline(error_ms).select_timestamp_ms()).filter(is_notarized),
+                None if view % 2 == 0 => candidates.min(),
+                None => candidates.max(),
+            };
+            if let Some(timestamp_ms) = timestamp_ms {
+                header.ledger_time_ms +=
+                    timestamp_ms.saturating_sub(header.wall_time_ms).min(parameters.max_time_step_ms);
+                header.wall_time_ms = timestamp_ms;
+            }
+        }
+        header.ledger_time_ms
+    }
+
+    #[test]
+    fn keep_ledger_time_at_real_speed_across_a_step_of_all_clocks_with_five_lying_leaders() {
+        let (elapsed_ms, lead_ms) = (VIEW_COUNT * BLOCK_INTERVAL_MS, MAX_CLOCK_SKEW_MS + CLOCK_ERROR_MS);
+        for step_ms in [0, -400, -900, -1_500, -15_000, -39_600_000, 39_600_000] {
+            let max_ms = elapsed_ms + lead_ms + if step_ms == 0 { 0 } else { 1_000 };
+            for seed in 0..SETTLEMENT_NODE_COUNT as u64 {
+                let actual_ms = measure_ledger_time_ms(seed, step_ms);
+                assert!(
+                    (elapsed_ms - 2_000..=max_ms).contains(&actual_ms),
+                    "{actual_ms} ms for step_ms {step_ms}, seed {seed}"
+                );
+            }
+        }
     }
 }
