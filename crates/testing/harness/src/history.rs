@@ -98,6 +98,9 @@ pub enum HistoryRecord {
         sent_us: u64,
         member: MemberId,
         nullifier: Nullifier,
+        /// Names the attempt at the order.
+        #[serde(default)]
+        request_id: Digest,
         order_id: String,
         /// `None` for a decline.
         prices: Option<Vec<u64>>,
@@ -133,6 +136,13 @@ pub enum HistoryRecord {
     },
     /// The last entry of a complete run.
     End,
+    /// A dealer was told that its quote is lost or late.
+    QuoteEnded {
+        member: MemberId,
+        nullifier: Nullifier,
+        request_id: Digest,
+        state: QuoteState,
+    },
 }
 
 /// A receipt without its certified header.

@@ -6,6 +6,7 @@
 //! Files are streamed in windows. All cryptography runs in parallel ahead of the sequential models, which keep a
 //! few hundred bytes for each order.
 
+mod auctions;
 mod audit;
 mod block;
 mod clocks;

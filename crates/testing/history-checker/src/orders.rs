@@ -9,6 +9,7 @@ use vireo_prover::LineAmounts;
 
 use crate::{
     Context, Promise,
+    auctions::{AuctionAudit, ObservedTrade},
     block::PreparedBlock,
     clocks::compute_clock_tolerance_ms,
     observations::{
@@ -21,6 +22,7 @@ use crate::{
 pub(crate) struct OrderAudit<'a> {
     context: Context<'a>,
     observations: &'a Observations,
+    auctions: AuctionAudit<'a>,
     /// The shortest real time in which a claim can pass its challenge window.
     min_window_ms: u64,
     /// The claims that were accepted before this replay sent any order.
@@ -36,6 +38,7 @@ impl<'a> OrderAudit<'a> {
         Self {
             context,
             observations,
+            auctions: AuctionAudit::new(context, observations),
             min_window_ms: context.configuration.parameters.challenge_window_ms.saturating_sub(tolerance_ms),
             earlier_claims: HashSet::new(),
             final_orders: HashSet::new(),
@@ -54,6 +57,7 @@ impl<'a> OrderAudit<'a> {
                         self.earlier_claims.insert(effects.reference.nullifier);
                     }
                 }
+                Event::InstructionRefused { reference, .. } => self.auctions.record_refusal(reference),
                 _ => {}
             }
             if let Some((reference, is_settled)) = get_final_outcome(&record.event) {
@@ -90,8 +94,8 @@ impl<'a> OrderAudit<'a> {
         let Some(order) = self.observations.orders.get(&nullifier) else { return };
         require!(
             context,
-            P6,
-            !order.has_failed,
+            P13,
+            order.failure.is_none(),
             "order {nullifier:.16} was reported as finally failed, but is on the ledger"
         );
 
@@ -103,7 +107,7 @@ impl<'a> OrderAudit<'a> {
             let is_equal = report.acceptance == acceptance && has_equal_amounts;
             require!(
                 context,
-                P1,
+                P13,
                 is_equal,
                 "the terms that a party was told of order {nullifier:.16} differ from the ledger"
             );
@@ -124,6 +128,10 @@ impl<'a> OrderAudit<'a> {
             );
             if let Some(amounts) = amounts {
                 self.check_amounts(effects, order, sent, amounts);
+                // An earlier replay's trade answers a repeated id, and its auction is not in this history.
+                if has_equal_assets && header.height > self.observations.opening_height {
+                    self.auctions.check_trade(&ObservedTrade { header, effects, amounts, order, sent });
+                }
             }
         }
     }
@@ -160,9 +168,10 @@ impl<'a> OrderAudit<'a> {
         }
         // A quote whose call never returned is not in the history.
         let dealer = compute_fingerprint(&effects.reference.dealer);
-        let prices = compute_fingerprint(&amounts.iter().map(|line| line.price).collect::<Vec<_>>());
-        let is_quoted =
-            order.quotes.contains(&(dealer, prices)) || order.quotes.iter().all(|quote| quote.0 != dealer);
+        let mut quotes =
+            order.quotes.iter().filter(|quote| quote.dealer == dealer && !quote.prices.is_empty()).peekable();
+        let is_quoted = quotes.peek().is_none()
+            || quotes.any(|quote| amounts.iter().map(|line| &line.price).eq(&quote.prices));
         require!(
             context,
             P10,
@@ -185,7 +194,7 @@ impl<'a> OrderAudit<'a> {
             .all(|report| (report.stage, report.was_challenged) == (stage, was_challenged));
         require!(
             context,
-            P1,
+            P13,
             is_equal,
             "the outcome that a party was told of order {nullifier:.16} differs from the ledger"
         );
@@ -217,6 +226,10 @@ impl<'a> OrderAudit<'a> {
             report_count += order_report_count;
         }
         context.findings.add_count(Promise::P1, "final statuses", report_count);
+        let failure_count = self.observations.orders.values().filter(|order| order.failure.is_some()).count();
+        context.findings.add_count(Promise::P13, "final statuses of trades", report_count);
+        context.findings.add_count(Promise::P13, "final failures", failure_count);
+        self.auctions.finish();
         context.findings.add_count(Promise::P9, "lines recomputed in plaintext", self.priced_line_count);
         context.findings.add_count(
             Promise::P10,

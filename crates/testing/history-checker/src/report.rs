@@ -23,12 +23,15 @@ pub enum Promise {
     P9,
     P10,
     P11,
+    P12,
+    P13,
+    P15,
     S1,
     S2,
     S3,
 }
 
-const TITLES: [(Promise, &str); 14] = [
+const TITLES: [(Promise, &str); 17] = [
     (Promise::P1, "Receipts are certified and durable"),
     (Promise::P2, "All legs of a trade apply, or none"),
     (Promise::P3, "Each nullifier is consumed once"),
@@ -40,6 +43,9 @@ const TITLES: [(Promise, &str); 14] = [
     (Promise::P9, "Amounts balance, and proofs and threshold signatures verify"),
     (Promise::P10, "Nothing moves outside its owner's authorization"),
     (Promise::P11, "A seed restores every balance"),
+    (Promise::P12, "A trade has its order's terms, at the best timely quote"),
+    (Promise::P13, "A final answer is true and never changes"),
+    (Promise::P15, "A lost quote never trades, and nobody loses a bond unfairly"),
     (Promise::S1, "50,000 claims are pending"),
     (Promise::S2, "Challenges cost no honest bond"),
     (Promise::S3, "An order with two instructions settles once"),

@@ -7,7 +7,9 @@ use std::{collections::HashMap, sync::Arc};
 
 use anyhow::Context;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use vireo_gateway::api::{EventKind, EventStream, GatewayClient, MemberEvent, QuoteRequest, StreamItem};
+use vireo_gateway::api::{
+    EventKind, EventStream, GatewayClient, MemberEvent, QuoteRequest, QuoteState, StreamItem,
+};
 use vireo_market::MemberId;
 use vireo_workload::Workload;
 
@@ -76,6 +78,11 @@ impl Dealers {
             StreamItem::Event(MemberEvent { member, kind, .. }) => match kind {
                 EventKind::Request(request) => return Ok(Some((member, request))),
                 EventKind::Trade(status) if status.is_final() => HistoryRecord::Trade { member, status },
+                EventKind::Quote {
+                    request_id,
+                    nullifier,
+                    state: state @ (QuoteState::Lost | QuoteState::Late),
+                } => HistoryRecord::QuoteEnded { member, nullifier, request_id, state },
                 EventKind::Order(_)
                 | EventKind::Trade(_)
                 | EventKind::Quote { .. }
@@ -108,8 +115,16 @@ impl Dealers {
             }
             None => gateway.decline_request(member.clone(), request_id).await,
         };
-        let record =
-            HistoryRecord::Quote { requested_us, sent_us, member, nullifier, order_id, prices, result };
+        let record = HistoryRecord::Quote {
+            requested_us,
+            sent_us,
+            member,
+            nullifier,
+            request_id,
+            order_id,
+            prices,
+            result,
+        };
         Ok(self.history.append_record(record).map(drop)?)
     }
 }

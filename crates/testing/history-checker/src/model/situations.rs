@@ -50,6 +50,13 @@ impl<'a> Situations<'a> {
         self.observations.false_claims.contains(&reference.trade_digest)
     }
 
+    fn record_lost_bond(&mut self, is_excused: bool, message: std::fmt::Arguments) {
+        self.counts.excused_losses += usize::from(is_excused);
+        for promise in [Promise::P15, Promise::S2].into_iter().filter(|_| !is_excused) {
+            self.context.findings.add_violation(promise, message);
+        }
+    }
+
     pub fn record_pending_count(&mut self, claim_count: usize) {
         self.counts.max_pending = self.counts.max_pending.max(claim_count);
     }
@@ -84,12 +91,9 @@ impl<'a> Situations<'a> {
             self.counts.forfeited_by_watchers += 1;
             let nullifier = reference.nullifier;
             let is_excused = self.observations.has_decision_outage(reference.venue, &unchallenged_ms);
-            self.counts.excused_losses += usize::from(is_excused);
-            require!(
-                self.context,
-                S2,
+            self.record_lost_bond(
                 is_excused,
-                "a watcher lost its bond on the honest claim {nullifier:.16}"
+                format_args!("a watcher lost its bond on the honest claim {nullifier:.16}"),
             );
         }
     }
@@ -119,12 +123,9 @@ impl<'a> Situations<'a> {
             let TradeReference { venue, nullifier, .. } = reference;
             let is_excused = self.observations.has_decision_outage(*venue, &response_ms)
                 || self.observations.has_decision_data_loss(*venue, &unchallenged_ms);
-            self.counts.excused_losses += usize::from(is_excused);
-            require!(
-                self.context,
-                S2,
+            self.record_lost_bond(
                 is_excused,
-                "venue {venue} lost the bond of the honest claim {nullifier:.16}"
+                format_args!("venue {venue} lost the bond of the honest claim {nullifier:.16}"),
             );
         }
     }
@@ -153,6 +154,7 @@ impl<'a> Situations<'a> {
             counts.max_pending, counts.throttled, counts.contended
         );
         findings.add_remark(Promise::S1, remark);
+        findings.add_count(Promise::P15, "challenges", counts.challenged);
         findings.add_count(Promise::S2, "challenges", counts.challenged);
         if counts.challenged > 0 {
             let remark = format!(

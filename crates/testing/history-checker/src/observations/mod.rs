@@ -3,6 +3,7 @@
 mod external_faults;
 mod outages;
 mod parse;
+mod quotes;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -14,7 +15,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use vireo_crypto::{Digest, PublicKey};
-use vireo_gateway::api::{Balances, BondReport};
+use vireo_gateway::api::{Balances, BondReport, Failure};
 use vireo_harness::history::HistoryRecord;
 use vireo_protocol::{CertifiedHeader, Nullifier, Party};
 use vireo_workload::FaultAction;
@@ -25,6 +26,7 @@ pub(crate) use self::parse::{
     compute_fingerprint, get_final_outcome,
 };
 use self::parse::{Observation, Progress, StatusObservation, get_account, read_chunks};
+pub(crate) use self::quotes::ObservedQuote;
 use crate::{Context, Promise, pipeline::process_windows, privacy::PlaintextSample, report::require};
 
 const CHUNKS_PER_WINDOW: usize = 128;
@@ -33,14 +35,15 @@ const CHUNKS_PER_WINDOW: usize = 128;
 #[derive(Default)]
 pub(crate) struct ObservedOrder {
     pub sent: Option<SentOrder>,
-    /// The fingerprints of each quoting dealer's account and of its prices.
-    pub quotes: Vec<(Fingerprint, Fingerprint)>,
+    pub quotes: Vec<ObservedQuote>,
+    /// The latest deadline that the client was told. A gateway that has lost the order gives it a new one.
+    pub deadline_ms: Option<u64>,
     /// The final status that the client saw and the one that the dealer saw.
     pub reports: [Option<ReportedTrade>; 2],
     /// When the client first held the final receipt.
     pub final_us: Option<u64>,
-    /// Whether the client was told that the order has finally failed.
-    pub has_failed: bool,
+    /// The first final failure that the client was told.
+    pub failure: Option<Failure>,
     progress: Progress,
 }
 
@@ -67,7 +70,7 @@ pub(crate) struct Observations {
     pub bond_reads: Vec<(PublicKey, BondReport)>,
     pub faults: BTreeMap<usize, Fault>,
     /// The name of each account's gateway, if any fault affects it.
-    faulty_gateways: HashMap<PublicKey, String>,
+    faulty_gateways: HashMap<Fingerprint, String>,
     /// The trade digests of the claims that corrupt signers forged.
     pub false_claims: HashSet<Digest>,
     pub plaintext_sample: PlaintextSample,
@@ -154,8 +157,8 @@ impl HistoryReader<'_> {
                 self.bindings.entry(order_key).or_insert_with(|| OrderBinding::Unbound(Box::new(order)));
             }
             Observation::Status(status) => self.add_status(time_us, status),
-            Observation::Quote { nullifier, dealer, prices } => {
-                self.observations.orders.entry(nullifier).or_default().quotes.push((dealer, prices));
+            Observation::Quote { nullifier, quote } => {
+                quote.merge_into(&mut self.observations.orders.entry(nullifier).or_default().quotes);
             }
             Observation::Trade { nullifier, party, trade } => self.add_report(nullifier, party, trade),
             Observation::Other(record) => self.add_record(time_us, *record),
@@ -170,6 +173,8 @@ impl HistoryReader<'_> {
 
     fn add_status(&mut self, time_us: u64, status: StatusObservation) {
         let StatusObservation { order_key, client, nullifier, progress, .. } = status;
+        // The reason of a failure is only on the gateway's disk.
+        let has_lost_reason = status.failure.is_some() && self.observations.has_gateway_data_loss();
         let (context, order) = (self.context, self.observations.orders.entry(nullifier).or_default());
         match self.bindings.insert(order_key, OrderBinding::Bound(nullifier)) {
             Some(OrderBinding::Unbound(sent)) => order.sent = Some(*sent),
@@ -183,7 +188,11 @@ impl HistoryReader<'_> {
             }
             None => {}
         }
-        order.has_failed |= status.has_failed;
+        if let Some(failure) = status.failure {
+            let is_equal = *order.failure.get_or_insert(failure) == failure || has_lost_reason;
+            require!(context, P13, is_equal, "order {nullifier:.16} has two different final failures");
+        }
+        order.deadline_ms = order.deadline_ms.max(status.deadline_ms);
         // A reply is concurrent with the events that arrive while its call is open, so only events are ordered.
         if !status.is_reply {
             let held = order.progress;

@@ -13,7 +13,7 @@ use vireo_protocol::{
 use vireo_runtime::read_secret_json;
 use vireo_workload::FaultAction;
 
-use super::{Fault, Observations, get_account};
+use super::{Fault, Fingerprint, Observations, compute_fingerprint, get_account};
 use crate::Context;
 
 /// A fault ends when its nodes are started or reconnected. They count as unavailable for this much longer.
@@ -28,15 +28,34 @@ impl Observations {
             if path.exists() {
                 let file: MembersFile = read_secret_json(&path)?;
                 let accounts = file.members.iter().filter_map(|member| get_account(context, &member.id));
-                self.faulty_gateways.extend(accounts.map(|account| (account, name.clone())));
+                self.faulty_gateways
+                    .extend(accounts.map(|account| (compute_fingerprint(&account), name.clone())));
             }
         }
         Ok(())
     }
 
     pub fn has_gateway_outage(&self, account: &PublicKey, interval_ms: &RangeInclusive<u64>) -> bool {
-        let Some(name) = self.faulty_gateways.get(account) else { return false };
+        let Some(name) = self.faulty_gateways.get(&compute_fingerprint(account)) else { return false };
         self.list_outages(interval_ms).any(|fault| fault.nodes.contains(name))
+    }
+
+    /// Returns whether a fault in `interval_ms` could keep a quote of `dealer` from the correct members of `venue`.
+    pub fn can_lose_quote(
+        &self,
+        dealer: Fingerprint,
+        venue: VenueId,
+        interval_ms: &RangeInclusive<u64>,
+    ) -> bool {
+        let gateway = self.faulty_gateways.get(&dealer);
+        self.list_outages(interval_ms).any(|fault| gateway.is_some_and(|name| fault.nodes.contains(name)))
+            || self.has_decision_outage(venue, interval_ms)
+    }
+
+    /// Returns whether a gateway has been wiped or rolled back so far.
+    pub fn has_gateway_data_loss(&self) -> bool {
+        let faults = self.faults.values().filter(is_data_loss);
+        faults.flat_map(|fault| &fault.nodes).any(|name| name.starts_with("gateway-"))
     }
 
     /// Returns whether the decision committee of `venue` exceeded its fault bound in `interval_ms`.
@@ -46,7 +65,6 @@ impl Observations {
 
     /// Returns whether more decision members of `venue` than it tolerates lost their logs in `interval_ms`.
     pub fn has_decision_data_loss(&self, venue: VenueId, interval_ms: &RangeInclusive<u64>) -> bool {
-        let is_data_loss = |fault: &&Fault| matches!(fault.action, FaultAction::Wipe | FaultAction::Rollback);
         exceeds_fault_bound(venue, &self.list_outages(interval_ms).filter(is_data_loss).collect::<Vec<_>>())
     }
 
@@ -57,6 +75,10 @@ impl Observations {
                 && self.compute_unix_ms(fault.ended_us).saturating_add(RECOVERY_MS) >= *interval_ms.start()
         })
     }
+}
+
+fn is_data_loss(fault: &&Fault) -> bool {
+    matches!(fault.action, FaultAction::Wipe | FaultAction::Rollback)
 }
 
 /// Returns whether `faults` affect more decision members of `venue` at one time than it tolerates.

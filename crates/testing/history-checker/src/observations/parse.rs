@@ -9,12 +9,14 @@ use anyhow::{Context as _, Result, ensure};
 use borsh::BorshSerialize;
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_gateway::api::{
-    Failure, LedgerPosition, NewOrder, OrderState, OrderStatus, TradeStage, TradeStatus,
+    Failure, LedgerPosition, NewOrder, NewOrderLine, OrderState, OrderStatus, QuoteState, TradeStage,
+    TradeStatus,
 };
 use vireo_harness::history::{HistoryEntry, HistoryRecord, ReceiptRecord};
-use vireo_market::MemberId;
+use vireo_market::{Asset, Currency, MemberId};
 use vireo_protocol::{Event, LineAssets, Mode, Nullifier, Party, TradeReference};
 
+use super::ObservedQuote;
 use crate::{
     Context,
     logs::is_certified,
@@ -58,6 +60,10 @@ pub(crate) struct SentLine {
     pub assets: Option<LineAssets>,
     pub quantity: u64,
     pub limit_price: Option<u64>,
+    /// `None` if the reference price at the time is unknown.
+    pub collar_limit: Option<u64>,
+    /// The value of one minor unit of the line's cash, relative to the other lines'. `None` if it is unknown.
+    pub minor_unit_value: Option<f64>,
 }
 
 pub(crate) struct SentOrder {
@@ -65,6 +71,8 @@ pub(crate) struct SentOrder {
     pub client: PublicKey,
     pub mode: Mode,
     pub lines: Box<[SentLine]>,
+    pub dealers: Box<[Fingerprint]>,
+    pub settlement_date: Option<vireo_market::Date>,
 }
 
 /// The final status of a trade, as one party saw it.
@@ -94,7 +102,9 @@ pub(crate) struct StatusObservation {
     pub nullifier: Nullifier,
     pub is_reply: bool,
     pub progress: Progress,
-    pub has_failed: bool,
+    /// The reason, if the status is a final failure.
+    pub failure: Option<Failure>,
+    pub deadline_ms: Option<u64>,
     pub trade: Option<ReportedTrade>,
     /// The height of the receipt, and the record root that its path implies.
     pub receipt: Option<(u64, Option<Digest>)>,
@@ -108,8 +118,7 @@ pub(crate) enum Observation {
     Status(StatusObservation),
     Quote {
         nullifier: Nullifier,
-        dealer: Fingerprint,
-        prices: Fingerprint,
+        quote: ObservedQuote,
     },
     Trade {
         nullifier: Nullifier,
@@ -188,11 +197,22 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
                 receipt,
             ))
         }
-        HistoryRecord::Quote { member, nullifier, prices: Some(prices), .. } => Observation::Quote {
-            nullifier,
-            dealer: compute_fingerprint(&find_account(&member)?),
-            prices: compute_fingerprint(&prices),
-        },
+        HistoryRecord::Quote { member, nullifier, request_id, prices: Some(prices), result, .. } => {
+            let quote = ObservedQuote {
+                dealer: compute_fingerprint(&find_account(&member)?),
+                request: compute_fingerprint(&request_id),
+                prices: prices.into(),
+                sent_us: (result == Ok(QuoteState::Sent)).then_some(time_us),
+                end_state: result.ok().filter(|state| matches!(state, QuoteState::Lost | QuoteState::Late)),
+            };
+            Observation::Quote { nullifier, quote }
+        }
+        HistoryRecord::QuoteEnded { member, nullifier, request_id, state } => {
+            let (dealer, request) =
+                (compute_fingerprint(&find_account(&member)?), compute_fingerprint(&request_id));
+            let quote = ObservedQuote { dealer, request, end_state: Some(state), ..ObservedQuote::default() };
+            Observation::Quote { nullifier, quote }
+        }
         HistoryRecord::Trade { member, status } => Observation::Trade {
             nullifier: status.nullifier,
             party: status.party,
@@ -229,12 +249,39 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
 }
 
 fn reduce_order(context: Context, sent_us: u64, client: PublicKey, order: &NewOrder) -> SentOrder {
+    let market = context.market;
+    // The history does not show which of a changed market's reference data applied to an order.
+    let reference_market = Some(market).filter(|market| market.get_sequence() == 0);
+    let get_currency = |line: &NewOrderLine| Some(market.get_instrument(&line.instrument)?.currency);
+    let has_one_currency = order.lines.iter().all(|line| get_currency(line) == get_currency(&order.lines[0]));
+    let compute_unit_value = |currency: Currency| {
+        let value = match &order.currency_values[..] {
+            _ if has_one_currency => return Some(1.0),
+            [] => reference_market?.get_currency_value(currency)?,
+            values => values.iter().find(|(other, _)| *other == currency)?.1,
+        };
+        Some(
+            value.get_scaled() as f64
+                / 10f64.powi(market.get_minor_digits(&Asset::Currency(currency))? as i32),
+        )
+    };
     let lines = order.lines.iter().map(|line| SentLine {
+        collar_limit: reference_market
+            .and_then(|market| market.compute_collar_limit(&line.instrument, line.side).ok()),
+        minor_unit_value: get_currency(line).and_then(compute_unit_value),
         assets: context.market.get_line_assets(&line.instrument, line.side),
         quantity: line.quantity,
         limit_price: line.limit_price,
     });
-    SentOrder { sent_us, client, mode: order.mode, lines: lines.collect() }
+    let dealers = order.dealers.iter().filter_map(|dealer| get_account(context, dealer));
+    SentOrder {
+        sent_us,
+        client,
+        mode: order.mode,
+        lines: lines.collect(),
+        dealers: dealers.map(|account| compute_fingerprint(&account)).collect(),
+        settlement_date: order.settlement_date,
+    }
 }
 
 fn reduce_trade(context: Context, account: PublicKey, trade: &TradeStatus) -> ReportedTrade {
@@ -294,7 +341,10 @@ fn reduce_status(
             }
         };
     }
-    let has_failed = matches!(status.state, OrderState::Failed { failure, is_final: true } if failure != Failure::Duplicate);
+    let failure = match status.state {
+        OrderState::Failed { failure, is_final: true } if failure != Failure::Duplicate => Some(failure),
+        _ => None,
+    };
     let receipt = receipt.map(|receipt| (receipt.height, receipt.compute_record_root()));
     StatusObservation {
         order_key,
@@ -302,7 +352,8 @@ fn reduce_status(
         nullifier,
         is_reply,
         progress,
-        has_failed,
+        failure,
+        deadline_ms: status.deadline_ledger_ms,
         trade: final_trade,
         receipt,
     }

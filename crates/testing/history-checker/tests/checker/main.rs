@@ -1,5 +1,6 @@
 //! The checker passes an honest run, and catches each tampered one under the right promise.
 
+mod auctions;
 mod outages;
 mod run;
 mod tampered_history;
@@ -21,7 +22,7 @@ fn assert_violation(report: &Report, promise: Promise, expected_message: &str) {
 #[test]
 fn pass_an_honest_run() {
     let report = Run::new().into_output().check_files();
-    for promise in [P1, P2, P3, P4, P5, P6, P8, P9, P10, P11, S2, S3] {
+    for promise in [P1, P2, P3, P4, P5, P6, P8, P9, P10, P11, P12, P13, P15, S2, S3] {
         assert_eq!(report.get_promise(promise).get_verdict(), Verdict::Holds, "{promise:?}\n{report}");
     }
     assert_eq!([P7, S1].map(|promise| report.get_promise(promise).get_verdict()), [Verdict::NotExercised; 2]);

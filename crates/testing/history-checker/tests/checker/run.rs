@@ -80,6 +80,7 @@ pub struct Run {
 /// The content of a run's files.
 pub struct Output {
     pub network: TestNetwork,
+    pub market: vireo_market::MarketSpec,
     pub history: Vec<HistoryEntry>,
     /// The ledger log of each node.
     pub logs: Vec<Vec<SealedBlock>>,
@@ -198,6 +199,7 @@ impl Run {
             records.push(HistoryRecord::OrderSent { member: parse_member("client-0"), order });
             records.extend(dealers.into_iter().zip(PRICES).map(|(member, price)| HistoryRecord::Quote {
                 requested_us: 0,
+                request_id: Digest::default(),
                 sent_us: 0,
                 member,
                 nullifier: self.compute_nullifier(order_id),
@@ -368,7 +370,7 @@ impl Run {
             archive.push(SubmissionLogEntry::Block(Arc::new(block.create_consensus_block())));
         }
         let (logs, directory) = (vec![blocks; SETTLEMENT_NODE_COUNT], tempfile::tempdir().unwrap());
-        Output { network: self.network, history, logs, archive, directory }
+        Output { network: self.network, market: create_market_spec(), history, logs, archive, directory }
     }
 }
 
@@ -388,7 +390,7 @@ impl Output {
     pub fn write_files(&self) -> &Path {
         let (directory, configuration) = (self.directory.path(), &self.network.configuration);
         write_json(directory.join("genesis.json"), &**configuration).unwrap();
-        write_json(directory.join("market.json"), &create_market_spec()).unwrap();
+        write_json(directory.join("market.json"), &self.market).unwrap();
         let lines = self.history.iter().map(|entry| serde_json::to_string(entry).unwrap() + "\n");
         fs::write(directory.join(HISTORY_FILE_NAME), lines.collect::<String>()).unwrap();
 

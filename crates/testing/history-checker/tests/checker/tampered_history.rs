@@ -97,7 +97,7 @@ fn catch_a_status_with_another_price_than_the_ledger() {
     let mut output = create_output();
     let OrderState::Traded(trade) = &mut find_status(&mut output, "proven").0.state else { unreachable!() };
     trade.lines[0].price += 1;
-    assert_violation(&output.check_files(), P1, "differ from the ledger");
+    assert_violation(&output.check_files(), P13, "differ from the ledger");
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn catch_a_settled_order_that_is_reported_as_failed() {
         .insert_record(9_000, HistoryRecord::OrderStatus { member, is_reply: false, status, receipt: None });
     let report = output.check_files();
     assert_violation(&report, P6, "went back from Final to OffLedger");
-    assert_violation(&report, P6, "finally failed, but is on the ledger");
+    assert_violation(&report, P13, "finally failed, but is on the ledger");
 }
 
 /// Nodes 0 to 10 sign every certificate of the run.
@@ -225,5 +225,8 @@ fn catch_a_closing_balance_that_the_seed_does_not_restore() {
 fn catch_the_loss_of_an_honest_bond() {
     let mut output = create_output();
     output.history.retain(|entry| !matches!(entry.record, HistoryRecord::FalseClaim { .. }));
-    assert_violation(&output.check_files(), S2, "venue 0 lost the bond of the honest claim");
+    let report = output.check_files();
+    for promise in [P15, S2] {
+        assert_violation(&report, promise, "venue 0 lost the bond of the honest claim");
+    }
 }

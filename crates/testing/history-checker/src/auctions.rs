@@ -1,0 +1,175 @@
+//! Checks each trade against its order's terms, its rival quotes, and what its dealer was told.
+
+use std::collections::HashSet;
+
+use vireo_gateway::api::QuoteState;
+use vireo_protocol::{Header, Nullifier, Side, TradeEffects, TradeReference};
+use vireo_prover::LineAmounts;
+
+use crate::{
+    Context, Promise,
+    observations::{Fingerprint, Observations, ObservedOrder, ObservedQuote, SentOrder, compute_fingerprint},
+    report::require,
+};
+
+/// A cost must be lower by this share of the gross value in order to count as lower, which covers `f64` rounding.
+const RELATIVE_TOLERANCE: f64 = 1e-9;
+
+/// A trade with all that was observed of its order.
+pub(crate) struct ObservedTrade<'a> {
+    pub header: &'a Header,
+    pub effects: &'a TradeEffects,
+    pub amounts: &'a [LineAmounts],
+    pub order: &'a ObservedOrder,
+    pub sent: &'a SentOrder,
+}
+
+impl ObservedTrade<'_> {
+    /// Returns by how much `price` is better than `other_price` for the client, on the line at `line_index`.
+    fn compute_improvement(&self, line_index: usize, price: u64, other_price: u64) -> i128 {
+        let difference = i128::from(price) - i128::from(other_price);
+        if self.effects.lines[line_index].assets.side == Side::Buy { -difference } else { difference }
+    }
+
+    fn is_within_limits(&self, prices: impl Iterator<Item = u64>) -> bool {
+        self.sent.lines.iter().zip(prices).enumerate().all(|(index, (line, price))| {
+            line.limit_price
+                .or(line.collar_limit)
+                .is_none_or(|limit| self.compute_improvement(index, price, limit) >= 0)
+        })
+    }
+
+    /// Returns whether `prices` would have cost the client less, by more than the rounding of each line's cash.
+    fn is_worse_than(&self, prices: &[u64]) -> bool {
+        let (mut saving, mut tolerance) = (0.0, 0.0);
+        for (index, ((line, amounts), &price)) in
+            self.sent.lines.iter().zip(self.amounts).zip(prices).enumerate()
+        {
+            let improvement = self.compute_improvement(index, price, amounts.price);
+            let Some(unit_value) = line.minor_unit_value.filter(|_| prices.len() > 1) else {
+                return prices.len() == 1 && improvement > 0;
+            };
+            saving +=
+                unit_value * improvement as f64 * line.quantity as f64 / vireo_crypto::PRICE_SCALE as f64;
+            tolerance += unit_value * (1.0 + amounts.cash as f64 * RELATIVE_TOLERANCE);
+        }
+        saving > tolerance
+    }
+}
+
+pub(crate) struct AuctionAudit<'a> {
+    context: Context<'a>,
+    observations: &'a Observations,
+    /// The orders and dealers of the matches that the ledger has refused.
+    refused_matches: HashSet<(Nullifier, Fingerprint)>,
+    trade_count: usize,
+    timely_rival_count: usize,
+    excused_trade_count: usize,
+}
+
+impl<'a> AuctionAudit<'a> {
+    pub fn new(context: Context<'a>, observations: &'a Observations) -> Self {
+        let (refused_matches, trade_count, timely_rival_count, excused_trade_count) = Default::default();
+        Self { context, observations, refused_matches, trade_count, timely_rival_count, excused_trade_count }
+    }
+
+    pub fn record_refusal(&mut self, reference: &TradeReference) {
+        self.refused_matches.insert((reference.nullifier, compute_fingerprint(&reference.dealer)));
+    }
+
+    pub fn check_trade(&mut self, trade: &ObservedTrade) {
+        self.trade_count += 1;
+        self.check_terms(trade);
+        // A false claim is a losing quote by design, and P5 covers its rejection.
+        if !self.observations.false_claims.contains(&trade.effects.reference.trade_digest) {
+            self.check_quotes(trade);
+        }
+    }
+
+    fn check_terms(&self, trade: &ObservedTrade) {
+        let (context, sent) = (self.context, trade.sent);
+        let TradeReference { nullifier, dealer, .. } = trade.effects.reference;
+        let is_within_limits = trade.is_within_limits(trade.amounts.iter().map(|line| line.price));
+        require!(context, P12, is_within_limits, "order {nullifier:.16} traded outside its limit or collar");
+        let is_named = sent.dealers.is_empty() || sent.dealers.contains(&compute_fingerprint(&dealer));
+        require!(context, P12, is_named, "order {nullifier:.16} traded with a dealer that it did not name");
+        let has_date = |date| trade.amounts.iter().all(|line| line.settlement_date == date);
+        require!(
+            context,
+            P12,
+            sent.settlement_date.is_none_or(has_date),
+            "order {nullifier:.16} traded for another date"
+        );
+        let is_open =
+            trade.order.deadline_ms.is_none_or(|deadline_ms| trade.header.ledger_time_ms < deadline_ms);
+        require!(context, P12, is_open, "order {nullifier:.16} traded after its deadline");
+    }
+
+    fn check_quotes(&mut self, trade: &ObservedTrade) {
+        let TradeReference { nullifier, dealer, .. } = trade.effects.reference;
+        let winner = compute_fingerprint(&dealer);
+        let (winning, rivals): (Vec<_>, Vec<_>) =
+            trade.order.quotes.iter().partition(|quote| quote.dealer == winner);
+        // The ledger does not name the attempt that traded, so it can be any in which the winner's quote stayed open.
+        let requests: Vec<_> =
+            winning.iter().filter(|quote| quote.end_state.is_none()).map(|quote| quote.request).collect();
+        require!(
+            self.context,
+            P15,
+            winning.is_empty() || !requests.is_empty(),
+            "order {nullifier:.16} traded on a quote that was reported as lost or late"
+        );
+        let is_better = |quote: &ObservedQuote| {
+            quote.prices.len() == trade.amounts.len()
+                && trade.is_within_limits(quote.prices.iter().copied())
+                && trade.is_worse_than(&quote.prices)
+        };
+        let timely: Vec<_> = rivals.iter().filter(|quote| self.is_timely(trade, quote)).collect();
+        self.timely_rival_count += timely.len();
+        let has_better_quote =
+            |request: &Fingerprint| timely.iter().any(|quote| quote.request == *request && is_better(quote));
+        let is_best = requests.is_empty() || !requests.iter().all(has_better_quote);
+        if require!(self.context, P12, is_best, "order {nullifier:.16} had a better quote in time") {
+            self.excused_trade_count += usize::from(rivals.into_iter().any(is_better));
+        }
+    }
+
+    /// Returns whether the history shows that `quote` could reach the auction, and that its notes were not refused.
+    ///
+    /// An auction opens after its order is sent, so such a quote had at least half of the quote timeout to arrive.
+    fn is_timely(&self, trade: &ObservedTrade, quote: &ObservedQuote) -> bool {
+        let (reference, start_us) = (&trade.effects.reference, trade.sent.sent_us);
+        let (start_ms, timeout_ms) =
+            (self.observations.compute_unix_ms(start_us), self.context.market.quote_timeout_ms);
+        quote.sent_us.is_some_and(|sent_us| sent_us.saturating_sub(start_us) / 1000 < timeout_ms / 2)
+            && quote.end_state != Some(QuoteState::Late)
+            && !self.refused_matches.contains(&(reference.nullifier, quote.dealer))
+            && !self.observations.can_lose_quote(
+                quote.dealer,
+                reference.venue,
+                &(start_ms..=start_ms.saturating_add(timeout_ms)),
+            )
+    }
+
+    pub fn finish(self) {
+        let findings = self.context.findings;
+        findings.add_count(Promise::P12, "trades compared with their orders", self.trade_count);
+        findings.add_count(Promise::P12, "timely rival quotes", self.timely_rival_count);
+        if let count @ 1.. = self.excused_trade_count {
+            let remark = format!(
+                "{count} trades had a better quote that was late, unsent, refused by the ledger or within reach of a fault"
+            );
+            findings.add_remark(Promise::P12, remark);
+        }
+        if self.context.market.get_sequence() > 0 {
+            let remark = "the market has changed, so its collars and currency values are not checked";
+            findings.add_remark(Promise::P12, remark.to_owned());
+        }
+        let quotes = self.observations.orders.values().flat_map(|order| &order.quotes);
+        findings.add_count(
+            Promise::P15,
+            "lost or late quotes",
+            quotes.filter(|quote| quote.end_state.is_some()).count(),
+        );
+    }
+}

@@ -1,0 +1,29 @@
+//! The quotes that dealers gave for one order, and what their gateways told them.
+
+use vireo_gateway::api::QuoteState;
+
+use super::Fingerprint;
+
+/// One dealer's answer to one attempt at an order.
+#[derive(Default)]
+pub(crate) struct ObservedQuote {
+    pub dealer: Fingerprint,
+    pub request: Fingerprint,
+    /// Empty if the dealer's call never returned.
+    pub prices: Box<[u64]>,
+    /// When the dealer's gateway replied that the quote is sent.
+    pub sent_us: Option<u64>,
+    /// The state in which the dealer was told that the quote cannot trade.
+    pub end_state: Option<QuoteState>,
+}
+
+impl ObservedQuote {
+    /// Adds this observation to `quotes`. The reply to a call and an event about it arrive in either order.
+    pub fn merge_into(self, quotes: &mut Vec<Self>) {
+        match quotes.iter_mut().find(|quote| (quote.dealer, quote.request) == (self.dealer, self.request)) {
+            Some(quote) if self.prices.is_empty() => quote.end_state = quote.end_state.or(self.end_state),
+            Some(quote) if quote.prices.is_empty() => *quote = Self { end_state: quote.end_state, ..self },
+            _ => quotes.push(self),
+        }
+    }
+}

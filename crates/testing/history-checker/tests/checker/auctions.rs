@@ -1,0 +1,135 @@
+//! A trade differs from what its order asked for, from the best timely quote, or from what a party was told.
+
+use vireo_crypto::Digest;
+use vireo_gateway::api::{Failure, NewOrder, OrderState, OrderStatus, QuoteState};
+use vireo_harness::history::HistoryRecord;
+use vireo_history_checker::{Promise::*, Verdict};
+use vireo_protocol::Nullifier;
+use vireo_workload::FaultAction;
+
+use crate::{assert_violation, run::*};
+
+/// Returns the run's output, and the nullifier of its first order, which `dealer-1` won.
+fn create_output() -> (Output, Nullifier) {
+    let run = Run::new();
+    let nullifier = run.compute_nullifier("proven");
+    (run.into_output(), nullifier)
+}
+
+fn end_quote(output: &mut Output, dealer: &str, nullifier: Nullifier, state: QuoteState) {
+    let (member, request_id) = (dealer.parse().unwrap(), Digest::default());
+    output.insert_record(900, HistoryRecord::QuoteEnded { member, nullifier, request_id, state });
+}
+
+fn add_status(output: &mut Output, status: OrderStatus) {
+    let member = "client-0".parse().unwrap();
+    output.insert_record(1, HistoryRecord::OrderStatus { member, is_reply: true, status, receipt: None });
+}
+
+/// Returns an output in which the gateway of `dealer-3` sent the best quote at `time_ms`.
+fn create_output_with_better_quote(time_ms: u64) -> (Output, Nullifier) {
+    let (mut output, nullifier) = create_output();
+    let quote = HistoryRecord::Quote {
+        requested_us: 0,
+        sent_us: 0,
+        member: "dealer-3".parse().unwrap(),
+        nullifier,
+        request_id: Digest::default(),
+        order_id: "proven".into(),
+        prices: Some(vec![PRICES[0] - 1]),
+        result: Ok(QuoteState::Sent),
+    };
+    output.insert_record(time_ms, quote);
+    (output, nullifier)
+}
+
+#[test]
+fn catch_a_better_quote_only_if_it_was_in_time() {
+    assert_violation(&create_output_with_better_quote(400).0.check_files(), P12, "a better quote in time");
+
+    let (mut reported_late, nullifier) = create_output_with_better_quote(400);
+    end_quote(&mut reported_late, "dealer-3", nullifier, QuoteState::Late);
+    for output in [reported_late, create_output_with_better_quote(600).0] {
+        let report = output.check_files();
+        assert!(
+            !report.has_violation() && report.to_string().contains("1 trades had a better quote"),
+            "{report}"
+        );
+    }
+}
+
+#[test]
+fn excuse_a_better_quote_only_for_a_fault_beyond_the_bound_of_its_venue() {
+    for (committee, count, verdict) in [
+        ("decision-0", 3, Verdict::Holds),
+        ("decision-0", 2, Verdict::Violated),
+        ("decision-1", 7, Verdict::Violated),
+        ("settlement", 5, Verdict::Violated),
+    ] {
+        let (mut output, _) = create_output_with_better_quote(400);
+        let (action, nodes) =
+            (FaultAction::Pause, (0..count).map(|index| format!("{committee}-{index}")).collect());
+        output.insert_record(
+            100,
+            HistoryRecord::FaultStarted { fault_index: 0, action, nodes, offset_ms: None },
+        );
+        assert_eq!(output.check_files().get_promise(P12).get_verdict(), verdict, "{count} of {committee}");
+    }
+}
+
+#[test]
+fn catch_a_trade_with_an_unnamed_dealer_or_for_another_date() {
+    let alterations: [(fn(&mut NewOrder), _); 2] = [
+        (|order| _ = order.dealers.remove(0), "a dealer that it did not name"),
+        (|order| order.settlement_date = "2027-02-01".parse().ok(), "for another date"),
+    ];
+    for (alter_order, expected_message) in alterations {
+        let (mut output, _) = create_output();
+        let HistoryRecord::OrderSent { order, .. } = &mut output.history[2].record else { unreachable!() };
+        alter_order(order);
+        assert_violation(&output.check_files(), P12, expected_message);
+    }
+}
+
+#[test]
+fn catch_a_trade_outside_the_collar_of_an_order_without_a_limit() {
+    let (mut output, _) = create_output();
+    output.market.reference_data.prices.values_mut().for_each(|price| price.encoded_price /= 2);
+    let HistoryRecord::OrderSent { order, .. } = &mut output.history[2].record else { unreachable!() };
+    order.lines[0].limit_price = None;
+    let report = output.check_files();
+    assert_violation(&report, P12, "outside its limit or collar");
+    assert_eq!(report.get_promise(P12).violation_count, 1);
+}
+
+#[test]
+fn catch_a_trade_at_the_deadline_of_its_order() {
+    let (mut output, nullifier) = create_output();
+    let deadline_ledger_ms = Some(output.logs[0][TRADE_HEIGHT as usize - 1].0.ledger_time_ms);
+    add_status(
+        &mut output,
+        OrderStatus { deadline_ledger_ms, ..OrderStatus::new("proven".into(), nullifier, OrderState::Open) },
+    );
+    assert_violation(&output.check_files(), P12, "after its deadline");
+}
+
+#[test]
+fn catch_a_final_failure_that_changes_on_an_intact_disk() {
+    let (mut output, _) = create_output();
+    for failure in [Failure::NoTrade, Failure::Expired] {
+        let state = OrderState::Failed { failure, is_final: true };
+        add_status(&mut output, OrderStatus::new("failed".into(), Nullifier([1; 32]), state));
+    }
+    assert_violation(&output.check_files(), P13, "two different final failures");
+}
+
+#[test]
+fn catch_a_trade_on_a_quote_that_was_reported_as_lost() {
+    let (mut output, nullifier) = create_output();
+    end_quote(&mut output, "dealer-1", nullifier, QuoteState::Lost);
+    assert_violation(&output.check_files(), P15, "reported as lost or late");
+
+    let (mut output, nullifier) = create_output();
+    end_quote(&mut output, "dealer-0", nullifier, QuoteState::Lost);
+    assert_eq!(output.check_files().get_promise(P15).get_verdict(), Verdict::Holds);
+}
