@@ -84,6 +84,8 @@ pub enum ChangeAction {
     ChangeMarket {
         digest: Digest,
     },
+    /// A submission that names earlier rules stays valid, so that trades and disputes in flight complete.
+    AdoptRules(crate::Rules),
 }
 
 /// Where a node that a change introduces listens, as `host:port`.
@@ -183,6 +185,8 @@ pub enum ChangeError {
     WrongVenueId { expected: usize, actual: VenueId },
     #[error("venue {0} is the last active venue")]
     LastVenue(VenueId),
+    #[error("the network already has these rules, or a version later than {0}")]
+    RulesNotNew(u32),
     #[error("overlap_ms must be at most {max}, got {actual}")]
     OverlapTooLong { max: u64, actual: u64 },
     #[error("key {0} is not a valid Ed25519 public key")]

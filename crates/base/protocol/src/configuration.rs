@@ -80,6 +80,7 @@ pub struct Configuration {
     /// Each venue as it was when the key set took effect.
     key_sets: BTreeMap<KeySet, Venue>,
     retired_venues: BTreeSet<VenueId>,
+    rules_revision: Revision,
     /// Every key that a node has ever had.
     node_keys: BTreeSet<PublicKey>,
 }
@@ -106,6 +107,11 @@ impl Configuration {
 
     pub fn get_change_count(&self) -> u32 {
         self.changes.len() as u32
+    }
+
+    /// Returns the number of the change that adopted the latest rules, or 0 for those of the genesis file.
+    pub fn get_rules_revision(&self) -> Revision {
+        self.rules_revision
     }
 
     pub fn get_current_epoch(&self) -> &Epoch {
@@ -275,6 +281,7 @@ impl Configuration {
             epochs: vec![Epoch { number: 0, base: None, settlement_nodes: genesis.settlement_nodes }],
             key_sets: BTreeMap::new(),
             retired_venues: BTreeSet::new(),
+            rules_revision: 0,
             node_keys: genesis.list_node_keys().copied().collect(),
             genesis,
         };
@@ -311,6 +318,7 @@ impl Configuration {
             ChangeAction::ReplaceInstructionNode { venue, .. } => {
                 self.add_key_sets(venue, &[VenueCommittee::Instruction], change.number);
             }
+            ChangeAction::AdoptRules(_) => self.rules_revision = change.number,
             ChangeAction::ReplaceOperators(_) | ChangeAction::ChangeMarket { .. } => {}
         }
         self.changes.push(certified);
@@ -395,6 +403,13 @@ impl Configuration {
                 Vec::new()
             }
             ChangeAction::ChangeMarket { .. } => Vec::new(),
+            ChangeAction::AdoptRules(rules) => {
+                if rules == spec.get_rules() || rules.version < spec.version.max(2) {
+                    return Err(ChangeError::RulesNotNew(rules.version));
+                }
+                (spec.version, spec.parameters.proof_scheme) = (rules.version, rules.proof_scheme);
+                Vec::new()
+            }
         })
     }
 

@@ -34,6 +34,9 @@ pub struct EvidenceBatch {
     pub certificates: Vec<DecisionCertificate>,
     /// The ranking of each decision, in order.
     pub proof: Proof,
+    /// Names the [`crate::Rules`] of `proof`. Only the encoding of a [`crate::Submission`] holds it.
+    #[borsh(skip)]
+    pub rules_revision: crate::Revision,
 }
 
 /// Returns the proof context, which binds every commitment that the batch's relation is derived from.

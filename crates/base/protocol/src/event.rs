@@ -124,8 +124,12 @@ pub enum Refusal {
     VenueSuspended,
     #[error("the venue's pending evidence weight is at its cap")]
     EvidenceCapReached,
-    #[error("the ledger is at its limit of accounts, so only a deposit can open one")]
+    #[error("the ledger or the sender is at its limit of new accounts, so only a deposit can open this one")]
     AccountLimitReached,
+    #[error(
+        "the sender has created more notes than its payment budget allows, which is whole again within 41 s"
+    )]
+    PaymentBudgetExceeded,
 }
 
 impl Refusal {

@@ -8,7 +8,8 @@ use vireo_crypto::{ProofScheme, PublicKey, define_bytes};
 
 use crate::limits::{MAX_OPERATORS, SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE};
 
-pub const GENESIS_VERSION: u32 = 1;
+/// A genesis file's version is that of the [`crate::Rules`] under which its network starts.
+pub const GENESIS_VERSION: u32 = crate::RULES_VERSION;
 
 define_bytes! {
     /// The hash of a [`GenesisSpec`]. Every signature and proof is bound to it.
@@ -124,7 +125,7 @@ pub struct GenesisSpec {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("genesis version {0} is not supported, expected {GENESIS_VERSION}")]
+    #[error("genesis version {0} is not supported, expected 1 to {GENESIS_VERSION}")]
     UnsupportedVersion(u32),
     #[error("{field} must be from {min} to {max}, got {actual}")]
     OutOfRange { field: &'static str, min: u64, max: u64, actual: u64 },
@@ -148,7 +149,7 @@ impl GenesisSpec {
     pub(crate) fn validate(&self) -> Result<(), GenesisError> {
         const DAY_MS: u64 = 86_400_000;
         const MAX_BOND: u64 = 1 << 32;
-        if self.version != GENESIS_VERSION {
+        if !(1..=GENESIS_VERSION).contains(&self.version) {
             return Err(GenesisError::UnsupportedVersion(self.version));
         }
         let parameters = &self.parameters;

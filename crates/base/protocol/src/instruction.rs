@@ -63,6 +63,9 @@ pub struct InstructionBatch {
     pub signature: Signature,
     /// For each instruction in order: its [`crate::TradeValues`], then its ranking if it is proven.
     pub proof: Proof,
+    /// Names the [`crate::Rules`] of `proof`. Only the encoding of a [`crate::Submission`] holds it.
+    #[borsh(skip)]
+    pub rules_revision: crate::Revision,
 }
 
 /// Returns the change commitments of each instruction in order, omitting those of a malformed trade.

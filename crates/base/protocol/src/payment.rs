@@ -62,6 +62,9 @@ pub struct Payment {
     pub issuer_signature: Option<Signature>,
     /// The range of every output, in order.
     pub proof: Proof,
+    /// Names the [`crate::Rules`] of `proof`. Only the encoding of a [`crate::Submission`] holds it.
+    #[borsh(skip)]
+    pub rules_revision: crate::Revision,
 }
 
 /// What an applied payment did to the ledger.

@@ -18,6 +18,11 @@ pub enum StateKey {
     BondAccount(VenueId),
     /// Present for the keys that a change has introduced or superseded.
     KeySet(KeySet),
+    /// Present once a change has adopted rules.
+    RulesVersion,
+    PaymentBudget(PublicKey),
+    /// A hash of private records, without which a reader of headers could test guesses of the other entries.
+    Salt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,6 +33,22 @@ pub enum StateValue {
     Account(PublicKey),
     /// The ledger time from which a key set is invalid, or `u64::MAX` for a current one.
     Expiry(u64),
+    RulesVersion(u32),
+    PaymentBudget(PaymentBudget),
+    Salt(Digest),
+}
+
+/// What an account's transfers and withdrawals have used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentBudget {
+    /// The ledger time from which the budget for notes is whole again.
+    pub replenished_at_us: u64,
+    pub opened_account_count: u16,
+}
+
+/// Returns the value of [`StateKey::Salt`] after a block whose last record is `last_record`.
+pub fn derive_state_salt(previous: Option<StateValue>, last_record: &crate::Record) -> StateValue {
+    StateValue::Salt(hash("vireo/state-salt", &(previous, last_record)))
 }
 
 impl StateKey {

@@ -1,17 +1,19 @@
 //! The unit that settlement nodes verify, store and order.
 
+use std::{io, num::NonZeroU32};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vireo_crypto::{Digest, hash};
 
 use crate::{
-    BondOperation, ChallengeBatch, EvidenceBatch, InstructionBatch, Payment, Signed, SignedChange,
+    BondOperation, ChallengeBatch, EvidenceBatch, InstructionBatch, Payment, Revision, Signed, SignedChange,
     wire::encode,
 };
 
 /// A submission is valid or invalid as a whole, whatever the ledger's state. Its items then succeed or are
 /// refused one by one, in execution.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Submission {
     Instructions(InstructionBatch),
     Payment(Payment),
@@ -28,14 +30,68 @@ impl Submission {
         let find_latest = |certificates: &[crate::DecisionCertificate]| {
             certificates.iter().map(|certificate| certificate.revision).max().unwrap_or_default()
         };
-        match self {
+        let key_revision = match self {
             Self::Instructions(InstructionBatch { revisions, certificates, .. }) => {
                 find_latest(certificates).max(revisions.decision).max(revisions.instruction)
             }
             Self::Evidence(batch) => find_latest(&batch.certificates),
             Self::Change(signed) => signed.change.number.saturating_sub(1),
             Self::Payment(_) | Self::Bond(_) | Self::Challenges(_) => 0,
+        };
+        key_revision.max(self.get_rules_revision())
+    }
+
+    /// Returns the change that adopted the rules of this submission's proof. It is 0 without a proof.
+    pub fn get_rules_revision(&self) -> Revision {
+        match self {
+            Self::Instructions(InstructionBatch { rules_revision, .. })
+            | Self::Payment(Payment { rules_revision, .. })
+            | Self::Evidence(EvidenceBatch { rules_revision, .. }) => *rules_revision,
+            Self::Bond(_) | Self::Challenges(_) | Self::Change(_) => 0,
         }
+    }
+}
+
+/// Precedes a nonzero rules revision, which in turn precedes the variant's own tag.
+const RULES_REVISION_TAG: u8 = u8::MAX;
+
+impl BorshSerialize for Submission {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let revision @ 1.. = self.get_rules_revision() {
+            (RULES_REVISION_TAG, revision).serialize(writer)?;
+        }
+        match self {
+            Self::Instructions(batch) => (0u8, batch).serialize(writer),
+            Self::Payment(payment) => (1u8, payment).serialize(writer),
+            Self::Bond(operation) => (2u8, operation).serialize(writer),
+            Self::Challenges(batch) => (3u8, batch).serialize(writer),
+            Self::Evidence(batch) => (4u8, batch).serialize(writer),
+            Self::Change(signed) => (5u8, signed).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Submission {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        fn read_value<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
+            T::deserialize_reader(reader)
+        }
+        let (rules_revision, tag): (Revision, u8) = match read_value(reader)? {
+            RULES_REVISION_TAG => (read_value::<NonZeroU32>(reader)?.get(), read_value(reader)?),
+            tag => (0, tag),
+        };
+        Ok(match (tag, rules_revision) {
+            (0, _) => Self::Instructions(InstructionBatch { rules_revision, ..read_value(reader)? }),
+            (1, _) => Self::Payment(Payment { rules_revision, ..read_value(reader)? }),
+            (2, 0) => Self::Bond(read_value(reader)?),
+            (3, 0) => Self::Challenges(read_value(reader)?),
+            (4, _) => Self::Evidence(EvidenceBatch { rules_revision, ..read_value(reader)? }),
+            (5, 0) => Self::Change(read_value(reader)?),
+            _ => {
+                let message = format!("no submission has tag {tag} and rules revision {rules_revision}");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        })
     }
 }
 

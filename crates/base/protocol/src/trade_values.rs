@@ -94,12 +94,26 @@ impl<T: Committed> TradeValues<T> {
 
     /// Appends what the ledger requires of every trade: exact cash, a price within the limit, and no
     /// negative leg or change. Balance holds by construction, because change is inputs minus legs.
-    pub fn append_to(&self, relation: &mut Relation<T>) {
+    pub fn append_to(&self, rules: crate::Rules, relation: &mut Relation<T>) {
         for line in &self.lines {
-            let [quantity, price, cash, accrued] = std::array::from_fn(|index| relation.values.len() + index);
+            let [quantity, price, cash, fourth] = std::array::from_fn(|index| relation.values.len() + index);
             let limit_margin = compute_margin(line.assets.side, line.price, line.limit);
-            relation.values.extend([line.quantity, line.price, line.cash, line.accrued, limit_margin]);
-            relation.products.push(Product { quantity, price, cash, accrued });
+            if !rules.allows_negative_accrued() {
+                relation.values.extend([line.quantity, line.price, line.cash, line.accrued, limit_margin]);
+                relation.products.push(Product { quantity, price, cash, accrued: fourth });
+                continue;
+            }
+            // The range is on the principal instead of the accrued interest. All products share one zero.
+            relation.values.extend([
+                line.quantity,
+                line.price,
+                line.cash,
+                line.cash - line.accrued,
+                limit_margin,
+            ]);
+            let zero = relation.products.first().map_or(relation.values.len(), |product| product.accrued);
+            relation.values.extend(relation.products.is_empty().then(T::default));
+            relation.products.push(Product { quantity, price, cash: fourth, accrued: zero });
         }
         relation.values.extend(self.list_change());
     }

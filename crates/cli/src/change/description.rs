@@ -17,6 +17,9 @@ pub(super) fn summarize_action(action: &ChangeAction) -> String {
         ChangeAction::ReplaceOperators(operators) => {
             format!("replace the operators by {} of {} keys", operators.threshold, operators.keys.len())
         }
+        ChangeAction::AdoptRules(rules) => {
+            format!("adopt rules {} with the {} proof", rules.version, rules.proof_scheme)
+        }
         ChangeAction::ChangeMarket { digest } => format!("change the market to {digest:.16}"),
     }
 }
@@ -63,6 +66,11 @@ pub(super) fn describe_change(configuration: &Configuration, change: &Change) ->
             list_keys("new operator", &operators.keys),
         ]
         .concat(),
+        ChangeAction::AdoptRules(rules) => [("old rules", configuration.get_rules()), ("new rules", rules)]
+            .map(|(label, rules)| {
+                (label, format!("version {}, proof scheme {}", rules.version, rules.proof_scheme))
+            })
+            .into(),
         ChangeAction::ChangeMarket { digest } => vec![("market", digest.to_string())],
     });
     for node in &change.addresses {

@@ -7,8 +7,10 @@ use vireo_ceremony::{
     GroupKeyAttestation, KeyDescriptor, KeyPurpose, Layout, NodeDescriptor, VenuePlan, assemble_venue,
     read_descriptor,
 };
-use vireo_crypto::PublicKey;
-use vireo_protocol::{ChangeAction, NodeAddress, Operators, VenueId, limits::VENUE_COMMITTEE_SIZE};
+use vireo_crypto::{ProofScheme, PublicKey};
+use vireo_protocol::{
+    ChangeAction, NodeAddress, Operators, RULES_VERSION, Rules, VenueId, limits::VENUE_COMMITTEE_SIZE,
+};
 use vireo_runtime::Role;
 
 use crate::{connection::NetworkFiles, output::InvalidArgument};
@@ -52,6 +54,12 @@ pub enum Proposal {
         operators: Vec<String>,
         #[arg(long, value_name = "COUNT")]
         threshold: u8,
+    },
+    /// Adopt this release's ledger rules. Every node must run this release first
+    AdoptRules {
+        /// The scheme of new proofs [default: the network's present one]
+        #[arg(long, value_name = "SCHEME")]
+        proof_scheme: Option<ProofScheme>,
     },
 }
 
@@ -154,6 +162,10 @@ impl Proposal {
             }
             Self::RetireVenue(VenueArguments { venue, overlap_ms }) => {
                 (ChangeAction::RetireVenue { venue, overlap_ms }, Vec::new())
+            }
+            Self::AdoptRules { proof_scheme } => {
+                let proof_scheme = proof_scheme.unwrap_or(configuration.parameters.proof_scheme);
+                (ChangeAction::AdoptRules(Rules { version: RULES_VERSION, proof_scheme }), Vec::new())
             }
             Self::ReplaceOperators { operators, threshold } => {
                 let keys = operators.iter().map(|name| read_operator(layout, name)).collect::<Result<_>>()?;

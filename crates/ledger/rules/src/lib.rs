@@ -6,6 +6,7 @@
 
 mod claim;
 mod execution;
+mod payment_budget;
 mod set_hash;
 mod state_tree;
 mod storage;
@@ -18,6 +19,7 @@ pub use execution::{
     BlockInput, ExecutedBlock, Ledger, LedgerError, LedgerState, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK,
     MAX_OPEN_STATE_ENTRIES,
 };
+pub use payment_budget::{MAX_OPENED_ACCOUNTS, charge_payment};
 pub use set_hash::{SetElement, SetHash};
 pub use state_tree::StateTree;
 pub use storage::{MemoryStorage, Storage};

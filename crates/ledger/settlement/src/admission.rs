@@ -167,6 +167,7 @@ mod tests {
         let create_item = |index| Evidence { claim: Nullifier([index; 32]), decision: decision.clone() };
         let signatures = (0..5).map(|index| (index, Signature([0; 64]))).collect();
         let batch = EvidenceBatch {
+            rules_revision: 0,
             evidence: (0..hints.claims.len() as u8).map(create_item).collect(),
             certificates: vec![DecisionCertificate {
                 venue: 0,

@@ -52,6 +52,7 @@ pub fn create_evidence_batch(
     }
     let context = compute_evidence_context(configuration.get_network_id(), &evidence);
     Ok(EvidenceBatch {
+        rules_revision: configuration.get_rules_revision(),
         proof: prove(configuration.parameters.proof_scheme, &context, &relation, rng)?,
         certificates: list_certificates(defences.iter().map(|defence| &defence.decision)),
         evidence,

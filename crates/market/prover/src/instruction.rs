@@ -4,7 +4,7 @@ use rand::CryptoRng;
 use vireo_crypto::{Digest, Opening, Proof, ProofError, Relation, Signature, prove};
 use vireo_protocol::{
     Backing, Configuration, DecisionCertificate, Instruction, InstructionBatch, InstructionSummary, Mode,
-    VenueId, VenueRevisions, compute_batch_context, compute_batch_digest, list_change,
+    Revision, VenueId, VenueRevisions, compute_batch_context, compute_batch_digest, list_change,
 };
 
 use crate::{CertifiedDecision, DerivedTrade, evidence::list_certificates};
@@ -23,6 +23,8 @@ pub struct BatchDraft {
     pub instructions: Vec<Instruction>,
     pub certificates: Vec<DecisionCertificate>,
     pub relation: Relation<Opening>,
+    /// Names the rules under which `relation` was derived.
+    pub rules_revision: Revision,
 }
 
 impl BatchDraft {
@@ -36,7 +38,7 @@ impl BatchDraft {
         let mut relation = Relation::default();
         let mut instructions = Vec::with_capacity(drafts.len());
         for InstructionDraft { derived, decision, mode } in drafts {
-            derived.values.append_to(&mut relation);
+            derived.values.append_to(configuration.get_rules(), &mut relation);
             let backing = match mode {
                 Mode::Optimistic => {
                     Backing::Claim { evidence_weight: derived.decision.get_evidence_weight() }
@@ -48,7 +50,14 @@ impl BatchDraft {
             };
             instructions.push(Instruction { trade: derived.trade, backing });
         }
-        Self { venue, revisions, instructions, certificates, relation }
+        Self {
+            venue,
+            revisions,
+            instructions,
+            certificates,
+            relation,
+            rules_revision: configuration.get_rules_revision(),
+        }
     }
 
     /// Returns the digest that the instruction quorum signs.
@@ -64,12 +73,15 @@ impl BatchDraft {
         rng: &mut impl CryptoRng,
     ) -> Result<Proof, ProofError> {
         let context = compute_batch_context(&self.compute_digest(configuration), &self.instructions);
-        prove(configuration.parameters.proof_scheme, &context, &self.relation, rng)
+        let rules =
+            configuration.find_rules(self.rules_revision).expect("configuration is no older than the draft");
+        prove(rules.proof_scheme, &context, &self.relation, rng)
     }
 
     pub fn into_batch(self, proof: Proof, signature: Signature) -> InstructionBatch {
-        let Self { venue, revisions, instructions, certificates, .. } = self;
+        let Self { venue, revisions, instructions, certificates, rules_revision, .. } = self;
         InstructionBatch {
+            rules_revision,
             venue,
             revisions,
             change: list_change(&instructions),

@@ -94,5 +94,11 @@ pub fn create_payment(
     let digest = body.compute_digest(configuration.get_network_id());
     let relation = Relation { values: openings, products: Vec::new() };
     let proof = prove(configuration.parameters.proof_scheme, &digest, &relation, rng)?;
-    Ok(Payment { body, signature: keys.signing_key.sign(&digest), issuer_signature: None, proof })
+    Ok(Payment {
+        body,
+        signature: keys.signing_key.sign(&digest),
+        issuer_signature: None,
+        proof,
+        rules_revision: configuration.get_rules_revision(),
+    })
 }

@@ -18,7 +18,7 @@ fn assert_winner(auction: &Auction, expected_dealer: &str, expected_rival_count:
     assert_eq!(derived.trade.quote.body.dealer, derive_test_key(expected_dealer));
     assert_eq!(derived.decision.rivals.len(), expected_rival_count);
     let mut relation = Default::default();
-    derived.values.append_to(&mut relation);
+    derived.values.append_to(TestNetwork::default().configuration.get_rules(), &mut relation);
     derived.witness.append_to(&mut relation);
     relation.check().unwrap();
 }

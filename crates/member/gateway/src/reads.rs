@@ -302,7 +302,7 @@ fn create_state_reply(purpose: &Purpose, position: LedgerPosition, values: &[Opt
         match *value {
             StateValue::Bond(value) => bond = value,
             StateValue::Venue(value) => status = value,
-            StateValue::RecordCount(_) | StateValue::Account(_) | StateValue::Expiry(_) => {}
+            _ => {}
         }
     }
     match purpose {

@@ -77,12 +77,17 @@ struct Verifier<'a> {
     owner_signatures: SignatureBatch,
     owner_signature_count: usize,
     relation: Relation<Point>,
+    rules: vireo_protocol::Rules,
 }
 
 impl Verifier<'_> {
     fn verify_submission(context: Context, submission: Submission) -> Result<Authorization, Defect> {
         let (owner_signatures, relation) = (SignatureBatch::new(), Relation::default());
-        let mut verifier = Verifier { context, owner_signatures, owner_signature_count: 0, relation };
+        let rules = context
+            .configuration
+            .find_rules(submission.get_rules_revision())
+            .ok_or((Promise::P9, "names rules that no change adopted"))?;
+        let mut verifier = Verifier { context, rules, owner_signatures, owner_signature_count: 0, relation };
         let (configuration, network_id) = (context.configuration, context.configuration.get_network_id());
         let authorization = match submission {
             Submission::Instructions(batch) => verifier.verify_instructions(&batch)?,
@@ -120,7 +125,7 @@ impl Verifier<'_> {
     }
 
     fn verify_proof(&self, proof_context: &Digest, proof: &Proof) -> Result<(), Defect> {
-        let mut batch = ProofBatch::new(self.context.configuration.parameters.proof_scheme);
+        let mut batch = ProofBatch::new(self.rules.proof_scheme);
         let result =
             batch.add(proof_context, &self.relation, proof).and_then(|()| batch.verify(&mut rand::rng()));
         self.context.findings.add_count(Promise::P9, "proofs", 1);
@@ -203,7 +208,7 @@ impl Verifier<'_> {
 
             let values =
                 trade.decompress_values().ok().filter(|values| !values.lines.is_empty()).ok_or(MALFORMED)?;
-            values.append_to(&mut self.relation);
+            values.append_to(self.rules, &mut self.relation);
             let (side, score) = compute_score(&values.lines);
             let ranking = Ranking { side, winner: score.compress() };
             let claim = match backing {

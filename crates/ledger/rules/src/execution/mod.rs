@@ -29,7 +29,7 @@ pub const MAX_OPEN_STATE_ENTRIES: usize = 131_072;
 #[derive(Clone, Copy, Debug)]
 pub struct BlockInput<'a> {
     pub block_digest: Digest,
-    /// A value below that of the previous block counts as equal to it.
+    /// A value below that of the previous block, after a correction of the clocks, adds no ledger time.
     pub wall_time_ms: u64,
     pub submissions: &'a [Arc<VerifiedSubmission>],
 }

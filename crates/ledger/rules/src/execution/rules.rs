@@ -6,7 +6,7 @@ use std::sync::Arc;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{
     BondChange, BondOperation, ChallengeBatch, Event, Nullifier, Parameters, PaymentEffects, PaymentKind,
-    Record, Refusal, SignedChange, StateKey, Stream, VenueId,
+    Record, Refusal, SignedChange, VenueId,
 };
 
 use super::{LedgerError, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK, MAX_OPEN_STATE_ENTRIES, Transition};
@@ -224,9 +224,10 @@ impl<'a, S: Storage> Executor<'a, S> {
         let payees = effects.payouts.iter().map(|payout| payout.owner);
         let refusal = if !self.are_unspent(&effects.spent_notes)? {
             Some(Refusal::InputSpent)
+        } else if effects.kind != PaymentKind::Deposit && self.exceeds_account_limit(payees) {
+            Some(Refusal::AccountLimitReached)
         } else {
-            (effects.kind != PaymentKind::Deposit && self.exceeds_account_limit(payees))
-                .then_some(Refusal::AccountLimitReached)
+            self.transition.list_charged_budgets(effects).err()
         };
         self.execute_operation(operation, refusal, || Event::PaymentApplied(effects.clone()))
     }
@@ -275,7 +276,7 @@ impl<'a, S: Storage> Executor<'a, S> {
         };
         match refusal {
             None => self.emit_event(create_event()),
-            Some(refusal) if is_signed_by_issuer || self.is_known_account(account) => {
+            Some(refusal) if is_signed_by_issuer || self.transition.is_known_account(account) => {
                 self.emit_event(Event::OperationRefused { nullifier, digest, account, refusal })
             }
             Some(_) => Ok(()),
@@ -285,12 +286,7 @@ impl<'a, S: Storage> Executor<'a, S> {
     /// Returns whether an event for `accounts` would add one to a state tree that is full.
     fn exceeds_account_limit(&self, accounts: impl IntoIterator<Item = PublicKey>) -> bool {
         self.transition.ledger.state.tree.count_entries() >= MAX_OPEN_STATE_ENTRIES
-            && !accounts.into_iter().all(|account| self.is_known_account(account))
-    }
-
-    fn is_known_account(&self, account: PublicKey) -> bool {
-        let keys = [StateKey::RecordCount(Stream::Account(account)), StateKey::Bond(account)];
-        keys.into_iter().any(|key| self.transition.get_value(key).is_some())
+            && !accounts.into_iter().all(|account| self.transition.is_known_account(account))
     }
 
     /// A claim past its deadline takes no move, even while it waits to be finalized.

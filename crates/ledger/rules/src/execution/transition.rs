@@ -4,14 +4,14 @@ use std::{collections::HashMap, sync::Arc};
 
 use vireo_crypto::{Digest, MerkleTree, PublicKey};
 use vireo_protocol::{
-    BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, Record, StateKey,
-    StateValue, Stream, TradeEffects, TradeReference, VenueId, VenueStatus, build_record_tree,
-    list_leg_notes,
+    BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, PaymentBudget,
+    PaymentEffects, Record, Refusal, StateKey, StateValue, Stream, TradeEffects, TradeReference, VenueId,
+    VenueStatus, build_record_tree, derive_state_salt, list_leg_notes,
 };
 
 use super::{Ledger, LedgerError, LedgerState};
 use crate::{
-    Claim, Dispute, Storage,
+    Claim, Dispute, Storage, charge_payment,
     set_hash::SetUpdate,
     state_tree::{read_bond, read_record_count, read_venue_status},
 };
@@ -36,9 +36,9 @@ impl<'a, S: Storage> Transition<'a, S> {
     /// Starts the next block. Ledger time follows wall time by at most `max_time_step_ms` and never catches up.
     pub fn begin(ledger: &'a mut Ledger<S>, block_digest: Digest, wall_time_ms: u64) -> Self {
         let previous = &ledger.state.header;
-        let wall_time_ms = wall_time_ms.max(previous.wall_time_ms);
-        let step_ms =
-            (wall_time_ms - previous.wall_time_ms).min(ledger.configuration.parameters.max_time_step_ms);
+        let step_ms = wall_time_ms
+            .saturating_sub(previous.wall_time_ms)
+            .min(ledger.configuration.parameters.max_time_step_ms);
         let header = Header {
             height: previous.height + 1,
             epoch: previous.get_next_epoch(),
@@ -53,7 +53,11 @@ impl<'a, S: Storage> Transition<'a, S> {
     }
 
     /// Ends the block, whose events are those of `records`.
-    pub fn commit(self, records: &[Record]) -> (Header, MerkleTree) {
+    pub fn commit(mut self, records: &[Record]) -> (Header, MerkleTree) {
+        if let Some(last_record) = records.last().filter(|_| self.get_rules_version() >= 2) {
+            self.changes
+                .insert(StateKey::Salt, derive_state_salt(self.get_value(StateKey::Salt), last_record));
+        }
         let LedgerState { header, tree, set_hash } = &mut self.ledger.state;
         let record_tree = set_hash.apply_updates(&self.set_updates, || {
             *tree = tree.update(self.changes);
@@ -74,6 +78,35 @@ impl<'a, S: Storage> Transition<'a, S> {
 
     pub fn get_venue_status(&self, venue: VenueId) -> VenueStatus {
         read_venue_status(self.get_value(StateKey::Venue(venue)))
+    }
+
+    pub fn is_known_account(&self, account: PublicKey) -> bool {
+        let keys = [StateKey::RecordCount(Stream::Account(account)), StateKey::Bond(account)];
+        keys.into_iter().any(|key| self.get_value(key).is_some())
+    }
+
+    fn get_rules_version(&self) -> u32 {
+        match self.get_value(StateKey::RulesVersion) {
+            Some(StateValue::RulesVersion(version)) => version,
+            _ => self.ledger.configuration.get_genesis_spec().version,
+        }
+    }
+
+    /// Returns the budgets that `payment` would change, or why its sender's budget refuses it.
+    pub fn list_charged_budgets(
+        &self,
+        payment: &PaymentEffects,
+    ) -> Result<Vec<(PublicKey, PaymentBudget)>, Refusal> {
+        if self.get_rules_version() < 2 {
+            return Ok(Vec::new());
+        }
+        let get_budget = |account| match self.get_value(StateKey::PaymentBudget(account)) {
+            Some(StateValue::PaymentBudget(budget)) => Some(budget),
+            _ => None,
+        };
+        charge_payment(payment, self.header.ledger_time_ms, get_budget, |account| {
+            self.is_known_account(account)
+        })
     }
 
     /// Applies `event` and returns its sequence in each of its streams.
@@ -126,6 +159,11 @@ impl<'a, S: Storage> Transition<'a, S> {
                 self.consume_nullifier(Nullifier(digest.0));
             }
             Event::PaymentApplied(effects) => {
+                for (account, budget) in
+                    self.list_charged_budgets(effects).map_err(|_| "a payment exceeds its budget")?
+                {
+                    self.changes.insert(StateKey::PaymentBudget(account), StateValue::PaymentBudget(budget));
+                }
                 self.consume_nullifier(effects.nullifier);
                 self.consume_nullifier(Nullifier(effects.digest.0));
                 self.spend_notes(&effects.spent_notes);
@@ -146,6 +184,9 @@ impl<'a, S: Storage> Transition<'a, S> {
                 self.header.change_count = change.number;
                 self.header.is_last_of_epoch =
                     matches!(change.action, ChangeAction::ReplaceSettlementNode { .. });
+                if let ChangeAction::AdoptRules(rules) = change.action {
+                    self.changes.insert(StateKey::RulesVersion, StateValue::RulesVersion(rules.version));
+                }
                 self.changes.extend(self.ledger.venues.apply_change(change, self.header.ledger_time_ms));
             }
         }

@@ -79,6 +79,7 @@ impl VenueTable {
             }
             ChangeAction::ReplaceSettlementNode { .. }
             | ChangeAction::ReplaceOperators(_)
+            | ChangeAction::AdoptRules(_)
             | ChangeAction::ChangeMarket { .. } => Vec::new(),
         };
         self.insert_entries(&entries);

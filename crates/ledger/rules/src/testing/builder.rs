@@ -140,6 +140,7 @@ impl SubmissionBuilder {
         let instructions: Vec<_> =
             instructions.map(|(trade, backing)| Instruction { trade, backing }).collect();
         Submission::Instructions(InstructionBatch {
+            rules_revision: 0,
             venue,
             revisions: self.configuration.get_revisions(venue),
             change: vireo_protocol::list_change(&instructions),
@@ -162,7 +163,12 @@ impl SubmissionBuilder {
         let evidence =
             claims.into_iter().zip(decisions).map(|(claim, decision)| Evidence { claim, decision });
         let (evidence, certificates) = (evidence.collect(), vec![certificate]);
-        Submission::Evidence(EvidenceBatch { evidence, certificates, proof: Proof::default() })
+        Submission::Evidence(EvidenceBatch {
+            evidence,
+            certificates,
+            proof: Proof::default(),
+            rules_revision: 0,
+        })
     }
 
     pub fn create_bond_operation(&mut self, account: PublicKey, change: BondChange) -> Submission {
@@ -171,7 +177,7 @@ impl SubmissionBuilder {
         Submission::Bond(Signed { body, signature: NO_SIGNATURE })
     }
 
-    fn create_payment(
+    pub fn create_payment(
         &mut self,
         kind: PaymentKind,
         sender: PublicKey,
@@ -192,7 +198,13 @@ impl SubmissionBuilder {
         let outputs = body.payouts[0].outputs.iter().enumerate();
         let notes = outputs.map(|(index, output)| output.create_note(payee, nullifier, index)).collect();
         let issuer_signature = (kind == PaymentKind::Withdrawal).then_some(NO_SIGNATURE);
-        let payment = Payment { body, signature: NO_SIGNATURE, issuer_signature, proof: Proof::default() };
+        let payment = Payment {
+            body,
+            signature: NO_SIGNATURE,
+            issuer_signature,
+            proof: Proof::default(),
+            rules_revision: 0,
+        };
         (Submission::Payment(payment), notes)
     }
 

@@ -2,18 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use vireo_crypto::{Commitment, Digest, Point, Proof, PublicKey, Relation};
+use vireo_crypto::{Commitment, Digest, Point, Proof, ProofScheme, PublicKey, Relation};
 use vireo_protocol::{
     AssetId, Backing, Configuration, Decision, DecisionCertificate, EvidenceBatch, InputNote,
     InstructionBatch, KeySet, LineLegs, LineValues, Memo, Output, PartyEffects, Payment, PaymentEffects,
-    PaymentKind, ProvedDecision, Ranking, Submission, Trade, TradeEffects, TradeReference, append_ranking,
-    compute_batch_context, compute_score, list_input_assets, list_input_nullifiers,
+    PaymentKind, ProvedDecision, Ranking, Rules, Submission, Trade, TradeEffects, TradeReference,
+    append_ranking, compute_batch_context, compute_score, list_input_assets, list_input_nullifiers,
 };
 
 use super::{Action, Digests, ValidationError, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
 
 /// A proof with what it must show.
 pub(super) struct Statement<'a> {
+    pub scheme: ProofScheme,
     pub context: Digest,
     pub relation: Relation<Point>,
     pub proof: &'a Proof,
@@ -25,12 +26,12 @@ pub(super) fn derive_action<'a>(
     submission: &'a Submission,
     digests: &Digests,
 ) -> Result<(Action, Option<Statement<'a>>), ValidationError> {
-    let digest = digests.submission;
+    let (digest, rules) = (digests.submission, super::shape::find_rules(configuration, submission)?);
     let mut relation = Relation::default();
     let (action, context, proof) = match submission {
         Submission::Instructions(batch) => {
             let verified = derive_instructions(configuration, batch, digests)?;
-            append_instructions(&mut relation, batch)?;
+            append_instructions(rules, &mut relation, batch)?;
             (
                 Action::Instructions(verified),
                 compute_batch_context(&digest, &batch.instructions),
@@ -48,18 +49,19 @@ pub(super) fn derive_action<'a>(
         Submission::Bond(operation) => return Ok((Action::Bond { operation: operation.body, digest }, None)),
         Submission::Change(signed) => return Ok((Action::Change(signed.clone()), None)),
     };
-    Ok((action, Some(Statement { context, relation, proof })))
+    Ok((action, Some(Statement { scheme: rules.proof_scheme, context, relation, proof })))
 }
 
 /// Appends the relation of `batch`, and checks that its listed change is inputs minus legs.
 fn append_instructions(
+    rules: Rules,
     relation: &mut Relation<Point>,
     batch: &InstructionBatch,
 ) -> Result<(), ValidationError> {
     let mut change = Vec::with_capacity(batch.change.len());
     for instruction in &batch.instructions {
         let values = instruction.trade.decompress_values()?;
-        values.append_to(relation);
+        values.append_to(rules, relation);
         change.extend(values.list_change().map(|point| point.compress()));
         if let Backing::Evidence(proved) = &instruction.backing {
             append_decision(relation, &proved.decision, compute_score(&values.lines).1)?;

@@ -5,6 +5,8 @@ mod shape;
 mod signatures;
 mod verified;
 
+use std::collections::BTreeMap;
+
 use rand::CryptoRng;
 use vireo_crypto::{InvalidCommitment, ProofBatch, ProofError, SignatureBatch};
 use vireo_protocol::{
@@ -28,6 +30,8 @@ pub enum ValidationError {
     UnknownChange { required_count: u32, change_count: u32 },
     #[error(transparent)]
     Change(#[from] ChangeError),
+    #[error("the submission names the rules of change {0}, which adopted none")]
+    UnknownRules(Revision),
     #[error("a batch of decision revision {min_revision} holds a certificate of revision {actual}")]
     OlderCertificate { min_revision: Revision, actual: Revision },
     #[error("instruction {index} is a claim, which its order does not allow")]
@@ -93,11 +97,12 @@ pub fn verify_submissions(
         })
         .collect();
     reject_invalid(&mut derived, &mut |group| {
-        let mut batch = ProofBatch::new(configuration.parameters.proof_scheme);
+        let mut batches = BTreeMap::new();
         for statement in group.iter().flatten().filter_map(|(_, statement)| statement.as_ref()) {
+            let batch = batches.entry(statement.scheme).or_insert_with(|| ProofBatch::new(statement.scheme));
             batch.add(&statement.context, &statement.relation, statement.proof)?;
         }
-        Ok(batch.verify(rng)?)
+        Ok(batches.into_values().try_for_each(|batch| batch.verify(rng))?)
     });
     derived.into_iter().map(|result| result.map(|(action, _)| VerifiedSubmission(action))).collect()
 }

@@ -3,7 +3,8 @@
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
     Backing, BondChange, Configuration, DecisionCertificate, EvidenceBatch, InstructionBatch, KeySet, Memo,
-    Payment, PaymentKind, Payout, QuorumError, Submission, check_count, check_evidence_weight, check_inputs,
+    Payment, PaymentKind, Payout, QuorumError, Rules, Submission, check_count, check_evidence_weight,
+    check_inputs,
     limits::{
         DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH, MAX_EVIDENCE_PER_BATCH, MAX_INSTRUCTIONS_PER_BATCH,
         MAX_OPERATORS, MAX_OUTPUTS_PER_PAYMENT, MAX_PROVED_VALUES, MAX_SUBMISSION_BYTES,
@@ -21,6 +22,7 @@ pub fn check_shape(configuration: &Configuration, submission: &Submission) -> Re
     if required_count > change_count {
         return Err(ValidationError::UnknownChange { required_count, change_count });
     }
+    find_rules(configuration, submission)?;
     match submission {
         Submission::Change(signed) => {
             Ok(check_count("operator signatures", signed.signatures.len(), 0, MAX_OPERATORS)?)
@@ -36,6 +38,14 @@ pub fn check_shape(configuration: &Configuration, submission: &Submission) -> Re
             _ => Ok(()),
         },
     }
+}
+
+pub(super) fn find_rules(
+    configuration: &Configuration,
+    submission: &Submission,
+) -> Result<Rules, ValidationError> {
+    let revision = submission.get_rules_revision();
+    configuration.find_rules(revision).ok_or(ValidationError::UnknownRules(revision))
 }
 
 fn check_instructions(

@@ -2,13 +2,17 @@
 
 use std::sync::Arc;
 
-use vireo_crypto::{Digest, PublicKey};
+use vireo_crypto::{Digest, ProofScheme, PublicKey};
 use vireo_ledger_rules::{BlockInput, ClaimStatus, Ledger, ValidationError, verify_submissions};
 use vireo_protocol::{
-    BondChange, CertifiedBlock, CertifiedHeader, Change, ChangeAction, ChangeError, Configuration, Event,
-    Header, Mode, NetworkId, NodeAddress, Operators, QuorumError, Refusal, SignedChange, Submission, Venue,
+    BondChange, CertifiedBlock, CertifiedHeader, Change, ChangeAction, ChangeError, Configuration,
+    EncodedSubmission, Event, GenesisSpec, Header, Mode, NetworkId, NodeAddress, Operators, Payment,
+    QuorumError, Refusal, Rules, SignedChange, StateKey, Submission, Venue,
 };
-use vireo_prover::testing::{OPENING_BOND, TestNetwork, derive_test_key, derive_test_keys};
+use vireo_prover::{
+    create_evidence_batch,
+    testing::{OPENING_BOND, TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys},
+};
 
 use crate::chain::{Chain, list_boundary_times, list_refusals};
 
@@ -375,4 +379,50 @@ fn follow_only_a_gapless_chain_of_certified_and_signed_changes() {
     assert!(matches!(apply_block(&unsigned), Err(ChangeError::TooFewSignatures { .. })));
     assert_eq!([&first, &first, &second].map(apply_block), [Ok(true), Ok(false), Ok(true)]);
     assert_eq!(configuration, fixture.network.configuration);
+}
+
+#[test]
+fn verify_each_proof_under_the_rules_that_its_submission_names() {
+    let spec = GenesisSpec { version: 1, ..create_genesis_spec(Default::default()) };
+    let network = TestNetwork::new(spec);
+    let mut fixture = Fixture { chain: Chain::from_genesis(network.configuration.clone()), network };
+    let create_submissions = |network: &mut TestNetwork| {
+        let auction = network.create_bond_auction("order");
+        let (draft, defences) = network.create_batch_draft(0, &[auction], Mode::Optimistic);
+        let evidence = create_evidence_batch(&network.configuration, &defences, &mut network.rng).unwrap();
+        [
+            Submission::Instructions(network.complete_batch(draft)),
+            Submission::Evidence(evidence),
+            Submission::Payment(network.deposits.pop().unwrap()),
+        ]
+        .map(|submission| EncodedSubmission::new(&submission).decode().unwrap())
+    };
+    let (earlier, earlier_submissions) =
+        (fixture.network.configuration.clone(), create_submissions(&mut fixture.network));
+    let rules = Rules { version: 2, proof_scheme: ProofScheme::BulletproofsPlus };
+    fixture.apply_action(ChangeAction::AdoptRules(rules), &[]);
+    fixture.apply_action(create_market_change(1), &[]);
+    let later_submissions = create_submissions(&mut fixture.network);
+
+    let TestNetwork { configuration, rng, .. } = &mut fixture.network;
+    assert_eq!(configuration.get_network_id(), earlier.get_network_id());
+    let results =
+        verify_submissions(configuration, &[earlier_submissions, later_submissions.clone()].concat(), rng);
+    assert!(results.iter().all(Result::is_ok));
+    for submission in later_submissions.clone() {
+        let expected = ValidationError::UnknownChange { required_count: 1, change_count: 0 };
+        assert_eq!(find_error(&earlier, submission), Some(expected));
+    }
+    let [_, _, Submission::Payment(payment)] = later_submissions else { unreachable!() };
+    let rename_rules = |rules_revision| Submission::Payment(Payment { rules_revision, ..payment.clone() });
+    assert!(matches!(find_error(configuration, rename_rules(0)), Some(ValidationError::Proof(_))));
+    assert_eq!(find_error(configuration, rename_rules(2)), Some(ValidationError::UnknownRules(2)));
+    for version in [1, 2, 3] {
+        assert!(
+            configuration
+                .create_change(ChangeAction::AdoptRules(Rules { version, ..rules }), Vec::new())
+                .is_err()
+        );
+    }
+    assert!(fixture.chain.ledger.get_state().tree.get_value(&StateKey::Salt).is_some());
 }

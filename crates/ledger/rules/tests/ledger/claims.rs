@@ -252,9 +252,13 @@ fn reject_one_member_of_a_batch_and_settle_the_others() {
 fn advance_ledger_time_by_at_most_one_step_and_never_backwards() {
     let mut chain = Chain::new();
     let (trade, _) = chain.accept_claim();
-    for (wall_time_ms, expected_wall_time_ms, expected_time_ms) in
-        [(400, 400, 400), (120_400, 120_400, 1_400), (120_500, 120_500, 1_500), (7, 120_500, 1_500)]
-    {
+    for (wall_time_ms, expected_wall_time_ms, expected_time_ms) in [
+        (400, 400, 400),
+        (120_400, 120_400, 1_400),
+        (120_500, 120_500, 1_500),
+        (7, 7, 1_500),
+        (107, 107, 1_600),
+    ] {
         let input = BlockInput { block_digest: Default::default(), wall_time_ms, submissions: &[] };
         let header = chain.ledger.execute_block(input).unwrap().header;
         assert_eq!((header.wall_time_ms, header.ledger_time_ms), (expected_wall_time_ms, expected_time_ms));

@@ -11,8 +11,8 @@ use vireo_ledger_rules::{
     testing::{Traffic, TrafficOptions, create_tight_genesis},
 };
 use vireo_protocol::{
-    BondChange, CertifiedBlock, CertifiedHeader, EncodedSubmission, Mode, Parameters, Party, ProvedRecord,
-    StateKey, Stream, Submission,
+    BondChange, CertifiedBlock, CertifiedHeader, EncodedSubmission, GenesisSpec, Mode, Parameters, Party,
+    ProvedRecord, StateKey, Stream, Submission,
     rpc::{
         BlockRecords, Cursor, LedgerRequest, LedgerResponse, ProvedState, Query, ReadRequest, ReadResult,
         SubmitStatus,
@@ -32,6 +32,10 @@ fn summarize_encoding<T: BorshSerialize + BorshDeserialize + PartialEq + std::fm
     format!("{} {:.16}", bytes.len(), hash("snapshot", &bytes))
 }
 
+fn create_first_version_spec() -> GenesisSpec {
+    GenesisSpec { version: 1, ..create_genesis_spec(Parameters::default()) }
+}
+
 fn create_submissions(chain: &mut Chain) -> [Submission; 6] {
     let trade = chain.create_trade();
     [
@@ -46,9 +50,8 @@ fn create_submissions(chain: &mut Chain) -> [Submission; 6] {
 
 #[test]
 fn keep_the_encoding_of_submissions() {
-    let submissions = create_submissions(&mut Chain::from_genesis(create_tight_genesis(
-        create_genesis_spec(Parameters::default()),
-    )));
+    let submissions =
+        create_submissions(&mut Chain::from_genesis(create_tight_genesis(create_first_version_spec())));
     expect![[r#"
         1106 9ccb7c9c766e4a87
         1552 ecf8181ee8108710
@@ -62,7 +65,7 @@ fn keep_the_encoding_of_submissions() {
 
 #[test]
 fn keep_the_encoding_of_blocks_and_reads() {
-    let configuration = create_tight_genesis(create_genesis_spec(Parameters::default()));
+    let configuration = create_tight_genesis(create_first_version_spec());
     let mut traffic = Traffic::new(configuration.clone(), 1, TrafficOptions::default());
     let mut ledger = Ledger::new(configuration.clone(), MemoryStorage::default());
     let block = (0..60).fold(None, |_, _| {

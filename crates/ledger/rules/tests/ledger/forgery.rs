@@ -26,7 +26,10 @@ const PROOF_FAILURE: ValidationError = ValidationError::Proof(ProofError::Verifi
 fn list_specs() -> impl Iterator<Item = GenesisSpec> {
     let create_spec =
         |&proof_scheme| create_genesis_spec(Parameters { proof_scheme, ..Parameters::default() });
-    ProofScheme::ALL.iter().map(create_spec)
+    ProofScheme::ALL
+        .iter()
+        .map(create_spec)
+        .flat_map(|spec| [GenesisSpec { version: 1, ..spec.clone() }, spec])
 }
 
 fn list_networks() -> impl Iterator<Item = TestNetwork> {

@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public interface.
 
 mod accounts;
+mod accrued;
 mod bonds;
 mod chain;
 mod changes;

@@ -44,6 +44,21 @@ impl Model {
             spec.opening_bonds.iter_mut().for_each(|bond| bond.amount = 1 << 40);
             configuration = Arc::new(spec.try_into().unwrap());
         }
+        Self::from_genesis(configuration, seed, block_count, options)
+    }
+
+    pub fn with_first_rules(seed: u64, block_count: u64) -> Self {
+        let mut spec = create_genesis_spec(Parameters::default());
+        spec.version = 1;
+        Self::from_genesis(create_tight_genesis(spec), seed, block_count, TrafficOptions::default())
+    }
+
+    fn from_genesis(
+        configuration: Arc<Configuration>,
+        seed: u64,
+        block_count: u64,
+        options: TrafficOptions,
+    ) -> Self {
         let mut traffic = Traffic::new(configuration.clone(), seed, options);
         let mut ledger = Ledger::new(configuration.clone(), MemoryStorage::default());
         let blocks = (1..=block_count).map(|height| {

@@ -260,7 +260,7 @@ fn refuse_another_format_version() {
 #[test]
 fn keep_the_encoding_of_log_entries_and_table_rows() {
     let options = StoreOptions { checkpoint_blocks: 20, ..NO_CHECKPOINTS };
-    let directory = create_store_directory(&Model::new(1, 20), options);
+    let directory = create_store_directory(&Model::with_first_rules(1, 20), options);
     let entries: Vec<_> = Log::open(directory.path().join("log")).unwrap().1.collect();
     let rows = ["tables/live", "tables/permanent"].into_iter().flat_map(|path| {
         let config =

@@ -27,7 +27,7 @@ pub(super) fn create_claim_draft(
 ) -> BatchDraft {
     let mut relation = Relation::default();
     let create_claim = |derived: DerivedTrade| {
-        derived.values.append_to(&mut relation);
+        derived.values.append_to(configuration.get_rules(), &mut relation);
         let backing = Backing::Claim { evidence_weight: derived.decision.get_evidence_weight() };
         Instruction { trade: derived.trade, backing }
     };
@@ -38,6 +38,7 @@ pub(super) fn create_claim_draft(
         instructions,
         certificates: Vec::new(),
         relation,
+        rules_revision: configuration.get_rules_revision(),
     }
 }
 

@@ -73,7 +73,9 @@ impl ConfigurationModel {
                 self.operators = operators.clone();
                 return entries;
             }
-            ChangeAction::ReplaceSettlementNode { .. } | ChangeAction::ChangeMarket { .. } => return entries,
+            ChangeAction::ReplaceSettlementNode { .. }
+            | ChangeAction::ChangeMarket { .. }
+            | ChangeAction::AdoptRules(_) => return entries,
         };
         let is_affected =
             |key_set: &KeySet| key_set.venue == venue && committees.contains(&key_set.committee);

@@ -10,11 +10,12 @@ use std::collections::{HashMap, HashSet};
 use rayon::prelude::*;
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::BondReport;
-// Only the hash structures behind `state_root` and `set_digest`.
-use vireo_ledger_rules::{SetElement, SetHash, StateTree};
+// Only the hash structures behind `state_root` and `set_digest`, and the payment budgets, which move no value.
+use vireo_ledger_rules::{SetElement, SetHash, StateTree, charge_payment};
 use vireo_protocol::{
-    BondBalance, BondChange, Event, Header, LineLegs, Note, Nullifier, Party, Record, Refusal, StateKey,
-    StateValue, Stream, TradeEffects, TradeReference, VenueId, VenueStatus, list_leg_notes,
+    BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, PaymentBudget,
+    PaymentEffects, Record, Refusal, StateKey, StateValue, Stream, TradeEffects, TradeReference, VenueId,
+    VenueStatus, derive_state_salt, list_leg_notes,
 };
 
 use self::{claims::OpenClaim, configuration::ConfigurationModel, situations::Situations};
@@ -38,6 +39,9 @@ pub(crate) struct LedgerModel<'a> {
     record_counts: HashMap<Stream, u64>,
     bonds: HashMap<PublicKey, BondBalance>,
     venues: HashMap<VenueId, VenueStatus>,
+    rules_version: u32,
+    payment_budgets: HashMap<PublicKey, PaymentBudget>,
+    salt: Option<StateValue>,
     /// The opening bonds, plus top-ups, minus withdrawals.
     expected_bond_total: i128,
     /// The entries that the current block has changed, in order.
@@ -65,6 +69,9 @@ impl<'a> LedgerModel<'a> {
             record_counts: HashMap::new(),
             bonds: HashMap::new(),
             venues: HashMap::new(),
+            rules_version: context.configuration.get_genesis_spec().version,
+            payment_budgets: HashMap::new(),
+            salt: None,
             expected_bond_total: 0,
             changes: Vec::new(),
             state_tree: Some(StateTree::default()),
@@ -102,6 +109,9 @@ impl<'a> LedgerModel<'a> {
                 "a read of bond account {account:.16} at height {height} is wrong"
             );
         }
+        if let Some(last_record) = block.records.last().filter(|_| self.rules_version >= 2) {
+            self.changes.push((StateKey::Salt, *self.salt.insert(derive_state_salt(self.salt, last_record))));
+        }
         let changes = self.changes.drain(..).rev();
         self.state_tree = self.state_tree.take().map(|tree| tree.update(changes)).filter(|tree| {
             let is_equal = tree.get_root() == block.header.state_root;
@@ -116,6 +126,11 @@ impl<'a> LedgerModel<'a> {
 
     fn apply_record(&mut self, record: &Record, block: &PreparedBlock) {
         let (context, height, streams) = (self.context, self.header.height, record.event.list_streams());
+        if let Event::PaymentApplied(effects) = &record.event
+            && self.rules_version >= 2
+        {
+            self.charge_budget(effects);
+        }
         let sequences: Vec<_> = streams.into_iter().map(|stream| self.allocate_sequence(stream)).collect();
         require!(
             context,
@@ -190,9 +205,36 @@ impl<'a> LedgerModel<'a> {
                 }
             }
             Event::ConfigurationChanged(ref signed) => {
+                if let ChangeAction::AdoptRules(rules) = signed.change.action {
+                    self.rules_version = rules.version;
+                    self.changes.push((StateKey::RulesVersion, StateValue::RulesVersion(rules.version)));
+                }
                 self.changes.extend(self.configuration.apply_change(context, &self.header, signed));
             }
             Event::OperationRefused { digest, .. } => self.consume_nullifier(Nullifier(digest.0)),
+        }
+    }
+
+    fn charge_budget(&mut self, payment: &PaymentEffects) {
+        let result = charge_payment(
+            payment,
+            self.header.ledger_time_ms,
+            |account| self.payment_budgets.get(&account).copied(),
+            |account| {
+                self.record_counts.contains_key(&Stream::Account(account))
+                    || self.bonds.contains_key(&account)
+            },
+        );
+        let height = self.header.height;
+        require!(
+            self.context,
+            P9,
+            result.is_ok(),
+            "a payment at height {height} exceeds its sender's budget"
+        );
+        for (account, budget) in result.unwrap_or_default() {
+            self.payment_budgets.insert(account, budget);
+            self.changes.push((StateKey::PaymentBudget(account), StateValue::PaymentBudget(budget)));
         }
     }
 

@@ -1,0 +1,42 @@
+//! The versions of the ledger's rules. A network starts under those of its genesis file, and a change adopts others.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vireo_crypto::ProofScheme;
+
+use crate::{ChangeAction, Configuration, GenesisSpec, Revision};
+
+/// The latest version of the rules.
+pub const RULES_VERSION: u32 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rules {
+    /// Version 2 adds negative accrued interest, payment budgets and the salt of the state root.
+    pub version: u32,
+    pub proof_scheme: ProofScheme,
+}
+
+impl Rules {
+    pub fn allows_negative_accrued(self) -> bool {
+        self.version >= 2
+    }
+}
+
+impl GenesisSpec {
+    /// Through a [`Configuration`], returns the latest rules.
+    pub fn get_rules(&self) -> Rules {
+        Rules { version: self.version, proof_scheme: self.parameters.proof_scheme }
+    }
+}
+
+impl Configuration {
+    /// Returns the rules that change `revision` adopted, or those of the genesis file for 0.
+    pub fn find_rules(&self, revision: Revision) -> Option<Rules> {
+        let Some(index) = revision.checked_sub(1) else { return Some(self.get_genesis_spec().get_rules()) };
+        match self.list_changes().get(index as usize)?.get_change().action {
+            ChangeAction::AdoptRules(rules) => Some(rules),
+            _ => None,
+        }
+    }
+}
