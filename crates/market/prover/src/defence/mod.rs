@@ -163,6 +163,16 @@ impl Defender {
         self.store.get_witness_count()
     }
 
+    /// Returns whether a decision member may open an auction that allows a claim.
+    pub fn can_admit_claims(&self) -> bool {
+        self.store.get_used_percent() < 75
+    }
+
+    /// Returns whether a decision member may sign a trade that allows a claim. This bounds all 14 nodes' witnesses.
+    pub fn can_sign_claims(&self) -> bool {
+        self.store.get_used_percent() < 100
+    }
+
     pub fn get_challenge_count(&self) -> usize {
         self.challenges.len()
     }

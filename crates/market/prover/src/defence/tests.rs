@@ -26,7 +26,7 @@ struct Flood {
     /// Whether the instruction nodes learn that the silent ones are absent, as they do of paused members.
     is_silence_detected: bool,
     /// Silent nodes answer one claim this often, in order to look as if they made progress.
-    trickle_interval_ms: Option<u64>,
+    slow_answer_interval_ms: Option<u64>,
     /// The ledger verifies one submission at a time.
     ledger_us_per_claim: u64,
     /// The ledger halts for this long as soon as it has accepted the challenges.
@@ -36,7 +36,7 @@ struct Flood {
 const HEALTHY: Flood = Flood {
     silent_nodes: &[],
     is_silence_detected: false,
-    trickle_interval_ms: None,
+    slow_answer_interval_ms: None,
     ledger_us_per_claim: 500,
     halt_ms: 0,
 };
@@ -124,7 +124,7 @@ fn run_flood(flood: Flood) -> Outcome {
         let ledger_time_ms = now_ms.saturating_sub(flood.halt_ms);
         for (index, defender) in defenders.iter_mut().enumerate() {
             if flood.silent_nodes.contains(&index) {
-                if flood.trickle_interval_ms.is_some_and(|interval_ms| now_ms % interval_ms == 0) {
+                if flood.slow_answer_interval_ms.is_some_and(|interval_ms| now_ms % interval_ms == 0) {
                     let own_lanes =
                         defender.lanes.iter().filter(|(rotation, _)| defender.get_rank(**rotation) == 0);
                     let trades =
@@ -189,7 +189,7 @@ fn answer_a_flood_within_five_seconds_with_two_members_of_each_committee_paused(
 }
 
 #[test]
-fn step_in_for_members_that_seem_present() {
+fn take_over_from_silent_members_that_seem_present() {
     let outcome = run_flood(Flood { silent_nodes: &[0, 1, 7, 8], ..HEALTHY });
     assert!(
         outcome.slowest_answer_ms <= 8_000 && outcome.count_proofs() < CLAIM_COUNT * 5 / 4,
@@ -198,8 +198,8 @@ fn step_in_for_members_that_seem_present() {
 }
 
 #[test]
-fn step_in_for_members_that_answer_a_trickle() {
-    let outcome = run_flood(Flood { silent_nodes: &[0, 1], trickle_interval_ms: Some(1_000), ..HEALTHY });
+fn take_over_from_members_that_answer_too_slowly() {
+    let outcome = run_flood(Flood { silent_nodes: &[0, 1], slow_answer_interval_ms: Some(1_000), ..HEALTHY });
     assert!(outcome.slowest_answer_ms <= 20_000, "{outcome:?}");
 }
 
@@ -257,4 +257,34 @@ fn store_a_repeated_batch_once_and_a_verified_copy_beside_an_unverified_one() {
         defender.prune_witnesses(ledger_time_ms);
         assert_eq!(defender.get_witness_count(), expected);
     }
+}
+
+#[test]
+fn keep_the_witness_of_a_claim_in_a_full_store_and_refuse_new_claims() {
+    let mut network = TestNetwork::default();
+    let mut defender = create_defender(&network.configuration, 7);
+    let auction = network.create_bond_auction("order");
+    let defence = network.create_batch_draft(0, &[auction], vireo_protocol::Mode::Optimistic).1.remove(0);
+    let (decision, certificate) = (&defence.decision.proved.decision, &defence.decision.certificate);
+    let witness = RankingWitness { rivals: vec![Opening::default(); 39], ..defence.witness.clone() };
+    for index in 0..600 {
+        let root = compute_trade_digest(index);
+        let refused = Decision { trade_digest: root, ..decision.clone() };
+        let certificate = Arc::new(DecisionCertificate { root, ..DecisionCertificate::clone(certificate) });
+        defender.insert_batch(0, DefenceBatch::new(certificate, [(&refused, Some(&witness)); 100], 10_000));
+    }
+    assert!(!defender.can_admit_claims() && !defender.can_sign_claims());
+    defender.insert_batch(
+        0,
+        DefenceBatch::new(certificate.clone(), [(decision, Some(&defence.witness))], 10_001),
+    );
+    defender.handle_event(0, 0, &create_challenge(decision.trade_digest));
+
+    let has_evidence = (0..30_000).step_by(500).any(|now_ms| {
+        defender.prune_witnesses(now_ms);
+        defender.advance(now_ms).into_iter().any(|job| defender.complete_job(now_ms, job.run()).is_some())
+    });
+    assert!(has_evidence);
+    defender.prune_witnesses(30_000);
+    assert!(defender.can_admit_claims());
 }

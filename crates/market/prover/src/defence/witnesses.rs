@@ -16,8 +16,8 @@ use vireo_protocol::{Decision, DecisionCertificate, Nullifier, ProvedDecision, R
 
 use crate::{CertifiedDecision, Defence, RankingWitness, derive_ranking};
 
-/// The bound on a node's stored leaves and openings: about 64 MiB, or 300,000 auctions of three quotes.
-const MAX_STORED_ITEMS: usize = 1_200_000;
+/// The bound on a node's stored leaves and openings: about 128 MiB, or 600,000 auctions of three quotes.
+const MAX_STORED_ITEMS: usize = 2_400_000;
 
 /// The first bytes of a trade digest. A collision only adds a candidate that fails its check.
 pub(super) type TradeKey = u64;
@@ -165,27 +165,25 @@ impl WitnessStore {
         self.trades.len()
     }
 
-    /// At the bound it evicts the latest expiry, so that long-lived orders cannot displace ordinary ones.
+    /// It never evicts, since any certified trade may be a live claim. The signers enforce the bound instead.
     pub fn insert_verified(&mut self, batch: DefenceBatch) -> Vec<TradeKey> {
         if batch.entries.is_empty() || self.verified_roots.contains_key(&batch.certificate.root) {
             return Vec::new();
         }
         self.verified_roots.insert(batch.certificate.root, self.next_batch_id);
         let entries = batch.list_trade_keys().zip(0..).collect();
-        let keys = self.insert_entries(batch, entries);
-        while self.item_count > MAX_STORED_ITEMS
-            && let Some((_, batch_id)) = self.expiries.pop_last()
-        {
-            self.remove_batch(batch_id);
-        }
-        keys
+        self.insert_entries(batch, entries)
     }
 
-    /// Uses only the first half of the bound, and only for trades without a witness, so that it displaces no valid one.
+    pub fn get_used_percent(&self) -> usize {
+        self.item_count * 100 / MAX_STORED_ITEMS
+    }
+
+    /// Uses only the first quarter of the bound, and only for trades without a witness, so that it displaces no valid one.
     pub fn insert_unverified(&mut self, batch: DefenceBatch) -> Vec<TradeKey> {
         let is_new = |(key, _): &(TradeKey, u32)| self.trades.range(get_trade_range(*key)).next().is_none();
         let entries: Vec<_> = batch.list_trade_keys().zip(0..).filter(is_new).collect();
-        if entries.is_empty() || self.item_count + batch.get_item_count() > MAX_STORED_ITEMS / 2 {
+        if entries.is_empty() || self.item_count + batch.get_item_count() > MAX_STORED_ITEMS / 4 {
             return Vec::new();
         }
         self.insert_entries(batch, entries)
