@@ -119,3 +119,21 @@ fn refuse_damage_at_the_end_of_a_full_segment() {
     assert!(matches!(log.get_reader().read(positions[0]), Err(LogError::Corrupt { .. })));
     assert!(matches!(recover_entries(directory.path()), Err(LogError::Corrupt { .. })));
 }
+
+#[test]
+fn write_again_the_entries_that_a_failed_sync_left_only_in_the_page_cache() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, mut content, positions) = write_groups(directory.path(), &[&[b"synced"], &[b"cached", b"last"]]);
+    content[positions[1].offset as usize..].fill(0);
+
+    // The kernel evicts the clean pages once recovery has read them, which exposes what the disk holds.
+    let log = Log::open_with(directory.path(), LogOptions::default(), |entry| {
+        if entry.bytes == b"last" {
+            fs::write(&path, &content).unwrap();
+        }
+        Ok::<_, LogError>(())
+    });
+    drop(log.unwrap());
+
+    assert_eq!(recover_entries(directory.path()).unwrap(), [&b"synced"[..], b"cached", b"last"]);
+}

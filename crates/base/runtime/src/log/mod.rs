@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 
 use self::segment::{SEGMENT_HEADER_BYTES, Segment};
-use crate::files::create_private_directory;
+use crate::files::{create_private_directory, sync_directory};
 
 pub const MAX_ENTRY_BYTES: usize = 256 << 20;
 /// The write buffer is flushed at this size.
@@ -203,7 +203,7 @@ impl Log {
                 continue;
             }
             let mut max_retention_key = 0;
-            let length = segment.scan_records(is_last, |offset, retention_key, bytes| {
+            let visit_record = |offset, retention_key: u64, bytes| {
                 max_retention_key = retention_key.max(max_retention_key);
                 let position = LogPosition { segment_index: index, offset: offset as u32 };
                 if position < first_position {
@@ -211,11 +211,14 @@ impl Log {
                 } else {
                     visit_entry(LogEntry { position, retention_key, bytes })
                 }
-            })?;
+            };
             if is_last {
-                segment.truncate_and_sync(length)?;
+                let length = segment.recover_records(visit_record)?;
+                // The previous process may have stopped before it synced the segment's name.
+                sync_directory(&directory).map_err(LogError::from_io(&directory))?;
                 active = Some(ActiveSegment::new(index, segment, max_retention_key, length));
             } else {
+                segment.scan_records(false, visit_record)?;
                 sealed_segments.insert(index, max_retention_key);
             }
         }

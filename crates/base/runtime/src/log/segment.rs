@@ -108,14 +108,14 @@ impl Segment {
     }
 
     /// Reads the record at `offset` from `reader`. Returns `None` if it is invalid or incomplete.
-    fn read_record(&self, reader: &mut impl Read, offset: u64) -> Result<Option<(u64, Vec<u8>)>, LogError> {
+    fn read_record(&self, reader: &mut impl Read, offset: u64) -> Result<Option<(RecordHeader, Vec<u8>)>, LogError> {
         let mut read_checked = || {
             let mut header = [0; RECORD_HEADER_BYTES];
             reader.read_exact(&mut header)?;
             let Some(header) = self.decode_header(offset, &header) else { return io::Result::Ok(None) };
             let mut entry = vec![0; header.entry_bytes as usize];
             reader.read_exact(&mut entry)?;
-            Ok((crc32fast::hash(&entry) == header.entry_checksum).then_some((header.retention_key, entry)))
+            Ok((crc32fast::hash(&entry) == header.entry_checksum).then_some((header, entry)))
         };
         match read_checked() {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
@@ -137,11 +137,40 @@ impl Segment {
         is_last: bool,
         mut visit_record: impl FnMut(u64, u64, Vec<u8>) -> Result<(), E>,
     ) -> Result<u64, E> {
+        self.scan_headers(is_last, |offset, header, entry| visit_record(offset, header.retention_key, entry))
+    }
+
+    /// Like [`Self::scan_records`] for the last segment, and makes exactly the visited records durable.
+    ///
+    /// After a failed sync, Linux keeps the unwritten pages in its cache and marks them clean. A restarted process
+    /// reads them, and its own sync skips them. The records that no header states as synced are therefore written
+    /// again, from the bytes that were visited.
+    pub(super) fn recover_records<E: From<LogError>>(
+        &self,
+        mut visit_record: impl FnMut(u64, u64, Vec<u8>) -> Result<(), E>,
+    ) -> Result<u64, E> {
+        let (mut tail, mut tail_offset) = (Vec::new(), SEGMENT_HEADER_BYTES);
+        let length = self.scan_headers(true, |offset, header, entry| {
+            tail.drain(..header.synced_length.saturating_sub(tail_offset) as usize);
+            tail_offset = tail_offset.max(header.synced_length);
+            self.encode_record(&mut tail, offset, header.synced_length, header.retention_key, &entry);
+            visit_record(offset, header.retention_key, entry)
+        })?;
+        self.file.write_all_at(&tail, tail_offset).map_err(LogError::from_io(&self.path))?;
+        self.truncate_and_sync(length)?;
+        Ok(length)
+    }
+
+    fn scan_headers<E: From<LogError>>(
+        &self,
+        is_last: bool,
+        mut visit_record: impl FnMut(u64, RecordHeader, Vec<u8>) -> Result<(), E>,
+    ) -> Result<u64, E> {
         let mut offset = SEGMENT_HEADER_BYTES;
         let mut reader = BufReader::with_capacity(SCAN_BUFFER_BYTES, self.create_cursor(offset));
-        while let Some((retention_key, entry)) = self.read_record(&mut reader, offset)? {
+        while let Some((header, entry)) = self.read_record(&mut reader, offset)? {
             let record_bytes = (RECORD_HEADER_BYTES + entry.len()) as u64;
-            visit_record(offset, retention_key, entry)?;
+            visit_record(offset, header, entry)?;
             offset += record_bytes;
         }
         let mut tail = Vec::new();
