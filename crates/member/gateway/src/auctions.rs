@@ -1,8 +1,8 @@
 //! The archive of match notices, from which a client shows a trade's losing quotes to a third party.
 //!
 //! Notices are stored unverified, at most one from each node that an attempt names, so a faulty node can neither
-//! displace a correct one nor fill the disk. Nothing waits for the archive. Past its byte budget the oldest
-//! segment is deleted, and a full segment never changes, so an operator can copy it elsewhere before that.
+//! displace a correct one nor fill the disk. Nobody else keeps the notices, so they are deleted only if
+//! the operator sets a byte budget. A full segment never changes, so it can be moved elsewhere.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -26,14 +26,15 @@ use crate::venues::DecisionNode;
 
 /// Within a gateway's data directory.
 pub const AUCTION_DIRECTORY: &str = "auctions";
-/// Holds about 20 million auctions of three quotes.
-const DEFAULT_BYTE_BUDGET: u64 = 16 << 30;
+/// Holds about 300,000 auctions of three quotes.
+const DEFAULT_SEGMENT_BYTES: u64 = 256 << 20;
 /// The budget is divided into this many segments, if their size allows it. Each holds a file descriptor.
 const SEGMENT_COUNT: u64 = 64;
 const SEGMENT_BYTES: RangeInclusive<u64> = 4 << 10..=1 << 30;
 const ARCHIVE_VERSION: u32 = 1;
 /// A notice is accepted until this many later attempts have been signed.
 const MAX_EXPECTED_ATTEMPTS: usize = 1 << 16;
+/// The core blocks while this many entries wait for the disk.
 const MAX_QUEUED_ENTRIES: usize = 4_096;
 const MAX_PATH_LENGTH: usize = 32;
 /// Each entry reaches the operating system at once, and the disk within this time.
@@ -51,19 +52,11 @@ pub(crate) struct AuctionRecorder {
 impl AuctionRecorder {
     /// Opens the archive, and starts the thread that appends to it.
     pub fn start(data_directory: &Path, byte_budget: Option<u64>) -> anyhow::Result<Self> {
-        let archive = Archive::open(
-            &data_directory.join(AUCTION_DIRECTORY),
-            byte_budget.unwrap_or(DEFAULT_BYTE_BUDGET),
-        )?;
+        let archive = Archive::open(&data_directory.join(AUCTION_DIRECTORY), byte_budget)?;
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
-        thread::Builder::new().name("auctions".into()).spawn(move || {
-            if let Err(error) = archive.append_entries(&receiver) {
-                tracing::error!(
-                    error = format!("{:#}", anyhow::Error::from(error)),
-                    "the auction archive has failed"
-                );
-            }
-        })?;
+        // A panic ends the process, as does any other storage error.
+        let append_entries = move || archive.append_entries(&receiver).expect("the auction archive has failed");
+        thread::Builder::new().name("auctions".into()).spawn(append_entries)?;
         Ok(Self { entries: Some(sender), ..Self::default() })
     }
 
@@ -97,9 +90,8 @@ impl AuctionRecorder {
         };
         let notices: Vec<_> =
             notices.iter().filter(|notice| is_within_limits(notice)).filter(is_first_from_sender).collect();
-        if !notices.is_empty() && entries.try_send(encode(&(ARCHIVE_VERSION, certificate, &notices))).is_err()
-        {
-            tracing::warn!(notice_count = notices.len(), "the auction archive is not accepting notices");
+        if !notices.is_empty() {
+            entries.send(encode(&(ARCHIVE_VERSION, certificate, &notices))).expect("the auction archive has failed");
         }
     }
 }
@@ -117,12 +109,12 @@ struct Archive {
 }
 
 impl Archive {
-    fn open(directory: &Path, byte_budget: u64) -> Result<Self, LogError> {
-        let segment_bytes = (byte_budget / SEGMENT_COUNT).clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end());
+    fn open(directory: &Path, byte_budget: Option<u64>) -> Result<Self, LogError> {
+        let segment_bytes = byte_budget.map_or(DEFAULT_SEGMENT_BYTES, |budget| (budget / SEGMENT_COUNT).clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end()));
         let end = LogPosition { segment_index: u32::MAX, offset: 0 };
         let options = LogOptions { segment_bytes: segment_bytes as u32, first_recovered_position: Some(end) };
         let log = Log::open_with(directory, options, |_| Ok::<_, LogError>(()))?;
-        Ok(Self { log, max_segment_count: (byte_budget / segment_bytes) as usize })
+        Ok(Self { log, max_segment_count: byte_budget.map_or(usize::MAX, |budget| (budget / segment_bytes) as usize) })
     }
 
     fn append_entries(mut self, entries: &Receiver<Vec<u8>>) -> Result<(), LogError> {
@@ -191,10 +183,26 @@ mod tests {
         drop(recorder);
 
         let directory = tempfile::tempdir().unwrap();
-        Archive::open(directory.path(), DEFAULT_BYTE_BUDGET).unwrap().append_entries(&receiver).unwrap();
+        Archive::open(directory.path(), None).unwrap().append_entries(&receiver).unwrap();
         let found = find_match_notices(directory.path(), &decision.proved.decision.trade_digest).unwrap();
         assert_eq!(found, vec![((*decision.certificate).clone(), create_notice(1)); 2]);
         assert_eq!(find_match_notices(directory.path(), &Digest::default()).unwrap(), []);
+    }
+
+    #[test]
+    fn delete_no_segment_without_a_budget() {
+        let (directory, segment_count) = (tempfile::tempdir().unwrap(), SEGMENT_COUNT as usize + 2);
+        let options = LogOptions { segment_bytes: 32, ..LogOptions::default() };
+        let mut log = Log::open_with(directory.path(), options, |_| Ok::<_, LogError>(())).unwrap();
+        (0..segment_count).for_each(|_| _ = log.append(&[0], 0).unwrap());
+        log.sync().unwrap();
+        let (sender, receiver) = mpsc::channel();
+        sender.send(vec![1]).unwrap();
+        drop((log, sender));
+
+        Archive::open(directory.path(), None).unwrap().append_entries(&receiver).unwrap();
+
+        assert_eq!(Log::open(directory.path()).unwrap().1.len(), segment_count + 1);
     }
 
     #[test]
@@ -204,7 +212,7 @@ mod tests {
             let (sender, receiver) = mpsc::channel();
             bytes.for_each(|byte| sender.send(vec![byte; *SEGMENT_BYTES.start() as usize]).unwrap());
             drop(sender);
-            Archive::open(directory.path(), byte_budget).unwrap().append_entries(&receiver).unwrap();
+            Archive::open(directory.path(), Some(byte_budget)).unwrap().append_entries(&receiver).unwrap();
         }
 
         let first_bytes: Vec<_> = Log::open(directory.path()).unwrap().1.map(|entry| entry[0]).collect();
