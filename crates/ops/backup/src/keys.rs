@@ -9,7 +9,7 @@ use vireo_protocol::wire::encode;
 use vireo_runtime::{NodeConfig, create_private_directory, read_bytes, write_private_file};
 use zeroize::Zeroizing;
 
-use crate::error::{BackupError, Result};
+use crate::{command_keys::{KEYS_DIRECTORY, find_command_key, list_command_keys}, error::{BackupError, Result}};
 
 const MAGIC: [u8; 8] = *b"vireokey";
 const VERSION: u32 = 1;
@@ -23,7 +23,7 @@ struct KeyBackup {
     ciphertext: Vec<u8>,
 }
 
-/// The content of each file, by its field in the configuration.
+/// The content of each file, by its field in the configuration or, for a command key, by its relative path.
 type KeyFiles = Vec<(String, Vec<u8>)>;
 
 /// Returns the field and the path of each secret file of the node.
@@ -41,14 +41,23 @@ fn create_cipher(wrapping_key: &Secret) -> Aes256GcmSiv {
     Aes256GcmSiv::new(wrapping_key.derive_secret("vireo/key-backup", &VERSION).expose_bytes().into())
 }
 
-/// Writes the node's secret files to the new `output_file`, and returns their fields.
+/// Returns the field of each file, with one entry for all command keys.
+fn describe_files(files: &KeyFiles) -> Vec<String> {
+    let describe_field = |field: &str| if field.starts_with(KEYS_DIRECTORY) { "command keys" } else { field }.to_owned();
+    let mut fields: Vec<_> = files.iter().map(|(field, _)| describe_field(field)).collect();
+    fields.dedup();
+    fields
+}
+
+/// Writes the node's secret files and command keys to the new `output_file`, and returns their fields.
 pub fn export_keys(config: &NodeConfig, wrapping_key: &Secret, output_file: &Path) -> Result<Vec<String>> {
     if output_file.symlink_metadata().is_ok() {
         return Err(BackupError::AlreadyExists(output_file.to_owned()));
     }
     let mut files = Zeroizing::new(KeyFiles::new());
-    for (field, path) in list_key_files(config) {
-        files.push((field.to_owned(), fs::read(path).map_err(BackupError::from_io(path))?));
+    let node_files = list_key_files(config).map(|(field, path)| (field.to_owned(), path.to_owned()));
+    for (field, path) in node_files.chain(list_command_keys(config)?) {
+        files.push((field, fs::read(&path).map_err(BackupError::from_io(&path))?));
     }
     let nonce: [u8; 12] = rand::random();
     let ciphertext = (create_cipher(wrapping_key)
@@ -58,7 +67,7 @@ pub fn export_keys(config: &NodeConfig, wrapping_key: &Secret, output_file: &Pat
         output_file,
         &encode(&KeyBackup { magic: MAGIC, version: VERSION, nonce, ciphertext }),
     )?;
-    Ok(files.iter().map(|(field, _)| field.clone()).collect())
+    Ok(describe_files(&files))
 }
 
 fn decrypt_keys(wrapping_key: &Secret, path: &Path) -> Result<Zeroizing<KeyFiles>> {
@@ -82,19 +91,19 @@ fn decrypt_keys(wrapping_key: &Secret, path: &Path) -> Result<Zeroizing<KeyFiles
 pub fn import_keys(config: &NodeConfig, wrapping_key: &Secret, backup_file: &Path) -> Result<Vec<String>> {
     let (files, mut absent_files) = (decrypt_keys(wrapping_key, backup_file)?, Vec::new());
     for (field, content) in files.iter() {
-        let path = list_key_files(config).find(|(other, _)| other == field);
-        let (_, path) = path.ok_or_else(|| BackupError::MissingField(field.clone()))?;
-        match fs::read(path).map(Zeroizing::new) {
+        let node_file = list_key_files(config).find(|(other, _)| other == field).map(|(_, path)| path.to_owned());
+        let path = (node_file.or_else(|| find_command_key(config, field))).ok_or_else(|| BackupError::MissingField(field.clone()))?;
+        match fs::read(&path).map(Zeroizing::new) {
             Ok(existing) if *existing == *content => {}
-            Ok(_) => return Err(BackupError::AlreadyExists(path.to_owned())),
+            Ok(_) => return Err(BackupError::AlreadyExists(path)),
             Err(error) if error.kind() == io::ErrorKind::NotFound => absent_files.push((path, content)),
-            Err(error) => return Err(BackupError::from_io(path)(error)),
+            Err(error) => return Err(BackupError::from_io(&path)(error)),
         }
     }
     for (path, content) in absent_files {
         let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-        parent.map_or(Ok(()), create_private_directory).map_err(BackupError::from_io(path))?;
+        parent.map_or(Ok(()), create_private_directory).map_err(BackupError::from_io(&path))?;
         write_private_file(path, content)?;
     }
-    Ok(files.iter().map(|(field, _)| field.clone()).collect())
+    Ok(describe_files(&files))
 }

@@ -4,6 +4,7 @@
 //! present at one moment are therefore a state that a crash could have left, from which the node recovers.
 //! Keys never enter a data backup: [`export_keys`] encrypts them into a file of their own.
 
+mod command_keys;
 mod create;
 mod error;
 mod keys;
