@@ -16,6 +16,8 @@ pub const MAX_VENUES_PER_ORDER: usize = 2;
 /// Applies to an order, a quote and a payment separately.
 pub const MAX_INPUT_NOTES: usize = 1024;
 pub const MAX_OUTPUTS_PER_PAYMENT: usize = 4096;
+/// The remittance of a transfer or a withdrawal has one block.
+pub const MAX_DEPOSIT_REMITTANCE_BLOCKS: usize = 512;
 pub const MAX_INSTRUCTIONS_PER_BATCH: usize = 512;
 pub const MAX_EVIDENCE_PER_BATCH: usize = 512;
 pub const MAX_CHALLENGES_PER_BATCH: usize = 4096;

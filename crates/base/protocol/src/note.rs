@@ -73,12 +73,15 @@ impl Output {
 pub struct Memo(#[serde(with = "hex")] pub Vec<u8>);
 
 impl Memo {
+    /// The memo of a payment's first payout may be longer by whole blocks, which hold its ids.
+    pub const REMITTANCE_BLOCK_BYTES: usize = 320;
+
     /// Returns the length of either side's memo of a trade. It depends on `line_count` alone.
     pub const fn get_trade_length(line_count: usize) -> usize {
         96 + 28 * line_count
     }
 
-    /// Returns the length of a payout's memo. It depends on `output_count` alone.
+    /// Returns the length of a payout's memo without a remittance. It depends on `output_count` alone.
     pub const fn get_payout_length(output_count: usize) -> usize {
         48 + 40 * output_count
     }

@@ -123,7 +123,8 @@ fn refuse_damage_at_the_end_of_a_full_segment() {
 #[test]
 fn write_again_the_entries_that_a_failed_sync_left_only_in_the_page_cache() {
     let directory = tempfile::tempdir().unwrap();
-    let (path, mut content, positions) = write_groups(directory.path(), &[&[b"synced"], &[b"cached", b"last"]]);
+    let (path, mut content, positions) =
+        write_groups(directory.path(), &[&[b"synced"], &[b"cached", b"last"]]);
     content[positions[1].offset as usize..].fill(0);
 
     // The kernel evicts the clean pages once recovery has read them, which exposes what the disk holds.

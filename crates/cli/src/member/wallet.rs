@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::json;
-use vireo_gateway::api::{NewPayment, PaymentAction};
+use vireo_gateway::api::{ErrorCode, NewPayment, PaymentAction};
 use vireo_market::Market;
 use vireo_protocol::Event;
 use vireo_reports::{
@@ -173,8 +173,15 @@ async fn submit_payment(
     let (asset, amount) = amount.parse_amount(&market)?;
     let payment = NewPayment { payment_id: id.clone(), asset, action: create_action(&market, amount)? };
     let client = network.connect_as_member(&caller.member).await?;
-    let receipt =
-        retry_call(async || client.submit_payment(caller.member.clone(), payment.clone()).await).await?;
+    let result =
+        retry_call(async || client.submit_payment(caller.member.clone(), payment.clone()).await).await;
+    let receipt = result.map_err(|error| match error.code {
+        ErrorCode::Timeout => anyhow::anyhow!(
+            "payment {id:?} is not final after {:?} and may still apply; repeat the same command for its outcome",
+            network.timeout
+        ),
+        _ => error.into(),
+    })?;
     let mut configuration = network.configuration.clone();
     let addresses = network.endpoints.create_address_book();
     vireo_runtime::fetch_epoch(&mut configuration, receipt.get_header(), addresses, network.timeout).await?;

@@ -1,4 +1,5 @@
-//! Requests to a local network's monitoring endpoints.
+//! Requests to a local network's HTTP endpoints.
+#![allow(dead_code, reason = "each test executable uses a part of this module")]
 
 use std::{
     io::{Read, Write},
@@ -7,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use vireo_gateway::api::Token;
 use vireo_harness::network::Network;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -22,11 +24,23 @@ pub fn create_console_url(network: &Network, api_path: &str) -> Result<String> {
 
 /// Returns the status code and the body.
 pub fn fetch_url(url: &str) -> Result<(u16, String)> {
+    send_request("GET", url, "", "")
+}
+
+/// Calls a REST API, and returns the status code and the body.
+pub fn call_api(method: &str, url: &str, token: &Token, body: &str) -> (u16, serde_json::Value) {
+    let headers =
+        format!("Authorization: Bearer {}\r\nContent-Length: {}\r\n", token.expose_text(), body.len());
+    let (status, body) = send_request(method, url, &headers, body).unwrap();
+    (status, serde_json::from_str(&body).unwrap())
+}
+
+fn send_request(method: &str, url: &str, headers: &str, body: &str) -> Result<(u16, String)> {
     let (address, path) =
         url.strip_prefix("http://").and_then(|rest| rest.split_once('/')).context("invalid URL")?;
     let (mut stream, mut response) = (TcpStream::connect(address)?, String::new());
     stream.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
-    stream.write_all(format!("GET /{path} HTTP/1.0\r\n\r\n").as_bytes())?;
+    stream.write_all(format!("{method} /{path} HTTP/1.0\r\n{headers}\r\n{body}").as_bytes())?;
     stream.read_to_string(&mut response)?;
     let (head, body) = response.split_once("\r\n\r\n").context("the response has no body")?;
     Ok((head.split(' ').nth(1).context("the response has no status")?.parse()?, body.to_owned()))

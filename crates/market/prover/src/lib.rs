@@ -7,6 +7,7 @@ mod instruction;
 mod keys;
 mod memo;
 mod payment;
+mod remittance;
 mod rotation;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -19,5 +20,6 @@ pub use instruction::*;
 pub use keys::*;
 pub use memo::*;
 pub use payment::*;
+pub use remittance::*;
 pub use rotation::*;
 pub use trade::*;

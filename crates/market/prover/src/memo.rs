@@ -6,14 +6,13 @@
 
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce, aead::Aead};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::CryptoRng;
 use vireo_crypto::{Blinding, Opening, Secret, impl_redacted_debug};
 use vireo_market::{Date, EncryptionKey, MemoKey, RequestField, derive_cash_opening};
-use vireo_protocol::{Memo, wire::encode};
+use vireo_protocol::{Memo, Nullifier, Output, Payout, wire::encode};
 use x25519_dalek::{PublicKey, StaticSecret};
 use zeroize::Zeroizing;
 
-use crate::ViewingKey;
+use crate::{Remittance, ViewingKey};
 
 fn create_cipher(key: &Secret) -> Aes256GcmSiv {
     Aes256GcmSiv::new(key.expose_bytes().into())
@@ -35,11 +34,15 @@ fn seal_memo<T: BorshSerialize>(
     Memo([prefix, &ciphertext].concat())
 }
 
+fn decrypt_memo(key: &Secret, ciphertext: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+    create_cipher(key).decrypt(&Nonce::default(), ciphertext).ok().map(Zeroizing::new)
+}
+
 fn open_memo<H: BorshDeserialize, T: BorshDeserialize>(
     key: &Secret,
     ciphertext: &[u8],
 ) -> Option<(H, Vec<T>)> {
-    let plaintext = Zeroizing::new(create_cipher(key).decrypt(&Nonce::default(), ciphertext).ok()?);
+    let plaintext = decrypt_memo(key, ciphertext)?;
     let mut remainder = &plaintext[..];
     let head = H::deserialize(&mut remainder).ok()?;
     let mut items = Vec::new();
@@ -104,21 +107,78 @@ fn derive_payout_key(own_key: &StaticSecret, peer_key: [u8; 32], ephemeral_key: 
     shared_secret.derive_secret("vireo/payout-key", ephemeral_key)
 }
 
-/// Encrypts the amounts and blindings of a payout's outputs to `payee`.
+/// Precedes a remittance. It has the length of an output's entry, and its blinding is not a canonical scalar.
+const REMITTANCE_MARKER: [u8; 40] = [0xff; 40];
+
+/// The plaintext of a payout's memo.
+pub(crate) struct PayoutMemo {
+    pub openings: Vec<Opening>,
+    pub remittance: Option<Remittance>,
+}
+
+/// The sender can derive it again from the payment's event, and so open what it has paid to others.
+fn derive_ephemeral_secret(sender: &ViewingKey, nullifier: &Nullifier, outputs: &[Output]) -> StaticSecret {
+    StaticSecret::from(
+        *sender.0.derive_secret("vireo/payout-ephemeral-key", &(nullifier, outputs)).expose_bytes(),
+    )
+}
+
+/// Encrypts `entries`, which are the amounts and blindings of `outputs`, and `remittance` to `payee`.
+///
+/// The remittance is padded to whole blocks, so the memo's length does not show that of an id.
 pub(crate) fn seal_payout_memo(
+    sender: &ViewingKey,
+    nullifier: &Nullifier,
     payee: &EncryptionKey,
-    outputs: &[(u64, Blinding)],
-    rng: &mut impl CryptoRng,
+    outputs: &[Output],
+    entries: &[(u64, Blinding)],
+    remittance: Option<Remittance>,
 ) -> Memo {
-    let ephemeral_secret = StaticSecret::from(*Secret::generate(rng).expose_bytes());
+    let mut blocks =
+        remittance.map(|remittance| encode(&(REMITTANCE_MARKER, remittance))).unwrap_or_default();
+    blocks.resize(blocks.len().next_multiple_of(Memo::REMITTANCE_BLOCK_BYTES), 0);
+    let mut plaintext =
+        Zeroizing::new(Vec::with_capacity(Memo::get_payout_length(entries.len()) + blocks.len()));
+    for entry in entries {
+        entry.serialize(&mut *plaintext).expect("encoding into memory cannot fail");
+    }
+    plaintext.extend(blocks);
+    let ephemeral_secret = derive_ephemeral_secret(sender, nullifier, outputs);
     let ephemeral_key = PublicKey::from(&ephemeral_secret).to_bytes();
-    seal_memo(&ephemeral_key, &derive_payout_key(&ephemeral_secret, payee.0, &ephemeral_key), &(), outputs)
+    seal_memo(&ephemeral_key, &derive_payout_key(&ephemeral_secret, payee.0, &ephemeral_key), &(), &plaintext)
+}
+
+fn decrypt_payout_memo(key: &Secret, ciphertext: &[u8]) -> Option<PayoutMemo> {
+    let plaintext = decrypt_memo(key, ciphertext)?;
+    let (mut remainder, mut openings) = (&plaintext[..], Vec::new());
+    while !remainder.is_empty() && !remainder.starts_with(&REMITTANCE_MARKER) {
+        let (amount, blinding) = BorshDeserialize::deserialize(&mut remainder).ok()?;
+        openings.push(Opening::new(amount, blinding));
+    }
+    let remittance = (remainder.strip_prefix(&REMITTANCE_MARKER))
+        .and_then(|mut blocks| Remittance::deserialize(&mut blocks).ok());
+    Some(PayoutMemo { openings, remittance })
+}
+
+pub(crate) fn open_received_memo(memo: &Memo, payee: &ViewingKey) -> Option<PayoutMemo> {
+    let (ephemeral_key, ciphertext) = memo.0.split_first_chunk()?;
+    let key = derive_payout_key(&payee.derive_decryption_key(), *ephemeral_key, ephemeral_key);
+    decrypt_payout_memo(&key, ciphertext)
+}
+
+/// Returns `None` for a memo with a random ephemeral key, which release 0.1 wrote.
+pub(crate) fn open_sent_memo(
+    payout: &Payout,
+    nullifier: &Nullifier,
+    sender: &ViewingKey,
+    payee: &EncryptionKey,
+) -> Option<PayoutMemo> {
+    let (ephemeral_key, ciphertext) = payout.memo.0.split_first_chunk()?;
+    let ephemeral_secret = derive_ephemeral_secret(sender, nullifier, &payout.outputs);
+    decrypt_payout_memo(&derive_payout_key(&ephemeral_secret, payee.0, ephemeral_key), ciphertext)
 }
 
 /// Returns the opening of each output of a payout, or `None` if `memo` is not a payout memo for `viewing_key`.
 pub fn open_payout_memo(memo: &Memo, viewing_key: &ViewingKey) -> Option<Vec<Opening>> {
-    let (ephemeral_key, ciphertext) = memo.0.split_first_chunk()?;
-    let key = derive_payout_key(&viewing_key.derive_decryption_key(), *ephemeral_key, ephemeral_key);
-    let ((), outputs) = open_memo(&key, ciphertext)?;
-    Some(outputs.into_iter().map(|(amount, blinding)| Opening::new(amount, blinding)).collect())
+    open_received_memo(memo, viewing_key).map(|memo| memo.openings)
 }

@@ -6,10 +6,11 @@ use rand::{CryptoRng, seq::SliceRandom};
 use vireo_crypto::{Blinding, Digest, Opening, ProofError, Relation, prove};
 use vireo_market::Address;
 use vireo_protocol::{
-    AssetId, Configuration, Output, Payment, PaymentAuthorization, PaymentKind, Payout, list_input_assets,
+    AssetId, Configuration, Output, Payment, PaymentAuthorization, PaymentKind, Payout,
+    compute_payment_nullifier, list_input_assets,
 };
 
-use crate::{AccountKeys, Funding, memo::seal_payout_memo};
+use crate::{AccountKeys, Funding, Remittance, memo::seal_payout_memo};
 
 /// The notes that one payee receives.
 #[derive(Clone)]
@@ -61,26 +62,48 @@ fn create_output_openings(
     Ok(openings)
 }
 
-/// Returns the signed and proved payment. A withdrawal still needs its issuer's signature.
-///
-/// The outputs of each payout are shuffled, so that an index reveals neither the change nor the rank of an amount.
+/// Like [`create_payment_with_remittance`], without a remittance.
 pub fn create_payment(
     keys: &AccountKeys,
     configuration: &Configuration,
+    draft: PaymentDraft,
+    rng: &mut impl CryptoRng,
+) -> Result<Payment, PaymentError> {
+    create_payment_with_remittance(keys, configuration, draft, None, rng)
+}
+
+/// Returns the signed and proved payment. A withdrawal still needs its issuer's signature.
+///
+/// The outputs of each payout are shuffled, so that an index reveals neither the change nor the rank of an amount.
+/// `remittance` goes into the first payout's memo, unless the ledger's rules have no room for one.
+pub fn create_payment_with_remittance(
+    keys: &AccountKeys,
+    configuration: &Configuration,
     mut draft: PaymentDraft,
+    remittance: Option<Remittance>,
     rng: &mut impl CryptoRng,
 ) -> Result<Payment, PaymentError> {
     draft.payouts.iter_mut().for_each(|payout| payout.amounts.shuffle(rng));
     let openings = create_output_openings(&draft, rng)?;
+    let nullifier =
+        compute_payment_nullifier(configuration.get_network_id(), &keys.get_account(), &draft.payment_tag);
+    let mut remittance = remittance.filter(|_| configuration.get_rules().allows_remittances());
     let mut remaining_openings = openings.iter();
     let mut payouts = Vec::with_capacity(draft.payouts.len());
     for PayoutDraft { payee, amounts } in &draft.payouts {
-        let (outputs, memo_entries): (_, Vec<_>) = (amounts.iter().zip(&mut remaining_openings))
+        let (outputs, memo_entries): (Vec<_>, Vec<_>) = (amounts.iter().zip(&mut remaining_openings))
             .map(|(&(asset, amount), opening)| {
                 (Output { asset, commitment: opening.commit() }, (amount, opening.blinding))
             })
             .unzip();
-        let memo = seal_payout_memo(&payee.encryption_key, &memo_entries, rng);
+        let memo = seal_payout_memo(
+            &keys.viewing_key,
+            &nullifier,
+            &payee.encryption_key,
+            &outputs,
+            &memo_entries,
+            remittance.take(),
+        );
         payouts.push(Payout { owner: payee.account, outputs, memo });
     }
     let body = PaymentAuthorization {

@@ -55,7 +55,8 @@ impl AuctionRecorder {
         let archive = Archive::open(&data_directory.join(AUCTION_DIRECTORY), byte_budget)?;
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
         // A panic ends the process, as does any other storage error.
-        let append_entries = move || archive.append_entries(&receiver).expect("the auction archive has failed");
+        let append_entries =
+            move || archive.append_entries(&receiver).expect("the auction archive has failed");
         thread::Builder::new().name("auctions".into()).spawn(append_entries)?;
         Ok(Self { entries: Some(sender), ..Self::default() })
     }
@@ -91,7 +92,9 @@ impl AuctionRecorder {
         let notices: Vec<_> =
             notices.iter().filter(|notice| is_within_limits(notice)).filter(is_first_from_sender).collect();
         if !notices.is_empty() {
-            entries.send(encode(&(ARCHIVE_VERSION, certificate, &notices))).expect("the auction archive has failed");
+            entries
+                .send(encode(&(ARCHIVE_VERSION, certificate, &notices)))
+                .expect("the auction archive has failed");
         }
     }
 }
@@ -110,11 +113,16 @@ struct Archive {
 
 impl Archive {
     fn open(directory: &Path, byte_budget: Option<u64>) -> Result<Self, LogError> {
-        let segment_bytes = byte_budget.map_or(DEFAULT_SEGMENT_BYTES, |budget| (budget / SEGMENT_COUNT).clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end()));
+        let segment_bytes = byte_budget.map_or(DEFAULT_SEGMENT_BYTES, |budget| {
+            (budget / SEGMENT_COUNT).clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end())
+        });
         let end = LogPosition { segment_index: u32::MAX, offset: 0 };
         let options = LogOptions { segment_bytes: segment_bytes as u32, first_recovered_position: Some(end) };
         let log = Log::open_with(directory, options, |_| Ok::<_, LogError>(()))?;
-        Ok(Self { log, max_segment_count: byte_budget.map_or(usize::MAX, |budget| (budget / segment_bytes) as usize) })
+        Ok(Self {
+            log,
+            max_segment_count: byte_budget.map_or(usize::MAX, |budget| (budget / segment_bytes) as usize),
+        })
     }
 
     fn append_entries(mut self, entries: &Receiver<Vec<u8>>) -> Result<(), LogError> {

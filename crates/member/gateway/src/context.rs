@@ -22,6 +22,7 @@ use crate::{
     failures::FailureLog,
     finished::FinishedIndex,
     orders::{AttemptId, SignedAttempt},
+    payments::PaymentIndex,
     storage::LogWriter,
     venues::Venues,
 };
@@ -85,6 +86,7 @@ pub(crate) struct Context {
     pub venues: Venues,
     pub auctions: AuctionRecorder,
     pub finished: FinishedIndex,
+    pub payments: PaymentIndex,
     pub failures: FailureLog,
     pub log: LogWriter,
     pub events: EventBuffer,

@@ -17,6 +17,7 @@ use crate::{
         OrderReport, OrderState, OrderStatus, Reply, StreamHead, TradeStatus, VenueReport,
     },
     context::{CallResult, Caller, Context, create_argument_error},
+    payments::PaymentRequest,
     trades::{create_trade_status, create_trade_updates, update_trade_status},
 };
 
@@ -29,7 +30,8 @@ const MAX_DEFERRAL_MS: u64 = 10_000;
 enum Purpose {
     Bond,
     Venue,
-    Receipt,
+    /// The event of an id that a call repeats.
+    Payment(PaymentRequest),
     Receipts {
         max_count: usize,
     },
@@ -133,19 +135,16 @@ impl Reads {
         self.start_read(context, caller, Query::State { keys }, Purpose::Venue)
     }
 
-    pub fn read_receipt(
+    pub fn read_payment(
         &mut self,
         context: &mut Context,
         caller: Caller,
         account: AccountIndex,
         sequence: u64,
+        request: PaymentRequest,
     ) -> CallResult {
-        self.start_read(
-            context,
-            caller,
-            create_records_query(context, account, sequence, 1),
-            Purpose::Receipt,
-        )
+        let query = create_records_query(context, account, sequence, 1);
+        self.start_read(context, caller, query, Purpose::Payment(request))
     }
 
     pub fn list_receipts(
@@ -247,7 +246,8 @@ impl Reads {
                 let page = create_trade_updates(context, account, first_sequence, &receipts);
                 return Ok(Some(Reply::TradeUpdates(page)));
             }
-            _ => return Ok(Some(Reply::Receipt(receipt))),
+            Purpose::Payment(request) => return request.create_reply(context, receipt).map(Some),
+            Purpose::Bond | Purpose::Venue => unreachable!("a state query returns no receipts"),
         };
         let status = match status {
             Some(mut status) => {

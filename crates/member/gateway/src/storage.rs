@@ -23,6 +23,7 @@ use crate::{
     failures::FailureLog,
     finished::{Finished, FinishedEntries, FinishedIndex, Outcome},
     orders::{Lifetime, Orders},
+    payments::PaymentIndex,
     trades::PendingTrade,
     watcher::{Claim, Watcher},
 };
@@ -91,6 +92,7 @@ struct StoredAccount {
 struct Checkpoint {
     accounts: Vec<StoredAccount>,
     finished: FinishedEntries,
+    payments: PaymentIndex,
     failures: FailureLog,
     orders: Vec<StoredOrder>,
     claims: Vec<(Nullifier, Claim)>,
@@ -185,6 +187,7 @@ fn start_checkpoint(context: &mut Context, orders: &Orders, watcher: &Watcher) {
             })
             .collect(),
         finished: context.finished.share_entries(),
+        payments: context.payments.clone(),
         failures: context.failures.clone(),
         orders: orders.list_stored_orders().into_iter().cloned().collect(),
         claims: watcher.list_claims(),
@@ -341,6 +344,7 @@ fn restore_checkpoint(
         context.accounts[index].controls = controls;
     }
     context.finished = FinishedIndex::from_entries(checkpoint.finished);
+    context.payments = checkpoint.payments;
     context.failures = checkpoint.failures;
     checkpoint.orders.into_iter().for_each(|order| orders.restore_order(context, order));
     checkpoint.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));

@@ -12,11 +12,12 @@ use vireo_wallet::{OpenedEvent, open_events};
 use crate::{
     accounts::AccountIndex,
     api::{
-        EventKind, LedgerPosition, OrderState, OrderStatus, PaymentUpdate, TradeChange, TradeLine,
-        TradeStage, TradeStatus, TradeUpdate, TradeUpdates,
+        EventKind, LedgerPosition, OrderState, OrderStatus, TradeChange, TradeLine, TradeStage, TradeStatus,
+        TradeUpdate, TradeUpdates,
     },
     context::Context,
     finished::{Fingerprint, Finished, Outcome},
+    payments::create_payment_update,
 };
 
 /// What remains of an order once the ledger has its trade.
@@ -134,6 +135,8 @@ pub(crate) fn create_trade_updates(
     first_sequence: u64,
     receipts: &[Arc<Receipt>],
 ) -> TradeUpdates {
+    let payments =
+        receipts.iter().filter_map(|receipt| create_payment_update(context, account, receipt)).collect();
     let account = &context.accounts[account];
     let events = receipts.iter().map(|receipt| (&account.keys, receipt.get_event()));
     let opened_events = open_events(events, &mut context.rng);
@@ -162,9 +165,7 @@ pub(crate) fn create_trade_updates(
     });
     TradeUpdates {
         updates: updates.collect(),
-        payments: (receipts.iter())
-            .filter_map(|receipt| PaymentUpdate::from_receipt(account.keys.get_account(), receipt))
-            .collect(),
+        payments,
         next_sequence: first_sequence + receipts.len() as u64,
         event_count: account.get_wallet().get_event_count(),
     }

@@ -1,6 +1,6 @@
 //! The unspent notes and the escrows of one account.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Opening, PublicKey, impl_redacted_debug};
@@ -149,6 +149,18 @@ impl Wallet {
 
     pub(crate) fn get_group(&self, group: &GroupId) -> Option<&NoteGroup> {
         self.groups.get(group)
+    }
+
+    /// Returns what the account's next event pays to others, if that is a payment of one asset that it has sent.
+    pub fn compute_debit(&self, opened: &OpenedEvent) -> Option<u64> {
+        let Event::PaymentApplied(effects) = opened.event else { return None };
+        let groups: BTreeSet<_> =
+            effects.spent_notes.iter().map(|note| self.group_ids.get(note)).collect::<Option<_>>()?;
+        let mut debit: i128 = groups.into_iter().map(|group| self.groups[group].total.value).sum();
+        for memo in &opened.memos {
+            debit -= memo.as_ref()?.iter().map(|(_, opening)| opening.value).sum::<i128>();
+        }
+        u64::try_from(debit).ok()
     }
 
     /// Applies the next event of the account's stream, which was opened with the account's keys.

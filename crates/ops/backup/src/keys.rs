@@ -9,7 +9,10 @@ use vireo_protocol::wire::encode;
 use vireo_runtime::{NodeConfig, create_private_directory, read_bytes, write_private_file};
 use zeroize::Zeroizing;
 
-use crate::{command_keys::{KEYS_DIRECTORY, find_command_key, list_command_keys}, error::{BackupError, Result}};
+use crate::{
+    command_keys::{KEYS_DIRECTORY, find_command_key, list_command_keys},
+    error::{BackupError, Result},
+};
 
 const MAGIC: [u8; 8] = *b"vireokey";
 const VERSION: u32 = 1;
@@ -43,7 +46,8 @@ fn create_cipher(wrapping_key: &Secret) -> Aes256GcmSiv {
 
 /// Returns the field of each file, with one entry for all command keys.
 fn describe_files(files: &KeyFiles) -> Vec<String> {
-    let describe_field = |field: &str| if field.starts_with(KEYS_DIRECTORY) { "command keys" } else { field }.to_owned();
+    let describe_field =
+        |field: &str| if field.starts_with(KEYS_DIRECTORY) { "command keys" } else { field }.to_owned();
     let mut fields: Vec<_> = files.iter().map(|(field, _)| describe_field(field)).collect();
     fields.dedup();
     fields
@@ -91,8 +95,10 @@ fn decrypt_keys(wrapping_key: &Secret, path: &Path) -> Result<Zeroizing<KeyFiles
 pub fn import_keys(config: &NodeConfig, wrapping_key: &Secret, backup_file: &Path) -> Result<Vec<String>> {
     let (files, mut absent_files) = (decrypt_keys(wrapping_key, backup_file)?, Vec::new());
     for (field, content) in files.iter() {
-        let node_file = list_key_files(config).find(|(other, _)| other == field).map(|(_, path)| path.to_owned());
-        let path = (node_file.or_else(|| find_command_key(config, field))).ok_or_else(|| BackupError::MissingField(field.clone()))?;
+        let node_file =
+            list_key_files(config).find(|(other, _)| other == field).map(|(_, path)| path.to_owned());
+        let path = (node_file.or_else(|| find_command_key(config, field)))
+            .ok_or_else(|| BackupError::MissingField(field.clone()))?;
         match fs::read(&path).map(Zeroizing::new) {
             Ok(existing) if *existing == *content => {}
             Ok(_) => return Err(BackupError::AlreadyExists(path)),

@@ -4,11 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, Signature, impl_redacted_debug};
 use vireo_market::{Asset, MemberId};
 use vireo_protocol::{
-    PaymentAuthorization,
+    AssetId, Nullifier, PaymentAuthorization,
     wire::{Channel, Message},
 };
 
 pub const MAX_OPERATION_ID_BYTES: usize = 128;
+pub const MAX_MOVEMENTS_PER_CALL: usize = 10_000;
 
 /// Something that the issuer has received off the ledger, and creates on it.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +35,10 @@ pub enum IssuerCall {
     GetSupply,
     /// For the gateway of the withdrawal's sender.
     Countersign(PaymentAuthorization),
+    /// For a gateway, which reserves notes for a withdrawal only once its issuer has answered.
+    Probe,
+    /// For the operator. The reply has at most [`MAX_MOVEMENTS_PER_CALL`] movements.
+    ListMovements { first_index: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,13 +52,53 @@ impl Message for IssuerRequest {
 }
 
 /// The totals of one asset that the ledger has applied, in minor units.
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Supply {
-    pub deposited: u128,
+    /// `None` if a deposit of release 0.1 is missing from the issuer's log, which alone has its amount.
+    pub deposited: Option<u128>,
     pub withdrawn: u128,
 }
 
+impl Default for Supply {
+    fn default() -> Self {
+        Self { deposited: Some(0), withdrawn: 0 }
+    }
+}
+
+impl Supply {
+    pub fn get_outstanding(&self) -> Option<u128> {
+        self.deposited?.checked_sub(self.withdrawn)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum MovementKind {
+    Deposit,
+    Withdrawal,
+}
+
+/// A change of the supply of one asset.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Movement {
+    /// The zero-based position in ledger order, which no restart or restore changes.
+    pub index: u64,
+    pub height: u64,
+    pub wall_time_ms: u64,
+    pub nullifier: Nullifier,
+    pub kind: MovementKind,
+    /// The member's account.
+    pub account: PublicKey,
+    pub asset: AssetId,
+    /// `None` as for [`Supply::deposited`].
+    pub amount: Option<u64>,
+    /// The issuer's id of a deposit, or the member's of a withdrawal. `None` if it was signed under rules 1.
+    pub id: Option<String>,
+    pub reference: String,
+}
+
 impl_redacted_debug!(Supply);
+impl_redacted_debug!(Movement);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum IssuerReply {
@@ -67,6 +112,8 @@ pub enum IssuerReply {
         assets: Vec<(Asset, Supply)>,
     },
     Countersigned(Signature),
+    Reachable,
+    Movements(Vec<Movement>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -81,6 +128,8 @@ pub enum IssuerError {
     SupplyExceeded(Asset),
     #[error("invalid request: {0}")]
     Invalid(String),
+    #[error("operation_id {0:?} was already used for a deposit whose amount is not in the issuer's log")]
+    UnknownTerms(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

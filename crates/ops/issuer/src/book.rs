@@ -1,94 +1,130 @@
-//! The issuer's record of what it has issued and what members have withdrawn.
+//! What the ledger shows of the issuer's deposits, top-ups and withdrawals.
 //!
-//! The ledger sees only commitments, so only this book can keep an asset's supply below 2^63.
+//! The book is a function of the issuer's key and its account's stream, so every start rebuilds it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use vireo_crypto::{Digest, hash};
-use vireo_market::{Asset, MAX_AMOUNT};
-use vireo_protocol::Nullifier;
+use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_protocol::{AssetId, Header, Nullifier, PaymentEffects};
+use vireo_prover::{PaymentTerms, TermsItem};
 
-use crate::api::{Issuance, IssuerError, Supply};
+use crate::api::{MAX_MOVEMENTS_PER_CALL, Movement, MovementKind, Supply};
 
-pub(crate) enum Progress {
-    Pending(Issuance),
-    Applied { height: u64 },
+/// What an operation id meant. The split of a deposit into notes is not part of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct TermsDigest(Digest);
+
+impl TermsDigest {
+    pub fn for_deposit(payee: &PublicKey, totals: &BTreeMap<AssetId, u64>) -> Self {
+        Self(hash("vireo/deposit-terms", &(payee, totals)))
+    }
+
+    pub fn for_top_up(account: &PublicKey, amount: u64) -> Self {
+        Self(hash("vireo/top-up-terms", &(account, amount)))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct AppliedOperation {
+    /// `None` for a deposit that the issuer cannot open.
+    pub terms: Option<TermsDigest>,
+    pub height: u64,
+}
+
+#[derive(Default)]
+struct AssetTotals {
+    supply: Supply,
+    /// The outstanding amount of the deposits that the issuer can open.
+    opened_outstanding: u128,
 }
 
 #[derive(Default)]
 pub(crate) struct Book {
-    /// The digest of each issuance, or `None` if the ledger shows one that the log lacks.
-    operations: BTreeMap<Nullifier, (Option<Digest>, Progress)>,
-    supplies: BTreeMap<Asset, Supply>,
-    pending_amounts: BTreeMap<Asset, u128>,
-}
-
-fn compute_issuance_digest(issuance: &Issuance) -> Digest {
-    hash("vireo/issuance", issuance)
-}
-
-fn list_notes(issuance: &Issuance) -> &[(Asset, u64)] {
-    match issuance {
-        Issuance::Deposit { notes, .. } => notes,
-        Issuance::BondTopUp { .. } => &[],
-    }
+    /// By the nullifier that the operation's id gives.
+    operations: BTreeMap<Nullifier, AppliedOperation>,
+    bond_accounts: BTreeSet<PublicKey>,
+    totals: BTreeMap<AssetId, AssetTotals>,
+    movements: Vec<Movement>,
 }
 
 impl Book {
-    pub fn get_progress(&self, nullifier: &Nullifier) -> Option<&Progress> {
-        self.operations.get(nullifier).map(|(_, progress)| progress)
+    pub fn find_operation(&self, key: &Nullifier) -> Option<AppliedOperation> {
+        self.operations.get(key).copied()
     }
 
-    pub fn list_pending(&self) -> impl Iterator<Item = Nullifier> {
-        let pending =
-            self.operations.iter().filter(|(_, (_, progress))| matches!(progress, Progress::Pending(_)));
-        pending.map(|(nullifier, _)| *nullifier)
+    pub fn has_operations(&self) -> bool {
+        !self.operations.is_empty()
     }
 
-    pub fn is_conflict(&self, nullifier: &Nullifier, issuance: &Issuance) -> bool {
-        let known_digest = self.operations.get(nullifier).and_then(|(digest, _)| *digest);
-        known_digest.is_some_and(|digest| digest != compute_issuance_digest(issuance))
+    /// Returns the accounts that have had a top-up.
+    pub fn list_bond_accounts(&self) -> impl Iterator<Item = &PublicKey> {
+        self.bond_accounts.iter()
     }
 
-    pub fn check_supply(&self, issuance: &Issuance) -> Result<(), IssuerError> {
-        let mut outstanding_amounts = BTreeMap::new();
-        for (asset, amount) in list_notes(issuance) {
-            let outstanding = outstanding_amounts.entry(asset).or_insert_with(|| {
-                let supply = self.supplies.get(asset).copied().unwrap_or_default();
-                supply.deposited.saturating_sub(supply.withdrawn)
-                    + self.pending_amounts.get(asset).unwrap_or(&0)
+    pub fn get_opened_outstanding(&self, asset: &AssetId) -> u128 {
+        self.totals.get(asset).map_or(0, |totals| totals.opened_outstanding)
+    }
+
+    pub fn list_supplies(&self) -> impl Iterator<Item = (&AssetId, Supply)> {
+        self.totals.iter().map(|(asset, totals)| (asset, totals.supply))
+    }
+
+    pub fn list_movements(&self, first_index: u64) -> Vec<Movement> {
+        let first_index = usize::try_from(first_index).unwrap_or(usize::MAX);
+        self.movements.iter().skip(first_index).take(MAX_MOVEMENTS_PER_CALL).cloned().collect()
+    }
+
+    pub fn record_top_up(&mut self, nullifier: Nullifier, account: PublicKey, amount: u64, height: u64) {
+        let terms = Some(TermsDigest::for_top_up(&account, amount));
+        self.operations.insert(nullifier, AppliedOperation { terms, height });
+        self.bond_accounts.insert(account);
+    }
+
+    pub fn record_deposit(&mut self, header: &Header, effects: &PaymentEffects, terms: &PaymentTerms) {
+        let totals: Option<_> = terms.items.iter().map(|item| Some((item.asset, item.amount?))).collect();
+        let digest = totals.map(|totals| TermsDigest::for_deposit(&terms.payee, &totals));
+        self.operations.insert(effects.nullifier, AppliedOperation { terms: digest, height: header.height });
+        for &TermsItem { asset, amount, .. } in &terms.items {
+            let (totals, amount) = (self.totals.entry(asset).or_default(), amount.map(u128::from));
+            totals.supply.deposited =
+                totals.supply.deposited.zip(amount).map(|(total, amount)| total + amount);
+            totals.opened_outstanding += amount.unwrap_or(0);
+        }
+        self.add_movements(MovementKind::Deposit, terms.payee, header, effects, terms);
+    }
+
+    pub fn record_withdrawal(&mut self, header: &Header, effects: &PaymentEffects, terms: &PaymentTerms) {
+        for item in &terms.items {
+            // The issuer countersigns only a withdrawal that it can open.
+            let (totals, amount) =
+                (self.totals.entry(item.asset).or_default(), item.amount.unwrap_or(0).into());
+            totals.supply.withdrawn += amount;
+            totals.opened_outstanding = totals.opened_outstanding.saturating_sub(amount);
+        }
+        self.add_movements(MovementKind::Withdrawal, effects.sender, header, effects, terms);
+    }
+
+    fn add_movements(
+        &mut self,
+        kind: MovementKind,
+        account: PublicKey,
+        header: &Header,
+        effects: &PaymentEffects,
+        terms: &PaymentTerms,
+    ) {
+        for TermsItem { id, asset, amount } in terms.items.iter().cloned() {
+            self.movements.push(Movement {
+                index: self.movements.len() as u64,
+                height: header.height,
+                wall_time_ms: header.wall_time_ms,
+                nullifier: effects.nullifier,
+                kind,
+                account,
+                asset,
+                amount,
+                id,
+                reference: terms.get_reference().to_owned(),
             });
-            *outstanding += u128::from(*amount);
-            if *outstanding > MAX_AMOUNT.into() {
-                return Err(IssuerError::SupplyExceeded(asset.clone()));
-            }
         }
-        Ok(())
-    }
-
-    pub fn add_pending(&mut self, nullifier: Nullifier, issuance: Issuance) {
-        for (asset, amount) in list_notes(&issuance) {
-            *self.pending_amounts.entry(asset.clone()).or_default() += u128::from(*amount);
-        }
-        self.operations
-            .insert(nullifier, (Some(compute_issuance_digest(&issuance)), Progress::Pending(issuance)));
-    }
-
-    pub fn record_applied(&mut self, nullifier: Nullifier, height: u64) {
-        let (_, progress) = self.operations.entry(nullifier).or_insert((None, Progress::Applied { height }));
-        if let Progress::Pending(issuance) = std::mem::replace(progress, Progress::Applied { height }) {
-            for (asset, amount) in list_notes(&issuance) {
-                *self.pending_amounts.entry(asset.clone()).or_default() -= u128::from(*amount);
-                self.supplies.entry(asset.clone()).or_default().deposited += u128::from(*amount);
-            }
-        }
-    }
-
-    pub fn record_withdrawal(&mut self, asset: Asset, amount: u64) {
-        self.supplies.entry(asset).or_default().withdrawn += u128::from(amount);
-    }
-
-    pub fn list_supplies(&self) -> Vec<(Asset, Supply)> {
-        self.supplies.iter().map(|(asset, supply)| (asset.clone(), *supply)).collect()
     }
 }

@@ -1,7 +1,7 @@
 //! The operator's typed client.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering},
@@ -15,7 +15,9 @@ use vireo_market::{Asset, MemberId};
 use vireo_protocol::wire::Envelope;
 use vireo_transport::{Endpoint, EndpointConfig, TransportError, TransportEvent};
 
-use crate::api::{Issuance, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, Supply};
+use crate::api::{
+    Issuance, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, Movement, Supply,
+};
 
 const RESEND_INTERVAL: Duration = Duration::from_secs(5);
 const BUSY_DELAY: Duration = Duration::from_millis(200);
@@ -91,9 +93,26 @@ impl IssuerClient {
         self.issue(operation_id, Issuance::BondTopUp { account, amount }).await
     }
 
-    pub async fn get_supply(&self) -> Result<Vec<(Asset, Supply)>, IssuerClientError> {
-        match self.call(IssuerCall::GetSupply).await? {
-            IssuerReply::Supply { assets, .. } => Ok(assets),
+    /// Returns once the issuer's book is complete up to `min_height`, with the height up to which it is.
+    pub async fn get_supply(
+        &self,
+        min_height: u64,
+    ) -> Result<(u64, BTreeMap<Asset, Supply>), IssuerClientError> {
+        loop {
+            match self.call(IssuerCall::GetSupply).await? {
+                IssuerReply::Supply { height, .. } if height < min_height => {
+                    tokio::time::sleep(BUSY_DELAY).await
+                }
+                IssuerReply::Supply { height, assets } => return Ok((height, assets.into_iter().collect())),
+                _ => return Err(IssuerClientError::UnexpectedReply),
+            }
+        }
+    }
+
+    /// Returns one page of the movements from `first_index` on, which is empty only after the last one.
+    pub async fn list_movements(&self, first_index: u64) -> Result<Vec<Movement>, IssuerClientError> {
+        match self.call(IssuerCall::ListMovements { first_index }).await? {
+            IssuerReply::Movements(movements) => Ok(movements),
             _ => Err(IssuerClientError::UnexpectedReply),
         }
     }

@@ -4,6 +4,11 @@ pub mod api;
 mod book;
 mod client;
 mod node;
+mod operation;
+mod pending;
+mod released_log;
+mod requests;
+mod signer;
 
 use std::sync::Arc;
 

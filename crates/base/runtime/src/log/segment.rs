@@ -108,7 +108,11 @@ impl Segment {
     }
 
     /// Reads the record at `offset` from `reader`. Returns `None` if it is invalid or incomplete.
-    fn read_record(&self, reader: &mut impl Read, offset: u64) -> Result<Option<(RecordHeader, Vec<u8>)>, LogError> {
+    fn read_record(
+        &self,
+        reader: &mut impl Read,
+        offset: u64,
+    ) -> Result<Option<(RecordHeader, Vec<u8>)>, LogError> {
         let mut read_checked = || {
             let mut header = [0; RECORD_HEADER_BYTES];
             reader.read_exact(&mut header)?;

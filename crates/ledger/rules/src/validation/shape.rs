@@ -6,8 +6,9 @@ use vireo_protocol::{
     Payment, PaymentKind, Payout, QuorumError, Rules, Submission, check_count, check_evidence_weight,
     check_inputs,
     limits::{
-        DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH, MAX_EVIDENCE_PER_BATCH, MAX_INSTRUCTIONS_PER_BATCH,
-        MAX_OPERATORS, MAX_OUTPUTS_PER_PAYMENT, MAX_PROVED_VALUES, MAX_SUBMISSION_BYTES,
+        DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH, MAX_DEPOSIT_REMITTANCE_BLOCKS, MAX_EVIDENCE_PER_BATCH,
+        MAX_INSTRUCTIONS_PER_BATCH, MAX_OPERATORS, MAX_OUTPUTS_PER_PAYMENT, MAX_PROVED_VALUES,
+        MAX_SUBMISSION_BYTES,
     },
 };
 
@@ -22,14 +23,14 @@ pub fn check_shape(configuration: &Configuration, submission: &Submission) -> Re
     if required_count > change_count {
         return Err(ValidationError::UnknownChange { required_count, change_count });
     }
-    find_rules(configuration, submission)?;
+    let rules = find_rules(configuration, submission)?;
     match submission {
         Submission::Change(signed) => {
             Ok(check_count("operator signatures", signed.signatures.len(), 0, MAX_OPERATORS)?)
         }
         Submission::Instructions(batch) => check_instructions(configuration, batch),
         Submission::Evidence(batch) => check_evidence(configuration, batch),
-        Submission::Payment(payment) => check_payment(configuration, payment),
+        Submission::Payment(payment) => check_payment(configuration, rules, payment),
         Submission::Challenges(batch) => {
             Ok(check_count("challenges", batch.body.claims.len(), 1, MAX_CHALLENGES_PER_BATCH)?)
         }
@@ -117,13 +118,25 @@ fn check_certificates(
     Ok(())
 }
 
-fn check_payment(configuration: &Configuration, payment: &Payment) -> Result<(), ValidationError> {
+fn check_payment(
+    configuration: &Configuration,
+    rules: Rules,
+    payment: &Payment,
+) -> Result<(), ValidationError> {
     let body = &payment.body;
     let output_count = body.payouts.iter().map(|payout| payout.outputs.len()).sum();
     check_count("outputs", output_count, 1, MAX_OUTPUTS_PER_PAYMENT)?;
+    let mut max_block_count = match body.kind {
+        _ if !rules.allows_remittances() => 0,
+        PaymentKind::Deposit => MAX_DEPOSIT_REMITTANCE_BLOCKS,
+        PaymentKind::Transfer | PaymentKind::Withdrawal => 1,
+    };
     for payout in &body.payouts {
         check_count("outputs of a payout", payout.outputs.len(), 1, MAX_OUTPUTS_PER_PAYMENT)?;
-        let memo_length = Memo::get_payout_length(payout.outputs.len());
+        let base_length = Memo::get_payout_length(payout.outputs.len());
+        let block_count = (payout.memo.0.len().saturating_sub(base_length) / Memo::REMITTANCE_BLOCK_BYTES)
+            .min(std::mem::take(&mut max_block_count));
+        let memo_length = base_length + block_count * Memo::REMITTANCE_BLOCK_BYTES;
         check_count("bytes of a payout's memo", payout.memo.0.len(), memo_length, memo_length)?;
     }
     if payment.issuer_signature.is_some() != (body.kind == PaymentKind::Withdrawal) {

@@ -7,7 +7,7 @@ use vireo_crypto::Digest;
 use vireo_market::MemberId;
 use vireo_protocol::{CertifiedHeader, Nullifier, PaymentKind, ProvedRecord, Receipt};
 
-use super::{LedgerPosition, OrderStatus, QuoteRequest, QuoteState, TradeStatus};
+use super::{LedgerPosition, OrderStatus, PaymentUpdate, QuoteRequest, QuoteState, TradeStatus};
 
 /// The number of certified headers that a reader keeps between polls.
 pub const MAX_CACHED_HEADERS: usize = 8;
@@ -23,8 +23,8 @@ pub enum EventKind {
     Quote { request_id: Digest, nullifier: Nullifier, state: QuoteState },
     /// To a dealer for each stage of its trade, and to a client for a trade of an order that the gateway lacks.
     Trade(TradeStatus),
-    /// A deposit, split, transfer or withdrawal changed the member's notes.
-    Payment { nullifier: Nullifier, kind: PaymentKind },
+    /// A deposit, split, transfer or withdrawal changed the member's notes. A split has no `update`.
+    Payment { nullifier: Nullifier, kind: PaymentKind, update: Option<Box<PaymentUpdate>> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,8 +1,8 @@
 //! The ledger events of a member's account, which can be listed again after any restart.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::PublicKey;
-use vireo_protocol::{Event, Nullifier, PaymentKind, Receipt, Stream};
+use vireo_crypto::{PublicKey, impl_redacted_debug};
+use vireo_protocol::{AssetId, Event, Nullifier, PaymentKind, Receipt, Stream};
 
 use super::{TradeStage, TradeStatus};
 
@@ -70,22 +70,19 @@ pub struct PaymentUpdate {
     pub nullifier: Nullifier,
     pub kind: PaymentKind,
     pub sender: PublicKey,
+    pub payee: PublicKey,
+    /// What the member paid or received. Only a deposit has more than one, unless other software signed the payment.
+    pub items: Vec<PaymentItem>,
+    pub reference: String,
 }
 
-impl PaymentUpdate {
-    /// Returns `None` for another event, and for a split, which changes no balance.
-    pub fn from_receipt(account: PublicKey, receipt: &Receipt) -> Option<Self> {
-        let Event::PaymentApplied(effects) = receipt.get_event() else { return None };
-        if effects.payouts.iter().all(|payout| payout.owner == effects.sender) {
-            return None;
-        }
-        Some(Self {
-            sequence: find_sequence(account, receipt)?,
-            height: receipt.get_header().height,
-            wall_time_ms: receipt.get_header().wall_time_ms,
-            nullifier: effects.nullifier,
-            kind: effects.kind,
-            sender: effects.sender,
-        })
-    }
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentItem {
+    /// The sender's id. `None` if the payment was signed under rules 1.
+    pub payment_id: Option<String>,
+    pub asset: AssetId,
+    /// `None` if the member's keys do not open the payment.
+    pub amount: Option<u64>,
 }
+
+impl_redacted_debug!(PaymentItem);

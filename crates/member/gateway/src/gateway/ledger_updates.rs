@@ -13,6 +13,7 @@ use super::GatewayCore;
 use crate::{
     accounts::AccountIndex,
     api::EventKind,
+    payments::create_payment_update,
     trades::{PendingTrade, create_trade_status, record_trade, report_pending_trades, update_trade_status},
     watcher::Claim,
 };
@@ -96,6 +97,7 @@ impl GatewayCore {
         let Self { context, orders, dealers, payments, watcher, .. } = self;
         let own_key = context.accounts[account].keys.get_account();
         context.log.count_event();
+        let debit = context.accounts[account].get_wallet().compute_debit(opened);
         context.accounts.update_funds(account).apply_event(opened);
         if let Some(status) = create_trade_status(&context.market, own_key, receipt, opened) {
             let order = match status.party {
@@ -140,16 +142,17 @@ impl GatewayCore {
                 dealers.handle_ledger_refusal(context, &reference.nullifier, attempt, account);
             }
             Event::PaymentApplied(ref effects) => {
-                let event = EventKind::Payment { nullifier: effects.nullifier, kind: effects.kind };
+                let update = create_payment_update(context, account, receipt).map(Box::new);
+                let event = EventKind::Payment { nullifier: effects.nullifier, kind: effects.kind, update };
                 context.emit_event(account, event, Some(receipt.clone()));
                 if effects.sender == own_key {
-                    payments.handle_receipt(context, &effects.nullifier, sequence, receipt);
+                    payments.handle_receipt(context, &effects.nullifier, sequence, receipt, debit);
                 }
             }
             Event::BondChanged { nullifier, change: BondChange::Withdrawal(_), account: owner, .. }
                 if owner == own_key =>
             {
-                payments.handle_receipt(context, &nullifier, sequence, receipt);
+                payments.handle_receipt(context, &nullifier, sequence, receipt, debit);
             }
             Event::OperationRefused { nullifier, digest, refusal, .. } => {
                 payments.handle_refusal(context, &nullifier, digest, refusal)

@@ -61,6 +61,7 @@ impl GatewayCore {
             venues: Venues::new(&node.configuration, rng.random::<u16>().into()),
             auctions: Default::default(),
             finished: Default::default(),
+            payments: Default::default(),
             failures: Default::default(),
             log: Default::default(),
             events: EventBuffer::new(rng.random()),

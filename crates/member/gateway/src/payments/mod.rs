@@ -1,30 +1,44 @@
 //! Operations that go straight to the ledger: splits, transfers, withdrawals and bond withdrawals.
 //!
 //! They are not logged. A caller gets its reply only with the final receipt and repeats the call until then, and
-//! all attempts of an operation share its nullifier.
+//! all attempts of an operation share its nullifier. The ledger's event, not the gateway's disk, says what an id meant.
 
+mod applied;
+mod index;
+mod issuer_call;
 mod operation;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey};
-use vireo_issuer::api::{IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse};
+use vireo_issuer::api::{IssuerReply, IssuerResponse};
 use vireo_ledger_client::SubmissionOutcome;
 use vireo_protocol::{
-    AssetId, Nullifier, Payment, PaymentAuthorization, PaymentKind, Receipt, Refusal, Signed, Submission,
+    AssetId, Event, Nullifier, Payment, PaymentAuthorization, PaymentKind, Receipt, Refusal, Signed,
+    Submission,
 };
 use vireo_prover::PaymentError;
 use vireo_wallet::{GroupId, Need};
 
-use self::operation::{ATTEMPT_LIFETIME_MS, Attempt, Operation, Purpose, create_payout, validate_payment};
+pub(crate) use self::{
+    applied::{PaymentRequest, create_payment_update},
+    index::PaymentIndex,
+};
+use self::{
+    applied::{find_applied_sequence, index_payment},
+    index::SentPayment,
+    issuer_call::PendingIssuerCall,
+    operation::{
+        ATTEMPT_LIFETIME_MS, Attempt, Operation, Purpose, compute_expiry_ms, create_payout, validate_payment,
+    },
+};
 use crate::{
     accounts::{AccountIndex, BOND_ACCOUNT, Holder},
     api::{ApiError, ErrorCode, NewPayment, Reply},
     context::{CallResult, Caller, Context, check_id, create_argument_error},
-    finished::{Fingerprint, Finished, Outcome},
+    finished::Fingerprint,
     reads::Reads,
-    storage::Change,
 };
 
 const MAX_OPERATIONS: usize = 4_096;
@@ -36,6 +50,8 @@ pub(crate) struct Payments {
     operations: BTreeMap<Nullifier, Operation>,
     /// The pool splits that the settlement nodes are yet to store, by the digest of their submission.
     unstored_splits: BTreeMap<Digest, PaymentAuthorization>,
+    /// The ledger time by which the attempts of all earlier processes have expired.
+    earlier_expiry_ms: Option<u64>,
 }
 
 impl Payments {
@@ -48,10 +64,11 @@ impl Payments {
         payment: NewPayment,
     ) -> CallResult {
         check_id("payment_id", &payment.payment_id)?;
-        let tag = context.accounts[account].keys.viewing_key.derive_payment_tag(&payment.payment_id);
         let purpose = validate_payment(context, account, &payment)?;
-        let operation = Operation::new(account, tag, purpose, Some(Fingerprint::new(&payment)));
-        self.submit_operation(context, reads, caller, operation, ("payment_id", &payment.payment_id))
+        let released_fingerprint =
+            Some(Fingerprint::new(&(&payment.payment_id, &payment.asset, &payment.action)));
+        let request = PaymentRequest { account, purpose, id: payment.payment_id, released_fingerprint };
+        self.submit_request(context, reads, caller, request)
     }
 
     pub fn withdraw_bond(
@@ -66,14 +83,9 @@ impl Payments {
         if amount == 0 {
             return Err(create_argument_error("amount must be positive"));
         }
-        let tag = context.accounts[BOND_ACCOUNT].keys.viewing_key.derive_payment_tag(operation_id);
-        let operation = Operation::new(
-            BOND_ACCOUNT,
-            tag,
-            Purpose::BondWithdrawal(amount),
-            Some(Fingerprint::new(&amount)),
-        );
-        self.submit_operation(context, reads, caller, operation, ("operation_id", operation_id))
+        let (purpose, id) = (Purpose::BondWithdrawal(amount), operation_id.to_owned());
+        let request = PaymentRequest { account: BOND_ACCOUNT, purpose, id, released_fingerprint: None };
+        self.submit_request(context, reads, caller, request)
     }
 
     pub fn start_split(
@@ -85,12 +97,9 @@ impl Payments {
         amounts: &[u64],
     ) {
         tracing::debug!(input_count = inputs.len(), output_count = amounts.len(), "splitting notes");
-        let mut operation = Operation::new(
-            account,
-            Digest(context.rng.random()),
-            Purpose::PoolSplit { asset, inputs: inputs.to_vec() },
-            None,
-        );
+        let purpose = Purpose::PoolSplit { asset, inputs: inputs.to_vec() };
+        let request = PaymentRequest { account, purpose, id: String::new(), released_fingerprint: None };
+        let mut operation = Operation::new(request, Digest(context.rng.random()));
         let payout = create_payout(context.accounts[account].keys.address, asset, amounts);
         operation.prove_payment(context, PaymentKind::Transfer, inputs, vec![payout]);
         self.operations.insert(operation.compute_nullifier(context), operation);
@@ -99,8 +108,8 @@ impl Payments {
     /// Starts the attempt of a payment that the allocator has funded with `inputs`.
     pub fn start_attempt(&mut self, context: &mut Context, nullifier: &Nullifier, inputs: &[GroupId]) {
         let Some(operation) = self.operations.get_mut(nullifier) else { return };
-        let Purpose::Payment { kind, asset, payee, ref amounts } = operation.purpose else { return };
-        let account = &context.accounts[operation.account];
+        let Purpose::Payment { kind, asset, payee, ref amounts } = operation.request.purpose else { return };
+        let account = &context.accounts[operation.request.account];
         let input_total = account.create_funding(inputs).get_totals()[0].get_amount().unwrap_or(0);
         let change = input_total.saturating_sub(amounts.iter().sum());
         let payouts = if payee == account.keys.address {
@@ -111,6 +120,7 @@ impl Payments {
         operation.prove_payment(context, kind, inputs, payouts);
     }
 
+    /// The reply is final at once, since any earlier attempt at the same terms spends notes that the wallet lacks.
     pub fn handle_insufficient(&mut self, context: &mut Context, nullifier: &Nullifier) {
         let error =
             ApiError::new(ErrorCode::InsufficientFunds, "the settled holdings do not cover the payment");
@@ -124,30 +134,24 @@ impl Payments {
         expiry_ms: u64,
         result: Result<Payment, PaymentError>,
     ) {
-        let attempt = self.operations.get_mut(nullifier).and_then(|operation| operation.attempt.as_mut());
-        let Some(attempt) = attempt.filter(|attempt| attempt.expiry_ms == expiry_ms) else { return };
-        match result {
-            Ok(payment) => {
-                attempt.digest = Some(payment.body.compute_digest(context.configuration.get_network_id()));
-                if payment.body.kind == PaymentKind::Withdrawal {
-                    attempt.unsigned_withdrawal = Some((context.rng.random(), payment));
-                    request_countersignature(context, attempt);
-                } else {
-                    let body = payment.body.clone();
-                    let digest = context.submit(&Submission::Payment(payment));
-                    if matches!(self.operations[nullifier].purpose, Purpose::PoolSplit { .. }) {
-                        self.unstored_splits.insert(digest, body);
-                    }
-                }
-            }
+        let Some(operation) = self.operations.get_mut(nullifier) else { return };
+        let is_current = |attempt: &&mut Attempt| attempt.expiry_ms == expiry_ms;
+        let Some(attempt) = operation.attempt.as_mut().filter(is_current) else { return };
+        let payment = match result {
+            Ok(payment) => payment,
             Err(error) => {
                 tracing::error!(%error, "a payment cannot be proved");
-                self.finish_operation(
-                    context,
-                    nullifier,
-                    Err(ApiError::new(ErrorCode::Refused, error.to_string())),
-                );
+                return self.refuse_operation(context, nullifier, ErrorCode::Refused, error.to_string());
             }
+        };
+        attempt.digest = Some(payment.body.compute_digest(context.configuration.get_network_id()));
+        if payment.body.kind == PaymentKind::Withdrawal {
+            let issuer = payment.body.payouts[0].owner;
+            operation.issuer_call = Some(PendingIssuerCall::start(context, issuer, Some(payment)));
+        } else {
+            let split = operation.is_pool_split().then(|| payment.body.clone());
+            let digest = context.submit(&Submission::Payment(payment));
+            self.unstored_splits.extend(split.map(|split| (digest, split)));
         }
     }
 
@@ -156,10 +160,10 @@ impl Payments {
     pub fn handle_submission(&mut self, context: &mut Context, digest: &Digest, outcome: &SubmissionOutcome) {
         let Some(split) = self.unstored_splits.remove(digest) else { return };
         let nullifier = split.compute_nullifier(context.configuration.get_network_id());
-        match (outcome, self.operations.get(&nullifier)) {
+        match (outcome, self.operations.get(&nullifier).map(|operation| &operation.request)) {
             (
                 SubmissionOutcome::Stored,
-                Some(Operation { account, purpose: Purpose::PoolSplit { inputs, .. }, .. }),
+                Some(PaymentRequest { account, purpose: Purpose::PoolSplit { inputs, .. }, .. }),
             ) => {
                 let viewing_key = context.accounts[*account].keys.viewing_key.clone();
                 context.accounts.update_funds(*account).add_split(
@@ -182,29 +186,22 @@ impl Payments {
         sender: &PublicKey,
         response: IssuerResponse,
     ) {
-        let is_answered = |(request_id, payment): &mut (u64, Payment)| {
-            *request_id == response.request_id && get_issuer(payment) == *sender
-        };
-        if matches!(response.result, Err(IssuerError::Busy))
-            || !context.configuration.issuers.contains(sender)
-        {
-            return;
-        }
-        let withdrawal = self.operations.iter_mut().find_map(|(nullifier, operation)| {
-            Some((*nullifier, operation.attempt.as_mut()?.unsigned_withdrawal.take_if(is_answered)?.1))
+        let is_answered =
+            |call: &mut PendingIssuerCall| (call.request_id, call.issuer) == (response.request_id, *sender);
+        let call = (self.operations.iter_mut()).find_map(|(nullifier, operation)| {
+            Some((*nullifier, operation.issuer_call.take_if(is_answered)?))
         });
-        let Some((nullifier, payment)) = withdrawal else { return };
-        match response.result {
-            Ok(IssuerReply::Countersigned(signature)) => {
+        let Some((nullifier, call)) = call else { return };
+        match (response.result, call.withdrawal) {
+            (Ok(IssuerReply::Reachable), None) => self.request_notes(context, &nullifier),
+            (Ok(IssuerReply::Countersigned(signature)), Some(payment)) => {
                 context
                     .submit(&Submission::Payment(Payment { issuer_signature: Some(signature), ..payment }));
             }
-            result => {
-                let reason = result
-                    .map_or_else(|error| error.to_string(), |_| "the reply is not a signature".to_owned());
-                let error =
-                    ApiError::new(ErrorCode::Refused, format!("the issuer refused the withdrawal: {reason}"));
-                self.finish_operation(context, &nullifier, Err(error));
+            (result, _) => {
+                let reason = result.map_or_else(|error| error.to_string(), |_| "unexpected reply".to_owned());
+                let message = format!("the issuer refused the withdrawal: {reason}");
+                self.refuse_operation(context, &nullifier, ErrorCode::Refused, message);
             }
         }
     }
@@ -216,17 +213,20 @@ impl Payments {
         nullifier: &Nullifier,
         sequence: u64,
         receipt: &Arc<Receipt>,
+        debit: Option<u64>,
     ) {
-        let outcome = Outcome::Recorded { first_sequence: sequence, final_sequence: sequence };
-        match self.operations.get(nullifier).map(|operation| operation.fingerprint) {
-            Some(None) => {}
-            Some(fingerprint) => {
-                context.finished.insert(nullifier, Finished { fingerprint, outcome });
-                context.log.append_change(Change::Finished(*nullifier, Finished { fingerprint, outcome }));
+        let operation = self.operations.get(nullifier);
+        match receipt.get_event() {
+            _ if operation.is_some_and(Operation::is_pool_split) => {
+                return self.finish_operation(context, nullifier, Ok(Reply::Receipt(receipt.clone())));
             }
-            None => context.finished.insert(nullifier, Finished { fingerprint: None, outcome }),
+            Event::PaymentApplied(effects) => index_payment(context, effects, sequence, debit),
+            _ => context.payments.insert(*nullifier, SentPayment { sequence, debit }),
         }
-        self.finish_operation(context, nullifier, Ok(Reply::Receipt(receipt.clone())));
+        if let Some(operation) = operation {
+            let result = operation.request.create_reply(context, receipt.clone());
+            self.finish_operation(context, nullifier, result);
+        }
     }
 
     pub fn handle_refusal(
@@ -243,47 +243,69 @@ impl Payments {
         let code = match refusal {
             Refusal::InputSpent if self.wait_for_split(context, nullifier) => return,
             Refusal::InputSpent | Refusal::Expired => return self.retry_operation(context, nullifier),
+            // The next attempt starts when this one expires, by when part of the budget has returned.
+            Refusal::PaymentBudgetExceeded if !self.operations[nullifier].is_pool_split() => {
+                let account = self.operations[nullifier].request.account;
+                return context.accounts.update_allocator(account).release(Holder::Payment(*nullifier));
+            }
             Refusal::InsufficientBond => ErrorCode::InsufficientFunds,
             Refusal::DuplicateNullifier => ErrorCode::Conflict,
             _ => ErrorCode::Refused,
         };
-        self.finish_operation(context, nullifier, Err(ApiError::new(code, refusal.to_string())));
+        self.refuse_operation(context, nullifier, code, refusal.to_string());
     }
 
-    /// Retries the operations whose attempts have expired, and asks silent issuers again.
+    /// Retries the operations whose attempts or issuer calls have expired, and sends the refusals that are now final.
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
-        let mut expired_operations = Vec::new();
-        for (nullifier, operation) in &self.operations {
-            match &operation.attempt {
-                Some(attempt) if attempt.expiry_ms <= ledger_time_ms => expired_operations.push(*nullifier),
-                Some(attempt) => request_countersignature(context, attempt),
-                None => {}
+        let earlier_expiry_ms = *self.earlier_expiry_ms.get_or_insert(ledger_time_ms + ATTEMPT_LIFETIME_MS);
+        let (mut expired_operations, mut refusals) = (Vec::new(), Vec::new());
+        for (&nullifier, Operation { attempt, issuer_call, refusal, .. }) in &self.operations {
+            if attempt.as_ref().is_some_and(|attempt| attempt.expiry_ms <= ledger_time_ms)
+                || issuer_call.as_ref().is_some_and(|call| call.deadline_ms <= context.now_ms)
+            {
+                expired_operations.push(nullifier);
+            } else if let Some(call) = issuer_call {
+                call.send_request(context);
+            } else if earlier_expiry_ms <= ledger_time_ms {
+                refusals.extend(refusal.clone().map(|error| (nullifier, error)));
             }
         }
         expired_operations.iter().for_each(|nullifier| self.retry_operation(context, nullifier));
+        refusals
+            .into_iter()
+            .for_each(|(nullifier, error)| self.finish_operation(context, &nullifier, Err(error)));
     }
 
-    fn submit_operation(
+    fn submit_request(
         &mut self,
         context: &mut Context,
         reads: &mut Reads,
         caller: Caller,
-        mut operation: Operation,
-        (field, id): (&str, &str),
+        request: PaymentRequest,
     ) -> CallResult {
+        let tag = context.accounts[request.account].keys.viewing_key.derive_payment_tag(&request.id);
+        let mut operation = Operation::new(request, tag);
         let nullifier = operation.compute_nullifier(context);
-        let check_duplicate =
-            |original| operation.fingerprint.map_or(Ok(()), |own| own.check_duplicate(original, field, id));
         if let Some(original) = self.operations.get_mut(&nullifier) {
-            check_duplicate(original.fingerprint)?;
+            if original.request != operation.request {
+                // An earlier process may have signed these terms, so only the ledger can say which the id has.
+                return Err(if have_earlier_attempts_expired(context, self.earlier_expiry_ms) {
+                    operation.request.create_conflict_error()
+                } else {
+                    ApiError::new(ErrorCode::Unavailable, "a payment with this id is in progress")
+                });
+            }
             if original.callers.len() < MAX_CALLERS_PER_OPERATION {
                 original.callers.insert(caller);
             }
-        } else if let Some(Finished { fingerprint, outcome: Outcome::Recorded { final_sequence, .. } }) =
-            context.finished.get(&nullifier)
-        {
-            check_duplicate(fingerprint)?;
-            return reads.read_receipt(context, caller, operation.account, final_sequence);
+        } else if let Some(sequence) = find_applied_sequence(context, &nullifier) {
+            return reads.read_payment(
+                context,
+                caller,
+                operation.request.account,
+                sequence,
+                operation.request,
+            );
         } else if self.operations.len() >= MAX_OPERATIONS {
             return Err(ApiError::new(
                 ErrorCode::Overloaded,
@@ -300,13 +322,14 @@ impl Payments {
     /// Defers a refused payment until the split of its pool ends, and returns whether there is one. The ledger can
     /// order a stored split late, and every attempt at its outputs fails until then.
     fn wait_for_split(&mut self, context: &mut Context, nullifier: &Nullifier) -> bool {
-        let Operation { account, purpose: Purpose::Payment { asset, .. }, .. } = self.operations[nullifier]
+        let PaymentRequest { account, purpose: Purpose::Payment { asset, .. }, .. } =
+            self.operations[nullifier].request
         else {
             return false;
         };
         let Some(split) = self.operations.values_mut().find(|other| {
-            other.account == account
-                && matches!(other.purpose, Purpose::PoolSplit { asset: split_asset, .. } if split_asset == asset)
+            other.request.account == account
+                && matches!(other.request.purpose, Purpose::PoolSplit { asset: split_asset, .. } if split_asset == asset)
         }) else {
             return false;
         };
@@ -322,35 +345,63 @@ impl Payments {
     /// Starts the next attempt of an operation that has no live one.
     fn retry_operation(&mut self, context: &mut Context, nullifier: &Nullifier) {
         let Some(operation) = self.operations.get_mut(nullifier) else { return };
+        let silent_issuer = operation.issuer_call.take();
         operation.attempt = None;
         operation.attempt_count += 1;
-        match operation.purpose {
-            Purpose::Payment { asset, ref amounts, .. } if operation.attempt_count <= MAX_ATTEMPTS => {
-                let needs = [Need::new(asset, amounts.iter().sum())];
-                let allocator = context.accounts.update_allocator(operation.account);
-                if allocator.request(context.now_ms, Holder::Payment(*nullifier), &needs).is_err() {
-                    self.handle_insufficient(context, nullifier);
-                }
-            }
-            Purpose::BondWithdrawal(amount) if operation.attempt_count <= MAX_ATTEMPTS => {
-                let (keys, expiry_ms) = (
-                    &context.accounts[BOND_ACCOUNT].keys,
-                    context.estimate_ledger_time_ms() + ATTEMPT_LIFETIME_MS,
-                );
-                let body = operation.create_bond_operation(keys.get_account(), amount, expiry_ms);
-                let digest = body.compute_digest(context.configuration.get_network_id());
-                operation.attempt =
-                    Some(Attempt { expiry_ms, digest: Some(digest), unsigned_withdrawal: None });
-                context.submit(&Submission::Bond(Signed { body, signature: keys.signing_key.sign(&digest) }));
-            }
-            _ => {
-                let error = ApiError::new(
-                    ErrorCode::Refused,
-                    format!("the ledger applied none of {MAX_ATTEMPTS} attempts"),
-                );
+        context.accounts.update_allocator(operation.request.account).release(Holder::Payment(*nullifier));
+        match operation.request.purpose {
+            Purpose::PoolSplit { .. } => {
+                let error = ApiError::new(ErrorCode::Refused, "the ledger did not apply the split");
                 self.finish_operation(context, nullifier, Err(error));
             }
+            _ if operation.attempt_count > MAX_ATTEMPTS => {
+                let cause = if silent_issuer.is_some() {
+                    "the issuer did not answer"
+                } else {
+                    "the ledger refused it"
+                };
+                let message = format!("nothing moved: {cause} in {MAX_ATTEMPTS} attempts");
+                self.refuse_operation(context, nullifier, ErrorCode::Refused, message);
+            }
+            Purpose::Payment { kind: PaymentKind::Withdrawal, payee, .. } => {
+                operation.issuer_call = Some(PendingIssuerCall::start(context, payee.account, None));
+            }
+            Purpose::Payment { .. } => self.request_notes(context, nullifier),
+            Purpose::BondWithdrawal(amount) => {
+                let (keys, expiry_ms) = (&context.accounts[BOND_ACCOUNT].keys, compute_expiry_ms(context));
+                let body = operation.create_bond_operation(keys.get_account(), amount, expiry_ms);
+                let digest = body.compute_digest(context.configuration.get_network_id());
+                operation.attempt = Some(Attempt { expiry_ms, digest: Some(digest) });
+                context.submit(&Submission::Bond(Signed { body, signature: keys.signing_key.sign(&digest) }));
+            }
         }
+    }
+
+    fn request_notes(&mut self, context: &mut Context, nullifier: &Nullifier) {
+        let request = &self.operations[nullifier].request;
+        let Purpose::Payment { asset, ref amounts, .. } = request.purpose else { return };
+        let needs = [Need::new(asset, amounts.iter().sum())];
+        let allocator = context.accounts.update_allocator(request.account);
+        if allocator.request(context.now_ms, Holder::Payment(*nullifier), &needs).is_err() {
+            self.handle_insufficient(context, nullifier);
+        }
+    }
+
+    /// Reports that nothing moved, once an attempt that an earlier process signed for the same id cannot apply.
+    fn refuse_operation(
+        &mut self,
+        context: &mut Context,
+        nullifier: &Nullifier,
+        code: ErrorCode,
+        message: String,
+    ) {
+        let Some(operation) = self.operations.get_mut(nullifier) else { return };
+        let error = ApiError::new(code, message);
+        if operation.is_pool_split() || have_earlier_attempts_expired(context, self.earlier_expiry_ms) {
+            return self.finish_operation(context, nullifier, Err(error));
+        }
+        (operation.attempt, operation.refusal) = (None, Some(error));
+        context.accounts.update_allocator(operation.request.account).release(Holder::Payment(*nullifier));
     }
 
     fn finish_operation(
@@ -360,8 +411,8 @@ impl Payments {
         result: Result<Reply, ApiError>,
     ) {
         let Some(operation) = self.operations.remove(nullifier) else { return };
-        let funds = context.accounts.update_funds(operation.account);
-        match operation.purpose {
+        let funds = context.accounts.update_funds(operation.request.account);
+        match operation.request.purpose {
             Purpose::PoolSplit { asset, .. } => funds.finish_split(nullifier, asset),
             _ => funds.allocator.release(Holder::Payment(*nullifier)),
         }
@@ -370,15 +421,9 @@ impl Payments {
     }
 }
 
-/// Returns the issuer of a withdrawal, which is its first payee.
-fn get_issuer(withdrawal: &Payment) -> PublicKey {
-    withdrawal.body.payouts[0].owner
-}
-
-fn request_countersignature(context: &mut Context, attempt: &Attempt) {
-    if let Some((request_id, payment)) = &attempt.unsigned_withdrawal {
-        let request =
-            IssuerRequest { request_id: *request_id, call: IssuerCall::Countersign(payment.body.clone()) };
-        context.effects.outbox.send(get_issuer(payment), &request);
-    }
+fn have_earlier_attempts_expired(context: &Context, earlier_expiry_ms: Option<u64>) -> bool {
+    context
+        .complete
+        .zip(earlier_expiry_ms)
+        .is_some_and(|(complete, expiry_ms)| expiry_ms <= complete.ledger_time_ms)
 }

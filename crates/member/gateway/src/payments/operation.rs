@@ -5,22 +5,24 @@ use std::collections::BTreeSet;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Address, MAX_AMOUNT};
 use vireo_protocol::{
-    AssetId, BondChange, BondOperation, Nullifier, Payment, PaymentKind, check_count,
-    compute_payment_nullifier, limits::MAX_OUTPUTS_PER_PAYMENT,
+    AssetId, BondChange, BondOperation, Nullifier, PaymentKind, check_count, compute_payment_nullifier,
+    limits::MAX_OUTPUTS_PER_PAYMENT,
 };
-use vireo_prover::{PaymentDraft, PayoutDraft, create_payment};
+use vireo_prover::{PaymentDraft, PayoutDraft, Remittance, create_payment_with_remittance};
 use vireo_runtime::Priority;
 use vireo_wallet::GroupId;
 
+use super::{applied::PaymentRequest, issuer_call::PendingIssuerCall};
 use crate::{
     accounts::AccountIndex,
     api::{ApiError, NewPayment, PaymentAction},
     context::{Caller, Completed, Completion, Context, create_argument_error},
-    finished::Fingerprint,
 };
 
+/// How long after the latest certified header an attempt stays valid.
 pub(super) const ATTEMPT_LIFETIME_MS: u64 = 10_000;
 
+#[derive(Clone, PartialEq, Eq)]
 pub(super) enum Purpose {
     /// A member's payment of `amounts` to `payee`. The change is added to each attempt.
     Payment {
@@ -37,52 +39,46 @@ pub(super) enum Purpose {
     BondWithdrawal(u64),
 }
 
-#[derive(Default)]
 pub(super) struct Attempt {
     pub expiry_ms: u64,
     /// The signed digest, once the attempt is proved.
     pub digest: Option<Digest>,
-    /// A withdrawal that waits for its issuer's signature, with the id of the request for it.
-    pub unsigned_withdrawal: Option<(u64, Payment)>,
+}
+
+pub(super) fn compute_expiry_ms(context: &Context) -> u64 {
+    context.ledger.get_header().map_or(0, |header| header.ledger_time_ms) + ATTEMPT_LIFETIME_MS
 }
 
 pub(super) struct Operation {
-    pub account: AccountIndex,
+    pub request: PaymentRequest,
     pub tag: Digest,
-    pub purpose: Purpose,
-    pub fingerprint: Option<Fingerprint>,
     pub callers: BTreeSet<Caller>,
     pub attempt_count: u32,
-    /// `None` while the operation waits for notes.
+    /// `None` while the operation waits for its issuer's probe or for notes.
     pub attempt: Option<Attempt>,
+    pub issuer_call: Option<PendingIssuerCall>,
+    /// The reply once no attempt of an earlier process can apply.
+    pub refusal: Option<ApiError>,
     /// The payments that this pool split must precede, because they may spend its outputs.
     pub waiting_payments: Vec<Nullifier>,
 }
 
 impl Operation {
-    pub fn new(
-        account: AccountIndex,
-        tag: Digest,
-        purpose: Purpose,
-        fingerprint: Option<Fingerprint>,
-    ) -> Self {
-        let (callers, waiting_payments) = Default::default();
-        Self {
-            account,
-            tag,
-            purpose,
-            fingerprint,
-            callers,
-            attempt_count: 0,
-            attempt: None,
-            waiting_payments,
-        }
+    pub fn new(request: PaymentRequest, tag: Digest) -> Self {
+        let (callers, attempt, issuer_call, refusal, waiting_payments) = Default::default();
+        Self { request, tag, callers, attempt_count: 0, attempt, issuer_call, refusal, waiting_payments }
+    }
+
+    pub fn is_pool_split(&self) -> bool {
+        matches!(self.request.purpose, Purpose::PoolSplit { .. })
     }
 
     pub fn compute_nullifier(&self, context: &Context) -> Nullifier {
-        let (network_id, account) =
-            (context.configuration.get_network_id(), context.accounts[self.account].keys.get_account());
-        match self.purpose {
+        let (network_id, account) = (
+            context.configuration.get_network_id(),
+            context.accounts[self.request.account].keys.get_account(),
+        );
+        match self.request.purpose {
             Purpose::BondWithdrawal(amount) => {
                 self.create_bond_operation(account, amount, 0).compute_nullifier(network_id)
             }
@@ -102,10 +98,9 @@ impl Operation {
         inputs: &[GroupId],
         payouts: Vec<PayoutDraft>,
     ) {
-        let (nullifier, expiry_ms) =
-            (self.compute_nullifier(context), context.estimate_ledger_time_ms() + ATTEMPT_LIFETIME_MS);
-        self.attempt = Some(Attempt { expiry_ms, ..Attempt::default() });
-        let account = &context.accounts[self.account];
+        let (nullifier, expiry_ms) = (self.compute_nullifier(context), compute_expiry_ms(context));
+        self.attempt = Some(Attempt { expiry_ms, digest: None });
+        let account = &context.accounts[self.request.account];
         let draft = PaymentDraft {
             kind,
             payment_tag: self.tag,
@@ -115,13 +110,15 @@ impl Operation {
         };
         let (keys, configuration, mut rng) =
             (account.keys.clone(), context.configuration.clone(), context.fork_rng());
+        let is_split = self.is_pool_split();
+        let remittance = (!is_split)
+            .then(|| Remittance::Payment { id: self.request.id.clone(), reference: String::new() });
         // Orders and quotes wait for the notes of a split.
-        let is_split = matches!(self.purpose, Purpose::PoolSplit { .. });
         context.effects.spawn_job(if is_split { Priority::Urgent } else { Priority::Normal }, move || {
             Completion(Completed::Proved {
                 nullifier,
                 expiry_ms,
-                result: create_payment(&keys, &configuration, draft, &mut rng),
+                result: create_payment_with_remittance(&keys, &configuration, draft, remittance, &mut rng),
             })
         });
     }

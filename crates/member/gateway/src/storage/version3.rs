@@ -104,6 +104,7 @@ impl From<Checkpoint> for super::Checkpoint {
         Self {
             accounts: checkpoint.accounts.into_iter().map(Into::into).collect(),
             finished: checkpoint.finished,
+            payments: Default::default(),
             failures,
             orders: checkpoint.orders.into_iter().map(Into::into).collect(),
             claims: checkpoint.claims,

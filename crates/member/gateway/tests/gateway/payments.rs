@@ -1,8 +1,11 @@
 //! Splits, transfers, withdrawals and reads of the ledger.
 
 use vireo_gateway::api::*;
-use vireo_protocol::BondBalance;
-use vireo_prover::testing::OPENING_BOND;
+use vireo_protocol::{BondBalance, Event, Mode, PaymentKind, Submission};
+use vireo_prover::{
+    AccountKeys, PaymentDraft, PayoutDraft,
+    testing::{OPENING_BOND, derive_test_key, derive_test_keys},
+};
 
 use crate::fixture::*;
 
@@ -84,4 +87,100 @@ fn withdraw_from_the_bond_account() {
     assert!(matches!(reply, Ok(Reply::Bond(report)) if report.balance == expected_balance), "{reply:?}");
     let reply = fixture.send_call(CLIENT, Call::GetVenue { venue: 1, min_height });
     assert!(matches!(reply, Ok(Reply::Venue(report)) if report.bond.available == OPENING_BOND), "{reply:?}");
+}
+
+#[test]
+fn compare_a_repeated_id_with_its_event_after_a_wipe() {
+    let mut fixture = Fixture::new(4);
+    fixture.deposit_notes(CLIENT, "USD", &[1_000]);
+    let create_calls = |amount| {
+        [
+            create_transfer("a", amount),
+            create_payment("b", PaymentAction::Withdraw { amount }),
+            create_payment("c", PaymentAction::Split { amounts: vec![amount, 1] }),
+            Call::WithdrawBond { operation_id: "d".to_owned(), amount },
+        ]
+    };
+    let expected_replies = create_calls(10).map(|call| fixture.send_call(CLIENT, call).unwrap());
+
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    // The limit on finished orders does not apply to payments.
+    fixture
+        .simulation
+        .call_core(fixture.client_gateway, |core, _, _| core.get_core_mut().set_max_finished_count(1));
+
+    let other_payee = PaymentAction::Transfer { payee: parse_member(DEALERS[1]), amount: 10 };
+    for call in
+        create_calls(11).into_iter().chain([create_payment("a", other_payee), create_transfer("b", 10)])
+    {
+        assert_eq!(fixture.send_call(CLIENT, call).unwrap_err().code, ErrorCode::Conflict);
+    }
+    assert_eq!(create_calls(10).map(|call| fixture.send_call(CLIENT, call).unwrap()), expected_replies);
+}
+
+#[test]
+fn compare_a_repeated_id_with_a_transfer_that_was_in_flight_at_a_crash() {
+    let mut fixture = Fixture::new(5);
+    fixture.deposit_notes(CLIENT, "USD", &[1_000]);
+    fixture.committee.set_halted(true);
+    let first_call = fixture.start_call(CLIENT, create_transfer("a", 1));
+    fixture.run_for(200);
+
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    let second_call = fixture.start_call(CLIENT, create_transfer("a", 500));
+    fixture.run_for(1_500);
+    fixture.committee.set_halted(false);
+
+    assert_eq!(fixture.wait_for_reply(second_call).unwrap_err().code, ErrorCode::Conflict);
+    fixture.wait_for_reply(first_call).unwrap();
+    assert_eq!(fixture.get_balance(DEALERS[0], "USD"), [1, 0, 0, 0]);
+}
+
+#[test]
+fn compare_a_repeated_id_with_a_released_transfer_whose_memo_the_sender_cannot_open() {
+    let mut fixture = Fixture::new(6);
+    let (keys, network) = (derive_test_keys(CLIENT), &mut fixture.network);
+    let asset = network.get_asset_id("USD");
+    let create_payout = |(name, amount)| PayoutDraft {
+        payee: derive_test_keys(name).address,
+        amounts: vec![(asset, amount)],
+    };
+    let draft = PaymentDraft {
+        kind: PaymentKind::Transfer,
+        payment_tag: keys.viewing_key.derive_payment_tag("a"),
+        funding: network.create_funding(CLIENT, vec![(asset, 1_000)]),
+        payouts: [(DEALERS[0], 300), (CLIENT, 700)].map(create_payout).into(),
+        expiry_ms: network.expiry_ms,
+    };
+    let keys = AccountKeys { viewing_key: derive_test_keys("discarded").viewing_key, ..keys };
+    let transfer =
+        vireo_prover::create_payment(&keys, &network.configuration, draft, &mut network.rng).unwrap();
+    for payment in [network.deposits.pop().unwrap(), transfer] {
+        fixture.committee.submit(&Submission::Payment(payment));
+        fixture.get_balances(CLIENT);
+    }
+
+    assert_eq!(fixture.send_call(CLIENT, create_transfer("a", 301)).unwrap_err().code, ErrorCode::Conflict);
+    fixture.send_call(CLIENT, create_transfer("a", 300)).unwrap();
+    assert_eq!(fixture.get_balance(CLIENT, "USD"), [700, 0, 0, 0]);
+}
+
+#[test]
+fn trade_while_withdrawals_wait_for_their_issuer() {
+    let mut fixture = Fixture::new_funded(7);
+    fixture.simulation.crash_node(derive_test_key("issuer"));
+    let calls = ["a", "b"]
+        .map(|id| fixture.start_call(CLIENT, create_payment(id, PaymentAction::Withdraw { amount: 1 })));
+    fixture.run_for(500);
+
+    assert_eq!(fixture.get_balance(CLIENT, "USD"), [11 * MILLION, 0, 0, 0]);
+    fixture.submit_order(&create_order("order", 9 * MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("order", DEALERS[1]);
+
+    assert_eq!(calls.map(|call| fixture.wait_for_reply(call).unwrap_err().code), [ErrorCode::Refused; 2]);
+    fixture.simulation.restart_node(derive_test_key("issuer"));
+    fixture.run_for(15_000);
+    let is_withdrawal = |event: &Event| matches!(event, Event::PaymentApplied(payment) if payment.kind == PaymentKind::Withdrawal);
+    assert_eq!(fixture.count_events(is_withdrawal), 0);
 }

@@ -9,8 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use vireo_gateway::{
     api::{
-        EventCursor, EventKind, EventPoll, GatewayClient, MemberEvent, OrderState, OrderStatus,
-        PaymentUpdate, TradeUpdate,
+        EventCursor, EventKind, EventPoll, GatewayClient, MemberEvent, OrderState, OrderStatus, TradeUpdate,
     },
     front_end::Directory,
 };
@@ -172,9 +171,6 @@ fn create_body(market: &Market, event: MemberEvent) -> Option<EventBody> {
         EventKind::Order(status) => Some(EventBody::Order(Order::new(market, status, None))),
         EventKind::Request(request) => QuoteRequest::new(market, request).map(EventBody::Request),
         EventKind::Quote { request_id, state, .. } => Some(EventBody::Quote(Quote::new(request_id, state))),
-        EventKind::Payment { .. } => Some(EventBody::from_payment(
-            market,
-            PaymentUpdate::from_receipt(account, event.receipt.as_ref()?)?,
-        )),
+        EventKind::Payment { update, .. } => Some(EventBody::from_payment(market, *update?)),
     }
 }

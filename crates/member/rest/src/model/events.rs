@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 use vireo_gateway::api::{PaymentUpdate, TradeChange, TradeUpdate};
 use vireo_market::Market;
 use vireo_protocol::Nullifier;
-use vireo_reports::{format_time, get_account_name};
+use vireo_reports::{AssetFormat, format_time, get_account_name};
 
 use super::{Order, Progress, Quote, QuoteRequest, Trade, mirror_enum};
 
@@ -46,6 +46,38 @@ pub(crate) struct PaymentEvent {
     kind: PaymentKind,
     /// A member id, or `issuer`.
     sender: String,
+    /// A member id, or `issuer`.
+    payee: String,
+    /// That of `items`, or null if they differ.
+    #[schema(required)]
+    payment_id: Option<String>,
+    /// That of the only item, or null if there are several.
+    #[schema(required)]
+    asset: Option<String>,
+    /// That of the only item, or null if there are several.
+    #[schema(required)]
+    amount: Option<String>,
+    /// Each asset that moved. One event can hold several deposits.
+    items: Vec<PaymentItem>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct PaymentItem {
+    /// The sender's id. Null for a payment from before the network adopted rules 2.
+    #[schema(required)]
+    payment_id: Option<String>,
+    asset: String,
+    /// Null if the member's keys do not open the payment.
+    #[schema(required)]
+    amount: Option<String>,
+}
+
+impl PaymentItem {
+    fn new(market: &Market, item: vireo_gateway::api::PaymentItem) -> Self {
+        let format = AssetFormat::from_id(market, &item.asset);
+        let amount = item.amount.map(|amount| format.format_amount(amount.into()));
+        Self { payment_id: item.payment_id, asset: format.name, amount }
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -79,9 +111,23 @@ impl EventBody {
     }
 
     pub fn from_payment(market: &Market, update: PaymentUpdate) -> Self {
-        let PaymentUpdate { sequence, height, wall_time_ms, nullifier, kind, sender } = update;
+        let PaymentUpdate { sequence, height, wall_time_ms, nullifier, kind, sender, payee, items, .. } =
+            update;
         let entry = LedgerEntry { nullifier, sequence, height, time: format_time(wall_time_ms) };
-        Self::Payment(PaymentEvent { entry, kind: kind.into(), sender: get_account_name(market, &sender) })
+        let items: Vec<_> = items.into_iter().map(|item| PaymentItem::new(market, item)).collect();
+        let only_item = items.first().filter(|_| items.len() == 1);
+        let common_id =
+            items.first().filter(|first| items.iter().all(|item| item.payment_id == first.payment_id));
+        Self::Payment(PaymentEvent {
+            entry,
+            kind: kind.into(),
+            sender: get_account_name(market, &sender),
+            payee: get_account_name(market, &payee),
+            payment_id: common_id.and_then(|item| item.payment_id.clone()),
+            asset: only_item.map(|item| item.asset.clone()),
+            amount: only_item.and_then(|item| item.amount.clone()),
+            items,
+        })
     }
 
     pub fn get_ledger_sequence(&self) -> Option<u64> {

@@ -1,32 +1,19 @@
 //! `vireo issuer`: the commands of a custodian's or cash agent's operator.
 
-use std::{
-    collections::BTreeMap,
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+mod book;
+
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
 use serde_json::json;
 use vireo_crypto::PublicKey;
-use vireo_issuer::{IssuerClient, IssuerClientError, api::Supply};
-use vireo_market::{Asset, Market, parse_amount};
-use vireo_reports::{
-    AssetFormat,
-    table::{
-        Column::{Decimal, Text},
-        Table,
-    },
-};
+use vireo_issuer::{IssuerClient, IssuerClientError};
 use vireo_wallet::split_deposit;
-use vireo_workload::{
-    InputError,
-    table::{self, Column, ColumnKind},
-};
 
+use self::book::{MovementArguments, SupplyArguments, print_movements, reconcile_supply};
 use crate::{
     connection::{NetworkArguments, NetworkFiles, get_operator_key_file, read_signing_key},
-    member::terms::{AmountArguments, find_asset, find_member, parse_id},
+    member::terms::{AmountArguments, find_member, parse_id},
     output::{InvalidArgument, OutputFormat},
 };
 
@@ -40,6 +27,8 @@ pub enum IssuerCommand {
     WithdrawBond(WithdrawBondArguments),
     /// Show what is outstanding of each asset, and reconcile it with the issuer's own records
     Supply(SupplyArguments),
+    /// List each deposit and withdrawal with its member, asset, amount and id, in ledger order
+    Movements(MovementArguments),
 }
 
 #[derive(clap::Args)]
@@ -88,17 +77,6 @@ pub struct WithdrawBondArguments {
     operation: OperationArguments,
 }
 
-#[derive(clap::Args)]
-pub struct SupplyArguments {
-    /// A CSV file with the columns asset and amount: what the issuer holds. Any difference gives exit status 1
-    #[arg(long, value_name = "FILE")]
-    custody: Option<PathBuf>,
-    #[command(flatten)]
-    network: NetworkArguments,
-    #[command(flatten)]
-    format: OutputFormat,
-}
-
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_command(command: IssuerCommand) -> Result<ExitCode> {
     let (OperationArguments { id, format, .. }, height) = match command {
@@ -130,6 +108,7 @@ pub async fn run_command(command: IssuerCommand) -> Result<ExitCode> {
             (operation, height)
         }
         IssuerCommand::Supply(arguments) => return reconcile_supply(arguments).await,
+        IssuerCommand::Movements(arguments) => return print_movements(arguments).await,
     };
     let text = format!("Operation {id:?} is final at height {height}");
     format.print_result(&json!({ "operation_id": id, "height": height }), &text).map(|()| ExitCode::SUCCESS)
@@ -144,7 +123,7 @@ async fn call_issuer<T>(
     let client = IssuerClient::connect(operator_key, issuer.key, issuer.address.clone()).await?;
     let result = tokio::time::timeout(network.timeout, call(&client)).await.ok();
     Ok(result.with_context(|| {
-        format!("the issuer did not answer within {:?}; repeating the same command is safe", network.timeout)
+        format!("the issuer did not answer within {:?}, and an operation may still apply; repeat the same command", network.timeout)
     })??)
 }
 
@@ -160,63 +139,4 @@ fn find_bond_account(network: &NetworkFiles, name: &str) -> Result<PublicKey, In
             )
         },
     )
-}
-
-/// Returns the total of each asset. An asset may have several rows, such as one for each custody account.
-fn read_custody_file(path: &Path, market: &Market) -> Result<BTreeMap<Asset, u128>, InputError> {
-    const ASSET: Column = Column::required("asset", ColumnKind::Text);
-    const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
-    let mut totals = BTreeMap::new();
-    table::Table::open(path, &[ASSET, AMOUNT])?.visit_rows(|row| {
-        let asset = find_asset(market, row.parse_text(ASSET)?)
-            .map_err(|reason| row.create_value_error(ASSET, reason))?;
-        let minor_digits = market.get_minor_digits(&asset).unwrap_or(0);
-        *totals.entry(asset).or_default() +=
-            u128::from(row.parse_number(AMOUNT, |text| parse_amount(text, minor_digits))?);
-        Ok(())
-    })?;
-    Ok(totals)
-}
-
-async fn reconcile_supply(SupplyArguments { custody, network, format }: SupplyArguments) -> Result<ExitCode> {
-    let network = network.load_network()?;
-    let market = network.load_market()?;
-    let custody = custody.map(|path| read_custody_file(&path, &market)).transpose()?;
-    let supplies = call_issuer(&network, async |client| client.get_supply().await).await?;
-    let mut supplies: BTreeMap<_, Supply> = supplies.into_iter().collect();
-    for asset in custody.iter().flat_map(BTreeMap::keys) {
-        supplies.entry(asset.clone()).or_default();
-    }
-    let mut difference_count = 0;
-    let create_row = |(asset, supply): (&Asset, &Supply)| {
-        let asset_format = AssetFormat::from_asset(&market, asset);
-        let format_difference = |minuend: u128, subtrahend: u128| {
-            asset_format.format_signed_amount(minuend as i128 - subtrahend as i128)
-        };
-        let held = custody.as_ref().map(|totals| totals.get(asset).copied().unwrap_or(0));
-        difference_count += usize::from(held.is_some_and(|held| held + supply.withdrawn != supply.deposited));
-        [
-            asset.to_string(),
-            asset_format.format_amount(supply.deposited),
-            asset_format.format_amount(supply.withdrawn),
-            format_difference(supply.deposited, supply.withdrawn),
-            held.map(|held| asset_format.format_amount(held)).unwrap_or_default(),
-            held.map(|held| format_difference(held + supply.withdrawn, supply.deposited)).unwrap_or_default(),
-        ]
-    };
-    let rows: Vec<_> = supplies.iter().map(create_row).collect();
-    let columns = [
-        Text("asset"),
-        Decimal("deposited"),
-        Decimal("withdrawn"),
-        Decimal("outstanding"),
-        Decimal("custody"),
-        Decimal("difference"),
-    ];
-    format.print_table(Table::new(columns, rows), &[])?;
-    if difference_count > 0 {
-        eprintln!("error: custody differs from the outstanding amount for {difference_count} assets");
-        return Ok(ExitCode::FAILURE);
-    }
-    Ok(ExitCode::SUCCESS)
 }

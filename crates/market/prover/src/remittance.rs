@@ -1,0 +1,132 @@
+//! What a payment was for, as its sender and its payee read it from the ledger with their keys alone.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::CryptoRng;
+use vireo_crypto::{OpeningBatch, PublicKey, impl_redacted_debug};
+use vireo_market::Market;
+use vireo_protocol::{AssetId, PaymentEffects, PaymentKind, Payout};
+
+use crate::{
+    AccountKeys,
+    memo::{PayoutMemo, open_received_memo, open_sent_memo},
+};
+
+/// The length of unstructured remittance information in ISO 20022.
+pub const MAX_PAYMENT_REFERENCE_BYTES: usize = 140;
+
+/// The ids of a payment, which the memo of its first payout holds. The encoding is on the ledger, so variants are
+/// only appended.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Remittance {
+    Payment {
+        id: String,
+        /// Free text for the payee, such as the beneficiary of a withdrawal.
+        reference: String,
+    },
+    /// The id, asset and amount of each deposit of a batch.
+    Deposits(Vec<(String, AssetId, u64)>),
+}
+
+impl_redacted_debug!(Remittance);
+
+/// One asset that a payment moved under one id.
+#[derive(Clone, PartialEq, Eq)]
+pub struct TermsItem {
+    /// `None` if the payment has no remittance.
+    pub id: Option<String>,
+    pub asset: AssetId,
+    /// `None` if the reader's keys do not open the commitments.
+    pub amount: Option<u64>,
+}
+
+/// A payment without its change, from the side of its sender or of one payee.
+#[derive(Clone, PartialEq, Eq)]
+pub struct PaymentTerms {
+    pub payee: PublicKey,
+    pub items: Vec<TermsItem>,
+    /// The amount of each output, or nothing if the amounts are unknown.
+    pub note_amounts: Vec<u64>,
+    pub remittance: Option<Remittance>,
+}
+
+/// Returns the payouts that `account` made to others or received from the sender, or those of its split.
+fn select_payouts(effects: &PaymentEffects, account: PublicKey) -> Vec<&Payout> {
+    let is_selected = |payout: &&Payout| (payout.owner == account) != (effects.sender == account);
+    let mut payouts: Vec<_> = effects.payouts.iter().filter(is_selected).collect();
+    if effects.kind == PaymentKind::Withdrawal && effects.payouts[0].owner == account {
+        payouts.truncate(1);
+    }
+    if payouts.is_empty() { effects.payouts.iter().collect() } else { payouts }
+}
+
+fn opens_commitments(memo: &PayoutMemo, payout: &Payout, rng: &mut impl CryptoRng) -> bool {
+    let mut batch = OpeningBatch::new();
+    for (output, opening) in payout.outputs.iter().zip(&memo.openings) {
+        batch.add(&output.commitment, opening);
+    }
+    memo.openings.len() == payout.outputs.len() && batch.verify(rng).is_ok()
+}
+
+/// Returns the total of each asset, or `None` if one exceeds `u64::MAX`.
+pub fn sum_by_asset<A: Ord>(amounts: impl IntoIterator<Item = (A, u64)>) -> Option<BTreeMap<A, u64>> {
+    let mut totals = BTreeMap::<A, u64>::new();
+    for (asset, amount) in amounts {
+        let total = totals.entry(asset).or_default();
+        *total = total.checked_add(amount)?;
+    }
+    Some(totals)
+}
+
+impl PaymentTerms {
+    /// Opens a payment in the stream of the account of `keys`. Another sender's amounts are checked against
+    /// their commitments.
+    pub fn open(
+        effects: &PaymentEffects,
+        keys: &AccountKeys,
+        market: &Market,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let payouts = select_payouts(effects, keys.get_account());
+        let open_payout = |payout: &&Payout| {
+            let memo = if payout.owner == keys.get_account() {
+                open_received_memo(&payout.memo, &keys.viewing_key)?
+            } else {
+                let member = market.get_member_by_account(&payout.owner).map(|member| &member.address);
+                let payee =
+                    member.or_else(|| market.issuers.iter().find(|issuer| issuer.account == payout.owner))?;
+                open_sent_memo(payout, &effects.nullifier, &keys.viewing_key, &payee.encryption_key)?
+            };
+            let is_valid = effects.sender == keys.get_account() || opens_commitments(&memo, payout, rng);
+            let amounts: Option<Vec<_>> = memo.openings.iter().map(|opening| opening.get_amount()).collect();
+            Some((amounts.filter(|_| is_valid)?, memo.remittance))
+        };
+        let (amounts, remittances): (Vec<_>, Vec<_>) =
+            payouts.iter().map(open_payout).collect::<Option<_>>().unwrap_or_default();
+        let (note_amounts, remittance) = (amounts.concat(), remittances.into_iter().next().flatten());
+        let assets = payouts.iter().flat_map(|payout| &payout.outputs).map(|output| output.asset);
+        let totals = sum_by_asset(assets.clone().zip(note_amounts.iter().copied())).unwrap_or_default();
+        let list_totals = |id: Option<&String>| {
+            let amounts: BTreeMap<_, _> = assets.map(|asset| (asset, totals.get(&asset).copied())).collect();
+            amounts.into_iter().map(|(asset, amount)| TermsItem { id: id.cloned(), asset, amount }).collect()
+        };
+        let items = match &remittance {
+            Some(Remittance::Payment { id, .. }) => list_totals(Some(id)),
+            Some(Remittance::Deposits(deposits))
+                if sum_by_asset(deposits.iter().map(|(_, asset, amount)| (*asset, *amount)))
+                    .is_some_and(|stated_totals| stated_totals == totals) =>
+            {
+                let create_item =
+                    |(id, asset, amount)| TermsItem { id: Some(id), asset, amount: Some(amount) };
+                deposits.iter().cloned().map(create_item).collect()
+            }
+            _ => list_totals(None),
+        };
+        Self { payee: payouts[0].owner, items, note_amounts, remittance }
+    }
+
+    pub fn get_reference(&self) -> &str {
+        if let Some(Remittance::Payment { reference, .. }) = &self.remittance { reference } else { "" }
+    }
+}

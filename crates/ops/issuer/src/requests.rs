@@ -1,0 +1,121 @@
+//! Decides whether the operator's operations are new, repeated or in conflict, and holds each call until they apply.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use vireo_crypto::PublicKey;
+use vireo_market::MAX_AMOUNT;
+use vireo_protocol::wire::Outbox;
+
+use crate::{
+    api::{IssuerError, IssuerReply, IssuerResponse},
+    book::Book,
+    operation::Operation,
+    pending::PendingOperations,
+    signer::Signer,
+};
+
+const MAX_WAITING_CALLS: usize = 16_384;
+
+/// A caller's key and its request id.
+pub(crate) type Caller = (PublicKey, u64);
+
+/// Returns the height at which the ledger applied the id of `operation`, or fails unless it meant the same terms.
+fn find_height(book: &Book, operation: &Operation) -> Result<Option<u64>, IssuerError> {
+    let Some(applied) = book.find_operation(&operation.key) else { return Ok(None) };
+    match applied.terms {
+        Some(terms) if terms == operation.compute_terms() => Ok(Some(applied.height)),
+        Some(_) => Err(operation.create_conflict_error()),
+        None => Err(IssuerError::UnknownTerms(operation.id.clone().unwrap_or_default())),
+    }
+}
+
+/// The state against which a call's operations are checked.
+pub(crate) struct Admission<'a> {
+    pub signer: &'a Signer,
+    pub book: &'a Book,
+    pub pending: &'a PendingOperations,
+}
+
+impl Admission<'_> {
+    /// Returns those of `operations` that are neither applied nor pending.
+    pub fn select_new(&self, operations: &[Arc<Operation>]) -> Result<Vec<Arc<Operation>>, IssuerError> {
+        let mut new_operations = BTreeMap::<_, Arc<Operation>>::new();
+        for operation in operations {
+            if find_height(self.book, operation)?.is_some() {
+                continue;
+            }
+            match self.pending.find_operation(&operation.key).or(new_operations.get(&operation.key)) {
+                Some(original) if original.compute_terms() == operation.compute_terms() => {}
+                None if !self.is_tag_used(operation) => {
+                    _ = new_operations.insert(operation.key, operation.clone())
+                }
+                _ => return Err(operation.create_conflict_error()),
+            }
+        }
+        Ok(new_operations.into_values().collect())
+    }
+
+    /// One id gives a nullifier for a deposit, and another for the top-up of each account.
+    fn is_tag_used(&self, operation: &Operation) -> bool {
+        let accounts = self.book.list_bond_accounts().chain(self.pending.list_bond_accounts());
+        (accounts.map(|account| self.signer.compute_top_up_nullifier(*account, operation.tag)))
+            .chain([self.signer.compute_deposit_nullifier(&operation.tag)])
+            .any(|key| {
+                self.book.find_operation(&key).is_some() || self.pending.find_operation(&key).is_some()
+            })
+    }
+
+    /// Returns the largest supply that any asset of `new_operations` reaches with them, or fails above the limit.
+    ///
+    /// The ledger sees only commitments, so only the issuer can enforce that limit.
+    pub fn check_supply(&self, new_operations: &[Arc<Operation>]) -> Result<u128, IssuerError> {
+        let mut supplies = BTreeMap::new();
+        for (asset, total) in new_operations.iter().flat_map(|operation| &operation.totals) {
+            let get_supply = || self.book.get_opened_outstanding(asset) + self.pending.get_total(asset);
+            *supplies.entry(asset).or_insert_with(get_supply) += u128::from(*total);
+        }
+        match supplies.into_iter().max_by_key(|(_, supply)| *supply) {
+            Some((asset, supply)) if supply > MAX_AMOUNT.into() => {
+                let asset = self.signer.market.get_asset(asset).expect("the operation's assets are listed");
+                Err(IssuerError::SupplyExceeded(asset.clone()))
+            }
+            largest => Ok(largest.map_or(0, |(_, supply)| supply)),
+        }
+    }
+}
+
+struct WaitingCall {
+    operations: Vec<Arc<Operation>>,
+    /// The highest height among the operations that have been removed.
+    height: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct WaitingCalls(BTreeMap<Caller, WaitingCall>);
+
+impl WaitingCalls {
+    pub fn add_call(&mut self, caller: Caller, operations: Vec<Arc<Operation>>) -> Result<(), IssuerError> {
+        if self.0.len() >= MAX_WAITING_CALLS {
+            return Err(IssuerError::Busy);
+        }
+        self.0.insert(caller, WaitingCall { operations, height: 0 });
+        Ok(())
+    }
+
+    /// Answers each call whose operations are all in `book`, or one of whose ids has applied with other terms.
+    pub fn answer_calls(&mut self, book: &Book, outbox: &mut Outbox) {
+        let advance_call = |call: &mut WaitingCall| {
+            while let Some(operation) = call.operations.last() {
+                let Some(height) = find_height(book, operation)? else { return Ok(None) };
+                call.height = call.height.max(height);
+                call.operations.pop();
+            }
+            Ok(Some(IssuerReply::Issued { height: call.height }))
+        };
+        self.0.retain(|&(key, request_id), call| {
+            let Some(result) = advance_call(call).transpose() else { return true };
+            outbox.send(key, &IssuerResponse { request_id, result });
+            false
+        });
+    }
+}

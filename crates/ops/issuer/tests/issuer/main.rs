@@ -1,0 +1,4 @@
+//! The issuer's core on virtual time, with a real ledger.
+
+mod fixture;
+mod recovery;
