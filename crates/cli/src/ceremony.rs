@@ -17,7 +17,7 @@ use vireo_deployment::{Endpoints, Profile};
 use vireo_market::{Currency, Date, MemberId, MemberRole, ReferenceData};
 use vireo_protocol::{Parameters, limits::VENUE_COMMITTEE_SIZE};
 use vireo_runtime::{Role, write_json, write_toml};
-use vireo_tables::{instruments::InstrumentFile, reference_data::load_currency_values};
+use vireo_tables::{TableOptions, instruments::InstrumentFile, reference_data::load_currency_values};
 
 use crate::{
     node::NodeArguments,
@@ -117,6 +117,8 @@ enum CeremonyCommand {
         /// The first currency values, in a file with the columns currency and reference_value
         #[arg(long, value_name = "FILE")]
         currencies: Option<PathBuf>,
+        #[command(flatten)]
+        table_options: TableOptions,
     },
 }
 
@@ -202,11 +204,13 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
             let addresses_digest = compute_file_digest(&layout.get_addresses_file())?;
             format!("Network id: {network_id}\nAddresses digest: {addresses_digest}")
         }
-        CeremonyCommand::BuildMarket { instruments, currencies } => {
+        CeremonyCommand::BuildMarket { instruments, currencies, table_options } => {
             let roster = Roster::load(&layout)?;
-            let file = InstrumentFile::load(&instruments)?;
-            let currency_values =
-                currencies.as_deref().map(load_currency_values).transpose()?.unwrap_or_default();
+            let file = InstrumentFile::load_listings(&instruments, &table_options)?;
+            let currency_values = currencies
+                .map(|path| load_currency_values(&path, &table_options))
+                .transpose()?
+                .unwrap_or_default();
             let reference_data = ReferenceData { prices: file.list_reference_prices(), currency_values };
             roster.write_market(file.instruments, reference_data)?;
             Endpoints::update_directory(&layout, &roster)?;

@@ -1,13 +1,26 @@
-//! `vireo market`: the members, instruments and business date as a directory knows them.
+//! `vireo market`: the members, instruments and business date as a directory knows them, and the daily prices.
 
-use anyhow::Result;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
 use serde_json::json;
-use vireo_market::Market;
-use vireo_market_sync::{MarketStore, UpdatesFile};
+use vireo_ceremony::PRICE_PUBLISHER_KEY_NAME;
+use vireo_crypto::{Secret, SigningKey};
+use vireo_market::{Market, ReferenceData};
+use vireo_market_sync::{Delivery, MarketStore, Publisher, UpdatesFile};
+use vireo_reports::{
+    format_time,
+    table::{Column, Table},
+};
+use vireo_runtime::{SystemClock, WallClock, write_key_file};
+use vireo_tables::{
+    TableOptions,
+    reference_data::{load_currency_values, load_reference_prices},
+};
 
 use crate::{
-    connection::{MemberArguments, NetworkArguments},
-    output::OutputFormat,
+    connection::{MemberArguments, NetworkArguments, NetworkFiles, read_signing_key},
+    output::{InvalidArgument, OutputFormat, check_absent, print_text},
 };
 
 #[derive(clap::Subcommand)]
@@ -26,6 +39,40 @@ pub enum MarketCommand {
         #[command(flatten)]
         format: OutputFormat,
     },
+    /// Show each instrument's reference price and collar, and the value of its currency
+    Prices {
+        #[command(flatten)]
+        network: NetworkArguments,
+        #[command(flatten)]
+        format: OutputFormat,
+    },
+    /// Sign reference prices, collars and currency values, and send them to every gateway. Others keep their values
+    PublishPrices(PublishArguments),
+    /// Generate the key of a price publisher, and print the public key that the operators must appoint
+    CreatePublisherKey {
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct PublishArguments {
+    /// Has the columns instrument_id and reference_price, and optionally collar_percent
+    #[arg(long, value_name = "FILE", required_unless_present = "currencies")]
+    prices: Option<PathBuf>,
+    /// Has the columns currency and reference_value
+    #[arg(long, value_name = "FILE")]
+    currencies: Option<PathBuf>,
+    /// The price publisher's key [default: keys/price-publisher.key in the network directory]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    table_options: TableOptions,
+    #[command(flatten)]
+    network: NetworkArguments,
+    #[command(flatten)]
+    format: OutputFormat,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -41,7 +88,88 @@ pub async fn run_command(command: MarketCommand) -> Result<()> {
             UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;
             print_market(&market, format)
         }
+        MarketCommand::Prices { network, format } => {
+            format.print_table(create_price_table(&network.load_network()?.load_market()?), &[])
+        }
+        MarketCommand::PublishPrices(arguments) => publish_prices(arguments).await,
+        MarketCommand::CreatePublisherKey { output } => {
+            check_absent(&output)?;
+            let secret = Secret::generate(&mut rand::rng());
+            write_key_file(&output, &secret)?;
+            print_text(&SigningKey::from_secret(&secret).get_public_key().to_string())
+        }
     }
+}
+
+pub fn create_publisher(network: &NetworkFiles, signing_key: SigningKey) -> Publisher<'_> {
+    let addresses = network.endpoints.create_address_book();
+    Publisher { configuration: &network.configuration, addresses, signing_key, timeout: network.timeout }
+}
+
+async fn publish_prices(arguments: PublishArguments) -> Result<()> {
+    let (network, options) = (arguments.network.load_network()?, &arguments.table_options);
+    let market = network.load_market()?;
+    let expected_key = market
+        .price_publisher
+        .context("the market has no price publisher; see `vireo change propose set-price-publisher`")?;
+    let signing_key =
+        read_signing_key(&arguments.key.unwrap_or(network.layout.get_key_file(PRICE_PUBLISHER_KEY_NAME)))?;
+    if signing_key.get_public_key() != expected_key {
+        return Err(
+            InvalidArgument::new("--key", format!("the market's price publisher is {expected_key}")).into()
+        );
+    }
+    let publisher = create_publisher(&network, signing_key);
+    // A publication repeats the previous one's other entries, which this directory may lack.
+    let market = publisher.fetch_publication(market).await.context("cannot read the latest publication")?;
+    let prices = arguments.prices.map(|path| load_reference_prices(&path, &market, options)).transpose()?;
+    let values = arguments.currencies.map(|path| load_currency_values(&path, options)).transpose()?;
+    let changes =
+        ReferenceData { prices: prices.unwrap_or_default(), currency_values: values.unwrap_or_default() };
+    let (price_count, currency_count) = (changes.prices.len(), changes.currency_values.len());
+    let publication =
+        market.sign_publication(changes, SystemClock.get_unix_time_ms(), &publisher.signing_key);
+    let market = market
+        .apply_publication(publication.into())
+        .context("no publication can follow the latest; appoint another publisher")?;
+    let Delivery { stored_count, holder_count } = publisher
+        .send_publication(&market)
+        .await
+        .context("the prices may not be published; repeat the command")?;
+    UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;
+    arguments.format.print_result(
+        &json!({
+            "price_count": price_count,
+            "currency_count": currency_count,
+            "stored_count": stored_count,
+            "holder_count": holder_count,
+        }),
+        &format!(
+            "Published {price_count} prices and {currency_count} currency values. {stored_count} of the \
+             {holder_count} nodes that hold the market have stored them"
+        ),
+    )
+}
+
+fn create_price_table(market: &Market) -> Table<'_> {
+    let columns = [
+        Column::Text("instrument_id"),
+        Column::Decimal("reference_price"),
+        Column::Decimal("collar_percent"),
+        Column::Text("currency"),
+        Column::Decimal("reference_value"),
+    ];
+    let rows = market.instruments.iter().map(|instrument| {
+        let price = market.get_reference_price(&instrument.id);
+        [
+            instrument.id.to_string(),
+            price.map(|price| instrument.format_price(price.encoded_price)).unwrap_or_default(),
+            price.map(|price| price.collar_percent.to_string()).unwrap_or_default(),
+            instrument.currency.to_string(),
+            market.get_currency_value(instrument.currency).map(|value| value.to_string()).unwrap_or_default(),
+        ]
+    });
+    Table::new(columns, rows)
 }
 
 fn print_market(market: &Market, format: OutputFormat) -> Result<()> {
@@ -49,18 +177,42 @@ fn print_market(market: &Market, format: OutputFormat) -> Result<()> {
         market.members.iter().filter(|member| member.is_suspended).map(|member| member.id.as_str()).collect();
     let (update_count, member_count, instrument_count) =
         (market.get_sequence(), market.members.len(), market.instruments.len());
+    let published_at =
+        market.history.publication.as_ref().map(|latest| format_time(latest.published_unix_ms));
     let json = json!({
         "update_count": update_count,
         "settlement_date": market.settlement_date,
         "member_count": member_count,
         "instrument_count": instrument_count,
         "suspended_members": suspended_members,
+        "suspended_instruments": market.history.suspended_instruments,
+        "time_zone": market.calendar.time_zone,
+        "holidays": market.calendar.holidays,
+        "price_publisher": market.price_publisher,
+        "prices_published_at": published_at,
     });
-    let text = format!(
-        "Updates:         {update_count}\nSettlement date: {}\nInstruments:     {instrument_count}\n\
-         Members:         {member_count}\nSuspended:       {}",
-        market.settlement_date,
-        if suspended_members.is_empty() { "none".to_owned() } else { suspended_members.join(", ") }
-    );
+    let join_names = |names: Vec<String>| if names.is_empty() { "none".to_owned() } else { names.join(", ") };
+    let suspended_instruments = market.history.suspended_instruments.iter().map(|id| id.as_str());
+    let lines = [
+        ("Updates:", update_count.to_string()),
+        ("Settlement date:", market.settlement_date.to_string()),
+        ("Instruments:", instrument_count.to_string()),
+        ("Members:", member_count.to_string()),
+        (
+            "Suspended:",
+            join_names(
+                suspended_members.into_iter().chain(suspended_instruments).map(String::from).collect(),
+            ),
+        ),
+        ("Time zone:", market.calendar.time_zone.to_string()),
+        (
+            "Next holidays:",
+            join_names(
+                market.calendar.holidays.range(market.settlement_date..).map(ToString::to_string).collect(),
+            ),
+        ),
+        ("Prices from:", published_at.unwrap_or("no publication".to_owned())),
+    ];
+    let text = lines.map(|(label, value)| format!("{label:<17}{value}")).join("\n");
     format.print_result(&json, &text)
 }

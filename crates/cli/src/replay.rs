@@ -55,6 +55,8 @@ pub struct ReplayArguments {
     /// `vireo check` nor `vireo audit` can then verify those proofs
     #[arg(long, conflicts_with = "network")]
     discard_proofs: bool,
+    #[command(flatten)]
+    table_options: vireo_tables::TableOptions,
 }
 
 // The replay itself runs on the main thread, and the workers carry deposits and the relays of partitions.
@@ -71,7 +73,7 @@ pub async fn run_replay(arguments: ReplayArguments) -> Result<()> {
         has_history: !arguments.no_history,
         discards_proofs: arguments.discard_proofs,
     };
-    let plan = ReplayPlan::load(&workload_directory, options)?;
+    let plan = ReplayPlan::load(&workload_directory, &arguments.table_options, options)?;
 
     tracing_subscriber::fmt().with_env_filter("error,vireo_harness=warn").with_writer(io::stderr).init();
     let (executable, display) = (std::env::current_exe()?, ProgressDisplay::new());

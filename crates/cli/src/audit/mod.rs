@@ -16,7 +16,7 @@ use vireo_runtime::read_configuration;
 pub struct GenesisArgument {
     /// The network's genesis.json, from a source that you trust. A changes.json beside it is verified and applied
     #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
+    pub genesis: PathBuf,
 }
 
 impl GenesisArgument {

@@ -1,26 +1,20 @@
 //! The changes of the market. The ledger gets a salted digest, and the nodes that may see it get the plaintext.
 
-use std::{
-    collections::BTreeSet,
-    path::PathBuf,
-    time::{Duration, Instant},
-};
+use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
-use vireo_ceremony::{NodeDescriptor, read_descriptor, read_member_descriptors};
-use vireo_crypto::Digest;
+use anyhow::{Context, Result, bail};
+use vireo_ceremony::{Layout, NodeDescriptor, read_descriptor, read_member_descriptors};
+use vireo_crypto::{Digest, PublicKey, SigningKey};
 use vireo_market::{
-    CommittedUpdate, Date, Instrument, InstrumentKind, Market, MarketChange, MarketUpdate, MemberId,
+    CommittedUpdate, Date, InstrumentId, Market, MarketChange, MarketUpdate, MemberId, TimeZone,
     list_market_commitments,
 };
-use vireo_market_sync::{MarketStore, UpdatesFile, list_market_holders, publish_updates};
-use vireo_protocol::{ChangeAction, limits::DECISION_QUORUM};
+use vireo_market_sync::{Delivery, MarketStore, UpdatesFile, read_market};
+use vireo_protocol::{ChangeAction, Configuration};
 use vireo_runtime::Role;
 
-use crate::{connection::NetworkFiles, output::InvalidArgument};
-
-/// How long a submission waits for the nodes that are down, once enough others hold the update.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
+use super::listings::{InstrumentFileArguments, ListingArguments};
+use crate::{connection::NetworkFiles, market::create_publisher, output::InvalidArgument};
 
 #[derive(clap::Subcommand)]
 pub enum MarketProposal {
@@ -37,15 +31,30 @@ pub enum MarketProposal {
     /// Let a suspended member trade again
     ReinstateMember { id: MemberId },
     /// List instruments
-    ListInstruments {
-        /// In the format of a workload's instruments.csv
-        file: PathBuf,
-        /// The issuer of each new asset, by its position in the genesis file
-        #[arg(long, value_name = "INDEX", default_value_t = 0)]
-        issuer_index: u8,
-    },
-    /// Roll the business date, to which interest accrues
+    ListInstruments(ListingArguments),
+    /// Replace the terms of listed instruments. Past trades keep theirs
+    CorrectInstruments(InstrumentFileArguments),
+    /// Stop all trading in an instrument. Members can still transfer and withdraw it
+    SuspendInstrument { id: InstrumentId },
+    /// Let a suspended instrument trade again
+    ReinstateInstrument { id: InstrumentId },
+    /// Roll the business date, to which interest accrues, to a business day at most 28 days later
     RollDate { date: Date },
+    /// Change the market's time zone or holidays
+    ChangeCalendar {
+        /// An IANA name, such as Europe/London
+        #[arg(long, value_name = "NAME")]
+        time_zone: Option<TimeZone>,
+        #[arg(long, value_name = "DATES", value_delimiter = ',')]
+        add_holidays: Vec<Date>,
+        #[arg(long, value_name = "DATES", value_delimiter = ',')]
+        remove_holidays: Vec<Date>,
+    },
+    /// Appoint the key that publishes reference prices, collars and currency values
+    SetPricePublisher {
+        /// As `vireo market create-publisher-key` prints it
+        key: PublicKey,
+    },
 }
 
 /// Returns the directory's market, which must have every update of the changes up to `change_count`.
@@ -63,6 +72,12 @@ fn load_market_at(network: &NetworkFiles, change_count: u32) -> Result<(Market, 
         );
     }
     Ok((market, numbers.len() as u64))
+}
+
+/// Returns the market beside `genesis_file`, if there is one and it has every update so far.
+pub(super) fn read_signer_market(genesis_file: &Path, configuration: &Configuration) -> Option<Market> {
+    let market = read_market(&genesis_file.with_file_name(Layout::MARKET_FILE)).ok()?;
+    (market.history.updates.len() == list_market_commitments(configuration).count()).then_some(market)
 }
 
 fn create_admissions(
@@ -89,21 +104,6 @@ fn create_admissions(
     Ok(changes)
 }
 
-fn create_listings(market: &Market, instruments: Vec<Instrument>, issuer_index: u8) -> Vec<MarketChange> {
-    let mut new_assets = BTreeSet::new();
-    let list_instrument = |instrument: Instrument| {
-        let issuer_indexes = [instrument.get_traded_asset(), instrument.get_cash_asset()]
-            .into_iter()
-            .filter(|asset| {
-                issuer_index != 0 && market.get_asset_id(asset).is_none() && new_assets.insert(asset.clone())
-            })
-            .map(|asset| (asset, issuer_index))
-            .collect();
-        MarketChange::ListInstrument { instrument, issuer_indexes }
-    };
-    instruments.into_iter().map(list_instrument).collect()
-}
-
 impl MarketProposal {
     pub(super) fn create_update(self, network: &NetworkFiles) -> Result<MarketUpdate> {
         let (market, _) = load_market_at(network, network.configuration.get_change_count())?;
@@ -111,62 +111,33 @@ impl MarketProposal {
             Self::AdmitMember { ids, gateway } => create_admissions(network, &market, &gateway, &ids)?,
             Self::SuspendMember { id } => vec![MarketChange::SuspendMember(id)],
             Self::ReinstateMember { id } => vec![MarketChange::ReinstateMember(id)],
-            Self::ListInstruments { file, issuer_index } => create_listings(
-                &market,
-                vireo_tables::instruments::InstrumentFile::load(&file)?.instruments,
-                issuer_index,
-            ),
+            Self::ListInstruments(arguments) => arguments.create_listings(&market)?,
+            Self::CorrectInstruments(arguments) => arguments.create_corrections(&market)?,
+            Self::SuspendInstrument { id } => vec![MarketChange::SuspendInstrument(id)],
+            Self::ReinstateInstrument { id } => vec![MarketChange::ReinstateInstrument(id)],
+            Self::ChangeCalendar { time_zone, add_holidays, remove_holidays } => {
+                (time_zone.into_iter().map(MarketChange::SetTimeZone))
+                    .chain(add_holidays.into_iter().map(MarketChange::AddHoliday))
+                    .chain(remove_holidays.into_iter().map(MarketChange::RemoveHoliday))
+                    .collect()
+            }
+            Self::SetPricePublisher { key } if !key.is_valid() || network.configuration.is_node_key(&key) => {
+                return Err(
+                    InvalidArgument::new("KEY", "expected an Ed25519 public key that no node has").into()
+                );
+            }
+            Self::SetPricePublisher { key } => vec![MarketChange::SetPricePublisher(key)],
             Self::RollDate { date } => {
                 vec![MarketChange::RollDate { previous_date: market.settlement_date, settlement_date: date }]
             }
         };
+        if changes.is_empty() {
+            return Err(InvalidArgument::new("change", "it would change nothing").into());
+        }
         let update = MarketUpdate { salt: Digest(rand::random()), changes };
         market.check_update(&update).map_err(|error| InvalidArgument::new("change", error))?;
         Ok(update)
     }
-}
-
-fn describe_instrument(Instrument { id, currency, kind }: &Instrument) -> String {
-    match kind {
-        InstrumentKind::Fx { base_currency } => format!("{id}: {base_currency} against {currency}"),
-        InstrumentKind::Bond(bond) => format!(
-            "{id}: {}% bond in {currency}, {} coupons a year, {}, from {} to {}",
-            bond.coupon_percent,
-            u8::from(bond.coupon_frequency),
-            bond.day_count,
-            bond.issue_date,
-            bond.maturity_date
-        ),
-    }
-}
-
-/// Returns one line for each change, with every field that the digest covers.
-pub(super) fn describe_update(update: &MarketUpdate) -> String {
-    let describe_change = |change: &MarketChange| match change {
-        MarketChange::AdmitMember(member) => format!(
-            "admit {}{} {}: account {}, encryption key {}, gateway {}",
-            if member.is_suspended { "suspended " } else { "" },
-            format!("{:?}", member.role).to_lowercase(),
-            member.id,
-            member.address.account,
-            member.address.encryption_key,
-            member.gateway
-        ),
-        MarketChange::AddGatewayAddress { gateway, address } => {
-            format!("reach gateway {gateway} at {address:?}")
-        }
-        MarketChange::SuspendMember(id) => format!("suspend {id}"),
-        MarketChange::ReinstateMember(id) => format!("reinstate {id}"),
-        MarketChange::ListInstrument { instrument, issuer_indexes } => {
-            let issuers =
-                issuer_indexes.iter().map(|(asset, index)| format!("; issuer {index} issues {asset}"));
-            format!("list {}{}", describe_instrument(instrument), issuers.collect::<String>())
-        }
-        MarketChange::RollDate { previous_date, settlement_date } => {
-            format!("roll the date from {previous_date} to {settlement_date}")
-        }
-    };
-    update.changes.iter().map(|change| format!("\n  - {}", describe_change(change))).collect()
 }
 
 /// Fails if change `number` with `update` would have no effect, or if this directory could not publish it.
@@ -193,20 +164,10 @@ pub(super) async fn publish_update(
         market = market.apply_update(&CommittedUpdate { ledger_time_ms, update });
     }
     UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;
-    let (holders, started_at) = (list_market_holders(configuration, &market), Instant::now());
-    loop {
-        let addresses = network.endpoints.create_address_book();
-        let missing_keys =
-            publish_updates(configuration, &market, index, addresses, STRAGGLER_TIMEOUT).await?;
-        let node_count =
-            holders.difference(&missing_keys).filter(|key| configuration.find_slot(key).is_some()).count();
-        if node_count >= DECISION_QUORUM {
-            return Ok((holders.len() - missing_keys.len(), holders.len()));
-        }
-        ensure!(
-            started_at.elapsed() < network.timeout,
-            "change {number} is final, but only {node_count} decision nodes have stored its market update, \
-             expected at least {DECISION_QUORUM}; submit it again"
-        );
-    }
+    let publisher = create_publisher(network, SigningKey::generate(&mut rand::rng()));
+    let Delivery { stored_count, holder_count } = (publisher.send_updates(&market, index).await)
+        .with_context(|| {
+            format!("change {number} is final, but its market update is not stored; submit it again")
+        })?;
+    Ok((stored_count, holder_count))
 }

@@ -1,7 +1,9 @@
 //! `vireo change`: propose, sign, submit and list the changes of a running network.
 
 mod description;
+mod listings;
 mod market;
+mod market_description;
 mod proposal;
 
 use std::{
@@ -12,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use vireo_market::MarketUpdate;
+use vireo_market::{Market, MarketUpdate};
 use vireo_protocol::{Change, ChangeAction, Configuration, OperatorSignature, SignedChange};
 use vireo_reports::{
     format_time,
@@ -22,7 +24,8 @@ use vireo_runtime::{CHANGES_FILE, FormatVersion, read_json, write_changes, write
 
 use self::{
     description::{describe_change, summarize_action},
-    market::{MarketProposal, check_update, describe_update, publish_update},
+    market::{MarketProposal, check_update, publish_update, read_signer_market},
+    market_description::UpdateDescriber,
     proposal::Proposal,
 };
 use crate::{
@@ -126,7 +129,9 @@ fn describe_file(
     configuration: &Configuration,
     change: &Change,
     market_update: Option<&MarketUpdate>,
+    market: Option<&Market>,
 ) -> String {
+    let describe_update = |update| UpdateDescriber { configuration, market, update }.describe_update();
     describe_change(configuration, change) + &market_update.map(describe_update).unwrap_or_default()
 }
 
@@ -161,8 +166,9 @@ async fn propose_change(ProposeArguments { output, network, kind }: ProposeArgum
     };
     let change = (network.configuration.create_change(action, addresses))
         .map_err(|error| InvalidArgument::new("change", error))?;
+    let market = update.as_ref().map(|_| network.load_market()).transpose()?;
     let (description, threshold) = (
-        describe_file(&network.configuration, &change, update.as_ref()),
+        describe_file(&network.configuration, &change, update.as_ref(), market.as_ref()),
         network.configuration.operators.threshold,
     );
     write_change_file(&output, SignedChange::new(change), update)?;
@@ -184,7 +190,13 @@ fn sign_change(SignArguments { file, key, genesis, yes }: SignArguments) -> Resu
     if !configuration.operators.keys.contains(&operator) {
         return Err(InvalidArgument::new("--key", format!("{operator} is not an operator's key")).into());
     }
-    print_text(&describe_file(&configuration, &signed.change, update.as_ref()))?;
+    let market = update.as_ref().and_then(|_| read_signer_market(&genesis.genesis, &configuration));
+    (update.iter().try_for_each(|update| match &market {
+        Some(market) => market.check_update(update),
+        None => update.check_plausibility(&Default::default()),
+    }))
+    .with_context(|| format!("{} is not a valid change of the market", file.display()))?;
+    print_text(&describe_file(&configuration, &signed.change, update.as_ref(), market.as_ref()))?;
     if !yes {
         eprint!("Type yes to sign: ");
         let mut answer = String::new();

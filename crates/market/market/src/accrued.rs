@@ -1,115 +1,162 @@
-//! Bond terms and accrued interest.
-//!
-//! Coupon dates step back from maturity, unadjusted, and fall on month ends if maturity does. Interest accrues
-//! from the issue date in the first period. The year fraction is exact, and the amount is rounded once.
+//! Bond terms and accrued interest. The year fraction is exact, and the amount is rounded once.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jiff::{Span, civil};
+use jiff::{ToSpan, civil};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Date,
+    Calendar, Date, DayCount, InstrumentError,
     decimal::{DecimalError, divide_rounding_half_up, format_scaled, parse_scaled},
+    schedule::Schedule,
     text_encoding::{ParseError, impl_text_serde},
 };
 
+pub const MAX_EX_DIVIDEND_DAYS: u8 = 30;
+
 /// The terms of a fixed-rate or zero-coupon bond.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct BondInstrument {
     pub coupon_percent: CouponRate,
     pub coupon_frequency: CouponFrequency,
     pub day_count: DayCount,
     pub issue_date: Date,
     pub maturity_date: Date,
+    /// The end of the first period, from which the other coupon dates step forward.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_coupon_date: Option<Date>,
+    /// The start of the last period.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub penultimate_coupon_date: Option<Date>,
+    /// The seller keeps a coupon if the trade settles this many business days before it, or later. 0 for never.
+    #[serde(default)]
+    pub ex_dividend_days: u8,
+    /// Not a term: a [`Market`](crate::Market) attaches its own to each bond that has `ex_dividend_days`. Without
+    /// one, every weekday is a business day.
+    #[serde(skip)]
+    pub calendar: Option<Arc<Calendar>>,
+}
+
+/// The days on which interest is due: from the last coupon to settlement, or from settlement to the next coupon.
+struct Accrual {
+    start: civil::Date,
+    end: civil::Date,
+    /// -1 in an ex-dividend period, and otherwise 1.
+    sign: i8,
 }
 
 impl BondInstrument {
-    /// Returns the interest accrued on `quantity` minor units of face, in minor units, rounded half up.
-    pub(crate) fn compute_accrued(&self, quantity: u64, settlement_date: Date) -> Result<u64, DecimalError> {
-        let Some((days, days_per_year)) = self.compute_year_fraction(settlement_date) else {
-            return Ok(0);
-        };
-        let numerator = (u128::from(quantity) * u128::from(self.coupon_percent.0))
-            .checked_mul(days.into())
-            .ok_or(DecimalError::AmountTooLarge)?;
-        divide_rounding_half_up(
-            numerator,
-            u128::from(CouponRate::HUNDRED_PERCENT) * u128::from(days_per_year),
-        )
-    }
-
-    /// Returns the days of accrued interest at `settlement_date`, under the bond's day count.
-    pub fn count_accrued_days(&self, settlement_date: Date) -> u32 {
-        self.compute_year_fraction(settlement_date).map_or(0, |(days, _)| days)
-    }
-
-    /// Returns the accrual period as a numerator and a non-zero denominator, or `None` if nothing accrues.
-    fn compute_year_fraction(&self, settlement_date: Date) -> Option<(u32, u32)> {
-        if settlement_date <= self.issue_date || settlement_date >= self.maturity_date {
-            return None;
+    /// Returns a bond whose coupon dates step back from maturity, and that has no ex-dividend period.
+    pub fn new(
+        coupon_percent: CouponRate,
+        coupon_frequency: CouponFrequency,
+        day_count: DayCount,
+        issue_date: Date,
+        maturity_date: Date,
+    ) -> Self {
+        Self {
+            coupon_percent,
+            coupon_frequency,
+            day_count,
+            issue_date,
+            maturity_date,
+            first_coupon_date: None,
+            penultimate_coupon_date: None,
+            ex_dividend_days: 0,
+            calendar: None,
         }
-        let end = settlement_date.0;
-        let (period_start, period_end) = self.find_coupon_period(end)?;
-        let start = period_start.max(self.issue_date.0);
-        let coupons_per_year = u32::from(u8::from(self.coupon_frequency));
-        Some(match self.day_count {
-            DayCount::ActualActualIcma => {
-                (count_days(start, end), coupons_per_year * count_days(period_start, period_end))
-            }
-            DayCount::Actual360 => (count_days(start, end), 360),
-            DayCount::Actual365Fixed => (count_days(start, end), 365),
-            DayCount::Thirty360Us => (count_days_30_360_us(start, end), 360),
-            DayCount::Thirty360European => {
-                (count_days_30_360(start, start.day().min(30), end, end.day().min(30)), 360)
-            }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), InstrumentError> {
+        let Self { issue_date, maturity_date, first_coupon_date, penultimate_coupon_date, .. } = *self;
+        if maturity_date <= issue_date {
+            return Err(InstrumentError::MaturityNotAfterIssue { issue_date, maturity_date });
+        }
+        let Some(schedule) = Schedule::new(self) else {
+            return self
+                .find_schedule_field()
+                .map_or(Ok(()), |field| Err(InstrumentError::NeedsCoupons { field }));
+        };
+        if let Some(date) = first_coupon_date.filter(|&date| date <= issue_date || date > maturity_date) {
+            return Err(InstrumentError::InvalidFirstCouponDate(date));
+        }
+        if let Some(date) = penultimate_coupon_date
+            && (date <= issue_date
+                || date >= maturity_date
+                || Some(date) < first_coupon_date
+                || !schedule.is_regular_date(date.0))
+        {
+            return Err(InstrumentError::InvalidPenultimateCouponDate(date));
+        }
+        if self.ex_dividend_days > MAX_EX_DIVIDEND_DAYS {
+            return Err(InstrumentError::ExDividendTooLong(self.ex_dividend_days));
+        }
+        Ok(())
+    }
+
+    /// Returns the name of an optional term that the bond states.
+    pub(crate) fn find_schedule_field(&self) -> Option<&'static str> {
+        (self.first_coupon_date.map(|_| "first_coupon_date"))
+            .or(self.penultimate_coupon_date.map(|_| "penultimate_coupon_date"))
+            .or((self.ex_dividend_days > 0).then_some("ex_dividend_days"))
+    }
+
+    /// Returns the interest accrued on `quantity` minor units of face, in minor units, rounded half away from zero.
+    pub(crate) fn compute_accrued(&self, quantity: u64, settlement_date: Date) -> Result<i64, DecimalError> {
+        let Some(accrual) = self.find_accrual(settlement_date) else { return Ok(0) };
+        let Some((numerator, denominator)) = self.compute_year_fraction(&accrual) else { return Ok(0) };
+        let numerator = (u128::from(quantity) * u128::from(self.coupon_percent.0))
+            .checked_mul(numerator.into())
+            .ok_or(DecimalError::AmountTooLarge)?;
+        let denominator = u128::from(CouponRate::HUNDRED_PERCENT) * u128::from(denominator);
+        Ok(i64::from(accrual.sign) * divide_rounding_half_up(numerator, denominator)?.cast_signed())
+    }
+
+    /// Returns the days of accrued interest at `settlement_date`, which are negative in an ex-dividend period.
+    pub fn count_accrued_days(&self, settlement_date: Date) -> i64 {
+        (self.find_accrual(settlement_date)).map_or(0, |Accrual { start, end, sign }| {
+            i64::from(sign) * i64::from(self.day_count.count_days(start, end))
         })
     }
 
-    /// Returns the coupon dates with `start <= date < end`, or `None` for a zero-coupon bond.
-    fn find_coupon_period(&self, date: civil::Date) -> Option<(civil::Date, civil::Date)> {
-        let period_months = 12u32.checked_div(u8::from(self.coupon_frequency).into())?;
-        let period_count = count_months(date, self.maturity_date.0).unsigned_abs() / period_months;
-        let compute_date = |period_count: u32| self.compute_coupon_date(period_count * period_months);
-        // This is the first coupon date in or after the month of `date`.
-        let coupon_date = compute_date(period_count)?;
-        if coupon_date > date {
-            Some((compute_date(period_count + 1)?, coupon_date))
-        } else {
-            Some((coupon_date, compute_date(period_count.checked_sub(1)?)?))
+    /// Returns `None` if nothing accrues.
+    fn find_accrual(&self, settlement_date: Date) -> Option<Accrual> {
+        if settlement_date <= self.issue_date || settlement_date >= self.maturity_date {
+            return None;
         }
+        let date = settlement_date.0;
+        let (start, coupon_date) = Schedule::new(self)?.find_coupon_period(date)?;
+        (date > start).then(|| match self.is_ex_dividend(date, coupon_date) {
+            true => Accrual { start: date, end: coupon_date, sign: -1 },
+            false => Accrual { start, end: date, sign: 1 },
+        })
     }
 
-    fn compute_coupon_date(&self, months_before_maturity: u32) -> Option<civil::Date> {
-        let maturity_date = self.maturity_date.0;
-        let date = maturity_date.checked_sub(Span::new().try_months(months_before_maturity).ok()?).ok()?;
-        Some(if is_month_end(maturity_date) { date.last_of_month() } else { date })
+    /// Returns a numerator and a non-zero denominator.
+    fn compute_year_fraction(&self, &Accrual { start, end, .. }: &Accrual) -> Option<(u64, u64)> {
+        let days = self.day_count.count_days(start, end).into();
+        Some(match self.day_count {
+            DayCount::ActualActualIcma => {
+                let (numerator, denominator) = Schedule::new(self)?.count_periods(start, end)?;
+                (numerator, denominator * u64::from(u8::from(self.coupon_frequency)))
+            }
+            DayCount::Actual365Fixed => (days, 365),
+            DayCount::Actual360 | DayCount::Thirty360Us | DayCount::Thirty360European => (days, 360),
+        })
     }
-}
 
-fn is_month_end(date: civil::Date) -> bool {
-    date.day() == date.days_in_month()
-}
-
-fn count_months(start: civil::Date, end: civil::Date) -> i32 {
-    12 * (i32::from(end.year()) - i32::from(start.year())) + i32::from(end.month() - start.month())
-}
-
-fn count_days(start: civil::Date, end: civil::Date) -> u32 {
-    (end - start).get_days().unsigned_abs()
-}
-
-fn count_days_30_360(start: civil::Date, start_day: i8, end: civil::Date, end_day: i8) -> u32 {
-    (30 * count_months(start, end) + i32::from(end_day - start_day)).unsigned_abs()
-}
-
-fn count_days_30_360_us(start: civil::Date, end: civil::Date) -> u32 {
-    let is_february_end = |date: civil::Date| date.month() == 2 && is_month_end(date);
-    let start_day = if is_february_end(start) { 30 } else { start.day().min(30) };
-    let ends_on_day_30 =
-        (is_february_end(start) && is_february_end(end)) || (end.day() == 31 && start_day == 30);
-    count_days_30_360(start, start_day, end, if ends_on_day_30 { 30 } else { end.day() })
+    /// Returns whether fewer than `ex_dividend_days` business days lie strictly between the two dates.
+    fn is_ex_dividend(&self, settlement_date: civil::Date, coupon_date: civil::Date) -> bool {
+        let is_business_day = |&date: &Date| match &self.calendar {
+            Some(calendar) => calendar.is_business_day(date),
+            None => !date.is_weekend(),
+        };
+        let dates = settlement_date.series(1.day()).skip(1).take_while(|&date| date < coupon_date);
+        let day_count = usize::from(self.ex_dividend_days);
+        dates.map(Date).filter(is_business_day).take(day_count).count() < day_count
+    }
 }
 
 /// An annual coupon rate. Its text form is a percentage from 0 to 100 with up to 10 decimals.
@@ -182,69 +229,5 @@ impl FromStr for CouponFrequency {
 impl fmt::Display for CouponFrequency {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(&u8::from(*self), formatter)
-    }
-}
-
-/// The convention that turns an accrual period into a fraction of a year.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum DayCount {
-    /// Actual days over the actual days of the full coupon period, also in a short first period.
-    ActualActualIcma,
-    /// 30-day months. An accrual start on the last day of February counts as day 30.
-    Thirty360Us,
-    /// 30-day months. Day 31 counts as day 30, and February has no rule.
-    Thirty360European,
-    Actual360,
-    Actual365Fixed,
-}
-
-impl DayCount {
-    pub const ALL: [Self; 5] = [
-        Self::ActualActualIcma,
-        Self::Thirty360Us,
-        Self::Thirty360European,
-        Self::Actual360,
-        Self::Actual365Fixed,
-    ];
-
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::ActualActualIcma => "ACT/ACT-ICMA",
-            Self::Thirty360Us => "30/360-US",
-            Self::Thirty360European => "30E/360",
-            Self::Actual360 => "ACT/360",
-            Self::Actual365Fixed => "ACT/365F",
-        }
-    }
-}
-
-impl FromStr for DayCount {
-    type Err = ParseError;
-
-    /// Parses a convention's name in any letter case.
-    fn from_str(text: &str) -> Result<Self, ParseError> {
-        Self::ALL.into_iter().find(|day_count| day_count.as_str().eq_ignore_ascii_case(text)).ok_or_else(
-            || ParseError::new("day_count", text, "ACT/ACT-ICMA, 30/360-US, 30E/360, ACT/360 or ACT/365F"),
-        )
-    }
-}
-
-impl fmt::Display for DayCount {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(self.as_str())
-    }
-}
-
-impl_text_serde!(DayCount);
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn count_30_360_us_days_at_month_ends() {
-        assert_eq!(count_days_30_360_us(civil::date(2019, 12, 31), civil::date(2020, 1, 1)), 1);
-        assert_eq!(count_days_30_360_us(civil::date(2025, 2, 28), civil::date(2026, 9, 12)), 552);
-        assert_eq!(count_days_30_360_us(civil::date(2024, 2, 29), civil::date(2025, 2, 28)), 360);
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jiff::{Timestamp, civil::Weekday, tz};
+use jiff::{Timestamp, tz};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -58,7 +58,7 @@ pub struct Calendar {
 
 impl Calendar {
     pub fn is_business_day(&self, date: Date) -> bool {
-        !matches!(date.0.weekday(), Weekday::Saturday | Weekday::Sunday) && !self.holidays.contains(&date)
+        !date.is_weekend() && !self.holidays.contains(&date)
     }
 }
 

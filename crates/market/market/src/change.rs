@@ -1,15 +1,21 @@
 //! Changes to a running market. The ledger orders them, and holds only a salted digest of each update.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, hash, impl_redacted_debug};
-use vireo_protocol::{ChangeAction, Configuration};
+use vireo_protocol::{ChangeAction, Configuration, wire::encode};
 
-use crate::{Asset, Date, Instrument, Market, MarketError, MarketSpec, Member, MemberId};
+use crate::{
+    Asset, Date, Instrument, InstrumentId, MAX_ROLL_DAYS, Market, MarketError, MarketSpec, Member, MemberId,
+    PricePublication, ReferencePrice, TimeZone,
+};
 
-/// The bound on an encoded [`MarketUpdate`]: about 4,000 members or 8,000 instruments.
+/// The bound on an encoded [`MarketUpdate`]: about 4,000 members or 5,000 instruments.
 pub const MAX_UPDATE_BYTES: usize = 512 << 10;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -34,6 +40,24 @@ pub enum MarketChange {
         previous_date: Date,
         settlement_date: Date,
     },
+    /// Replaces the terms of a listed instrument. Its id, kind and currencies stay.
+    CorrectInstrument {
+        previous: Instrument,
+        instrument: Instrument,
+    },
+    /// The instrument cannot be traded. Transfers and withdrawals are not affected.
+    SuspendInstrument(InstrumentId),
+    ReinstateInstrument(InstrumentId),
+    /// Gives a new listing its price until a publication has one.
+    SetReferencePrice {
+        id: InstrumentId,
+        price: ReferencePrice,
+    },
+    /// Replacing a publisher also discards all reference data, since its key may have been stolen.
+    SetPricePublisher(PublicKey),
+    SetTimeZone(TimeZone),
+    AddHoliday(Date),
+    RemoveHoliday(Date),
 }
 
 /// Changes that apply together or not at all.
@@ -83,6 +107,21 @@ pub struct MarketHistory {
     pub gateway_addresses: BTreeMap<PublicKey, String>,
     /// One for each digest on the ledger, in ledger order.
     pub updates: Vec<CommittedUpdate>,
+    // A market file precedes every update and publication, so it has none of the following.
+    #[serde(skip)]
+    pub suspended_instruments: BTreeSet<InstrumentId>,
+    #[serde(skip)]
+    pub superseded_terms: BTreeMap<InstrumentId, Vec<SupersededTerms>>,
+    #[serde(skip)]
+    pub publication: Option<Arc<PricePublication>>,
+}
+
+/// An instrument as it was before a correction or a change of the holidays.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SupersededTerms {
+    pub instrument: Instrument,
+    /// The latest settlement date of a trade under these terms.
+    pub last_date: Date,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -101,6 +140,26 @@ pub enum UpdateError {
     WrongPreviousDate { previous_date: Date, settlement_date: Date },
     #[error("settlement_date {settlement_date} must be after previous_date {previous_date}")]
     DateNotLater { previous_date: Date, settlement_date: Date },
+    #[error(
+        "settlement_date {settlement_date} is more than {MAX_ROLL_DAYS} days after the current {previous_date}, and a roll cannot be undone"
+    )]
+    RollTooLong { previous_date: Date, settlement_date: Date },
+    #[error("settlement_date {0} is not a business day: it is on a weekend or a holiday")]
+    NotBusinessDay(Date),
+    #[error("holiday {holiday} must be after the market's settlement_date {settlement_date}")]
+    PastHoliday { holiday: Date, settlement_date: Date },
+    #[error("{0} is not a holiday")]
+    UnknownHoliday(Date),
+    #[error("instrument {0} is not listed")]
+    UnknownInstrument(InstrumentId),
+    #[error("the previous terms of instrument {0} are not the listed ones")]
+    WrongPreviousTerms(InstrumentId),
+    #[error(
+        "a correction cannot change the kind or a currency of instrument {0}; suspend it, and list the right one under another instrument_id"
+    )]
+    ChangedAssets(InstrumentId),
+    #[error("the update does not name the issuer of the new asset {0}; propose it again")]
+    UnnamedIssuer(Asset),
     #[error(transparent)]
     InvalidMarket(#[from] MarketError),
 }
@@ -149,8 +208,54 @@ impl MarketSpec {
                 self.settlement_date = settlement_date;
                 self.history.rolls.push(DateRoll { previous_date, ledger_time_ms });
             }
+            MarketChange::CorrectInstrument { previous, instrument } => {
+                let (id, listed) = (instrument.id.clone(), self.find_instrument(&instrument.id)?);
+                // The encoding omits the attached calendar.
+                if encode(listed) != encode(previous) {
+                    return Err(UpdateError::WrongPreviousTerms(id));
+                }
+                if (listed.get_traded_asset(), listed.currency)
+                    != (instrument.get_traded_asset(), instrument.currency)
+                {
+                    return Err(UpdateError::ChangedAssets(id));
+                }
+                *listed = instrument.clone();
+            }
+            MarketChange::SuspendInstrument(id) => {
+                self.find_instrument(id)?;
+                self.history.suspended_instruments.insert(id.clone());
+            }
+            MarketChange::ReinstateInstrument(id) => {
+                self.find_instrument(id)?;
+                self.history.suspended_instruments.remove(id);
+            }
+            MarketChange::SetReferencePrice { id, price } => {
+                self.find_instrument(id)?;
+                self.reference_data.prices.insert(id.clone(), *price);
+            }
+            &MarketChange::SetPricePublisher(key) => {
+                if self.price_publisher.replace(key).is_some_and(|previous_key| previous_key != key) {
+                    (self.reference_data, self.history.publication) = Default::default();
+                }
+            }
+            MarketChange::SetTimeZone(time_zone) => self.calendar.time_zone = time_zone.clone(),
+            &(MarketChange::AddHoliday(holiday) | MarketChange::RemoveHoliday(holiday))
+                if holiday <= self.settlement_date =>
+            {
+                return Err(UpdateError::PastHoliday { holiday, settlement_date: self.settlement_date });
+            }
+            &MarketChange::AddHoliday(holiday) => _ = self.calendar.holidays.insert(holiday),
+            MarketChange::RemoveHoliday(holiday) => {
+                self.calendar.holidays.take(holiday).ok_or(UpdateError::UnknownHoliday(*holiday))?;
+            }
         }
         Ok(())
+    }
+
+    /// Searches from the end, where a listing of the same update is.
+    fn find_instrument(&mut self, id: &InstrumentId) -> Result<&mut Instrument, UpdateError> {
+        (self.instruments.iter_mut().rfind(|instrument| instrument.id == *id))
+            .ok_or_else(|| UpdateError::UnknownInstrument(id.clone()))
     }
 }
 
@@ -188,12 +293,7 @@ impl Market {
         &updates[..fitting_updates.count().max(1).min(updates.len())]
     }
 
-    /// Returns why `update` would have no effect as the next update, if it would not.
-    pub fn check_update(&self, update: &MarketUpdate) -> Result<(), UpdateError> {
-        self.apply_changes(&CommittedUpdate { ledger_time_ms: 0, update: update.clone() }).map(drop)
-    }
-
-    /// Returns the next market. An update that [`Self::check_update`] refuses only advances the sequence, so that
+    /// Returns the next market. An update that does not apply to this market only advances the sequence, so that
     /// every node passes it in the same way and later updates still apply.
     pub fn apply_update(&self, committed: &CommittedUpdate) -> Self {
         self.apply_changes(committed).unwrap_or_else(|_| {
@@ -203,7 +303,7 @@ impl Market {
         })
     }
 
-    fn apply_changes(&self, committed: &CommittedUpdate) -> Result<Self, UpdateError> {
+    pub(crate) fn apply_changes(&self, committed: &CommittedUpdate) -> Result<Self, UpdateError> {
         let byte_count = committed.update.count_bytes();
         if byte_count > MAX_UPDATE_BYTES {
             return Err(UpdateError::TooLarge(byte_count));
@@ -211,6 +311,11 @@ impl Market {
         let mut spec = MarketSpec::clone(self);
         for change in &committed.update.changes {
             spec.apply_change(change, committed.ledger_time_ms)?;
+        }
+        spec.attach_calendar();
+        for (previous, _) in self.instruments.iter().zip(&spec.instruments).filter(|(old, new)| old != new) {
+            let terms = SupersededTerms { instrument: previous.clone(), last_date: self.settlement_date };
+            spec.history.superseded_terms.entry(previous.id.clone()).or_default().push(terms);
         }
         spec.history.updates.push(committed.clone());
         Ok(spec.try_into()?)

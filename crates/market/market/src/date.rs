@@ -19,6 +19,15 @@ impl Date {
             ParseError::new("date", &format!("{year:04}-{month:02}-{day:02}"), Self::EXPECTED_FORMAT)
         })
     }
+
+    pub fn is_weekend(self) -> bool {
+        matches!(self.0.weekday(), civil::Weekday::Saturday | civil::Weekday::Sunday)
+    }
+
+    /// Returns the calendar days to `end`, which are negative if it is earlier.
+    pub fn count_days_until(self, end: Self) -> i32 {
+        (end.0 - self.0).get_days()
+    }
 }
 
 impl From<civil::Date> for Date {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     ops::Deref,
+    sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -78,6 +79,7 @@ pub struct MarketSpec {
     pub members: Vec<Member>,
     #[serde(default)]
     pub calendar: Calendar,
+    /// A publication overrides it. [`Market::get_reference_price`] and [`Market::get_currency_value`] read both.
     #[serde(default)]
     pub reference_data: ReferenceData,
     /// The key that signs the daily reference data. The operators appoint it.
@@ -122,7 +124,8 @@ pub struct Market {
 impl TryFrom<MarketSpec> for Market {
     type Error = MarketError;
 
-    fn try_from(spec: MarketSpec) -> Result<Self, MarketError> {
+    fn try_from(mut spec: MarketSpec) -> Result<Self, MarketError> {
+        spec.attach_calendar();
         if spec.version != MARKET_VERSION {
             return Err(MarketError::UnsupportedVersion(spec.version));
         }
@@ -173,6 +176,18 @@ impl TryFrom<MarketSpec> for Market {
 }
 
 impl MarketSpec {
+    /// Gives each bond that counts business days this market's calendar.
+    pub(crate) fn attach_calendar(&mut self) {
+        let calendar = (!self.calendar.holidays.is_empty()).then(|| Arc::new(self.calendar.clone()));
+        for instrument in &mut self.instruments {
+            if let InstrumentKind::Bond(bond) = &mut instrument.kind
+                && bond.ex_dividend_days > 0
+            {
+                bond.calendar = calendar.clone();
+            }
+        }
+    }
+
     fn compute_asset_id(&self, asset: &Asset) -> Result<AssetId, MarketError> {
         let (issuer_index, issuer_count) =
             (self.issuer_indexes.get(asset).copied().unwrap_or(0), self.issuers.len());
@@ -224,6 +239,35 @@ impl Market {
     pub fn get_instrument_by_assets(&self, assets: &LineAssets) -> Option<&Instrument> {
         let index = self.instrument_indexes_by_assets.get(&(assets.traded_asset, assets.cash_asset))?;
         Some(&self.instruments[*index])
+    }
+
+    /// Refuses a suspended instrument, and a bond that has matured at `settlement_date`.
+    pub fn check_tradable(
+        &self,
+        instrument: &Instrument,
+        settlement_date: Date,
+    ) -> Result<(), InstrumentError> {
+        if self.history.suspended_instruments.contains(&instrument.id) {
+            return Err(InstrumentError::Suspended { id: instrument.id.clone() });
+        }
+        instrument.check_tradable(settlement_date)
+    }
+
+    /// Returns the accrued interest of a past trade, `cash - principal`, if terms under which it may have traded give that.
+    pub fn find_traded_accrued(
+        &self,
+        instrument: &Instrument,
+        quantity: u64,
+        settlement_date: Date,
+        principal: u64,
+        cash: u64,
+    ) -> Option<i64> {
+        let superseded = self.history.superseded_terms.get(&instrument.id).into_iter().flatten();
+        let superseded =
+            superseded.filter(|terms| settlement_date <= terms.last_date).map(|terms| &terms.instrument);
+        (std::iter::once(instrument).chain(superseded))
+            .filter_map(|instrument| instrument.compute_accrued(quantity, settlement_date).ok())
+            .find(|&accrued| principal.checked_add_signed(accrued) == Some(cash))
     }
 
     pub fn get_line_assets(&self, id: &InstrumentId, side: Side) -> Option<LineAssets> {

@@ -13,6 +13,14 @@ fn is_valid_identifier(text: &str) -> bool {
         && !text.chars().any(char::is_control)
 }
 
+/// Returns whether `text` is a number as a spreadsheet abbreviates it, such as `9.13E+08`.
+pub fn is_scientific_notation(text: &str) -> bool {
+    let Some((mantissa, exponent)) = text.split_once(['E', 'e']) else { return false };
+    // Without a decimal mark or a sign, it may be a CUSIP.
+    (mantissa.contains(['.', ',']) || exponent.starts_with(['+', '-']))
+        && text.replace(',', ".").parse::<f64>().is_ok()
+}
+
 macro_rules! define_identifier {
     ($(#[$documentation:meta])* $name:ident, $kind:literal) => {
         $(#[$documentation])*

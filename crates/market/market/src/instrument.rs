@@ -1,10 +1,12 @@
 //! Tradable instruments, and the conversion of their quantities and prices to and from market units.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Asset, BondInstrument, Currency, Date, InstrumentId,
+    Asset, BondInstrument, Currency, Date, InstrumentId, MAX_EX_DIVIDEND_DAYS,
     decimal::{
         DecimalError, MAX_AMOUNT, PRICE_SCALE_DIGITS, compute_principal, format_amount, format_scaled,
         parse_amount, parse_scaled, parse_thirty_seconds,
@@ -20,11 +22,54 @@ pub struct Instrument {
     pub kind: InstrumentKind,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum InstrumentKind {
     Bond(BondInstrument),
     Fx { base_currency: Currency },
+}
+
+/// The ledger holds digests of listings, so a bond's optional terms are encoded only under a tag of their own.
+impl InstrumentKind {
+    const BOND_TAG: u8 = 0;
+    const FX_TAG: u8 = 1;
+    const BOND_WITH_SCHEDULE_TAG: u8 = 2;
+}
+
+impl BorshSerialize for InstrumentKind {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let bond = match self {
+            Self::Fx { base_currency } => return borsh::to_writer(writer, &(Self::FX_TAG, base_currency)),
+            Self::Bond(bond) => bond,
+        };
+        let terms =
+            (bond.coupon_percent, bond.coupon_frequency, bond.day_count, bond.issue_date, bond.maturity_date);
+        let schedule = (bond.first_coupon_date, bond.penultimate_coupon_date, bond.ex_dividend_days);
+        match bond.find_schedule_field() {
+            None => borsh::to_writer(writer, &(Self::BOND_TAG, terms)),
+            Some(_) => borsh::to_writer(writer, &(Self::BOND_WITH_SCHEDULE_TAG, terms, schedule)),
+        }
+    }
+}
+
+impl BorshDeserialize for InstrumentKind {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            Self::FX_TAG => Ok(Self::Fx { base_currency: Currency::deserialize_reader(reader)? }),
+            tag @ (Self::BOND_TAG | Self::BOND_WITH_SCHEDULE_TAG) => {
+                let (rate, frequency, day_count, issue_date, maturity_date) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+                let mut bond = BondInstrument::new(rate, frequency, day_count, issue_date, maturity_date);
+                if tag == Self::BOND_WITH_SCHEDULE_TAG {
+                    (bond.first_coupon_date, bond.penultimate_coupon_date, bond.ex_dividend_days) =
+                        BorshDeserialize::deserialize_reader(reader)?;
+                    bond.find_schedule_field().ok_or(io::ErrorKind::InvalidData)?;
+                }
+                Ok(Self::Bond(bond))
+            }
+            tag => Err(io::Error::new(io::ErrorKind::InvalidData, format!("unknown instrument kind {tag}"))),
+        }
+    }
 }
 
 /// The reason why an instrument's terms are inconsistent, or why it cannot trade on a date.
@@ -40,6 +85,20 @@ pub enum InstrumentError {
         "the bond has matured: maturity_date {maturity_date} is not after settlement_date {settlement_date}"
     )]
     Matured { maturity_date: Date, settlement_date: Date },
+    #[error("instrument {id} is suspended")]
+    Suspended { id: InstrumentId },
+    #[error("first_coupon_date {0} must be after issue_date, and not after maturity_date")]
+    InvalidFirstCouponDate(Date),
+    #[error("penultimate_coupon_date {0} must be a regular coupon date between issue_date and maturity_date")]
+    InvalidPenultimateCouponDate(Date),
+    #[error("ex_dividend_days must be at most {MAX_EX_DIVIDEND_DAYS}, got {0}")]
+    ExDividendTooLong(u8),
+    #[error("coupon_frequency is 0, but the bond states {field}")]
+    NeedsCoupons { field: &'static str },
+    #[error("instrument_id {id} is a number that a spreadsheet has rounded; format the column as text")]
+    IdIsRoundedNumber { id: InstrumentId },
+    #[error("instrument_id {id} has the form of an ISIN, but a wrong check digit")]
+    WrongCheckDigit { id: InstrumentId },
 }
 
 impl Instrument {
@@ -49,11 +108,7 @@ impl Instrument {
             InstrumentKind::Bond(_) if self.id.as_str().parse::<Currency>().is_ok() => {
                 Err(InstrumentError::IdIsCurrencyCode { id: self.id.clone() })
             }
-            InstrumentKind::Bond(BondInstrument { issue_date, maturity_date, .. })
-                if maturity_date <= issue_date =>
-            {
-                Err(InstrumentError::MaturityNotAfterIssue { issue_date, maturity_date })
-            }
+            InstrumentKind::Bond(ref bond) => bond.validate(),
             InstrumentKind::Fx { base_currency } if base_currency == self.currency => {
                 Err(InstrumentError::IdenticalCurrencies { currency: self.currency })
             }
@@ -148,9 +203,7 @@ impl Instrument {
     /// Returns the interest accrued on `quantity` at `settlement_date`, in cash minor units. It is zero for FX.
     pub fn compute_accrued(&self, quantity: u64, settlement_date: Date) -> Result<i64, DecimalError> {
         match &self.kind {
-            InstrumentKind::Bond(bond) => {
-                bond.compute_accrued(quantity, settlement_date).map(u64::cast_signed)
-            }
+            InstrumentKind::Bond(bond) => bond.compute_accrued(quantity, settlement_date),
             InstrumentKind::Fx { .. } => Ok(0),
         }
     }

@@ -134,12 +134,17 @@ pub enum MissingReferenceData {
 }
 
 impl Market {
+    /// Returns the latest publication's data, and then that of the market file and the listings.
+    fn list_reference_data(&self) -> impl Iterator<Item = &ReferenceData> {
+        self.history.publication.iter().map(|publication| &publication.data).chain([&self.reference_data])
+    }
+
     pub fn get_currency_value(&self, currency: Currency) -> Option<ReferenceValue> {
-        self.reference_data.currency_values.get(&currency).copied()
+        self.list_reference_data().find_map(|data| data.currency_values.get(&currency)).copied()
     }
 
     pub fn get_reference_price(&self, id: &InstrumentId) -> Option<ReferencePrice> {
-        self.reference_data.prices.get(id).copied()
+        self.list_reference_data().find_map(|data| data.prices.get(id)).copied()
     }
 
     /// Returns the encoded limit price of an order line that states none. `side` is the client's.

@@ -11,13 +11,13 @@ use vireo_market::{
 /// `terms` are the currency, coupon percent, coupon frequency, day count, issue date and maturity date.
 fn create_bond(terms: [&str; 6]) -> Instrument {
     let [currency, coupon_percent, coupon_frequency, day_count, issue_date, maturity_date] = terms;
-    let bond = BondInstrument {
-        coupon_percent: coupon_percent.parse().unwrap(),
-        coupon_frequency: coupon_frequency.parse().unwrap(),
-        day_count: day_count.parse().unwrap(),
-        issue_date: issue_date.parse().unwrap(),
-        maturity_date: maturity_date.parse().unwrap(),
-    };
+    let bond = BondInstrument::new(
+        coupon_percent.parse().unwrap(),
+        coupon_frequency.parse().unwrap(),
+        day_count.parse().unwrap(),
+        issue_date.parse().unwrap(),
+        maturity_date.parse().unwrap(),
+    );
     Instrument {
         id: "BOND".parse().unwrap(),
         currency: currency.parse().unwrap(),

@@ -98,13 +98,13 @@ pub fn create_market_spec() -> MarketSpec {
     fn parse<T: std::str::FromStr<Err: std::fmt::Debug>>(text: &str) -> T {
         text.parse().expect("the literal is valid")
     }
-    let bond = BondInstrument {
-        coupon_percent: parse("3.875"),
-        coupon_frequency: parse::<CouponFrequency>("2"),
-        day_count: parse::<DayCount>("ACT/ACT-ICMA"),
-        issue_date: parse("2024-08-15"),
-        maturity_date: parse("2034-08-15"),
-    };
+    let bond = BondInstrument::new(
+        parse("3.875"),
+        CouponFrequency::Semiannual,
+        DayCount::ActualActualIcma,
+        parse("2024-08-15"),
+        parse("2034-08-15"),
+    );
     let create_member = |(name, role): (String, _)| Member {
         id: parse(&name),
         role,

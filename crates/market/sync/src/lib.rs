@@ -1,7 +1,7 @@
 //! Keeps gateways, venue nodes and issuers current with the changes of a running network.
 //!
 //! The ledger orders market updates and holds a salted digest of each. [`MarketFollower`] obtains the plaintext
-//! behind each digest, and [`publish_updates`] is how it first reaches the nodes. [`Joining`] delays the start of
+//! behind each digest, and [`Publisher`] is how it first reaches the nodes. [`Joining`] delays the start of
 //! a venue node until a change gives it a slot.
 
 mod joining;
@@ -13,5 +13,5 @@ mod store;
 pub use joining::Joining;
 pub use market::{MarketCore, MarketFollower, list_market_holders};
 pub use messages::MarketMessage;
-pub use publisher::publish_updates;
+pub use publisher::{Delivery, Publisher};
 pub use store::{MarketStore, UpdatesFile, read_market};

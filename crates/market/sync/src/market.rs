@@ -21,6 +21,8 @@ const MAX_FETCH_INTERVAL_MS: u64 = 1_000;
 const FETCH_PEER_COUNT: usize = 3;
 /// A warning follows each time that this many rounds have failed.
 const FETCHES_PER_WARNING: u64 = 30;
+/// The ledger does not announce price publications, so a node that has missed one finds it only by asking.
+const PUBLICATION_POLL_INTERVAL_MS: u64 = 10_000;
 
 /// A core that works under a market, and follows the ledger's configuration.
 pub trait MarketCore: Core {
@@ -59,6 +61,7 @@ pub struct MarketFollower<C> {
     /// `None` while the market lacks no update.
     next_fetch_ms: Option<u64>,
     fetch_count: u64,
+    next_poll_ms: u64,
 }
 
 impl<C: MarketCore> MarketFollower<C> {
@@ -80,6 +83,7 @@ impl<C: MarketCore> MarketFollower<C> {
             change_count: None,
             next_fetch_ms: None,
             fetch_count: 0,
+            next_poll_ms: 0,
         }
     }
 
@@ -98,18 +102,36 @@ impl<C: MarketCore> MarketFollower<C> {
 
     fn handle_message(&mut self, now_ms: u64, envelope: &Envelope, effects: &mut Effects<C::Completion>) {
         match envelope.decode() {
-            Ok(MarketMessage::Fetch { first_index })
-                if first_index < self.market.get_sequence() && self.is_holder(&envelope.peer) =>
-            {
-                effects.outbox.send(envelope.peer, &MarketMessage::from_market(&self.market, first_index));
+            Ok(MarketMessage::Fetch { first_index, published_unix_ms }) => {
+                self.answer_fetch(envelope.peer, first_index, published_unix_ms, &mut effects.outbox);
+                if self.market.price_publisher != Some(envelope.peer) {
+                    return;
+                }
             }
             Ok(MarketMessage::Updates { first_index, updates }) => {
-                self.apply_updates(now_ms, first_index, updates, effects);
-                effects
-                    .outbox
-                    .send(envelope.peer, &MarketMessage::Stored { sequence: self.market.get_sequence() });
+                self.apply_updates(now_ms, first_index, updates, effects)
             }
-            _ => {}
+            Ok(MarketMessage::Publication(publication)) => {
+                if let Some(market) = self.market.apply_publication(publication) {
+                    self.replace_market(now_ms, Arc::new(market), effects);
+                }
+            }
+            _ => return,
+        }
+        let (sequence, published_unix_ms) = (self.market.get_sequence(), self.market.get_published_unix_ms());
+        effects.outbox.send(envelope.peer, &MarketMessage::Stored { sequence, published_unix_ms });
+    }
+
+    fn answer_fetch(&self, peer: PublicKey, first_index: u64, published_unix_ms: u64, outbox: &mut Outbox) {
+        let may_read = || self.market.price_publisher == Some(peer) || self.is_holder(&peer);
+        if first_index < self.market.get_sequence() && may_read() {
+            outbox.send(peer, &MarketMessage::from_market(&self.market, first_index));
+        }
+        if let Some(publication) = &self.market.history.publication
+            && published_unix_ms < publication.published_unix_ms
+            && may_read()
+        {
+            outbox.send(peer, &MarketMessage::Publication(publication.clone()));
         }
     }
 
@@ -129,13 +151,20 @@ impl<C: MarketCore> MarketFollower<C> {
             .map(|(update, (_, ledger_time_ms))| CommittedUpdate { ledger_time_ms, update });
         let market =
             verified_updates.fold(self.market.clone(), |market, next| Arc::new(market.apply_update(&next)));
-        if market.get_sequence() == sequence {
-            return;
+        if market.get_sequence() > sequence {
+            self.replace_market(now_ms, market, effects);
         }
+    }
+
+    fn replace_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<C::Completion>) {
         if let Err(error) = self.store.save_market(&market) {
             return tracing::error!("cannot save a market update: {error:#}");
         }
-        tracing::info!(sequence = market.get_sequence(), "applied a market update");
+        tracing::info!(
+            sequence = market.get_sequence(),
+            published_unix_ms = market.get_published_unix_ms(),
+            "applied a market update"
+        );
         (self.market, self.change_count) = (market.clone(), None);
         if let Some(observer) = &mut self.observer {
             observer(&mut self.core, now_ms, &market);
@@ -158,17 +187,29 @@ impl<C: MarketCore> MarketFollower<C> {
         (self.next_fetch_ms, self.fetch_count) = (is_fetching.then_some(now_ms + FIRST_FETCH_DELAY_MS), 0);
     }
 
-    fn fetch_updates(&mut self, now_ms: u64, outbox: &mut Outbox) {
-        let first_index = self.market.get_sequence();
+    fn send_fetch(&mut self, outbox: &mut Outbox) {
+        let (first_index, published_unix_ms) =
+            (self.market.get_sequence(), self.market.get_published_unix_ms());
         let peers = list_decision_nodes(self.core.get_configuration()).filter(|key| *key != self.own_key);
-        outbox
-            .broadcast(peers.sample(&mut self.rng, FETCH_PEER_COUNT), &MarketMessage::Fetch { first_index });
+        outbox.broadcast(
+            peers.sample(&mut self.rng, FETCH_PEER_COUNT),
+            &MarketMessage::Fetch { first_index, published_unix_ms },
+        );
+    }
+
+    /// Returns `None` for a market without a price publisher.
+    fn get_next_poll_ms(&self) -> Option<u64> {
+        self.market.price_publisher.map(|_| self.next_poll_ms)
+    }
+
+    fn fetch_updates(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        self.send_fetch(outbox);
         self.fetch_count += 1;
         self.next_fetch_ms =
             Some(now_ms + MAX_FETCH_INTERVAL_MS.min(self.fetch_count * FIRST_FETCH_DELAY_MS));
         if self.fetch_count.is_multiple_of(FETCHES_PER_WARNING) {
             tracing::warn!(
-                sequence = first_index + 1,
+                sequence = self.market.get_sequence() + 1,
                 "no decision node supplies a market update; an operator must repeat `vireo change submit`"
             );
         }
@@ -198,10 +239,19 @@ impl<C: MarketCore> Core for MarketFollower<C> {
         if self.next_fetch_ms.is_some_and(|fetch_ms| fetch_ms <= now_ms) {
             self.fetch_updates(now_ms, &mut effects.outbox);
         }
+        if self.get_next_poll_ms().is_some_and(|poll_ms| poll_ms <= now_ms) {
+            self.next_poll_ms = now_ms + PUBLICATION_POLL_INTERVAL_MS;
+            self.send_fetch(&mut effects.outbox);
+        }
     }
 
     fn get_next_deadline_ms(&self) -> Option<u64> {
-        self.core.get_next_deadline_ms().into_iter().chain(self.next_fetch_ms).min()
+        self.core
+            .get_next_deadline_ms()
+            .into_iter()
+            .chain(self.next_fetch_ms)
+            .chain(self.get_next_poll_ms())
+            .min()
     }
 
     fn is_ready(&self) -> bool {
@@ -218,6 +268,11 @@ impl<C: MarketCore> Core for MarketFollower<C> {
             "vireo_market_missing_updates",
             "Market updates that the ledger commits to and this node lacks",
             commitment_count.saturating_sub(self.market.history.updates.len()),
+        );
+        report.add_gauge(
+            "vireo_market_prices_published_timestamp_seconds",
+            "The Unix time of the latest price publication that this node has, or 0",
+            self.market.get_published_unix_ms() / 1000,
         );
         self.core.report_metrics(now_ms, report);
     }

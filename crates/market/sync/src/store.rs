@@ -1,10 +1,13 @@
 //! The file that holds the market updates which a node or a directory has applied.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use vireo_market::{CommittedUpdate, Market};
+use vireo_market::{CommittedUpdate, Market, PricePublication};
 use vireo_runtime::{FormatVersion, NodeConfig, read_json, read_secret_json, write_secret_json};
 
 const UPDATES_FILE: &str = "market-updates.json";
@@ -19,9 +22,11 @@ pub trait MarketStore {
 struct Content {
     version: FormatVersion<1>,
     updates: Vec<CommittedUpdate>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    publication: Option<Arc<PricePublication>>,
 }
 
-/// The updates since the start of the network. A market file itself is never written again.
+/// The updates since the start of the network, and the latest price publication. A market file itself is never written again.
 #[derive(Clone)]
 pub struct UpdatesFile(PathBuf);
 
@@ -41,24 +46,29 @@ impl UpdatesFile {
         Ok((file, market))
     }
 
-    /// Applies the updates that `market` lacks. An absent file holds none.
+    /// Applies the updates and the publication that `market` lacks. An absent file holds none.
     pub fn update_market(&self, market: Market) -> anyhow::Result<Market> {
         if !self.0.exists() {
             return Ok(market);
         }
-        let (Content { updates, .. }, path) = (read_secret_json(&self.0)?, self.0.display());
+        let (Content { updates, publication, .. }, path) = (read_secret_json(&self.0)?, self.0.display());
         ensure!(
             updates.iter().zip(&market.history.updates).all(|(saved, applied)| saved == applied),
             "{path} holds the updates of another market"
         );
         let later_updates = updates.iter().skip(market.history.updates.len());
-        Ok(later_updates.fold(market, |market, update| market.apply_update(update)))
+        let market = later_updates.fold(market, |market, update| market.apply_update(update));
+        Ok(publication.and_then(|publication| market.apply_publication(publication)).unwrap_or(market))
     }
 }
 
 impl MarketStore for UpdatesFile {
     fn save_market(&mut self, market: &Market) -> anyhow::Result<()> {
-        let content = Content { version: FormatVersion, updates: market.history.updates.clone() };
+        let content = Content {
+            version: FormatVersion,
+            updates: market.history.updates.clone(),
+            publication: market.history.publication.clone(),
+        };
         Ok(write_secret_json(&self.0, &content)?)
     }
 }

@@ -4,18 +4,24 @@ use std::cmp::Reverse;
 
 use csv::StringRecord;
 
-use crate::{Column, InputError, Source, table::Records};
+use crate::{Column, InputError, Source, TableOptions, error::quote_text, table::Records};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many non-empty rows at the start of the file.
 const MAX_LEADING_ROWS: usize = 100;
+/// A column with one of these names, or whose name starts with `#`, is ignored.
+const COMMENT_COLUMNS: [&str; 7] =
+    ["comment", "comments", "note", "notes", "remark", "remarks", "description"];
+/// A row above the header is a title unless it has the header's width, and this many values. Directly
+/// above the header, one for each required column is enough.
+const MIN_DATA_ROW_VALUES: usize = 4;
 
 pub(crate) struct Header {
     pub delimiter: u8,
     /// The schema's columns that are present, each with its index in a record.
     pub fields: Vec<(Column, usize)>,
-    /// The number of fields up to the last named one.
-    pub width: usize,
+    /// Every cell of the header row.
+    pub names: StringRecord,
     start_offset: usize,
     pub end_offset: usize,
 }
@@ -28,11 +34,9 @@ impl Header {
             .flat_map(|delimiter| Self::list_candidates(&source.text, delimiter, schema))
             .min_by_key(|header| (Reverse(header.fields.len()), header.start_offset))
             .filter(|header| !header.fields.is_empty());
-        let create_error = |offset, index: Option<usize>, field, message| InputError {
-            line: Some(source.find_line(offset)),
-            column: index.map(|index| index + 1),
+        let create_error = |offset, index, field, message| InputError {
             field,
-            ..source.create_file_error(message)
+            ..source.create_row_error(offset, index, message)
         };
         let mut required_columns = schema.iter().filter(|column| column.is_required);
         let Some(header) = header else {
@@ -63,17 +67,60 @@ impl Header {
         while candidates.len() < MAX_LEADING_ROWS
             && let Some((position, record)) = records.read_next()
         {
-            let find_column = |cell| schema.iter().copied().find(|column| is_column_name(cell, *column));
+            let find_column = |cell| schema.iter().copied().find(|column| is_same_name(cell, column.name));
             let fields = record
                 .iter()
                 .enumerate()
                 .filter_map(|(index, cell)| Some((find_column(cell)?, index)))
                 .collect();
-            let width = record.len() - record.iter().rev().take_while(|cell| cell.trim().is_empty()).count();
+            let names = record.clone();
             let end_offset = records.get_offset();
-            candidates.push(Self { delimiter, fields, width, start_offset: position.0, end_offset });
+            candidates.push(Self { delimiter, fields, names, start_offset: position.0, end_offset });
         }
         candidates
+    }
+
+    pub fn check_unknown_columns(
+        &self,
+        source: &Source,
+        schema: &[Column],
+        options: &TableOptions,
+    ) -> Result<(), InputError> {
+        let is_unknown = |cell: &str| {
+            let known_names = schema.iter().map(|column| column.name).chain(COMMENT_COLUMNS);
+            let mut names = known_names.chain(options.ignored_columns.iter().map(String::as_str));
+            !cell.is_empty()
+                && !cell.starts_with('#')
+                && !names.any(|name| name == TableOptions::ANY_COLUMN || is_same_name(cell, name))
+        };
+        let Some(index) = self.names.iter().map(str::trim).position(is_unknown) else { return Ok(()) };
+        let message = format!(
+            "the column {} is unknown, expected one of {}; if it cannot change the result, name it with \
+             --ignore-column, or start its name with #",
+            quote_text(self.names[index].trim()),
+            schema.iter().map(|column| column.name).collect::<Vec<_>>().join(", ")
+        );
+        Err(source.create_row_error(self.start_offset, Some(index), message))
+    }
+
+    /// Refuses a data row above the header, where sorting a sheet puts some.
+    pub fn check_leading_rows(&self, source: &Source, schema: &[Column]) -> Result<(), InputError> {
+        let required_count = schema.iter().filter(|column| column.is_required).count();
+        let mut records = Records::new(&source.text[..self.start_offset], 0, self.delimiter);
+        while let Some((position, record)) = records.read_next() {
+            let value_count = record.iter().filter(|cell| !cell.trim().is_empty()).count();
+            let is_adjacent = || source.find_line(position.0) + 1 == source.find_line(self.start_offset);
+            let is_full =
+                value_count >= MIN_DATA_ROW_VALUES || (value_count >= required_count.max(2) && is_adjacent());
+            if record.len() == self.names.len() && is_full {
+                let message = format!(
+                    "the row looks like data, but is above the header on line {}",
+                    source.find_line(self.start_offset)
+                );
+                return Err(source.create_row_error(position.0, Some(0), message));
+            }
+        }
+        Ok(())
     }
 
     pub fn find_field_index(&self, column: Column) -> Option<usize> {
@@ -84,14 +131,16 @@ impl Header {
     pub fn is_repeated_in(&self, record: &StringRecord) -> bool {
         self.fields
             .iter()
-            .all(|&(column, index)| record.get(index).is_some_and(|cell| is_column_name(cell, column)))
+            .all(|&(column, index)| record.get(index).is_some_and(|cell| is_same_name(cell, column.name)))
     }
 }
 
 /// Compares letters and digits only, so that `Order ID`, `order-id` and `orderId` all name `order_id`.
-fn is_column_name(cell: &str, column: Column) -> bool {
-    let characters = cell.chars().filter(|character| character.is_alphanumeric());
-    characters
-        .map(|character| character.to_ascii_lowercase())
-        .eq(column.name.chars().filter(|&character| character != '_'))
+fn is_same_name(left: &str, right: &str) -> bool {
+    fn normalize_name(name: &str) -> impl Iterator<Item = char> {
+        name.chars()
+            .filter(|character| character.is_alphanumeric())
+            .map(|character| character.to_ascii_lowercase())
+    }
+    normalize_name(left).eq(normalize_name(right))
 }

@@ -11,13 +11,21 @@ pub struct IdIndex {
     file_name: &'static str,
     max_count: usize,
     indexes: HashMap<Arc<str>, u32>,
-    /// By identifier in lower case; `None` where several identifiers differ only in letter case.
-    lowercase_indexes: OnceCell<HashMap<String, Option<u32>>>,
+    /// By identifier after [`normalize_id`]; `None` where several identifiers have the same form.
+    normalized_indexes: OnceCell<HashMap<String, Option<u32>>>,
 }
 
 impl IdIndex {
     pub fn new(file_name: &'static str, max_count: usize) -> Self {
-        Self { file_name, max_count, indexes: HashMap::new(), lowercase_indexes: OnceCell::new() }
+        Self { file_name, max_count, indexes: HashMap::new(), normalized_indexes: OnceCell::new() }
+    }
+
+    /// Indexes the distinct `ids` of the file that errors call `file_name`.
+    pub fn from_ids<'a>(file_name: &'static str, ids: impl IntoIterator<Item = &'a str>) -> Self {
+        Self {
+            indexes: ids.into_iter().map(Arc::from).zip(0..).collect(),
+            ..Self::new(file_name, usize::MAX)
+        }
     }
 
     pub fn get_exact_index(&self, id: &str) -> Option<u32> {
@@ -48,24 +56,36 @@ impl IdIndex {
         Ok(id)
     }
 
-    /// Returns the index of the identifier in `column`: the exact match, or the only one in another letter case.
+    /// Returns the index of the identifier in `column`: the exact match, or the only one with the same normal form.
     pub fn resolve_id(&self, row: &Row<'_>, column: Column) -> Result<u32, InputError> {
-        let id = row.parse_text(column)?;
+        self.find_index(row.parse_text(column)?).map_err(|reason| row.create_value_error(column, reason))
+    }
+
+    /// Like [`Self::resolve_id`], for text from any source. The error is the reason.
+    pub fn find_index(&self, id: &str) -> Result<u32, String> {
         if let Some(index) = self.get_exact_index(id) {
             return Ok(index);
         }
-        let lowercase_indexes = self.lowercase_indexes.get_or_init(|| {
+        let normalized_indexes = self.normalized_indexes.get_or_init(|| {
             let mut indexes = HashMap::new();
             for (id, &index) in &self.indexes {
-                indexes.entry(id.to_lowercase()).and_modify(|index| *index = None).or_insert(Some(index));
+                indexes.entry(normalize_id(id)).and_modify(|index| *index = None).or_insert(Some(index));
             }
             indexes
         });
-        let reason = match lowercase_indexes.get(&id.to_lowercase()) {
+        let reason = match normalized_indexes.get(&normalize_id(id)) {
             Some(&Some(index)) => return Ok(index),
             Some(None) => "it matches several identifiers, ignoring letter case, in",
             None => "it is not listed in",
         };
-        Err(row.create_value_error(column, format_args!("{reason} {}", self.file_name)))
+        Err(format!("{reason} {}", self.file_name))
+    }
+}
+
+/// Returns the form in which two spellings of an id are equal: in lower case, and `EUR/USD` without its slash.
+fn normalize_id(id: &str) -> String {
+    match id.split_once('/') {
+        Some((base, quote)) if base.len() == 3 && quote.len() == 3 => [base, quote].concat().to_lowercase(),
+        _ => id.to_lowercase(),
     }
 }

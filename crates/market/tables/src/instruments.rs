@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, path::Path};
 
 use vireo_market::{
     BondInstrument, Collar, CouponFrequency, CouponRate, DayCount, Instrument, InstrumentError, InstrumentId,
-    InstrumentKind, ReferencePrice,
+    InstrumentKind, MAX_EX_DIVIDEND_DAYS, ReferencePrice,
 };
 
 use crate::{
-    Column, ColumnKind, IdIndex, InputError, Keyword, Row, Table,
+    Column, ColumnKind, IdIndex, InputError, Keyword, Row, Table, TableOptions,
     reference_data::{COLLAR_PERCENT, CURRENCY, REFERENCE_PRICE, StatedPrice},
 };
 
@@ -22,8 +22,21 @@ const COUPON_FREQUENCY: Column = Column::optional("coupon_frequency", ColumnKind
 const DAY_COUNT: Column = Column::optional("day_count", ColumnKind::Text);
 const ISSUE_DATE: Column = Column::optional("issue_date", ColumnKind::Date);
 const MATURITY_DATE: Column = Column::optional("maturity_date", ColumnKind::Date);
+const FIRST_COUPON_DATE: Column = Column::optional("first_coupon_date", ColumnKind::Date);
+const PENULTIMATE_COUPON_DATE: Column = Column::optional("penultimate_coupon_date", ColumnKind::Date);
+const EX_DIVIDEND_DAYS: Column = Column::optional("ex_dividend_days", ColumnKind::Amount);
+const BOND_COLUMNS: [Column; 8] = [
+    COUPON_PERCENT,
+    COUPON_FREQUENCY,
+    DAY_COUNT,
+    ISSUE_DATE,
+    MATURITY_DATE,
+    FIRST_COUPON_DATE,
+    PENULTIMATE_COUPON_DATE,
+    EX_DIVIDEND_DAYS,
+];
 pub const INSTRUMENTS_FILE: &str = "instruments.csv";
-pub const INSTRUMENT_COLUMNS: [Column; 11] = [
+pub const INSTRUMENT_COLUMNS: [Column; 14] = [
     INSTRUMENT_ID,
     KIND,
     CURRENCY,
@@ -33,6 +46,9 @@ pub const INSTRUMENT_COLUMNS: [Column; 11] = [
     DAY_COUNT,
     ISSUE_DATE,
     MATURITY_DATE,
+    FIRST_COUPON_DATE,
+    PENULTIMATE_COUPON_DATE,
+    EX_DIVIDEND_DAYS,
     REFERENCE_PRICE,
     COLLAR_PERCENT,
 ];
@@ -64,13 +80,34 @@ pub struct InstrumentFile {
 }
 
 impl InstrumentFile {
-    pub fn load(path: &Path) -> Result<Self, InputError> {
+    /// Accepts any consistent terms, as a workload may have them.
+    pub fn load(path: &Path, options: &TableOptions) -> Result<Self, InputError> {
+        Self::load_with_check(path, options, |_, _, _| Ok(()))
+    }
+
+    /// Also refuses what a market must not list: see [`Instrument::check_listing`].
+    pub fn load_listings(path: &Path, options: &TableOptions) -> Result<Self, InputError> {
+        Self::load_with_check(path, options, |row, instrument, price| {
+            if price.collar_percent.is_some() && price.encoded_price.is_none() {
+                return Err(row.create_value_error(COLLAR_PERCENT, "the row has no reference_price"));
+            }
+            instrument.check_listing().map_err(|error| locate_error(row, error))
+        })
+    }
+
+    fn load_with_check(
+        path: &Path,
+        options: &TableOptions,
+        check_row: impl Fn(&Row<'_>, &Instrument, StatedPrice) -> Result<(), InputError>,
+    ) -> Result<Self, InputError> {
         let (mut instruments, mut stated_prices) = (Vec::new(), BTreeMap::new());
         let mut ids = IdIndex::new(INSTRUMENTS_FILE, MAX_INSTRUMENTS);
-        Table::open(path, &INSTRUMENT_COLUMNS)?.visit_rows(|row| {
+        Table::open_with_options(path, &INSTRUMENT_COLUMNS, options)?.visit_rows(|row| {
             ids.define_id(row, INSTRUMENT_ID)?;
             let instrument = parse_instrument(row)?;
-            stated_prices.insert(instrument.id.clone(), StatedPrice::parse_row(row, &instrument)?);
+            let price = StatedPrice::parse_row(row, &instrument)?;
+            check_row(row, &instrument, price)?;
+            stated_prices.insert(instrument.id.clone(), price);
             instruments.push(instrument);
             Ok(())
         })?;
@@ -88,21 +125,38 @@ impl InstrumentFile {
 }
 
 fn parse_instrument(row: &Row<'_>) -> Result<Instrument, InputError> {
-    let kind = match row.parse_keyword(KIND)? {
-        Kind::Bond => InstrumentKind::Bond(parse_bond(row)?),
-        Kind::Fx => InstrumentKind::Fx { base_currency: row.parse_value(BASE_CURRENCY)? },
+    let (kind, unused_columns) = match row.parse_keyword(KIND)? {
+        Kind::Bond => (InstrumentKind::Bond(parse_bond(row)?), [BASE_CURRENCY].as_slice()),
+        Kind::Fx => {
+            (InstrumentKind::Fx { base_currency: row.parse_value(BASE_CURRENCY)? }, BOND_COLUMNS.as_slice())
+        }
     };
+    if let Some(&column) = unused_columns.iter().find(|&&column| !matches!(row.get_cell(column), "" | "0")) {
+        return Err(row.create_value_error(
+            column,
+            "an instrument of this kind has no such term; leave the cell empty",
+        ));
+    }
     let instrument =
         Instrument { id: row.parse_value(INSTRUMENT_ID)?, currency: row.parse_value(CURRENCY)?, kind };
-    instrument.validate().map_err(|error| {
-        let column = match error {
-            InstrumentError::IdIsCurrencyCode { .. } => INSTRUMENT_ID,
-            InstrumentError::IdenticalCurrencies { .. } => BASE_CURRENCY,
-            InstrumentError::MaturityNotAfterIssue { .. } | InstrumentError::Matured { .. } => MATURITY_DATE,
-        };
-        row.create_error(column, error)
-    })?;
+    instrument.validate().map_err(|error| locate_error(row, error))?;
     Ok(instrument)
+}
+
+fn locate_error(row: &Row<'_>, error: InstrumentError) -> InputError {
+    use InstrumentError::*;
+    let column = match error {
+        IdIsCurrencyCode { .. } | IdIsRoundedNumber { .. } | WrongCheckDigit { .. } | Suspended { .. } => {
+            INSTRUMENT_ID
+        }
+        IdenticalCurrencies { .. } => BASE_CURRENCY,
+        MaturityNotAfterIssue { .. } | Matured { .. } => MATURITY_DATE,
+        InvalidFirstCouponDate(_) => FIRST_COUPON_DATE,
+        InvalidPenultimateCouponDate(_) => PENULTIMATE_COUPON_DATE,
+        ExDividendTooLong(_) => EX_DIVIDEND_DAYS,
+        NeedsCoupons { .. } => COUPON_FREQUENCY,
+    };
+    row.create_error(column, error)
 }
 
 /// Parses a bond's terms. A zero-coupon bond may leave its rate, frequency and day count empty.
@@ -122,11 +176,19 @@ fn parse_bond(row: &Row<'_>) -> Result<BondInstrument, InputError> {
         "" if !accrues_interest => DayCount::Actual360,
         _ => row.parse_value(DAY_COUNT)?,
     };
+    let ex_dividend_days = row.parse_optional(EX_DIVIDEND_DAYS, |column| {
+        row.parse_integer(column, 0..=MAX_EX_DIVIDEND_DAYS.into())
+    })?;
     Ok(BondInstrument {
         coupon_percent: coupon_percent.unwrap_or_default(),
         coupon_frequency,
         day_count,
         issue_date: row.parse_date(ISSUE_DATE)?,
         maturity_date: row.parse_date(MATURITY_DATE)?,
+        first_coupon_date: row.parse_optional(FIRST_COUPON_DATE, |column| row.parse_date(column))?,
+        penultimate_coupon_date: row
+            .parse_optional(PENULTIMATE_COUPON_DATE, |column| row.parse_date(column))?,
+        ex_dividend_days: ex_dividend_days.unwrap_or(0) as u8,
+        calendar: None,
     })
 }

@@ -2,6 +2,7 @@
 //!
 //! Every failure is an [`InputError`] that names the file, line and column.
 
+mod altered_id;
 mod date;
 mod error;
 mod header;
@@ -18,4 +19,4 @@ pub use error::InputError;
 pub use id_index::IdIndex;
 pub use row::{Keyword, Row, RowPosition};
 pub use source::Source;
-pub use table::{Column, ColumnKind, FORMULA_PREFIXES, MAX_TABLE_BYTES, Table};
+pub use table::{Column, ColumnKind, FORMULA_PREFIXES, MAX_TABLE_BYTES, Table, TableOptions};

@@ -64,7 +64,7 @@ pub(crate) fn normalize_number(text: &str, mark: Option<DecimalMark>) -> Result<
 }
 
 /// Returns `text` as a plain decimal if it is a well-formed number under `mark`.
-fn rewrite_number(text: &str, mark: DecimalMark) -> Option<String> {
+pub(crate) fn rewrite_number(text: &str, mark: DecimalMark) -> Option<String> {
     let (decimal_mark, group_separator) = mark.get_characters();
     let (whole, fraction) = text.split_once(decimal_mark).unwrap_or((text, ""));
     let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());

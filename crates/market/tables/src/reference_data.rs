@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use vireo_market::{Collar, Currency, Instrument, ReferenceValue};
+use vireo_market::{Collar, Currency, Instrument, InstrumentId, Market, ReferencePrice, ReferenceValue};
 
-use crate::{Column, ColumnKind, InputError, Row, Table};
+use crate::{Column, ColumnKind, IdIndex, InputError, Row, Table, TableOptions, instruments::INSTRUMENT_ID};
 
 pub(crate) const REFERENCE_PRICE: Column = Column::optional("reference_price", ColumnKind::Rate);
 pub(crate) const COLLAR_PERCENT: Column = Column::optional("collar_percent", ColumnKind::Percent);
@@ -30,10 +30,44 @@ impl StatedPrice {
     }
 }
 
+/// Reads a file with the columns `instrument_id`, `reference_price` and optionally `collar_percent`. A row without a
+/// collar keeps that of `market`.
+pub fn load_reference_prices(
+    path: &Path,
+    market: &Market,
+    options: &TableOptions,
+) -> Result<BTreeMap<InstrumentId, ReferencePrice>, InputError> {
+    let ids = IdIndex::from_ids(
+        "the market file",
+        market.instruments.iter().map(|instrument| instrument.id.as_str()),
+    );
+    let schema = [INSTRUMENT_ID, Column { is_required: true, ..REFERENCE_PRICE }, COLLAR_PERCENT];
+    let mut prices = BTreeMap::new();
+    Table::open_with_options(path, &schema, options)?.visit_rows(|row| {
+        let instrument = &market.instruments[ids.resolve_id(row, INSTRUMENT_ID)? as usize];
+        let stated = StatedPrice::parse_row(row, instrument)?;
+        let current_collar = market.get_reference_price(&instrument.id).map(|price| price.collar_percent);
+        let price = ReferencePrice {
+            encoded_price: stated
+                .encoded_price
+                .ok_or_else(|| row.create_error(REFERENCE_PRICE, "the value is missing"))?,
+            collar_percent: stated.collar_percent.or(current_collar).unwrap_or(Collar::DEFAULT),
+        };
+        match prices.insert(instrument.id.clone(), price) {
+            Some(_) => Err(row.create_value_error(INSTRUMENT_ID, "an earlier row has the same instrument")),
+            None => Ok(()),
+        }
+    })?;
+    Ok(prices)
+}
+
 /// Reads a file with the columns `currency` and `reference_value`.
-pub fn load_currency_values(path: &Path) -> Result<BTreeMap<Currency, ReferenceValue>, InputError> {
+pub fn load_currency_values(
+    path: &Path,
+    options: &TableOptions,
+) -> Result<BTreeMap<Currency, ReferenceValue>, InputError> {
     let mut values = BTreeMap::new();
-    Table::open(path, &CURRENCY_COLUMNS)?.visit_rows(|row| {
+    Table::open_with_options(path, &CURRENCY_COLUMNS, options)?.visit_rows(|row| {
         match values.insert(row.parse_value(CURRENCY)?, row.parse_number(REFERENCE_VALUE, str::parse)?) {
             Some(_) => Err(row.create_value_error(CURRENCY, "an earlier row has the same currency")),
             None => Ok(()),

@@ -10,7 +10,7 @@ use crate::{
     Column, ColumnKind, InputError, Table,
     date::parse_date,
     error::quote_text,
-    number::{DecimalMark, normalize_number},
+    number::{DecimalMark, NumberError, normalize_number, rewrite_number},
     table::trim_cell,
 };
 
@@ -23,6 +23,26 @@ pub trait Keyword: Copy + 'static {
     const ALL: &[Self];
 
     fn get_keyword(self) -> &'static str;
+
+    /// Returns another spelling that is read, but never written.
+    fn get_alias(self) -> Option<&'static str> {
+        None
+    }
+
+    /// The error lists the keywords.
+    fn parse_keyword(text: &str) -> Result<Self, String> {
+        let is_match = |value: &Self| {
+            value
+                .get_alias()
+                .into_iter()
+                .chain([value.get_keyword()])
+                .any(|name| name.eq_ignore_ascii_case(text))
+        };
+        Self::ALL.iter().copied().find(is_match).ok_or_else(|| {
+            let keywords: Vec<_> = Self::ALL.iter().map(|value| value.get_keyword()).collect();
+            format!("expected {}", keywords.join(" or "))
+        })
+    }
 }
 
 impl Keyword for Side {
@@ -33,6 +53,10 @@ impl Keyword for Side {
             Self::Buy => "buy",
             Self::Sell => "sell",
         }
+    }
+
+    fn get_alias(self) -> Option<&'static str> {
+        Some(&self.get_keyword()[..1])
     }
 }
 
@@ -74,7 +98,7 @@ impl<'a> Row<'a> {
         self.position
     }
 
-    /// Returns the cell without surrounding whitespace. It is empty if the table or the row lacks the column.
+    /// Returns the cell without surrounding whitespace. It is empty if the table lacks the column.
     pub fn get_cell(&self, column: Column) -> &'a str {
         let field_index = self.table.header.find_field_index(column);
         field_index.and_then(|index| self.record.get(index)).map_or("", trim_cell)
@@ -117,11 +141,7 @@ impl<'a> Row<'a> {
     }
 
     pub fn parse_keyword<T: Keyword>(&self, column: Column) -> Result<T, InputError> {
-        let text = self.parse_text(column)?;
-        T::ALL.iter().copied().find(|value| value.get_keyword().eq_ignore_ascii_case(text)).ok_or_else(|| {
-            let keywords: Vec<_> = T::ALL.iter().map(|value| value.get_keyword()).collect();
-            self.create_value_error(column, format_args!("expected {}", keywords.join(" or ")))
-        })
+        T::parse_keyword(self.parse_text(column)?).map_err(|reason| self.create_value_error(column, reason))
     }
 
     /// Rewrites the cell as a plain decimal, and passes that to `parse`.
@@ -142,7 +162,13 @@ impl<'a> Row<'a> {
             ColumnKind::Amount if self.table.header.delimiter != b',' => self.table.get_decimal_mark(),
             _ => self.table.get_decimal_mark().or(Some(DecimalMark::Point)),
         };
-        let text = normalize_number(text, mark).map_err(|error| self.create_value_error(column, error))?;
+        let text = normalize_number(text, mark).or_else(|error| {
+            // An amount's other separator groups thousands, once another number has shown the decimal mark.
+            let is_grouped = error == NumberError::Ambiguous && column.kind == ColumnKind::Amount;
+            let mark = self.table.get_decimal_mark().filter(|_| is_grouped);
+            (mark.and_then(|mark| rewrite_number(text, mark)).map(Into::into))
+                .ok_or_else(|| self.create_value_error(column, error))
+        })?;
         parse(&text).map_err(|error| self.create_value_error(column, error))
     }
 

@@ -33,6 +33,20 @@ impl Source {
         InputError { path: self.path.clone(), line: None, column: None, field: None, message }
     }
 
+    /// Returns an error for the row at byte `offset`, and its cell at `field_index` if there is one.
+    pub(crate) fn create_row_error(
+        &self,
+        offset: usize,
+        field_index: Option<usize>,
+        message: String,
+    ) -> InputError {
+        InputError {
+            line: Some(self.find_line(offset)),
+            column: field_index.map(|index| index + 1),
+            ..self.create_file_error(message)
+        }
+    }
+
     /// Returns the number of the line that holds the byte at `offset`. LF, CRLF and CR each end a line.
     pub fn find_line(&self, offset: usize) -> usize {
         let bytes = self.text.as_bytes();

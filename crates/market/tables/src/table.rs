@@ -3,6 +3,7 @@
 //! [`Table`] accepts commas, semicolons, tabs or pipes, any line ending, rows above the header, empty rows,
 //! repeated headers, padded cells, and columns in any order and letter case. It reads numbers and dates in local
 //! spellings when the file leaves no doubt about their value, and otherwise refuses them with their location.
+//! It never drops or shifts a row, a cell or a column silently.
 
 use std::{cell::OnceCell, fmt::Display, path::Path};
 
@@ -52,20 +53,55 @@ impl Column {
     }
 }
 
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct TableOptions {
+    /// A column to ignore, or * for every unknown column. Any other unknown column that is not a comment is refused
+    #[arg(long = "ignore-column", value_name = "NAME")]
+    pub ignored_columns: Vec<String>,
+}
+
+impl TableOptions {
+    pub(crate) const ANY_COLUMN: &str = "*";
+
+    pub fn ignore_unknown_columns() -> Self {
+        Self { ignored_columns: vec![Self::ANY_COLUMN.to_owned()] }
+    }
+}
+
 /// A table file whose header has been matched against a schema.
 pub struct Table {
     source: Source,
     pub(crate) header: Header,
+    ignores_unnamed_columns: bool,
     decimal_mark: OnceCell<Option<DecimalMark>>,
     date_order: OnceCell<Option<DateOrder>>,
 }
 
 impl Table {
-    /// Reads the file at `path` and finds its delimiter and its header. Columns outside `schema` are ignored.
+    /// Reads the file at `path` and finds its delimiter and its header. Refuses a column outside `schema`, unless it
+    /// is a comment.
     pub fn open(path: &Path, schema: &[Column]) -> Result<Self, InputError> {
+        Self::open_with_options(path, schema, &TableOptions::default())
+    }
+
+    pub fn open_with_options(
+        path: &Path,
+        schema: &[Column],
+        options: &TableOptions,
+    ) -> Result<Self, InputError> {
         let source = Source::read(path, MAX_TABLE_BYTES)?;
         let header = Header::find(&source, schema)?;
-        Ok(Self { source, header, decimal_mark: OnceCell::new(), date_order: OnceCell::new() })
+        header.check_unknown_columns(&source, schema, options)?;
+        header.check_leading_rows(&source, schema)?;
+        let ignores_unnamed_columns =
+            options.ignored_columns.iter().any(|name| name.is_empty() || name == TableOptions::ANY_COLUMN);
+        Ok(Self {
+            source,
+            header,
+            ignores_unnamed_columns,
+            decimal_mark: OnceCell::new(),
+            date_order: OnceCell::new(),
+        })
     }
 
     /// Calls `visit` with each data row in file order, and stops at the first error.
@@ -76,7 +112,7 @@ impl Table {
         let mut records = self.read_records();
         while let Some((position, record)) = records.read_next() {
             if !self.header.is_repeated_in(record) {
-                self.check_width(position, record)?;
+                self.check_shape(position, record)?;
                 visit(&Row::new(self, position, record))?;
             }
         }
@@ -98,21 +134,47 @@ impl Table {
         self.source.find_line(position.0)
     }
 
-    /// Refuses a value past the last named column: an unquoted delimiter has then shifted the row's cells.
-    fn check_width(&self, position: RowPosition, record: &StringRecord) -> Result<(), InputError> {
-        let width = self.header.width;
-        let Some(index) = (width..record.len()).find(|&index| !record[index].trim().is_empty()) else {
+    /// Refuses a row whose cells may not be under their own columns, or that contains other rows.
+    fn check_shape(&self, position: RowPosition, record: &StringRecord) -> Result<(), InputError> {
+        let (names, delimiter) = (&self.header.names, char::from(self.header.delimiter));
+        // From one cell to the same cell of the next row, there are as many delimiters as in a whole row.
+        let contains_row =
+            |cell: &str| cell.contains(['\n', '\r']) && cell.matches(delimiter).count() + 1 >= names.len();
+        let is_unnamed_value = |(name, cell): (&str, &str)| {
+            !self.ignores_unnamed_columns && trim_cell(name).is_empty() && !trim_cell(cell).is_empty()
+        };
+        let (cell_count, column_count) = (record.len(), names.len());
+        let (index, message) = if let Some(index) = record.iter().position(contains_row) {
+            (
+                index,
+                "the cell's opening quote is not closed in its row, so the cell contains the following rows"
+                    .to_owned(),
+            )
+        } else if cell_count < column_count {
+            (
+                cell_count,
+                format!(
+                    "the row has {cell_count} cells, expected the header's {column_count}; it is truncated, or lacks a {delimiter:?}"
+                ),
+            )
+        } else if cell_count > column_count {
+            (
+                column_count,
+                format!(
+                    "the row has a cell past the {column_count} columns of the header; quote any value that contains {delimiter:?}"
+                ),
+            )
+        } else if let Some(index) = names.iter().zip(record).position(is_unnamed_value) {
+            (
+                index,
+                format!(
+                    "the value is in a column without a name; quote any value that contains {delimiter:?}, or name the column comment"
+                ),
+            )
+        } else {
             return Ok(());
         };
-        let message = format!(
-            "the row has a value past the {width} columns of the header; quote any value that contains {:?}",
-            char::from(self.header.delimiter)
-        );
-        Err(InputError {
-            line: Some(self.find_line(position)),
-            column: Some(index + 1),
-            ..self.source.create_file_error(message)
-        })
+        Err(self.source.create_row_error(position.0, Some(index), message))
     }
 
     fn read_records(&self) -> Records<'_> {

@@ -48,12 +48,9 @@ impl TradeLine {
         let compute_pricing = || {
             let instrument = market.get_instrument_by_assets(&assets)?;
             let principal = compute_principal(quantity, price).ok()?;
-            let accrued = instrument.compute_accrued(quantity, settlement_date).ok()?;
-            (principal.checked_add_signed(accrued) == Some(cash)).then_some(Pricing {
-                price,
-                principal,
-                accrued,
-            })
+            let accrued =
+                market.find_traded_accrued(instrument, quantity, settlement_date, principal, cash)?;
+            Some(Pricing { price, principal, accrued })
         };
         Self { assets, quantity, cash, settlement_date, pricing: compute_pricing() }
     }

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 use vireo_market::{Asset, Currency, Instrument, InstrumentId, MemberId, MemberRole, ReferenceValue};
 use vireo_protocol::{Mode, Side};
 use vireo_tables::{
-    InputError,
+    InputError, TableOptions,
     instruments::InstrumentFile,
     reference_data::{StatedPrice, load_currency_values},
 };
@@ -37,21 +37,28 @@ pub struct Workload {
 impl Workload {
     /// Reads and validates the workload in `directory`.
     pub fn load(directory: &Path) -> Result<Self, InputError> {
-        Self::load_for_venues(directory, u16::MAX.into())
+        Self::load_for_venues(directory, u16::MAX.into(), &TableOptions::default())
     }
 
     /// Like [`Workload::load`], and also refuses a scenario that names a venue from `venue_count` on.
-    pub fn load_for_venues(directory: &Path, venue_count: usize) -> Result<Self, InputError> {
+    pub fn load_for_venues(
+        directory: &Path,
+        venue_count: usize,
+        options: &TableOptions,
+    ) -> Result<Self, InputError> {
         let scenario = Scenario::load(&directory.join(scenario::FILE_NAME), venue_count)?;
-        let definitions = Definitions::load(directory)?;
-        let holdings = definitions.load_holdings(directory)?;
-        let orders = order_files::load_orders(directory, &definitions, scenario.settlement_date)?;
+        let definitions = Definitions::load(directory, options)?;
+        let holdings = definitions.load_holdings(directory, options)?;
+        let orders = order_files::load_orders(directory, options, &definitions, scenario.settlement_date)?;
         let Definitions {
             members, instrument_file: InstrumentFile { instruments, stated_prices, .. }, ..
         } = definitions;
         let currencies_file = directory.join(CURRENCIES_FILE);
-        let currency_values =
-            if currencies_file.exists() { load_currency_values(&currencies_file)? } else { BTreeMap::new() };
+        let currency_values = if currencies_file.exists() {
+            load_currency_values(&currencies_file, options)?
+        } else {
+            BTreeMap::new()
+        };
         Ok(Self { scenario, members, instruments, stated_prices, currency_values, holdings, orders })
     }
 

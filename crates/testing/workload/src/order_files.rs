@@ -4,7 +4,8 @@ use std::path::Path;
 
 use vireo_market::{Date, DecimalError, Instrument, MAX_AMOUNT, MemberRole, compute_principal};
 use vireo_tables::{
-    Column, ColumnKind, IdIndex, InputError, Row, RowPosition, Table, instruments::INSTRUMENT_ID,
+    Column, ColumnKind, IdIndex, InputError, Row, RowPosition, Table, TableOptions,
+    instruments::INSTRUMENT_ID,
 };
 
 use crate::{
@@ -40,13 +41,14 @@ const UNREAD: u64 = 0;
 /// Returns the orders with their quotes, in order of `time_ms` and then of first appearance.
 pub(crate) fn load_orders(
     directory: &Path,
+    options: &TableOptions,
     definitions: &Definitions,
     settlement_date: Date,
 ) -> Result<Vec<Order>, InputError> {
     let order_ids = IdIndex::new(ORDERS_FILE, MAX_ORDERS);
     let mut loader = OrderLoader { definitions, settlement_date, order_ids, orders: Vec::new() };
-    loader.read_orders(&Table::open(&directory.join(ORDERS_FILE), &ORDER_COLUMNS)?)?;
-    loader.read_quotes(&Table::open(&directory.join(QUOTES_FILE), &QUOTE_COLUMNS)?)?;
+    loader.read_orders(&Table::open_with_options(&directory.join(ORDERS_FILE), &ORDER_COLUMNS, options)?)?;
+    loader.read_quotes(&Table::open_with_options(&directory.join(QUOTES_FILE), &QUOTE_COLUMNS, options)?)?;
     let mut orders = loader.orders;
     orders.sort_by_key(|order| order.time_ms);
     Ok(orders)

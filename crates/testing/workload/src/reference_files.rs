@@ -7,7 +7,7 @@ use std::{
 
 use vireo_market::{Asset, Currency, Instrument, InstrumentKind, MAX_AMOUNT, MemberRole, parse_amount};
 use vireo_tables::{
-    Column, ColumnKind, IdIndex, InputError, Keyword, Row, Table,
+    Column, ColumnKind, IdIndex, InputError, Keyword, Row, Table, TableOptions,
     instruments::{INSTRUMENTS_FILE, InstrumentFile},
 };
 
@@ -36,49 +36,57 @@ pub(crate) struct Definitions {
 }
 
 impl Definitions {
-    pub fn load(directory: &Path) -> Result<Self, InputError> {
+    pub fn load(directory: &Path, options: &TableOptions) -> Result<Self, InputError> {
         let (mut members, mut member_ids) = (Vec::new(), IdIndex::new(MEMBERS_FILE, MAX_MEMBERS));
-        Table::open(&directory.join(MEMBERS_FILE), &MEMBER_COLUMNS)?.visit_rows(|row| {
-            member_ids.define_id(row, MEMBER_ID)?;
-            members.push(Member { id: row.parse_value(MEMBER_ID)?, role: row.parse_keyword(ROLE)? });
-            Ok(())
-        })?;
-        let instrument_file = InstrumentFile::load(&directory.join(INSTRUMENTS_FILE))?;
+        Table::open_with_options(&directory.join(MEMBERS_FILE), &MEMBER_COLUMNS, options)?.visit_rows(
+            |row| {
+                member_ids.define_id(row, MEMBER_ID)?;
+                members.push(Member { id: row.parse_value(MEMBER_ID)?, role: row.parse_keyword(ROLE)? });
+                Ok(())
+            },
+        )?;
+        let instrument_file = InstrumentFile::load(&directory.join(INSTRUMENTS_FILE), options)?;
         Ok(Self { members, instrument_file, member_ids })
     }
 
     /// Reads the opening deposits. Rows for the same member and asset add up.
-    pub fn load_holdings(&self, directory: &Path) -> Result<Vec<Holding>, InputError> {
+    pub fn load_holdings(
+        &self,
+        directory: &Path,
+        options: &TableOptions,
+    ) -> Result<Vec<Holding>, InputError> {
         let mut holdings = Vec::<Holding>::new();
         let mut holding_indexes = HashMap::new();
         let mut asset_totals = HashMap::<Asset, u64>::new();
-        Table::open(&directory.join(HOLDINGS_FILE), &HOLDING_COLUMNS)?.visit_rows(|row| {
-            let member_index = self.member_ids.resolve_id(row, MEMBER_ID)?;
-            let (asset, minor_digits) = self.resolve_asset(row)?;
-            let amount = row.parse_number(AMOUNT, |text| parse_amount(text, minor_digits))?;
-            let total = asset_totals.entry(asset.clone()).or_default();
-            *total += amount;
-            if *total > MAX_AMOUNT {
-                let message =
-                    format!("the holdings of {asset} total more than the limit of 2^63 - 1 minor units");
-                return Err(row.create_error(AMOUNT, message));
-            }
-            match holding_indexes.entry((member_index, asset.clone())) {
-                Entry::Occupied(entry) => {
-                    let holding: &mut Holding = &mut holdings[*entry.get()];
-                    holding.amount += amount;
+        Table::open_with_options(&directory.join(HOLDINGS_FILE), &HOLDING_COLUMNS, options)?.visit_rows(
+            |row| {
+                let member_index = self.member_ids.resolve_id(row, MEMBER_ID)?;
+                let (asset, minor_digits) = self.resolve_asset(row)?;
+                let amount = row.parse_number(AMOUNT, |text| parse_amount(text, minor_digits))?;
+                let total = asset_totals.entry(asset.clone()).or_default();
+                *total += amount;
+                if *total > MAX_AMOUNT {
+                    let message =
+                        format!("the holdings of {asset} total more than the limit of 2^63 - 1 minor units");
+                    return Err(row.create_error(AMOUNT, message));
                 }
-                Entry::Vacant(_) if holdings.len() == MAX_HOLDINGS => {
-                    let message = format!("the file exceeds the limit of {MAX_HOLDINGS} holdings");
-                    return Err(row.create_error(ASSET, message));
+                match holding_indexes.entry((member_index, asset.clone())) {
+                    Entry::Occupied(entry) => {
+                        let holding: &mut Holding = &mut holdings[*entry.get()];
+                        holding.amount += amount;
+                    }
+                    Entry::Vacant(_) if holdings.len() == MAX_HOLDINGS => {
+                        let message = format!("the file exceeds the limit of {MAX_HOLDINGS} holdings");
+                        return Err(row.create_error(ASSET, message));
+                    }
+                    Entry::Vacant(entry) => {
+                        entry.insert(holdings.len());
+                        holdings.push(Holding { member_index, asset, minor_digits, amount });
+                    }
                 }
-                Entry::Vacant(entry) => {
-                    entry.insert(holdings.len());
-                    holdings.push(Holding { member_index, asset, minor_digits, amount });
-                }
-            }
-            Ok(())
-        })?;
+                Ok(())
+            },
+        )?;
         Ok(holdings)
     }
 

@@ -103,11 +103,12 @@ impl Workload {
             InstrumentKind::Bond(bond) => writer.serialize((
                 (id, Kind::Bond.get_keyword(), currency, ""),
                 (bond.coupon_percent, bond.coupon_frequency, bond.day_count),
-                (bond.issue_date, bond.maturity_date),
+                (bond.issue_date, bond.maturity_date, bond.first_coupon_date, bond.penultimate_coupon_date),
+                (bond.ex_dividend_days > 0).then_some(bond.ex_dividend_days),
                 price_cells,
             )),
             InstrumentKind::Fx { base_currency } => {
-                writer.serialize((id, Kind::Fx.get_keyword(), currency, base_currency, [""; 5], price_cells))
+                writer.serialize((id, Kind::Fx.get_keyword(), currency, base_currency, [""; 8], price_cells))
             }
         }
     }

@@ -41,7 +41,7 @@ fn load_transformed(transform: impl Fn(&str, &str) -> Vec<u8>) -> Result<Workloa
     for (file_name, text) in FILES {
         fs::write(directory.path().join(file_name), transform(file_name, text)).unwrap();
     }
-    Workload::load_for_venues(directory.path(), 2)
+    Workload::load_for_venues(directory.path(), 2, &Default::default())
 }
 
 fn load_clean() -> Workload {
@@ -97,8 +97,12 @@ fn read_tables_as_users_save_them() {
         ("title", |text| format!("sep=,\nMonth end; final, v2\n\n{text}").into()),
         ("empty rows", |text| text.replace('\n', "\n\n,,\n \n").into()),
         ("padding", |text| text.replace(',', " , ").replace('_', " ").into()),
-        ("unknown column", |text| {
-            text.lines().flat_map(|line| ["\"a,\nb\",", line, "\n"]).collect::<String>().into()
+        ("comment column", |text| {
+            text.lines()
+                .flat_map(|line| ["\"a,\nb\",", line, "\n"])
+                .collect::<String>()
+                .replacen('a', "#a", 1)
+                .into()
         }),
     ];
     for (name, transform) in transforms {
@@ -147,7 +151,7 @@ fn locate_every_error() {
         ("holdings.csv", "D1,NOTE", "D1,USDJPY", 3, 2, "or a bond"),
         ("holdings.csv", "2000000", "-5", 3, 3, "no sign"),
         ("holdings.csv", "2000000", "2E+06", 3, 3, "exponent"),
-        ("holdings.csv", "2000000", "\"2,000\"", 3, 3, "ambiguous"),
+        ("holdings.csv", "1500000.25", "\"1,500\"", 2, 3, "ambiguous"),
         ("holdings.csv", "2000000", "2,000", 3, 4, "past the 3 columns"),
         ("holdings.csv", "JPY,0", "JPY,0.5", 4, 3, "more than 0 decimals"),
         ("holdings.csv", "USD,100", "USD,92233720368547758.07", 5, 3, "total more than"),
@@ -160,7 +164,7 @@ fn locate_every_error() {
         ("orders.csv", "1000000.00", "0", 3, 7, "greater than zero"),
         ("orders.csv", "99-16+", "99-32", 3, 8, "32nds"),
         ("orders.csv", "optimistic,1", "optimistic,3", 3, 10, "from 1 to 2"),
-        ("orders.csv", ",optimistic,1", "", 3, 9, "missing"),
+        ("orders.csv", ",optimistic,1", "", 3, 9, "truncated"),
         ("quotes.csv", "O1,1,D2", "O9,1,D2", 4, 1, "not listed in orders.csv"),
         ("quotes.csv", "O1,1,D2", "O1,2,D2", 4, 2, "no such line"),
         ("quotes.csv", "O1,1,D2", "O1,1,D1", 4, 3, "same order_id, line and dealer_id"),

@@ -55,7 +55,10 @@ fn ask_node(fixture: &mut Fixture, sender: &str, message: &MarketMessage) -> Vec
 fn start_update(fixture: &mut Fixture, change: MarketChange) {
     let message = commit_update(fixture, change);
     let sequence = fixture.network.market.get_sequence();
-    assert_eq!(ask_node(fixture, "operator-0", &message), [MarketMessage::Stored { sequence }]);
+    assert_eq!(
+        ask_node(fixture, "operator-0", &message),
+        [MarketMessage::Stored { sequence, published_unix_ms: 0 }]
+    );
 }
 
 fn change_market(fixture: &mut Fixture, change: MarketChange) {
@@ -241,12 +244,18 @@ fn accept_only_the_committed_update_and_serve_it_only_to_holders_of_the_market()
     let MarketMessage::Updates { first_index, mut updates } = message.clone() else { unreachable!() };
     updates[0].changes = vec![MarketChange::SuspendMember(parse_member(DEALERS[0]))];
     let forged = MarketMessage::Updates { first_index, updates };
-    assert_eq!(ask_node(&mut fixture, "operator-0", &forged), [MarketMessage::Stored { sequence: 0 }]);
+    assert_eq!(
+        ask_node(&mut fixture, "operator-0", &forged),
+        [MarketMessage::Stored { sequence: 0, published_unix_ms: 0 }]
+    );
     // Trading goes on while no node has the plaintext.
     settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[1]);
 
-    assert_eq!(ask_node(&mut fixture, "operator-0", &message), [MarketMessage::Stored { sequence: 1 }]);
-    let fetch = MarketMessage::Fetch { first_index: 0 };
+    assert_eq!(
+        ask_node(&mut fixture, "operator-0", &message),
+        [MarketMessage::Stored { sequence: 1, published_unix_ms: 0 }]
+    );
+    let fetch = MarketMessage::Fetch { first_index: 0, published_unix_ms: 0 };
     assert_eq!(ask_node(&mut fixture, "gateway-client-1", &fetch), [message]);
     assert_eq!(ask_node(&mut fixture, "challenger", &fetch), []);
 }

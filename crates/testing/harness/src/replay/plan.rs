@@ -7,7 +7,7 @@ use std::{
 };
 
 use vireo_crypto::ProofScheme;
-use vireo_workload::{InputError, Workload};
+use vireo_workload::{InputError, TableOptions, Workload};
 
 use super::{BALANCES_FILE_NAME, SUMMARY_FILE_NAME, TRADES_FILE_NAME};
 use crate::{
@@ -79,15 +79,21 @@ pub struct ReplayPlan {
 
 impl ReplayPlan {
     /// Reads the workload in `workload_directory` and checks it against `options`. It starts and writes nothing.
-    pub fn load(workload_directory: &Path, options: ReplayOptions) -> Result<Self, InvalidReplay> {
+    pub fn load(
+        workload_directory: &Path,
+        table_options: &TableOptions,
+        options: ReplayOptions,
+    ) -> Result<Self, InvalidReplay> {
         let (workload, profile) = match &options.network {
-            NetworkChoice::New { profile, .. } => {
-                (Workload::load_for_venues(workload_directory, profile.get_venue_count())?, *profile)
-            }
+            NetworkChoice::New { profile, .. } => (
+                Workload::load_for_venues(workload_directory, profile.get_venue_count(), table_options)?,
+                *profile,
+            ),
             NetworkChoice::Running(directory) => {
                 let network = Network::attach(directory).map_err(InvalidReplay::Network)?;
                 let profile = network.get_endpoints().profile;
-                let workload = Workload::load_for_venues(workload_directory, profile.get_venue_count())?;
+                let workload =
+                    Workload::load_for_venues(workload_directory, profile.get_venue_count(), table_options)?;
                 NetworkSpec::from_workload(profile, &workload)
                     .check_network(&network)
                     .map_err(InvalidReplay::Network)?;

@@ -47,13 +47,13 @@ fn parse_constant<T: std::str::FromStr<Err: std::fmt::Debug>>(text: &str) -> T {
 /// Returns each instrument with its encoded mid price.
 fn list_instruments() -> Vec<(Instrument, u64)> {
     let bonds = BONDS.map(|(id, currency, coupon_percent, maturity_date, mid_price)| {
-        let kind = InstrumentKind::Bond(BondInstrument {
-            coupon_percent: parse_constant(coupon_percent),
-            coupon_frequency: CouponFrequency::Semiannual,
-            day_count: DayCount::ActualActualIcma,
-            issue_date: parse_constant(&format!("2024{}", &maturity_date[4..])),
-            maturity_date: parse_constant(maturity_date),
-        });
+        let kind = InstrumentKind::Bond(BondInstrument::new(
+            parse_constant(coupon_percent),
+            CouponFrequency::Semiannual,
+            DayCount::ActualActualIcma,
+            parse_constant(&format!("2024{}", &maturity_date[4..])),
+            parse_constant(maturity_date),
+        ));
         (Instrument { id: parse_constant(id), currency: parse_constant(currency), kind }, mid_price)
     });
     let pairs = CURRENCY_PAIRS.map(|(base_currency, currency, mid_price)| {

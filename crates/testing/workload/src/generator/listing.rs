@@ -64,14 +64,13 @@ fn create_bond_listing(index: usize, rng: &mut ChaCha8Rng) -> Listing {
     let coupon_frequency = *frequencies.choose(rng).expect("frequencies is not empty");
     let coupon_eighths = if coupon_frequency == Zero { 0 } else { rng.random_range(1..=64) };
     let maturity_date = SETTLEMENT_DATE + rng.random_range(30..=30 * 365).days();
-    let bond = BondInstrument {
-        coupon_percent: format_amount(coupon_eighths * 125, 3).parse().expect("the coupon is at most 8%"),
+    let bond = BondInstrument::new(
+        format_amount(coupon_eighths * 125, 3).parse().expect("the coupon is at most 8%"),
         coupon_frequency,
-        day_count: DayCount::ALL[index % DayCount::ALL.len()],
-        issue_date: (SETTLEMENT_DATE - rng.random_range(1..=10 * 365).days()).into(),
-        maturity_date: if rng.random_bool(0.25) { maturity_date.last_of_month() } else { maturity_date }
-            .into(),
-    };
+        DayCount::ALL[index % DayCount::ALL.len()],
+        (SETTLEMENT_DATE - rng.random_range(1..=10 * 365).days()).into(),
+        if rng.random_bool(0.25) { maturity_date.last_of_month() } else { maturity_date }.into(),
+    );
     let isin =
         isin::build_from_parts(ISIN_PREFIX, &format!("{:09}", index + 1)).expect("the code has 9 digits");
     let instrument = Instrument {

@@ -1,0 +1,72 @@
+//! The checks that an update must pass before operators propose, sign or submit it.
+//!
+//! Nodes never run them: an update that is on the ledger must have the same effect in every release.
+
+use std::collections::BTreeSet;
+
+use crate::{
+    Asset, Calendar, CommittedUpdate, CouponFrequency, CouponRate, Instrument, InstrumentError,
+    InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, UpdateError, is_scientific_notation,
+};
+
+/// The longest roll of the date. Every mistyped month or year exceeds it.
+pub const MAX_ROLL_DAYS: i32 = 28;
+
+impl Instrument {
+    /// Like [`Self::validate`], and also refuses terms that are consistent but must be a mistake.
+    pub fn check_listing(&self) -> Result<(), InstrumentError> {
+        self.validate()?;
+        let id = self.id.clone();
+        if is_scientific_notation(id.as_str()) {
+            return Err(InstrumentError::IdIsRoundedNumber { id });
+        }
+        let InstrumentKind::Bond(bond) = &self.kind else { return Ok(()) };
+        if let Err(isin::Error::IncorrectCheckDigit { .. }) = isin::parse_loose(id.as_str()) {
+            return Err(InstrumentError::WrongCheckDigit { id });
+        }
+        if bond.coupon_frequency == CouponFrequency::Zero && bond.coupon_percent != CouponRate::default() {
+            return Err(InstrumentError::NeedsCoupons { field: "coupon_percent" });
+        }
+        Ok(())
+    }
+}
+
+impl MarketUpdate {
+    /// Runs the checks that need no market. A signer that has none passes the default `calendar`.
+    pub fn check_plausibility(&self, calendar: &Calendar) -> Result<(), UpdateError> {
+        self.changes.iter().try_for_each(|change| match *change {
+            MarketChange::ListInstrument { ref instrument, .. }
+            | MarketChange::CorrectInstrument { ref instrument, .. } => {
+                Ok(instrument.check_listing().map_err(MarketError::from)?)
+            }
+            MarketChange::RollDate { previous_date, settlement_date }
+                if previous_date.count_days_until(settlement_date) > MAX_ROLL_DAYS =>
+            {
+                Err(UpdateError::RollTooLong { previous_date, settlement_date })
+            }
+            MarketChange::RollDate { settlement_date, .. } if !calendar.is_business_day(settlement_date) => {
+                Err(UpdateError::NotBusinessDay(settlement_date))
+            }
+            _ => Ok(()),
+        })
+    }
+}
+
+impl Market {
+    /// Returns why `update` would have no effect as the next update, or why it is implausible.
+    pub fn check_update(&self, update: &MarketUpdate) -> Result<(), UpdateError> {
+        let next = self.apply_changes(&CommittedUpdate { ledger_time_ms: 0, update: update.clone() })?;
+        update.check_plausibility(&next.calendar)?;
+        let mut named_assets = BTreeSet::<&Asset>::new();
+        for change in &update.changes {
+            let MarketChange::ListInstrument { instrument, issuer_indexes } = change else { continue };
+            named_assets.extend(issuer_indexes.keys());
+            for asset in [instrument.get_traded_asset(), instrument.get_cash_asset()] {
+                if self.get_asset_id(&asset).is_none() && !named_assets.contains(&asset) {
+                    return Err(UpdateError::UnnamedIssuer(asset));
+                }
+            }
+        }
+        Ok(())
+    }
+}

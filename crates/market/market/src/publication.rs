@@ -1,0 +1,61 @@
+//! The daily reference data, which one key signs and the ledger does not record.
+//!
+//! An order signs the limit and the currency values that it takes from this data, so nodes need not agree on it. Each
+//! keeps only the latest publication.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use vireo_crypto::{Digest, Signature, SigningKey, hash};
+
+use crate::{Market, MarketSpec, ReferenceData};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PricePublication {
+    /// Orders the publications of one publisher.
+    pub published_unix_ms: u64,
+    pub data: ReferenceData,
+    pub signature: Signature,
+}
+
+impl Market {
+    /// Returns the time of the latest publication, or 0 if there is none.
+    pub fn get_published_unix_ms(&self) -> u64 {
+        self.history.publication.as_ref().map_or(0, |publication| publication.published_unix_ms)
+    }
+
+    /// Returns the next publication: the data of the latest one, overwritten by `changes`.
+    pub fn sign_publication(
+        &self,
+        changes: ReferenceData,
+        now_unix_ms: u64,
+        key: &SigningKey,
+    ) -> PricePublication {
+        let mut data =
+            self.history.publication.as_ref().map(|latest| latest.data.clone()).unwrap_or_default();
+        data.prices.extend(changes.prices);
+        data.currency_values.extend(changes.currency_values);
+        let published_unix_ms = now_unix_ms.max(self.get_published_unix_ms().saturating_add(1));
+        let signature = key.sign(&self.compute_publication_digest(published_unix_ms, &data));
+        PricePublication { published_unix_ms, data, signature }
+    }
+
+    /// Returns the next market, or `None` unless `publication` is later than this market's and signed by its publisher.
+    pub fn apply_publication(&self, publication: Arc<PricePublication>) -> Option<Self> {
+        if publication.published_unix_ms <= self.get_published_unix_ms() {
+            return None;
+        }
+        let digest = self.compute_publication_digest(publication.published_unix_ms, &publication.data);
+        self.price_publisher?.verify(&digest, &publication.signature).ok()?;
+        let mut spec = MarketSpec::clone(self);
+        spec.history.publication = Some(publication);
+        Some(spec.try_into().expect("a publication does not affect a market's validity"))
+    }
+
+    /// The salt binds the signature to this market.
+    fn compute_publication_digest(&self, published_unix_ms: u64, data: &ReferenceData) -> Digest {
+        hash("vireo/price-publication", &(self.asset_salt, published_unix_ms, data))
+    }
+}

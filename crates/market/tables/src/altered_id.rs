@@ -1,0 +1,70 @@
+//! Recognizes ids that do not survive a spreadsheet. An altered id is a new id, so its order would trade again.
+
+use vireo_market::is_scientific_notation;
+
+use crate::{Column, InputError, Row, Table};
+
+/// A spreadsheet keeps this many significant digits of a number, and writes zeros for the rest.
+const SPREADSHEET_DIGITS: usize = 15;
+const MONTH_NAMES: [&str; 12] =
+    ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+
+impl Table {
+    /// Refuses an id in `column` that a spreadsheet has altered, or would alter in a way that leaves no evidence.
+    pub fn check_unaltered_ids(&self, column: Column) -> Result<(), InputError> {
+        let create_error = |row: &Row<'_>, reason| {
+            let advice = "an altered id counts as a new one, so use the original file, or ids that start with letters, such as ORD-1";
+            row.create_value_error(column, format_args!("{reason}; {advice}"))
+        };
+        let (mut rounding_error, mut has_unrounded_id) = (None, false);
+        self.visit_rows(|row| {
+            let id = row.get_cell(column);
+            if let Some(reason) = find_alteration(id) {
+                return Err(create_error(row, reason));
+            }
+            if is_digits(id) && id.len() > SPREADSHEET_DIGITS {
+                // One number that has kept its digits shows that the column was not rounded.
+                has_unrounded_id |= id.trim_end_matches('0').len() > SPREADSHEET_DIGITS;
+                rounding_error.get_or_insert_with(|| {
+                    create_error(row, "a spreadsheet may have rounded this number to 15 digits")
+                });
+            }
+            Ok(())
+        })?;
+        rounding_error.filter(|_| !has_unrounded_id).map_or(Ok(()), Err)
+    }
+}
+
+fn find_alteration(id: &str) -> Option<&'static str> {
+    let number_parts: Vec<_> = id.strip_prefix(['+', '-']).unwrap_or(id).split(['.', ',']).collect();
+    let is_number = number_parts.iter().all(|part| is_digits(part))
+        && (number_parts.len() <= 2 || number_parts[1].len() == 3);
+    if is_scientific_notation(id) {
+        Some("a spreadsheet has rounded this number")
+    } else if is_date(id) {
+        Some("a spreadsheet writes this as a date, in any of several formats")
+    } else if is_number && (number_parts.len() > 1 || id.starts_with('+')) {
+        Some("a spreadsheet writes this as a number, in any of several formats")
+    } else if is_number && id.len() > 1 && number_parts[0].starts_with('0') {
+        Some("a spreadsheet drops the leading zeros of this number")
+    } else {
+        None
+    }
+}
+
+/// Matches what a spreadsheet writes for a cell that it has read as a date, such as `2-Jan` or `1/2/27`.
+fn is_date(id: &str) -> bool {
+    let classify_part = |part: &str| match part.len() {
+        1 | 2 if is_digits(part) => 'N',
+        4 if is_digits(part) => 'Y',
+        3 if MONTH_NAMES.iter().any(|name| name.eq_ignore_ascii_case(part)) => 'M',
+        _ => '?',
+    };
+    let pattern: String =
+        id.split(['-', '/', '.', ' ']).filter(|part| !part.is_empty()).map(classify_part).collect();
+    ["NM", "MN", "NNN", "NNY", "YNN", "NMN", "NMY"].contains(&pattern.as_str())
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
