@@ -2,14 +2,18 @@
 
 use std::io;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{NodeConfig, logging::initialize_logging};
 
-/// Starts the diagnostic log of `config`, makes a panic on any thread end the process, and raises the open-file
-/// limit. The executable calls it once, before it runs a node.
+/// Hides the process's memory from other processes, ignores SIGHUP, starts the diagnostic log of `config`, makes a panic
+/// on any thread end the process, and raises the open-file limit. The executable calls it once, before it runs a node.
 pub fn initialize_node_process(config: &NodeConfig) -> anyhow::Result<()> {
+    // Otherwise any process of the same user could read this one's memory, and its files through `/proc/PID/root`.
+    // It also prevents a piped core dump, which ignores the limit below.
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    ignore_hangup()?;
     initialize_logging(config)?;
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -19,6 +23,12 @@ pub fn initialize_node_process(config: &NodeConfig) -> anyhow::Result<()> {
     // A core dump would hold keys and plaintext.
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     Ok(raise_open_file_limit()?)
+}
+
+/// Tokio never removes a signal's handler, so the default action stays disabled after the stream is dropped.
+fn ignore_hangup() -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    runtime.block_on(async { signal(SignalKind::hangup()).map(drop) })
 }
 
 /// Raises the soft limit on open files to the hard limit.

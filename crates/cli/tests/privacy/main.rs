@@ -50,7 +50,8 @@ fn dump_memory(network: &Network, name: &str) -> Result<Vec<u8>> {
     network.wait_until_paused(name)?;
     let usage = network.measure_usage().into_iter().find(|usage| usage.name == name);
     let process = Process::new(usage.and_then(|usage| usage.process_id).context("the node is not running")?)?;
-    let (memory, mut page_map, page_bytes) = (process.mem()?, process.pagemap()?, procfs::page_size());
+    let memory = process.mem().context("a node is not dumpable, so this test requires CAP_SYS_PTRACE")?;
+    let (mut page_map, page_bytes) = (process.pagemap()?, procfs::page_size());
     let mut dump = Vec::new();
     for mapping in process.maps()?.into_iter().filter(|mapping| mapping.perms.contains(MMPermissions::WRITE))
     {

@@ -44,7 +44,7 @@ impl Membership {
 }
 
 /// Returns the sorted file stems in the subdirectory `name`, which may be absent.
-fn list_file_stems(layout: &Layout, name: &str) -> Vec<String> {
+pub(crate) fn list_file_stems(layout: &Layout, name: &str) -> Vec<String> {
     let paths =
         fs::read_dir(layout.resolve_path(name)).into_iter().flatten().flatten().map(|entry| entry.path());
     let mut stems: Vec<_> = paths.filter_map(|path| Some(path.file_stem()?.to_str()?.to_owned())).collect();

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use vireo_market::Market;
@@ -344,6 +344,30 @@ impl Network {
         Ok(())
     }
 
+    /// Returns the names of the current nodes that run from this directory. Fails if systemd runs one, since a restart
+    /// from here would take it out of its unit.
+    pub fn list_restartable_nodes(&self) -> Result<Vec<&str>> {
+        let mut names = Vec::new();
+        for ((node, state), membership) in
+            std::iter::zip(&self.endpoints.nodes, &self.nodes).zip(self.list_memberships()?)
+        {
+            if let Some(process) =
+                state.lock().get_running_process().filter(|_| membership == Membership::Current)
+            {
+                if let Some(service) = process.find_service() {
+                    bail!("{} runs under systemd; use `systemctl restart {service}`", node.name);
+                }
+                names.push(node.name.as_str());
+            }
+        }
+        Ok(names)
+    }
+
+    /// Sends SIGTERM, and blocks until the node has exited.
+    pub fn stop_node(&self, name: &str) -> Result<()> {
+        stop_processes(std::slice::from_ref(&self.nodes[self.endpoints.get_node_index(name)?])).map(drop)
+    }
+
     /// Returns each node's usage so far, in the order of [`Endpoints::nodes`]. It also works after [`Self::stop`].
     pub fn measure_usage(&self) -> Vec<NodeUsage> {
         let measure_node = |(node, state): (&NodeEndpoint, &Mutex<NodeState>)| {
@@ -362,19 +386,23 @@ impl Network {
 
     /// Stops every node, paused ones included, and blocks until all have exited. Returns how many were running.
     pub fn stop(&self) -> Result<usize> {
-        let mut states: Vec<_> = self.nodes.iter().map(Mutex::lock).collect();
-        states.iter_mut().for_each(|state| state.update_usage());
-        let processes: Vec<_> = states.iter().filter_map(|state| state.get_running_process()).collect();
-        for process in &processes {
-            process.send_signal(Signal::TERM)?;
-            process.send_signal(Signal::CONT)?;
-        }
-        let deadline = Instant::now() + STOP_TIMEOUT;
-        for process in &processes {
-            process.wait_for_exit(deadline);
-        }
-        let running_count = processes.len();
-        states.iter_mut().try_for_each(|state| state.end_process())?;
-        Ok(running_count)
+        stop_processes(&self.nodes)
     }
+}
+
+fn stop_processes(nodes: &[Mutex<NodeState>]) -> Result<usize> {
+    let mut states: Vec<_> = nodes.iter().map(Mutex::lock).collect();
+    states.iter_mut().for_each(|state| state.update_usage());
+    let processes: Vec<_> = states.iter().filter_map(|state| state.get_running_process()).collect();
+    for process in &processes {
+        process.send_signal(Signal::TERM)?;
+        process.send_signal(Signal::CONT)?;
+    }
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    for process in &processes {
+        process.wait_for_exit(deadline);
+    }
+    let running_count = processes.len();
+    states.iter_mut().try_for_each(|state| state.end_process())?;
+    Ok(running_count)
 }

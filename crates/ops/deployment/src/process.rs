@@ -7,9 +7,9 @@ use std::{
     fs::File,
     io::{self, Read, Seek, SeekFrom},
     os::{
-        fd::OwnedFd,
+        fd::{AsFd, OwnedFd},
         unix::{
-            fs::OpenOptionsExt,
+            fs::{MetadataExt, OpenOptionsExt},
             process::{CommandExt, ExitStatusExt},
         },
     },
@@ -23,17 +23,20 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
+    fs::makedev,
     io::{Errno, retry_on_intr},
     process::{
-        Pid, PidfdFlags, Signal, getppid, pidfd_open, pidfd_send_signal, set_parent_process_death_signal,
+        Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, getppid, pidfd_open, pidfd_send_signal,
+        set_parent_process_death_signal, waitid,
     },
 };
 
-use crate::Layout;
+use crate::{Layout, membership::list_file_stems};
 
 /// The subcommand of a production node, and the hidden one of a node with injected faults.
 pub(crate) const NODE_SUBCOMMAND: &str = "node";
 pub(crate) const FAULTY_NODE_SUBCOMMAND: &str = "faulty-node";
+const SERVICE_PREFIXES: [&str; 2] = ["vireo-node@", "vireo-settlement@"];
 const LOG_TAIL_BYTES: u64 = 2_000;
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -116,11 +119,15 @@ impl Process {
 
     /// Finds the processes that run `node --config FILE` for a file inside `layout`, by that file.
     pub(crate) fn find_nodes(layout: &Layout) -> Result<HashMap<PathBuf, Self>> {
+        let lock_holders = find_lock_holders(layout);
         let open_node = |proc_entry: procfs::process::Process| match &proc_entry.cmdline().ok()?[..] {
             [_, subcommand, option, config_file, ..]
                 if [NODE_SUBCOMMAND, FAULTY_NODE_SUBCOMMAND].contains(&subcommand.as_str())
                     && option == "--config" =>
             {
+                if let Some(path) = lock_holders.get(&proc_entry.pid) {
+                    return Some((path.clone(), Self::open(proc_entry).ok()?));
+                }
                 let path = proc_entry.cwd().unwrap_or_default().join(config_file);
                 // The path as given still identifies a node whose file is deleted or is a symbolic link.
                 let mut paths = path.canonicalize().into_iter().chain([path.clone()]);
@@ -175,9 +182,18 @@ impl Process {
         Ok(())
     }
 
-    /// Returns the wait status of an exited process that has not been reaped.
+    /// Returns the wait status of an exited child, without reaping it. `/proc` shows 0 for one that is not dumpable.
     pub fn read_exit_status(&self) -> Option<ExitStatus> {
-        self.proc_entry.stat().ok()?.exit_code.map(ExitStatus::from_raw)
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let status = waitid(WaitId::PidFd(self.pidfd.as_fd()), options).ok()??;
+        status.exit_status().map(|code| code << 8).or(status.terminating_signal()).map(ExitStatus::from_raw)
+    }
+
+    /// Returns the instance of a packaged systemd unit that runs this process.
+    pub(crate) fn find_service(&self) -> Option<String> {
+        let groups = self.proc_entry.cgroups().ok()?.0;
+        let mut names = groups.iter().filter_map(|group| group.pathname.rsplit('/').next());
+        names.find(|name| SERVICE_PREFIXES.iter().any(|prefix| name.starts_with(prefix))).map(str::to_owned)
     }
 
     pub fn read_cpu_time(&self) -> Option<Duration> {
@@ -187,6 +203,20 @@ impl Process {
     pub fn read_peak_memory_bytes(&self) -> Option<u64> {
         read_peak_memory_bytes(&self.proc_entry)
     }
+}
+
+/// Maps each process that has locked a node's data directory to that node's configuration file.
+///
+/// A node is not dumpable, so only root can resolve a relative `--config` against its working directory.
+fn find_lock_holders(layout: &Layout) -> HashMap<i32, PathBuf> {
+    let locks = procfs::locks().unwrap_or_default().into_iter();
+    let holders: HashMap<_, _> =
+        locks.filter_map(|lock| Some(((makedev(lock.devmaj, lock.devmin), lock.inode), lock.pid?))).collect();
+    let find_holder = |name: String| {
+        let metadata = layout.get_data_directory(&name).metadata().ok()?;
+        Some((*holders.get(&(metadata.dev(), metadata.ino()))?, layout.get_config_file(&name)))
+    };
+    list_file_stems(layout, Layout::NODES_DIRECTORY).into_iter().filter_map(find_holder).collect()
 }
 
 /// Returns the user and system time of all threads.
