@@ -106,6 +106,20 @@ impl NetworkFiles {
             .await
     }
 
+    /// A viewing key file without `read_signature` reads only where the account's seed is at hand.
+    pub async fn connect_as_viewer(&self, viewer: &Viewer) -> Result<LedgerReader> {
+        let find_local_credential = || {
+            let market = self.load_market().ok()?;
+            let seed = self.read_member_seed(&market.get_member_by_account(&viewer.account)?.id).ok()?;
+            Viewer::from_seed(&seed).create_credential()
+        };
+        let credential = viewer.create_credential().or_else(find_local_credential).context(
+            "the viewing key file has no read_signature, which the settlement nodes require. Ask its member for a new \
+             file from `vireo wallet export-viewing-key`",
+        )?;
+        Ok(self.connect_to_ledger().await?.with_credential(Some(credential)))
+    }
+
     /// Adds the changes up to the latest certified header to `configuration`, and returns the connection.
     pub async fn update_configuration(&mut self) -> Result<LedgerReader> {
         let mut ledger = self.connect_to_ledger().await?;

@@ -1,4 +1,4 @@
-//! Verified reads straight from the settlement nodes. They need the genesis file and no member's key.
+//! Verified reads straight from the settlement nodes. An account's records and whole blocks need a credential.
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -15,12 +15,14 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 use vireo_crypto::{PublicKey, Secret, SigningKey, hash};
-use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
+use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, ReadError, VerifiedRead};
 use vireo_protocol::{
     BondChange, BondOperation, CertifiedBlock, Configuration, EncodedSubmission, Event, Header, Receipt,
     Signed, SignedChange, StateKey, StateValue, Stream, Submission,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
-    rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
+    rpc::{
+        Cursor, LedgerRequest, LedgerResponse, PublicQuery, Query, ReadCredential, ReadRequest, ReadResult,
+    },
     wire::{Envelope, Outbox},
 };
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
@@ -40,6 +42,7 @@ pub struct LedgerReader {
     endpoint: Endpoint,
     events: mpsc::Receiver<TransportEvent>,
     client: LedgerClient,
+    credential: Option<ReadCredential>,
     updates: VecDeque<LedgerUpdate>,
     started_at: Instant,
     /// How long a read may go without progress.
@@ -65,10 +68,21 @@ impl LedgerReader {
             endpoint,
             events,
             client,
+            credential: None,
             updates: VecDeque::new(),
             started_at: Instant::now(),
             timeout,
         })
+    }
+
+    /// Gives this reader the rights of `credential`.
+    pub fn with_credential(mut self, credential: Option<ReadCredential>) -> Self {
+        if let Some(credential) = &credential {
+            let (network_id, reader) =
+                (self.get_configuration().get_network_id(), self.endpoint.get_public_key());
+            self.client.add_capability(credential.sign_capability(network_id, &reader));
+        }
+        Self { credential, ..self }
     }
 
     /// Submits `signed` until the ledger has a change with its number, and returns the configuration with that change.
@@ -102,6 +116,7 @@ impl LedgerReader {
         operation_id: &str,
         amount: u64,
     ) -> Result<u64> {
+        self = self.with_credential(Some(ReadCredential::Grantor(signing_key.clone())));
         let (account, header) = (signing_key.get_public_key(), self.read_latest_header().await?);
         let body = BondOperation {
             account,
@@ -196,16 +211,26 @@ impl LedgerReader {
             .with_context(|| format!("cannot read block {first_height}"))
     }
 
+    pub async fn read_header(&mut self, height: u64) -> Result<Header> {
+        let select = |read| match read {
+            VerifiedRead::Public(page) => page.blocks.first().map(|block| block.certificate.header),
+            _ => None,
+        };
+        (self.read_until(Query::Public(PublicQuery::for_block(height)), select).await)
+            .with_context(|| format!("cannot read header {height}"))
+    }
+
     /// Passes the receipts of `account` from `first_sequence` up to `last_height` to `visit_receipts`, in order and in batches.
+    /// A batch has consecutive receipts, and comes with the number of withheld records that precede it.
     ///
-    /// A certified count shows that none is missing. Pages are downloaded from several nodes and verified on several
+    /// A confirmed count shows that none is missing. Pages are downloaded from several nodes and verified on several
     /// threads at once, since a day's receipts have a certificate for almost every trade.
     pub async fn visit_receipts(
         mut self,
         account: PublicKey,
         first_sequence: u64,
         last_height: u64,
-        mut visit_receipts: impl FnMut(&[Arc<Receipt>]) -> Result<()>,
+        mut visit_receipts: impl FnMut(u64, &[Arc<Receipt>]) -> Result<()>,
     ) -> Result<()> {
         let stream = Stream::Account(account);
         let record_count = self.read_record_count(stream, last_height).await?;
@@ -214,7 +239,9 @@ impl LedgerReader {
         let (mut tasks, mut page_receivers) = (JoinSet::new(), Vec::new());
         for first_page in 0..reader_count {
             let mut reader =
-                Self::start(self.get_configuration().clone(), self.addresses.clone(), self.timeout).await?;
+                Self::start(self.get_configuration().clone(), self.addresses.clone(), self.timeout)
+                    .await?
+                    .with_credential(self.credential.clone());
             let (page_sender, page_receiver) = mpsc::channel(1);
             page_receivers.push(page_receiver);
             tasks.spawn(async move {
@@ -227,23 +254,32 @@ impl LedgerReader {
                 }
             });
         }
+        let mut withheld_count = 0;
         for first_page in (0..page_count).step_by(PAGES_PER_BATCH as usize) {
             let mut receipts = Vec::new();
             for page in first_page..page_count.min(first_page + PAGES_PER_BATCH) {
                 let page = page_receivers[(page % reader_count) as usize].recv().await;
                 receipts.extend(page.context("a reader of receipts has panicked")??);
             }
-            let end_index = receipts.partition_point(|receipt| receipt.get_header().height <= last_height);
-            visit_receipts(&receipts[..end_index])?;
-            if end_index < receipts.len() {
-                break;
+            for run in receipts.chunk_by(|left, right| left.is_some() == right.is_some()) {
+                if run[0].is_none() {
+                    withheld_count += run.len() as u64;
+                    continue;
+                }
+                let batch =
+                    run.iter().flatten().take_while(|receipt| receipt.get_header().height <= last_height);
+                let batch: Vec<_> = batch.cloned().collect();
+                visit_receipts(std::mem::take(&mut withheld_count), &batch)?;
+                if batch.len() < run.len() {
+                    return Ok(());
+                }
             }
             tokio::task::spawn_blocking(move || drop(receipts));
         }
         Ok(())
     }
 
-    /// Returns the certified length of `stream` at `min_height` or later.
+    /// Returns the length of `stream` at `min_height` or later.
     async fn read_record_count(&mut self, stream: Stream, min_height: u64) -> Result<u64> {
         let select = |read| match read {
             VerifiedRead::State { header, values } if header.height >= min_height => match values[..] {
@@ -256,7 +292,11 @@ impl LedgerReader {
             .with_context(|| format!("cannot count the account's receipts at height {min_height}"))
     }
 
-    async fn read_receipts(&mut self, stream: Stream, sequences: Range<u64>) -> Result<Vec<Arc<Receipt>>> {
+    async fn read_receipts(
+        &mut self,
+        stream: Stream,
+        sequences: Range<u64>,
+    ) -> Result<Vec<Option<Arc<Receipt>>>> {
         let mut receipts = Vec::new();
         while let sequence = sequences.start + receipts.len() as u64
             && sequence < sequences.end
@@ -288,6 +328,7 @@ impl LedgerReader {
                     None => bail!("no settlement node returned a result within {:?}", self.timeout),
                 }
             };
+            ensure!(!matches!(result, Err(ReadError::Unauthorized)), ReadError::Unauthorized);
             if let Some(value) = result.ok().and_then(&select) {
                 return Ok(value);
             }

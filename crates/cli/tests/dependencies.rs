@@ -6,6 +6,7 @@ use serde_json::Value;
 
 /// Every other crate of the workspace, including any new one, counts as able to see plaintext.
 const CONFIDENTIAL_CRATES: &[&str] = &[
+    "vireo-ledger-access",
     "vireo-ledger-client",
     "vireo-console",
     "vireo-crypto",

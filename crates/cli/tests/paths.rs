@@ -55,7 +55,7 @@ async fn settle_once_each_order_that_two_venues_fund_with_different_notes() {
     create_network(directory.path(), &spec, executable).await.unwrap();
     let network = Network::start(directory.path(), executable).await.unwrap();
     let client = derive_test_keys("client-0");
-    let mut ledger = Ledger::connect(&network, client.get_account()).await;
+    let mut ledger = Ledger::connect(&network, &client.signing_key).await;
     let mut signer = Signer::load(&network, client);
     let history = HistoryWriter::create(&directory.path().join(HISTORY_FILE_NAME)).unwrap();
     let start = HistoryRecord::Start {

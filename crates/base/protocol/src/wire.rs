@@ -31,6 +31,8 @@ pub enum Channel {
     ChallengerRequest = 14,
     ChallengerResponse = 15,
     CertificateRequest = 16,
+    /// Never on a socket: the transport sends it as [`Self::LedgerRequest`], under the process's anonymous key.
+    AnonymousLedgerRequest = 23,
     History = 24,
     Market = 25,
 }

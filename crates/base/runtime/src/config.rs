@@ -79,6 +79,9 @@ pub struct NodeConfig {
     /// For a settlement node: it deletes the proofs that `vireo history archive` has acknowledged with all these keys.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub archiver_keys: Vec<PublicKey>,
+    /// For a settlement node: the keys that may read every block and proof, as `archiver_keys` also may.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub auditor_keys: Vec<PublicKey>,
     /// For a settlement node: it deletes its oldest proofs above this total, archived or not. That bounds its disk
     /// but leaves those heights unauditable, so set it only for benchmarks and tests. See `journal/history.md`.
     pub discard_proofs_above_bytes: Option<u64>,
@@ -130,6 +133,7 @@ impl NodeConfig {
             worker_thread_count: available_parallelism().map_or(1, NonZero::get).min(MAX_WORKER_THREADS),
             consensus_listen_address: None,
             archiver_keys: Vec::new(),
+            auditor_keys: Vec::new(),
             discard_proofs_above_bytes: None,
             start_from_snapshot: false,
             market_file: None,

@@ -16,7 +16,7 @@ use vireo_protocol::{
     Configuration,
     wire::{Channel, Envelope},
 };
-use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
+use vireo_transport::{Endpoint, EndpointConfig, TransportEvent, derive_anonymous_key};
 
 use crate::{
     Core, Effects, Input, Log, MetricsSource, Monitor, NodeConfig, Probe, RecoveredEntries, Role, Status,
@@ -68,6 +68,7 @@ pub fn run_node_with_services<C: Core + 'static>(
     let signing_key = SigningKey::from_secret(&secret);
     let own_key = signing_key.get_public_key();
     let endpoint_config = EndpointConfig {
+        anonymous_key: Some(derive_anonymous_key(&secret)),
         listen_address: Some(config.listen_address),
         addresses: config.load_addresses()?.rpc,
         trusted_peers: trusted_peers.into_iter().collect(),

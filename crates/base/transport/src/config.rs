@@ -6,11 +6,16 @@ use std::{
     time::Duration,
 };
 
-use vireo_crypto::{PublicKey, SigningKey};
-use vireo_protocol::limits::MAX_MESSAGE_BYTES;
+use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_protocol::limits::{MAX_MESSAGE_BYTES, MAX_SUBMISSION_BYTES};
 
 /// Maps a peer's key to its `host:port`. A host name is resolved at each dial.
 pub type AddressBook = BTreeMap<PublicKey, String>;
+
+/// Returns the [`EndpointConfig::anonymous_key`] of a node. Without `node_secret`, nobody can link it to the node's key.
+pub fn derive_anonymous_key(node_secret: &Secret) -> SigningKey {
+    SigningKey::from_secret(&node_secret.derive_secret("vireo/anonymous-key", &()))
+}
 
 /// The resources that one peer may use.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +38,14 @@ impl PeerQuota {
         max_bytes_per_second: Some(256 << 20),
     };
 
+    /// For a key that has shown a settlement node that it acts for a funded account.
+    pub const MEMBER: Self = Self {
+        max_payload_bytes: MAX_SUBMISSION_BYTES + (1 << 10),
+        max_inbound_bytes: 2 * MAX_SUBMISSION_BYTES,
+        max_outbound_bytes: MAX_MESSAGE_BYTES,
+        max_bytes_per_second: Some(16 << 20),
+    };
+
     pub const UNTRUSTED: Self = Self {
         max_payload_bytes: 1 << 20,
         max_inbound_bytes: 1 << 20,
@@ -44,6 +57,8 @@ impl PeerQuota {
 #[derive(Clone, Debug)]
 pub struct EndpointConfig {
     pub signing_key: SigningKey,
+    /// The key under which the endpoint dials a second connection for `Channel::AnonymousLedgerRequest`.
+    pub anonymous_key: Option<SigningKey>,
     pub listen_address: Option<SocketAddr>,
     /// The peers that this endpoint can dial. Each of them is trusted.
     pub addresses: AddressBook,
@@ -66,6 +81,7 @@ impl EndpointConfig {
     pub fn new(signing_key: SigningKey) -> Self {
         Self {
             signing_key,
+            anonymous_key: None,
             listen_address: None,
             addresses: AddressBook::new(),
             trusted_peers: HashSet::new(),

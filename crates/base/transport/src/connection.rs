@@ -14,7 +14,7 @@ use crate::{
     endpoint::Shared,
     frame::{get_charged_bytes, read_header, read_payload, write_frames},
     inbound::Reservation,
-    peer::{ConnectionId, Peer, Registration},
+    peer::{ConnectionId, Peer, PeerLimits, Registration},
     tls::TlsStream,
 };
 
@@ -69,11 +69,12 @@ async fn receive_messages(
     peer: &Peer,
     mut reader: impl AsyncRead + Unpin,
 ) -> io::Result<Infallible> {
-    let is_trusted = shared.is_trusted(&peer.key);
     loop {
-        let (channel, payload_bytes) = read_header(&mut reader, peer.quota.max_payload_bytes).await?;
+        let (channel, payload_bytes) =
+            read_header(&mut reader, || peer.limits.lock().quota.max_payload_bytes).await?;
+        let PeerLimits { inbound_budget, is_trusted, .. } = peer.limits.lock().clone();
         let charged_bytes = get_charged_bytes(payload_bytes);
-        let _reservation = peer.inbound_budget.reserve_message(charged_bytes).await?;
+        let _reservation = inbound_budget.reserve_message(charged_bytes).await?;
         let bytes = read_payload(&mut reader, payload_bytes).await?;
         if !is_trusted {
             // The shared rate is charged after the read, so that a header alone cannot consume it.

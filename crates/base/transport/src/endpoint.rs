@@ -16,15 +16,15 @@ use vireo_crypto::PublicKey;
 use vireo_protocol::{
     Configuration,
     limits::MAX_MESSAGE_BYTES,
-    wire::{Envelope, Outbox},
+    wire::{Channel, Envelope, Outbox},
 };
 
 use crate::{
-    AddressBook, EndpointConfig, LocalPeer,
+    AddressBook, EndpointConfig, LocalPeer, PeerQuota,
     frame::Frame,
     inbound::InboundBudget,
     local::create_loopback,
-    peer::{ConnectionId, Direction, Peer, Registration},
+    peer::{ConnectionId, Direction, Peer, PeerLimits, Registration},
     rate_limit::RateLimiter,
     socket::{accept_connections, bind_listener, dial_peer},
     tls::TlsIdentity,
@@ -54,6 +54,8 @@ pub enum TransportError {
 #[derive(Clone)]
 pub struct Endpoint {
     shared: Arc<Shared>,
+    /// The connections under [`EndpointConfig::anonymous_key`]. Their events join those of `shared`.
+    anonymous: Option<Arc<Shared>>,
     listen_address: Option<SocketAddr>,
     _shutdown_guard: Arc<DropGuard>,
 }
@@ -61,21 +63,16 @@ pub struct Endpoint {
 impl Endpoint {
     /// Starts an endpoint on the current tokio runtime, and returns it with the receiver of its events.
     pub async fn start(
-        mut config: EndpointConfig,
+        config: EndpointConfig,
     ) -> Result<(Self, mpsc::Receiver<TransportEvent>), TransportError> {
         let (event_sender, event_receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
-        let shared = Arc::new(Shared {
-            own_key: config.signing_key.get_public_key(),
-            identity: TlsIdentity::new(&config.signing_key)?,
-            untrusted_rate_limiter: RateLimiter::new(config.max_untrusted_bytes_per_second),
-            addresses: RwLock::new(std::mem::take(&mut config.addresses)),
-            config,
-            peers: Mutex::default(),
-            trusted_budgets: Mutex::default(),
-            event_sender,
-            runtime: Handle::current(),
-            shutdown: CancellationToken::new(),
-        });
+        let shutdown = CancellationToken::new();
+        let create_shared =
+            |config| Shared::new(config, event_sender.clone(), shutdown.clone()).map(Arc::new);
+        let anonymous = (config.anonymous_key.clone())
+            .map(|signing_key| create_shared(EndpointConfig { signing_key, ..config.clone() }))
+            .transpose()?;
+        let shared = create_shared(config)?;
         let _shutdown_guard = Arc::new(shared.shutdown.clone().drop_guard());
         let mut listen_address = None;
         if let Some(address) = shared.config.listen_address {
@@ -85,7 +82,7 @@ impl Endpoint {
             shared.spawn_task(accept_connections(shared.clone(), listener));
         }
         shared.spawn_task(create_loopback(shared.clone()));
-        Ok((Self { shared, listen_address, _shutdown_guard }, event_receiver))
+        Ok((Self { shared, anonymous, listen_address, _shutdown_guard }, event_receiver))
     }
 
     pub fn get_public_key(&self) -> PublicKey {
@@ -112,10 +109,19 @@ impl Endpoint {
             );
             return;
         }
-        if let Some(peer) = self.shared.find_recipient(key)
+        let (shared, channel) = match (channel, &self.anonymous) {
+            (Channel::AnonymousLedgerRequest, Some(anonymous)) => (anonymous, Channel::LedgerRequest),
+            (Channel::AnonymousLedgerRequest, None) => {
+                return tracing::error!(
+                    "dropping an anonymous request, since the endpoint has no anonymous_key"
+                );
+            }
+            _ => (&self.shared, channel),
+        };
+        if let Some(peer) = shared.find_recipient(key)
             && peer.push_frame(Frame { channel, payload })
         {
-            self.shared.start_dialer(peer);
+            shared.start_dialer(peer);
         }
     }
 
@@ -130,14 +136,36 @@ impl Endpoint {
 
     /// Makes `key` a trusted peer at `address`, unless it already has an address.
     pub fn add_peer(&self, key: PublicKey, address: &str) {
-        self.shared.addresses.write().entry(key).or_insert_with(|| address.to_owned());
-        // A peer's quota is fixed, so one that connected while it was untrusted must connect again.
+        for shared in [&self.shared].into_iter().chain(&self.anonymous) {
+            shared.addresses.write().entry(key).or_insert_with(|| address.to_owned());
+        }
+        // A peer that connected while it was untrusted gets its lasting budget when it connects again.
         let mut peers = self.shared.peers.lock();
         if peers.untrusted_keys.contains(&key)
             && let Some(peer) = peers.remove_peer(&key)
         {
             peer.close_connections();
         }
+    }
+
+    pub fn is_connected(&self, key: &PublicKey) -> bool {
+        self.shared.peers.lock().by_key.get(key).is_some_and(|peer| peer.is_connected())
+    }
+
+    /// Gives an untrusted peer `quota` and exempts it from the caps on untrusted peers, until it disconnects. `None`
+    /// reverts that. Returns false if `key` is trusted or not connected.
+    pub fn set_peer_quota(&self, key: &PublicKey, quota: Option<PeerQuota>) -> bool {
+        let PeerTable { by_key, untrusted_keys } = &mut *self.shared.peers.lock();
+        let Some(peer) = by_key.get(key).filter(|_| !self.shared.is_trusted(key)) else { return false };
+        let (is_trusted, quota) = (quota.is_some(), quota.unwrap_or(self.shared.config.untrusted_quota));
+        *peer.limits.lock() =
+            PeerLimits { quota, inbound_budget: Arc::new(InboundBudget::new(&quota)), is_trusted };
+        if is_trusted {
+            untrusted_keys.remove(key)
+        } else {
+            untrusted_keys.insert(*key)
+        };
+        true
     }
 
     /// Adds each node that a change of `configuration` has introduced.
@@ -192,6 +220,25 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    fn new(
+        mut config: EndpointConfig,
+        event_sender: mpsc::Sender<TransportEvent>,
+        shutdown: CancellationToken,
+    ) -> Result<Self, TransportError> {
+        Ok(Self {
+            own_key: config.signing_key.get_public_key(),
+            identity: TlsIdentity::new(&config.signing_key)?,
+            untrusted_rate_limiter: RateLimiter::new(config.max_untrusted_bytes_per_second),
+            addresses: RwLock::new(std::mem::take(&mut config.addresses)),
+            config,
+            peers: Mutex::default(),
+            trusted_budgets: Mutex::default(),
+            event_sender,
+            runtime: Handle::current(),
+            shutdown,
+        })
+    }
+
     /// Runs `task` until it completes or the endpoint is dropped.
     pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(self.shutdown.child_token().run_until_cancelled_owned(task));
@@ -218,7 +265,7 @@ impl Shared {
         } else {
             create_budget()
         };
-        Arc::new(Peer::new(key, quota, inbound_budget, self.config.max_queue_age))
+        Arc::new(Peer::new(key, PeerLimits { quota, inbound_budget, is_trusted }, self.config.max_queue_age))
     }
 
     fn find_recipient(&self, key: PublicKey) -> Option<Arc<Peer>> {
@@ -243,7 +290,7 @@ impl Shared {
         if is_trusted {
             peers.untrusted_keys.remove(&key);
         } else if !peers.by_key.contains_key(&key) {
-            if peers.untrusted_keys.len() >= self.config.max_untrusted_peers {
+            while peers.untrusted_keys.len() >= self.config.max_untrusted_peers.max(1) {
                 peers.evict_idlest_untrusted_peer();
             }
             peers.untrusted_keys.insert(key);

@@ -30,11 +30,13 @@ impl Frame {
 /// Reads a header, and returns the channel and the length of the payload that follows.
 pub(crate) async fn read_header(
     reader: &mut (impl AsyncRead + Unpin),
-    max_payload_bytes: usize,
+    get_max_payload_bytes: impl FnOnce() -> usize,
 ) -> io::Result<(Channel, usize)> {
     let mut header = [0; HEADER_BYTES];
     reader.read_exact(&mut header).await?;
     let (payload_bytes, channel): (u32, Channel) = borsh::from_slice(&header)?;
+    // A quota can change while the connection is idle.
+    let max_payload_bytes = get_max_payload_bytes();
     if payload_bytes as usize > max_payload_bytes {
         let message =
             format!("payload of {payload_bytes} bytes exceeds max_payload_bytes {max_payload_bytes}");
@@ -83,6 +85,6 @@ mod tests {
             (Frame { channel: Channel::ToVenue, payload: vec![7, 8].into() }, Vec::new());
         write_frames(&mut bytes, &[frame]).await.unwrap();
         assert_eq!(bytes, [2, 0, 0, 0, 4, 7, 8]);
-        assert_eq!(read_header(&mut &bytes[..], 2).await.unwrap(), (Channel::ToVenue, 2));
+        assert_eq!(read_header(&mut &bytes[..], || 2).await.unwrap(), (Channel::ToVenue, 2));
     }
 }

@@ -17,7 +17,7 @@ mod rate_limit;
 mod socket;
 mod tls;
 
-pub use config::{AddressBook, EndpointConfig, PeerQuota};
+pub use config::{AddressBook, EndpointConfig, PeerQuota, derive_anonymous_key};
 pub use endpoint::{Endpoint, TransportError, TransportEvent};
 pub use local::LocalPeer;
 pub use socket::bind_listener;

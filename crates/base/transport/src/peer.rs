@@ -92,10 +92,18 @@ impl PeerState {
     }
 }
 
-pub(crate) struct Peer {
-    pub(crate) key: PublicKey,
+#[derive(Clone)]
+pub(crate) struct PeerLimits {
     pub(crate) quota: PeerQuota,
     pub(crate) inbound_budget: Arc<InboundBudget>,
+    /// Whether the peer is exempt from the rate that untrusted peers share.
+    pub(crate) is_trusted: bool,
+}
+
+pub(crate) struct Peer {
+    pub(crate) key: PublicKey,
+    /// No other lock is taken while it is held.
+    pub(crate) limits: Mutex<PeerLimits>,
     /// Maintained for untrusted peers only.
     pub(crate) last_received_at: Mutex<Instant>,
     max_queue_age: Duration,
@@ -103,16 +111,10 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub(crate) fn new(
-        key: PublicKey,
-        quota: PeerQuota,
-        inbound_budget: Arc<InboundBudget>,
-        max_queue_age: Duration,
-    ) -> Self {
+    pub(crate) fn new(key: PublicKey, limits: PeerLimits, max_queue_age: Duration) -> Self {
         Self {
             key,
-            quota,
-            inbound_budget,
+            limits: Mutex::new(limits),
             last_received_at: Mutex::new(Instant::now()),
             max_queue_age,
             state: Mutex::default(),
@@ -124,7 +126,7 @@ impl Peer {
         let now = Instant::now();
         let mut state = self.state.lock();
         state.drop_expired_frames(now, self.max_queue_age);
-        if state.queued_bytes >= self.quota.max_outbound_bytes {
+        if state.queued_bytes >= self.limits.lock().quota.max_outbound_bytes {
             tracing::debug!(peer = %self.key, state.queued_bytes, "outbound queue is full, dropping a message");
             DROPPED_MESSAGE_COUNT.fetch_add(1, Ordering::Relaxed);
             return false;

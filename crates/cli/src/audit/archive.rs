@@ -13,7 +13,10 @@ use vireo_crypto::{PublicKey, SigningKey};
 use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
 use vireo_settlement::HistoryStatus;
 
-use super::{history::list_ranges, source::HistorySource};
+use super::{
+    history::list_ranges,
+    source::{HistorySource, read_statuses},
+};
 use crate::{
     connection::{NetworkArguments, read_or_create_key},
     output::OutputFormat,
@@ -28,8 +31,8 @@ pub struct ArchiveArguments {
     /// The archive to create or continue. It shows no amount, price, asset or name
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
-    /// Acknowledge what is archived with this key, so that nodes that list it in archiver_keys delete their proofs.
-    /// It is created if absent
+    /// Read and acknowledge with this key, so that nodes that list it in archiver_keys delete their proofs. It is created
+    /// if absent [default: only read, as a settlement node whose files are in the network's directory]
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
     /// Keep running, and archive each new block. It may be stopped at any moment
@@ -136,7 +139,7 @@ impl Archiver {
 
 pub fn run_archiver(arguments: ArchiveArguments) -> Result<()> {
     let ArchiveArguments { output, key_file, follow, allow_gaps, network, format } = arguments;
-    let network = network.load_network()?;
+    let mut network = network.load_network()?;
     let signing_key = key_file
         .as_deref()
         .map(read_or_create_key)
@@ -147,7 +150,7 @@ pub fn run_archiver(arguments: ArchiveArguments) -> Result<()> {
     let first_height = archive.get_height() + 1;
     let mut archiver = Archiver {
         public_key: signing_key.as_ref().map(SigningKey::get_public_key),
-        source: HistorySource::connect(&network, signing_key)?,
+        source: HistorySource::connect(&mut network, signing_key)?,
         archive,
         allows_gaps: allow_gaps,
         gaps: ProofGaps::default(),
@@ -175,7 +178,7 @@ pub fn run_archiver(arguments: ArchiveArguments) -> Result<()> {
 }
 
 pub fn print_status(StatusArguments { network, format }: StatusArguments) -> Result<()> {
-    let statuses = HistorySource::connect(&network.load_network()?, None)?.client.read_statuses()?;
+    let statuses = read_statuses(&network.load_network()?)?;
     let (mut rows, mut lines) =
         (Vec::new(), vec!["node   certified  receipts to   proofs to   pruned to".to_owned()]);
     for (index, status) in statuses.into_iter().enumerate() {

@@ -17,6 +17,7 @@ use vireo_audit::{
     ArchiveReader, AuditError, AuditReport, HistoryBlock, HistoryReader, HistoryWriter, ProofGaps,
     audit_history,
 };
+use vireo_crypto::SigningKey;
 use vireo_protocol::{Configuration, limits::SETTLEMENT_QUORUM};
 use vireo_reports::format_time;
 use vireo_runtime::raise_open_file_limit;
@@ -27,7 +28,7 @@ use super::{
     source::HistorySource,
 };
 use crate::{
-    connection::NetworkArguments,
+    connection::{NetworkArguments, read_or_create_key},
     output::{InvalidArgument, OutputFormat, check_absent},
 };
 
@@ -56,6 +57,10 @@ pub struct ExportArguments {
     /// Take the heights that this archive holds from it, and only the later ones from the nodes
     #[arg(long, value_name = "DIR")]
     archive: Option<PathBuf>,
+    /// Read with this key, which the nodes must list in auditor_keys. It is created if absent [default: read as a
+    /// settlement node whose files are in the network's directory]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
     #[command(flatten)]
     network: NetworkArguments,
     #[command(flatten)]
@@ -87,12 +92,14 @@ pub fn run_command(command: HistoryCommand) -> Result<()> {
 }
 
 fn export_history(
-    ExportArguments { output, height, archive, network, format }: ExportArguments,
+    ExportArguments { output, height, archive, key_file, network, format }: ExportArguments,
 ) -> Result<()> {
     check_absent(&output)?;
-    let network = network.load_network()?;
+    let mut network = network.load_network()?;
+    let signing_key =
+        key_file.as_deref().map(read_or_create_key).transpose()?.as_ref().map(SigningKey::from_secret);
     let (network_id, mut source) =
-        (*network.configuration.get_network_id(), HistorySource::connect(&network, None)?);
+        (*network.configuration.get_network_id(), HistorySource::connect(&mut network, signing_key)?);
     let archive = archive.map(|directory| ArchiveReader::open(&directory, network_id)).transpose()?;
     let latest_height = source.read_latest_height()?;
     let last_height = height.unwrap_or(latest_height);

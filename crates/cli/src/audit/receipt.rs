@@ -130,10 +130,10 @@ impl Subject {
             Event::InstructionRefused { .. } | Event::OperationRefused { .. } => false,
             event => summarize_event(event).nullifier == Some(nullifier),
         };
-        let mut ledger = network.connect_to_ledger().await?;
+        let mut ledger = network.connect_as_viewer(viewer).await?;
         let (height, mut receipts) = (ledger.read_latest_header().await?.height, Vec::new());
         network.configuration = ledger.get_configuration().clone();
-        let collect_receipts = |batch: &[Arc<Receipt>]| {
+        let collect_receipts = |_, batch: &[Arc<Receipt>]| {
             receipts.extend(batch.iter().filter(is_selected).cloned());
             Ok(())
         };

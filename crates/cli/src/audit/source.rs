@@ -2,12 +2,17 @@
 
 use std::{collections::VecDeque, sync::mpsc::sync_channel, thread, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
 use vireo_audit::HistoryBlock;
 use vireo_crypto::SigningKey;
-use vireo_protocol::{CertifiedBlock, Header};
-use vireo_settlement::{BlockProofs, HistoryClient, needs_proofs};
+use vireo_protocol::{
+    CertifiedBlock, Header,
+    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
+    rpc::ReadCredential,
+};
+use vireo_runtime::{NodeConfig, Role};
+use vireo_settlement::{BlockProofs, HistoryClient, HistoryStatus, needs_proofs};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
 use crate::{connection::NetworkFiles, ledger::LedgerReader};
@@ -28,34 +33,36 @@ pub struct HistorySource {
     runtime: Runtime,
 }
 
+/// Returns the key of a current settlement node whose files are in the network's directory.
+fn find_node_key(network: &NetworkFiles) -> Result<SigningKey> {
+    let nodes = network.endpoints.nodes.iter().filter(|node| node.role == Role::Settlement);
+    let secret = (nodes.filter(|node| network.configuration.settlement_nodes.contains(&node.key)))
+        .find_map(|node| NodeConfig::load(network.layout.get_config_file(&node.name)).ok()?.load_secret().ok())
+        .context(
+            "settlement nodes serve blocks and proofs only to listed keys. Pass --key-file with a key that their \
+             operators have added to auditor_keys or archiver_keys",
+        )?;
+    Ok(SigningKey::from_secret(&secret))
+}
+
 impl HistorySource {
-    /// The nodes see `signing_key`, or else a random key.
-    pub fn connect(network: &NetworkFiles, signing_key: Option<SigningKey>) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let ledger = runtime.block_on(network.connect_to_ledger())?;
-        let signing_key = signing_key.unwrap_or_else(|| SigningKey::generate(&mut rand::rng()));
-        let config = EndpointConfig {
-            addresses: network.endpoints.create_address_book(),
-            ..EndpointConfig::new(signing_key)
-        };
-        let (endpoint, mut events) = runtime.block_on(Endpoint::start(config))?;
-        let (sender, inbox) = sync_channel(INBOX_CAPACITY);
-        runtime.spawn(async move {
-            while let Some(event) = events.recv().await {
-                if let TransportEvent::Message(envelope) = event {
-                    let _ = sender.try_send(Some(envelope));
-                }
-            }
-        });
-        let client = HistoryClient::new(&network.configuration, endpoint, inbox);
-        Ok(Self {
-            ledger,
-            client,
-            latest_height: 0,
-            blocks: VecDeque::new(),
-            proofs: VecDeque::new(),
-            runtime,
-        })
+    /// Reads as `listed_key`, or else on a capability of a local settlement node.
+    pub fn connect(network: &mut NetworkFiles, listed_key: Option<SigningKey>) -> Result<Self> {
+        let runtime = create_runtime()?;
+        let ledger = runtime.block_on(network.update_configuration())?;
+        let grantor_key = listed_key.clone().map_or_else(|| find_node_key(network), Ok)?;
+        let (grantor, credential) = (grantor_key.get_public_key(), ReadCredential::Grantor(grantor_key));
+        let mut client = connect_client(&runtime, network, listed_key)?;
+        client.set_credential(&credential);
+        let statuses = client.read_statuses()?;
+        let refusal_count = statuses.iter().flatten().filter(|status| !status.is_reader_authorized).count();
+        // Each height's proofs are on six nodes.
+        ensure!(
+            refusal_count <= SETTLEMENT_FAULT_BOUND,
+            "{refusal_count} settlement nodes do not list {grantor} in auditor_keys or archiver_keys"
+        );
+        let (ledger, (blocks, proofs)) = (ledger.with_credential(Some(credential)), Default::default());
+        Ok(Self { ledger, client, latest_height: 0, blocks, proofs, runtime })
     }
 
     pub fn read_latest_height(&mut self) -> Result<u64> {
@@ -88,4 +95,37 @@ impl HistorySource {
             proofs,
         ))
     }
+}
+
+fn create_runtime() -> Result<Runtime> {
+    Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?)
+}
+
+/// Asks each node what it holds, which needs no key.
+pub fn read_statuses(network: &NetworkFiles) -> Result<[Option<HistoryStatus>; SETTLEMENT_NODE_COUNT]> {
+    let runtime = create_runtime()?;
+    Ok(connect_client(&runtime, network, None)?.read_statuses()?)
+}
+
+/// The nodes see `signing_key`, or else a random key.
+fn connect_client(
+    runtime: &Runtime,
+    network: &NetworkFiles,
+    signing_key: Option<SigningKey>,
+) -> Result<HistoryClient> {
+    let signing_key = signing_key.unwrap_or_else(|| SigningKey::generate(&mut rand::rng()));
+    let config = EndpointConfig {
+        addresses: network.endpoints.create_address_book(),
+        ..EndpointConfig::new(signing_key)
+    };
+    let (endpoint, mut events) = runtime.block_on(Endpoint::start(config))?;
+    let (sender, inbox) = sync_channel(INBOX_CAPACITY);
+    runtime.spawn(async move {
+        while let Some(event) = events.recv().await {
+            if let TransportEvent::Message(envelope) = event {
+                let _ = sender.try_send(Some(envelope));
+            }
+        }
+    });
+    Ok(HistoryClient::new(&network.configuration, endpoint, inbox))
 }

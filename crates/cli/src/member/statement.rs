@@ -128,7 +128,7 @@ async fn read_period<'a>(
         Some(checkpoint) => ("--after-checkpoint", checkpoint.get_block().height),
         None => ("--after-height", period.after_height),
     };
-    let mut ledger = network.connect_to_ledger().await?;
+    let mut ledger = network.connect_as_viewer(viewer).await?;
     let latest = ledger.read_latest_header().await?;
     let closing_height = period.height.unwrap_or(latest.height);
     for (name, height, max_height, bound) in [
@@ -145,7 +145,7 @@ async fn read_period<'a>(
     }
     let mut read_wall_time_ms = async |height| match height == latest.height {
         true => anyhow::Ok(latest.wall_time_ms),
-        false => Ok(ledger.read_blocks(height).await?[0].certificate.header.wall_time_ms),
+        false => Ok(ledger.read_header(height).await?.wall_time_ms),
     };
     let closing =
         BlockTime { height: closing_height, wall_time_ms: read_wall_time_ms(closing_height).await? };
@@ -162,7 +162,8 @@ async fn read_period<'a>(
     };
     let first_sequence = builder.get_next_sequence();
     ledger
-        .visit_receipts(viewer.account, first_sequence, closing_height, |receipts| {
+        .visit_receipts(viewer.account, first_sequence, closing_height, |withheld_count, receipts| {
+            (0..withheld_count).for_each(|_| builder.skip_record());
             Ok(builder.apply_receipts(receipts)?)
         })
         .await?;

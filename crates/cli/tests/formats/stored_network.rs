@@ -229,7 +229,7 @@ fn check_balances(test: &TestNetwork, expected_cash: &str, expected_bonds: &str)
 /// Signs the stored orders again with new notes, so that only their nullifiers can refuse them.
 async fn check_spent_nullifiers(test: &TestNetwork) {
     let client = AccountKeys::from_seed(&read_key_file(test.get_path("seed.key")).unwrap());
-    let mut ledger = Ledger::connect(&test.network, client.get_account()).await;
+    let mut ledger = Ledger::connect(&test.network, &client.signing_key).await;
     let order_ids = ["proven", "defended", "pending"].map(String::from);
     let (deposits, batch) = Signer::load(&test.network, client).create_attempts(&order_ids, 0);
     deposits.iter().for_each(|deposit| ledger.submit(deposit));

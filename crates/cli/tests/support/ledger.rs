@@ -6,10 +6,14 @@ use tokio::{
     sync::mpsc::Receiver,
     time::{Instant, timeout, timeout_at},
 };
-use vireo_crypto::{Digest, PublicKey, Secret, SigningKey};
+use vireo_crypto::{Digest, Secret, SigningKey};
 use vireo_harness::network::Network;
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, SubmissionOutcome};
-use vireo_protocol::{EncodedSubmission, Event, Stream, Submission, rpc::Cursor, wire::Outbox};
+use vireo_protocol::{
+    EncodedSubmission, Event, Stream, Submission,
+    rpc::{Cursor, ReadCapability},
+    wire::Outbox,
+};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
 use super::TIMEOUT;
@@ -25,14 +29,16 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub async fn connect(network: &Network, account: PublicKey) -> Self {
+    pub async fn connect(network: &Network, account_key: &SigningKey) -> Self {
         let secret = Secret::generate(&mut rand::rng());
         let addresses = network.get_endpoints().create_address_book();
         let config = EndpointConfig { addresses, ..EndpointConfig::new(SigningKey::from_secret(&secret)) };
         let (endpoint, messages) = Endpoint::start(config).await.unwrap();
         let mut client =
             LedgerClient::new(network.load_configuration().unwrap(), &secret, ClientOptions::for_gateway());
-        client.subscribe(Cursor { stream: Stream::Account(account), sequence: 0 });
+        let network_id = client.get_configuration().get_network_id();
+        client.add_capability(ReadCapability::new(network_id, account_key, &endpoint.get_public_key()));
+        client.subscribe(Cursor { stream: Stream::Account(account_key.get_public_key()), sequence: 0 });
         let (events, unstored_digests) = Default::default();
         Self { client, endpoint, messages, started_at: Instant::now(), events, unstored_digests }
     }

@@ -1,17 +1,23 @@
 //! Schedules reads over the settlement nodes, and replaces a node that is slow or faulty.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
-    Configuration, EncodedSubmission, Header, Receipt, StateKey, Stream,
-    rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
-    wire::{Envelope, Outbox},
+    Configuration, EncodedSubmission, Header, Receipt, Stream,
+    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    rpc::{Assertion, Cursor, LedgerRequest, LedgerResponse, Query, ReadCapability, ReadRequest, ReadResult},
+    wire::{Channel, Envelope, Outbox},
 };
 
 use crate::{
-    LedgerUpdate, ReadTimeout, SubmissionOutcome, VerifiedRead,
+    LedgerUpdate, ReadError, SubmissionOutcome,
+    capabilities::Capabilities,
+    confirmations::Confirmations,
     nodes::NodeSelector,
     submissions::Submissions,
     subscription::Subscription,
@@ -31,7 +37,7 @@ const MAX_RECORDS_PER_READ: u32 = 4_096;
 pub struct ClientOptions {
     /// How long a node may hold a read open. It bounds the time to notice that the node has stopped.
     pub max_wait_ms: u32,
-    /// The interval between audits, which are reads of certified record counts from a random node.
+    /// The interval between audits, which are reads of record counts from a random node.
     pub audit_interval_ms: u64,
 }
 
@@ -60,8 +66,15 @@ struct Task {
     /// When to send the next request. If one is outstanding, this is its timeout.
     due_ms: u64,
     outstanding_request_id: Option<u64>,
-    /// The query and the deadline of a [`Purpose::Read`].
-    read: Option<(Query, u64)>,
+    read: Option<Read>,
+}
+
+/// The state of a [`Purpose::Read`].
+struct Read {
+    query: Query,
+    deadline_ms: u64,
+    /// The indexes of the nodes that have answered [`ReadResult::Unauthorized`].
+    refusing_nodes: BTreeSet<usize>,
 }
 
 struct SentRequest {
@@ -72,6 +85,11 @@ struct SentRequest {
 }
 
 pub struct LedgerClient {
+    /// The requests that the embedding core has yet to take.
+    requests: Outbox,
+    request_channel: Channel,
+    capabilities: Capabilities,
+    confirmations: Confirmations<(SentRequest, ReadResult)>,
     /// The node to ask for changes at the next [`LedgerClient::advance`].
     change_source: Option<PublicKey>,
     /// Whether the driver has yet to receive the configuration, with its addresses.
@@ -97,6 +115,10 @@ impl LedgerClient {
             verifier: Verifier::new(configuration, ChaCha12Rng::from_rng(&mut rng)),
             // A random first id keeps a response to an earlier process from matching a request of this one.
             next_id: u64::from(rand::RngExt::random::<u32>(&mut rng)) << 31,
+            requests: Outbox::default(),
+            request_channel: Channel::LedgerRequest,
+            capabilities: Capabilities::default(),
+            confirmations: Confirmations::default(),
             change_source: None,
             is_configuration_new: false,
             options,
@@ -110,6 +132,18 @@ impl LedgerClient {
         };
         client.survey = Some(Survey::new(client.allocate_id()));
         client
+    }
+
+    /// Sends every later request under the process's anonymous transport key, and not under its published one.
+    /// It drops the capabilities, which are bound to the latter.
+    pub fn use_anonymous_key(&mut self) {
+        self.capabilities = Capabilities::default();
+        self.request_channel = Channel::AnonymousLedgerRequest;
+    }
+
+    /// Adds the rights of a capability for the client's transport key. That key's own rights need none.
+    pub fn add_capability(&mut self, capability: ReadCapability) {
+        self.capabilities.add_capability(capability);
     }
 
     /// Follows a stream from `cursor` on. At most `MAX_CURSORS_PER_READ` streams can be followed.
@@ -126,7 +160,10 @@ impl LedgerClient {
 
     /// Sends `submission` to every node until a [`LedgerUpdate::Submission`] reports the returned digest.
     pub fn submit(&mut self, now_ms: u64, submission: EncodedSubmission, outbox: &mut Outbox) -> Digest {
-        self.submissions.submit(now_ms, submission, &self.verifier.configuration.settlement_nodes, outbox)
+        let nodes = &self.verifier.configuration.settlement_nodes;
+        let digest = self.submissions.submit(now_ms, submission, nodes, &mut self.requests);
+        self.flush_requests(outbox);
+        digest
     }
 
     /// Starts a read that a [`LedgerUpdate::Read`] with the returned id answers.
@@ -134,8 +171,10 @@ impl LedgerClient {
     /// The result is no older than any header that the client holds now.
     pub fn read(&mut self, now_ms: u64, query: Query, outbox: &mut Outbox) -> u64 {
         let read_id = self.allocate_id();
-        self.add_task(now_ms, Purpose::Read(read_id), Some((query, now_ms + READ_TIMEOUT_MS)));
-        self.send_request(now_ms, Purpose::Read(read_id), outbox);
+        let read = Read { query, deadline_ms: now_ms + READ_TIMEOUT_MS, refusing_nodes: BTreeSet::new() };
+        self.add_task(now_ms, Purpose::Read(read_id), Some(read));
+        self.send_request(now_ms, Purpose::Read(read_id));
+        self.flush_requests(outbox);
         read_id
     }
 
@@ -158,6 +197,13 @@ impl LedgerClient {
         self.verifier.get_latest().map(|(header, _)| header)
     }
 
+    /// Makes later reads no older than the header of `other`, which is a client of the same network.
+    pub fn adopt_header(&mut self, other: &Self) {
+        if let Some(&(header, received_ms)) = other.verifier.get_latest() {
+            self.verifier.record_header(received_ms, header);
+        }
+    }
+
     /// Returns the highest certified ledger time, plus the time since it arrived.
     ///
     /// The addition is capped at what an audit interval can hide, since ledger time stops during a halt.
@@ -172,24 +218,52 @@ impl LedgerClient {
 
     /// Handles a message on `Channel::LedgerResponse`. It ignores one from any other peer than a settlement node.
     pub fn handle_message(&mut self, now_ms: u64, envelope: &Envelope) -> Vec<LedgerUpdate> {
+        let response = envelope.decode();
+        response.map(|response| self.handle_response(now_ms, &envelope.peer, response)).unwrap_or_default()
+    }
+
+    /// Returns whether `response` answers a read or a submission that this client still waits for.
+    pub fn expects_response(&self, response: &LedgerResponse) -> bool {
+        match response {
+            LedgerResponse::Submitted { digest, .. } => self.submissions.is_pending(digest),
+            &LedgerResponse::Read { request_id, .. } => {
+                self.sent_requests.contains_key(&request_id)
+                    || self.confirmations.is_pending(request_id)
+                    || self.is_survey(request_id)
+            }
+            LedgerResponse::Changes { .. } => false,
+        }
+    }
+
+    /// Like [`Self::handle_message`], for a caller that has decoded the message.
+    pub fn handle_response(
+        &mut self,
+        now_ms: u64,
+        peer: &PublicKey,
+        response: LedgerResponse,
+    ) -> Vec<LedgerUpdate> {
         let mut updates = Vec::new();
-        match self.find_node(&envelope.peer).zip(envelope.decode().ok()) {
-            Some((node_index, LedgerResponse::Submitted { digest, status })) => {
+        let Some(node_index) = self.find_node(peer) else { return updates };
+        match response {
+            LedgerResponse::Submitted { digest, status } => {
                 let outcome = self.submissions.handle_status(node_index, digest, status);
                 updates.extend(outcome.map(|outcome| LedgerUpdate::Submission { digest, outcome }));
             }
-            Some((node_index, LedgerResponse::Read { request_id, result }))
-                if self.survey.as_ref().is_some_and(|survey| survey.request_id == request_id) =>
-            {
-                self.handle_survey_result(now_ms, node_index, result);
+            LedgerResponse::Read { request_id, result } => {
+                if result == ReadResult::Unauthorized {
+                    self.capabilities.reset_node(node_index);
+                }
+                if self.is_survey(request_id) {
+                    self.handle_survey_result(now_ms, node_index, &result);
+                } else if self.confirmations.is_pending(request_id) {
+                    self.handle_confirmation(now_ms, node_index, request_id, &result, &mut updates);
+                } else {
+                    self.handle_result(now_ms, node_index, request_id, result, &mut updates);
+                }
             }
-            Some((node_index, LedgerResponse::Read { request_id, result })) => {
-                self.handle_result(now_ms, node_index, request_id, result, &mut updates);
-            }
-            Some((node_index, LedgerResponse::Changes { receipts, change_count })) => {
+            LedgerResponse::Changes { receipts, change_count } => {
                 updates.extend(self.apply_changes(now_ms, node_index, receipts, change_count));
             }
-            None => {}
         }
         updates
     }
@@ -197,6 +271,8 @@ impl LedgerClient {
     pub fn handle_disconnect(&mut self, now_ms: u64, peer: &PublicKey) {
         let Some(node_index) = self.find_node(peer) else { return };
         self.nodes.record_failure(now_ms, node_index);
+        self.capabilities.reset_node(node_index);
+        self.confirmations.handle_disconnect(node_index);
         for task in self.tasks.values_mut().filter(|task| task.node_index == node_index) {
             if task.outstanding_request_id.is_some() {
                 task.due_ms = task.due_ms.min(now_ms + RETRY_DELAY_MS);
@@ -210,31 +286,31 @@ impl LedgerClient {
             outbox.configuration = Some(self.verifier.configuration.clone());
         }
         if let Some(node) = self.change_source.take() {
-            outbox.send(
+            self.requests.send(
                 node,
                 &LedgerRequest::GetChanges { change_count: self.verifier.configuration.get_change_count() },
             );
         }
         let expired_digests = self
             .submissions
-            .advance(now_ms, &self.verifier.configuration.settlement_nodes, outbox)
+            .advance(now_ms, &self.verifier.configuration.settlement_nodes, &mut self.requests)
             .into_iter();
         let outcome = SubmissionOutcome::TimedOut;
         let mut updates: Vec<_> = expired_digests
             .map(|digest| LedgerUpdate::Submission { digest, outcome: outcome.clone() })
             .collect();
         if let Some(survey) = &mut self.survey {
-            survey.advance(now_ms, &self.verifier.configuration.settlement_nodes, outbox);
+            survey.advance(now_ms, &self.verifier.configuration.settlement_nodes, &mut self.requests);
         }
         let due_tasks = self.tasks.iter().filter(|(_, task)| task.due_ms <= now_ms);
         for purpose in due_tasks.map(|(purpose, _)| *purpose).collect::<Vec<_>>() {
             match (purpose, &self.tasks[&purpose].read) {
-                (Purpose::Read(request_id), Some((_, deadline_ms))) if now_ms >= *deadline_ms => {
+                (Purpose::Read(request_id), Some(read)) if now_ms >= read.deadline_ms => {
                     self.tasks.remove(&purpose);
-                    let result = Err(ReadTimeout { timeout_ms: READ_TIMEOUT_MS });
+                    let result = Err(ReadError::Timeout { timeout_ms: READ_TIMEOUT_MS });
                     updates.push(LedgerUpdate::Read { request_id, result });
                 }
-                _ => self.send_request(now_ms, purpose, outbox),
+                _ => self.send_request(now_ms, purpose),
             }
         }
         while let Some(oldest) = self.sent_requests.first_entry()
@@ -242,11 +318,13 @@ impl LedgerClient {
         {
             oldest.remove();
         }
+        self.confirmations.remove_expired(now_ms);
+        self.flush_requests(outbox);
         updates
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        if self.is_configuration_new || self.change_source.is_some() {
+        if self.is_configuration_new || self.change_source.is_some() || !self.requests.envelopes.is_empty() {
             return Some(0);
         }
         let survey_ms = self.survey.as_ref().map(|survey| survey.resend_ms);
@@ -275,6 +353,7 @@ impl LedgerClient {
         let change_count = self.verifier.configuration.get_change_count();
         (change_count > previous_count).then(|| {
             self.is_configuration_new = true;
+            (0..SETTLEMENT_NODE_COUNT).for_each(|node_index| self.capabilities.reset_node(node_index));
             if let Some(survey) = &mut self.survey {
                 *survey = Survey::new(survey.request_id);
             }
@@ -287,17 +366,35 @@ impl LedgerClient {
         self.verifier.configuration.settlement_nodes.iter().position(|node| node == peer)
     }
 
+    fn is_survey(&self, request_id: u64) -> bool {
+        self.survey.as_ref().is_some_and(|survey| survey.request_id == request_id)
+    }
+
+    /// Moves the requests to `outbox`, after the capabilities that their nodes lack.
+    fn flush_requests(&mut self, outbox: &mut Outbox) {
+        let first_index = outbox.envelopes.len();
+        for request in std::mem::take(&mut self.requests.envelopes) {
+            if let Some(node_index) = self.find_node(&request.peer) {
+                self.capabilities.present_to_node(node_index, request.peer, outbox);
+                outbox.envelopes.push(request);
+            }
+        }
+        outbox.envelopes[first_index..]
+            .iter_mut()
+            .for_each(|envelope| envelope.channel = self.request_channel);
+    }
+
     fn allocate_id(&mut self) -> u64 {
         self.next_id += 1;
         self.next_id
     }
 
-    fn add_task(&mut self, now_ms: u64, purpose: Purpose, read: Option<(Query, u64)>) {
+    fn add_task(&mut self, now_ms: u64, purpose: Purpose, read: Option<Read>) {
         let node_index = self.nodes.select_node(now_ms, &mut self.rng);
         self.tasks.insert(purpose, Task { node_index, due_ms: now_ms, outstanding_request_id: None, read });
     }
 
-    fn send_request(&mut self, now_ms: u64, purpose: Purpose, outbox: &mut Outbox) {
+    fn send_request(&mut self, now_ms: u64, purpose: Purpose) {
         let request_id = self.allocate_id();
         let task = self.tasks.get_mut(&purpose).expect("the caller found or added the task");
         if task.outstanding_request_id.replace(request_id).is_some() {
@@ -305,7 +402,7 @@ impl LedgerClient {
             task.node_index = self.nodes.select_node(now_ms, &mut self.rng);
         }
         let query = match &task.read {
-            Some((query, _)) => query.clone(),
+            Some(read) => read.query.clone(),
             None => Query::Records {
                 cursors: self.subscription.list_cursors(),
                 max_record_count: MAX_RECORDS_PER_READ,
@@ -315,7 +412,7 @@ impl LedgerClient {
         let max_wait_ms = self.options.max_wait_ms;
         task.due_ms = now_ms + u64::from(max_wait_ms) + RESPONSE_TIMEOUT_MS;
         let request = ReadRequest { request_id, min_height: self.verifier.get_height(), max_wait_ms, query };
-        outbox.send(
+        self.requests.send(
             self.verifier.configuration.settlement_nodes[task.node_index],
             &LedgerRequest::Read(request.clone()),
         );
@@ -325,10 +422,10 @@ impl LedgerClient {
         );
     }
 
-    fn handle_survey_result(&mut self, now_ms: u64, node_index: usize, result: ReadResult) {
-        let ReadResult::Records { counts: Some(state), .. } = result else { return };
-        match self.verifier.verify_state(now_ms, &[], 0, state) {
-            Ok(_) if self.survey.take_if(|survey| survey.add_responder(node_index)).is_some() => {
+    fn handle_survey_result(&mut self, now_ms: u64, node_index: usize, result: &ReadResult) {
+        let Some(state) = result.find_state() else { return };
+        match self.verifier.check_state(now_ms, 0, 0, state) {
+            Ok(()) if self.survey.take_if(|survey| survey.add_responder(node_index)).is_some() => {
                 self.add_task(now_ms, Purpose::Audit, None);
             }
             Err(ResponseError::UnknownChange) => {
@@ -350,17 +447,87 @@ impl LedgerClient {
             return;
         }
         let sent = self.sent_requests.remove(&request_id).expect("the request was just found");
-        let is_available = result != ReadResult::Unavailable;
-        let verified = match sent.purpose {
+        let ReadRequest { min_height, max_wait_ms, ref query, .. } = sent.request;
+        if let Some(state) = result.find_state()
+            && let Err(error) =
+                self.verifier.check_state(now_ms, query.list_state_keys().len(), min_height, state)
+        {
+            return self.finish_request(now_ms, &sent, Err(error), updates);
+        }
+        let Some(assertion) = Assertion::from_result(query, &result) else {
+            return self.finish_request(now_ms, &sent, Ok(result), updates);
+        };
+        let Some(task) = self.tasks.get_mut(&sent.purpose) else { return };
+        if task.outstanding_request_id == Some(request_id) {
+            task.due_ms = now_ms + u64::from(max_wait_ms) + RESPONSE_TIMEOUT_MS;
+        }
+        let (min_height, query) = (assertion.height, Query::Confirm(Box::new(assertion)));
+        let request = ReadRequest { request_id: self.allocate_id(), min_height, max_wait_ms, query };
+        let (expiry_ms, nodes) = (now_ms + READ_TIMEOUT_MS, &self.verifier.configuration.settlement_nodes);
+        self.confirmations.start_confirmation(
+            request,
+            expiry_ms,
+            node_index,
+            (sent, result),
+            nodes,
+            &mut self.requests,
+        );
+    }
+
+    fn handle_confirmation(
+        &mut self,
+        now_ms: u64,
+        node_index: usize,
+        request_id: u64,
+        answer: &ReadResult,
+        updates: &mut Vec<LedgerUpdate>,
+    ) {
+        let (is_confirmed, nodes) =
+            (*answer == ReadResult::Confirmed(true), &self.verifier.configuration.settlement_nodes);
+        if let Some((sent, result)) =
+            self.confirmations.handle_answer(request_id, node_index, is_confirmed, nodes, &mut self.requests)
+        {
+            self.finish_request(now_ms, &sent, Ok(result), updates);
+        }
+    }
+
+    /// Ends a read that a quorum has refused. A single node may only have lost the capabilities.
+    fn record_refusal(&mut self, sent: &SentRequest, updates: &mut Vec<LedgerUpdate>) {
+        if let Purpose::Read(request_id) = sent.purpose
+            && let Some(Task { read: Some(read), .. }) = self.tasks.get_mut(&sent.purpose)
+            && read.refusing_nodes.insert(sent.node_index)
+            && read.refusing_nodes.len() == SETTLEMENT_QUORUM
+        {
+            self.tasks.remove(&sent.purpose);
+            updates.push(LedgerUpdate::Read { request_id, result: Err(ReadError::Unauthorized) });
+        }
+    }
+
+    /// Applies `result`, whose state is checked and whose assertion is confirmed, and schedules the next request.
+    fn finish_request(
+        &mut self,
+        now_ms: u64,
+        sent: &SentRequest,
+        result: Result<ReadResult, ResponseError>,
+        updates: &mut Vec<LedgerUpdate>,
+    ) {
+        let (node_index, request_id) = (sent.node_index, sent.request.request_id);
+        if matches!(result, Ok(ReadResult::Unauthorized)) {
+            self.record_refusal(sent, updates);
+        }
+        let is_available = !matches!(result, Ok(ReadResult::Unavailable | ReadResult::Unauthorized));
+        let verified = result.and_then(|result| match sent.purpose {
             _ if !is_available || !self.tasks.contains_key(&sent.purpose) => Ok(()),
             Purpose::Poll | Purpose::Audit => self.apply_records(now_ms, &sent.request, result, updates),
-            Purpose::Read(request_id) => self.verify_read(now_ms, &sent.request, result).map(|read| {
-                if let Some(read) = read {
-                    self.tasks.remove(&sent.purpose);
-                    updates.push(LedgerUpdate::Read { request_id, result: Ok(read) });
-                }
-            }),
-        };
+            Purpose::Read(request_id) => {
+                self.verifier.verify_read(now_ms, &sent.request.query, result).map(|read| {
+                    if let Some(read) = read {
+                        self.tasks.remove(&sent.purpose);
+                        updates.push(LedgerUpdate::Read { request_id, result: Ok(read) });
+                    }
+                })
+            }
+        });
         match &verified {
             Ok(()) => {}
             Err(ResponseError::UnknownChange) => {
@@ -372,7 +539,9 @@ impl LedgerClient {
         if !is_valid {
             self.nodes.record_failure(now_ms, node_index);
         }
-        let has_new_records = updates.iter().any(|update| matches!(update, LedgerUpdate::Receipt { .. }));
+        let has_new_records = updates
+            .iter()
+            .any(|update| matches!(update, LedgerUpdate::Receipt { .. } | LedgerUpdate::Withheld { .. }));
         if let Some(task) = self.tasks.get_mut(&sent.purpose)
             && task.outstanding_request_id == Some(request_id)
         {
@@ -408,53 +577,18 @@ impl LedgerClient {
         else {
             return Err(ResponseError::Mismatch);
         };
-        let receipts = self.verifier.verify_records(now_ms, blocks)?;
+        let (receipts, withheld) = self.verifier.verify_records(now_ms, blocks)?;
         // A response that predates a `subscribe` lacks the new stream's records, which is not the node's fault.
         if cursors.len() != self.subscription.get_stream_count() {
             return Ok(());
         }
-        self.subscription.deliver(&receipts, updates)?;
+        self.subscription.deliver(&receipts, &withheld, updates)?;
         self.subscription.check_target(updates);
         if *with_counts {
-            let keys: Vec<_> = cursors.iter().map(|cursor| StateKey::RecordCount(cursor.stream)).collect();
             let state = counts.ok_or(ResponseError::Mismatch)?;
-            let (header, values) = self.verifier.verify_state(now_ms, &keys, request.min_height, state)?;
-            self.subscription.add_target(header, cursors, &values);
+            self.subscription.add_target(state.certificate.header, cursors, &state.values);
             self.subscription.check_target(updates);
         }
         Ok(())
-    }
-
-    /// Returns `None` if the node has nothing to return yet.
-    fn verify_read(
-        &mut self,
-        now_ms: u64,
-        request: &ReadRequest,
-        result: ReadResult,
-    ) -> Result<Option<VerifiedRead>, ResponseError> {
-        match (&request.query, result) {
-            (Query::Records { cursors, .. }, ReadResult::Records { blocks, .. }) => {
-                let (mut subscription, mut updates) = (Subscription::default(), Vec::new());
-                cursors.iter().for_each(|cursor| subscription.add_cursor(*cursor));
-                subscription.deliver(&self.verifier.verify_records(now_ms, blocks)?, &mut updates)?;
-                let mut receipts: Vec<_> = (updates.into_iter())
-                    .filter_map(|update| match update {
-                        LedgerUpdate::Receipt { receipt, .. } => Some(receipt),
-                        _ => None,
-                    })
-                    .collect();
-                receipts.dedup_by(|left, right| Arc::ptr_eq(left, right));
-                Ok((!receipts.is_empty()).then_some(VerifiedRead::Records(receipts)))
-            }
-            (Query::State { keys }, ReadResult::State(state)) => {
-                let (header, values) = self.verifier.verify_state(now_ms, keys, request.min_height, state)?;
-                Ok(Some(VerifiedRead::State { header, values }))
-            }
-            (Query::Blocks { first_height }, ReadResult::Blocks(blocks)) => {
-                self.verifier.verify_blocks(now_ms, *first_height, &blocks)?;
-                Ok((!blocks.is_empty()).then_some(VerifiedRead::Blocks(blocks)))
-            }
-            _ => Err(ResponseError::Mismatch),
-        }
     }
 }

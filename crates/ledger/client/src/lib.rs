@@ -1,10 +1,13 @@
 //! Ledger client that verifies receipts and reads from the genesis keys on, and follows configuration changes.
 //!
 //! [`LedgerClient`] is a synchronous component for a core to embed. It trusts no single settlement node: it
-//! verifies every certificate, never accepts state older than a header that it holds, and regularly asks another
-//! node for certified record counts, which exposes a node that lags or withholds records.
+//! verifies every certificate, has six nodes agree on whatever comes without a proof, never accepts state older than
+//! a header that it holds, and regularly asks another node for record counts, which exposes a node that lags or omits
+//! records.
 
+mod capabilities;
 mod client;
+mod confirmations;
 mod nodes;
 mod submissions;
 mod subscription;
@@ -16,7 +19,7 @@ use std::sync::Arc;
 pub use client::{ClientOptions, LedgerClient};
 pub use submissions::SubmissionOutcome;
 use vireo_crypto::Digest;
-use vireo_protocol::{CertifiedBlock, Configuration, Header, Receipt, StateValue, Stream};
+use vireo_protocol::{CertifiedBlock, Configuration, Header, Receipt, StateValue, Stream, rpc::PublicPage};
 
 #[derive(Clone, Debug)]
 pub enum LedgerUpdate {
@@ -27,6 +30,11 @@ pub enum LedgerUpdate {
         stream: Stream,
         sequence: u64,
         receipt: Arc<Receipt>,
+    },
+    /// Takes the place of the receipt of a dispute that the stream's account began, in a trade of other accounts.
+    Withheld {
+        stream: Stream,
+        sequence: u64,
     },
     /// Every record of every subscribed stream, up to and including this header's block, has been delivered.
     ///
@@ -39,23 +47,34 @@ pub enum LedgerUpdate {
     /// The answer to [`LedgerClient::read`].
     Read {
         request_id: u64,
-        result: Result<VerifiedRead, ReadTimeout>,
+        result: Result<VerifiedRead, ReadError>,
     },
 }
 
 /// The verified result of the [`vireo_protocol::rpc::Query`] variant with the same name.
 #[derive(Clone, Debug)]
 pub enum VerifiedRead {
-    /// At least one receipt, in ledger order, without a gap after any of the query's cursors.
-    Records(Vec<Arc<Receipt>>),
+    /// At least one record, in ledger order, without a gap after any of the query's cursors. `None` is a
+    /// [`LedgerUpdate::Withheld`] one.
+    Records(Vec<Option<Arc<Receipt>>>),
     /// One value for each key.
-    State { header: Header, values: Vec<Option<StateValue>> },
+    State {
+        header: Header,
+        values: Vec<Option<StateValue>>,
+    },
     /// At least one block.
     Blocks(Vec<CertifiedBlock>),
+    Public(PublicPage),
+    /// One node's hint, which nothing has verified.
+    Locate {
+        first_height: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("no settlement node returned a result within {timeout_ms} ms")]
-pub struct ReadTimeout {
-    pub timeout_ms: u64,
+pub enum ReadError {
+    #[error("no settlement node returned a result within {timeout_ms} ms")]
+    Timeout { timeout_ms: u64 },
+    #[error("the settlement nodes have refused the read as unauthorized")]
+    Unauthorized,
 }

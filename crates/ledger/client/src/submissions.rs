@@ -84,6 +84,10 @@ impl Submissions {
         digest
     }
 
+    pub fn is_pending(&self, digest: &Digest) -> bool {
+        self.deliveries.contains_key(digest)
+    }
+
     pub fn handle_status(
         &mut self,
         node_index: usize,

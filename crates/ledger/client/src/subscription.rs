@@ -1,6 +1,9 @@
 //! Turns receipts from any number of nodes into one gapless sequence for each stream.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use vireo_protocol::{Header, Receipt, StateValue, Stream, rpc::Cursor};
 
@@ -9,7 +12,7 @@ use crate::{LedgerUpdate, verifier::ResponseError};
 #[derive(Default)]
 pub(crate) struct Subscription {
     next_sequences: BTreeMap<Stream, u64>,
-    /// A header, with the certified record counts at it that delivery has not reached yet.
+    /// A header, with the confirmed record counts at it that delivery has not reached yet.
     target: Option<(Header, Vec<Cursor>)>,
     complete_height: u64,
 }
@@ -28,12 +31,14 @@ impl Subscription {
         self.next_sequences.iter().map(|(&stream, &sequence)| Cursor { stream, sequence }).collect()
     }
 
-    /// Appends the new records among `receipts` to `updates`, stopping before the first gap.
+    /// Appends the new records among `receipts` and `withheld` to `updates`, stopping before the first gap.
     pub fn deliver(
         &mut self,
         receipts: &[Arc<Receipt>],
+        withheld: &BTreeSet<Cursor>,
         updates: &mut Vec<LedgerUpdate>,
     ) -> Result<(), ResponseError> {
+        withheld.iter().for_each(|position| self.skip_withheld(position.stream, withheld, updates));
         for receipt in receipts {
             let mut positions = Vec::new();
             for (stream, actual) in receipt.proved.record.list_positions() {
@@ -45,15 +50,36 @@ impl Subscription {
                     _ => {}
                 }
             }
+            // A client that follows both a party and the challenger must not pass the record to the challenger.
+            let withheld_position = receipt.proved.record.find_withheld_position();
             for (stream, sequence) in positions {
                 self.next_sequences.insert(stream, sequence + 1);
-                updates.push(LedgerUpdate::Receipt { stream, sequence, receipt: receipt.clone() });
+                updates.push(match withheld_position == Some(Cursor { stream, sequence }) {
+                    true => LedgerUpdate::Withheld { stream, sequence },
+                    false => LedgerUpdate::Receipt { stream, sequence, receipt: receipt.clone() },
+                });
+                self.skip_withheld(stream, withheld, updates);
             }
         }
         Ok(())
     }
 
-    /// Records the certified count of each of `cursors` at `header`.
+    fn skip_withheld(
+        &mut self,
+        stream: Stream,
+        withheld: &BTreeSet<Cursor>,
+        updates: &mut Vec<LedgerUpdate>,
+    ) {
+        while !withheld.is_empty()
+            && let Some(sequence) = self.next_sequences.get_mut(&stream)
+            && withheld.contains(&Cursor { stream, sequence: *sequence })
+        {
+            updates.push(LedgerUpdate::Withheld { stream, sequence: *sequence });
+            *sequence += 1;
+        }
+    }
+
+    /// Records the confirmed count of each of `cursors` at `header`.
     ///
     /// An earlier target stays until it is reached, so that a reader which keeps trailing still completes.
     pub fn add_target(&mut self, header: Header, cursors: &[Cursor], counts: &[Option<StateValue>]) {
@@ -77,4 +103,22 @@ impl Subscription {
             self.target = None;
         }
     }
+}
+
+/// Returns the content of [`crate::VerifiedRead::Records`] for a read from `cursors` on.
+pub(crate) fn list_records(
+    cursors: &[Cursor],
+    receipts: &[Arc<Receipt>],
+    withheld: &BTreeSet<Cursor>,
+) -> Result<Vec<Option<Arc<Receipt>>>, ResponseError> {
+    let (mut subscription, mut updates) = (Subscription::default(), Vec::new());
+    cursors.iter().for_each(|cursor| subscription.add_cursor(*cursor));
+    subscription.deliver(receipts, withheld, &mut updates)?;
+    let select_receipt =
+        |update| if let LedgerUpdate::Receipt { receipt, .. } = update { Some(receipt) } else { None };
+    let mut records: Vec<_> = updates.into_iter().map(select_receipt).collect();
+    records.dedup_by(
+        |left, right| matches!((left, right), (Some(left), Some(right)) if Arc::ptr_eq(left, right)),
+    );
+    Ok(records)
 }

@@ -1,14 +1,19 @@
 //! Verifies what a settlement node returns, and remembers the highest certified header.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use rand::rngs::ChaCha12Rng;
 use vireo_protocol::{
-    CertifiedBlock, CertifiedHeader, ChangeError, Configuration, Header, InvalidStateProof, QuorumError,
-    Receipt, ReceiptError, StateKey, StateValue, Stream,
+    CertifiedBlock, CertifiedHeader, ChangeError, Configuration, Header, QuorumError, Receipt, ReceiptError,
+    Stream,
     limits::MAX_CHANGES_PER_RESPONSE,
-    rpc::{BlockRecords, ProvedState},
+    rpc::{BlockRecords, Cursor, Query, ReadResult, StateValues},
 };
+
+use crate::{VerifiedRead, subscription::list_records};
 
 /// The number of recent certificates that are not verified again.
 const CACHED_CERTIFICATE_COUNT: usize = 16;
@@ -22,8 +27,6 @@ pub(crate) enum ResponseError {
     Certificate(#[from] QuorumError),
     #[error(transparent)]
     Records(#[from] ReceiptError),
-    #[error(transparent)]
-    State(#[from] InvalidStateProof),
     #[error("the state has height {height}, below min_height {min_height}")]
     Stale { height: u64, min_height: u64 },
     #[error("{stream:?} continues at sequence {actual}, expected {expected}")]
@@ -53,41 +56,74 @@ impl Verifier {
         self.latest.map_or(0, |(header, _)| header.height)
     }
 
+    /// Returns the receipts, and the positions of the withheld records.
     pub fn verify_records(
         &mut self,
         now_ms: u64,
         blocks: Vec<BlockRecords>,
-    ) -> Result<Vec<Arc<Receipt>>, ResponseError> {
-        let mut receipts = Vec::new();
+    ) -> Result<(Vec<Arc<Receipt>>, BTreeSet<Cursor>), ResponseError> {
+        let (mut receipts, mut withheld) = (Vec::new(), BTreeSet::new());
         for block in blocks {
+            withheld.extend(block.withheld);
             let certificate = self.verify_certificate(now_ms, block.certificate)?;
             for proved in block.records {
                 proved.check_inclusion(&certificate.header)?;
                 receipts.push(Arc::new(Receipt { certificate: certificate.clone(), proved }));
             }
         }
-        Ok(receipts)
+        Ok((receipts, withheld))
     }
 
-    pub fn verify_state(
+    /// Checks everything about `state` except its `key_count` values themselves, which other nodes confirm.
+    pub fn check_state(
         &mut self,
         now_ms: u64,
-        keys: &[StateKey],
+        key_count: usize,
         min_height: u64,
-        state: ProvedState,
-    ) -> Result<(Header, Vec<Option<StateValue>>), ResponseError> {
-        let header = self.verify_certificate(now_ms, state.certificate)?.header;
+        state: &StateValues,
+    ) -> Result<(), ResponseError> {
+        let header = self.verify_certificate(now_ms, state.certificate.clone())?.header;
         if header.height < min_height {
             return Err(ResponseError::Stale { height: header.height, min_height });
         }
-        if state.proofs.len() != keys.len() {
-            return Err(ResponseError::Mismatch);
-        }
-        let values = keys.iter().zip(&state.proofs).map(|(key, proof)| proof.verify(*key, header.state_root));
-        Ok((header, values.collect::<Result<_, _>>()?))
+        (state.values.len() == key_count).then_some(()).ok_or(ResponseError::Mismatch)
     }
 
-    pub fn verify_blocks(
+    /// Verifies the proofs of a `result` whose state is checked and whose assertion is confirmed. Returns `None` if the
+    /// node has nothing to return yet.
+    pub fn verify_read(
+        &mut self,
+        now_ms: u64,
+        query: &Query,
+        result: ReadResult,
+    ) -> Result<Option<VerifiedRead>, ResponseError> {
+        match (query, result) {
+            (Query::Records { cursors, .. }, ReadResult::Records { blocks, .. }) => {
+                let (receipts, withheld) = self.verify_records(now_ms, blocks)?;
+                let records = list_records(cursors, &receipts, &withheld)?;
+                Ok((!records.is_empty()).then_some(VerifiedRead::Records(records)))
+            }
+            (Query::State { .. }, ReadResult::State(StateValues { certificate, values })) => {
+                Ok(Some(VerifiedRead::State { header: certificate.header, values }))
+            }
+            (Query::Blocks { first_height }, ReadResult::Blocks(blocks)) => {
+                self.verify_blocks(now_ms, *first_height, &blocks)?;
+                Ok((!blocks.is_empty()).then_some(VerifiedRead::Blocks(blocks)))
+            }
+            (Query::Public(_), ReadResult::Public(page)) => {
+                for block in page.iter().flat_map(|page| &page.blocks) {
+                    self.verify_certificate(now_ms, block.certificate.clone())?;
+                }
+                Ok(page.map(VerifiedRead::Public))
+            }
+            (Query::Locate(_), ReadResult::Located { first_height }) => {
+                Ok(Some(VerifiedRead::Locate { first_height }))
+            }
+            _ => Err(ResponseError::Mismatch),
+        }
+    }
+
+    fn verify_blocks(
         &mut self,
         now_ms: u64,
         first_height: u64,
@@ -135,7 +171,7 @@ impl Verifier {
             .ok_or(ResponseError::UnknownChange)
     }
 
-    fn record_header(&mut self, now_ms: u64, header: Header) {
+    pub fn record_header(&mut self, now_ms: u64, header: Header) {
         if header.height > self.get_height() {
             self.latest = Some((header, now_ms));
         }

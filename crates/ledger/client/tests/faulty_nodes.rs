@@ -48,7 +48,11 @@ impl Fixture {
             for (index, (key, node)) in self.nodes.iter_mut().enumerate() {
                 let mut effects = Effects::default();
                 for request in requests.iter().filter(|request| request.peer == *key) {
-                    node.handle_input(self.now_ms, Input::Message(request.clone()), &mut effects);
+                    node.handle_input(
+                        self.now_ms,
+                        Input::Message(Envelope { peer: derive_test_key("client-0"), ..request.clone() }),
+                        &mut effects,
+                    );
                 }
                 node.advance(self.now_ms, &mut effects);
                 for envelope in effects.outbox.envelopes {
@@ -108,7 +112,30 @@ fn create_fault(name: &str) -> Fault {
                     }
                 }
             }
-            ReadResult::State(state) => state.proofs[0].leaf = None,
+            ReadResult::State(state) => state.values[0] = None,
+            ReadResult::Confirmed(is_confirmed) => *is_confirmed = true,
+            _ => {}
+        }),
+        "undercounting" => alter_reads(|result| match result {
+            ReadResult::Records { blocks, counts } => {
+                blocks.clear();
+                counts.iter_mut().for_each(|counts| counts.values.fill(None));
+            }
+            ReadResult::Confirmed(is_confirmed) => *is_confirmed = true,
+            _ => {}
+        }),
+        "redacting" => alter_reads(|result| match result {
+            ReadResult::Records { blocks, .. } => {
+                for block in blocks {
+                    let positions = block.records.iter().flat_map(|proved| proved.record.list_positions());
+                    let positions = positions
+                        .filter(|(stream, _)| *stream == Stream::Account(derive_test_key("client-0")));
+                    block.withheld =
+                        positions.map(|(stream, sequence)| Cursor { stream, sequence }).collect();
+                    block.records.clear();
+                }
+            }
+            ReadResult::Confirmed(is_confirmed) => *is_confirmed = true,
             _ => {}
         }),
         "stale" => alter_reads(move |result| {
@@ -120,7 +147,8 @@ fn create_fault(name: &str) -> Fault {
     }
 }
 
-const FAULT_NAMES: [&str; 6] = ["silent", "refusing", "withholding", "skipping", "forging", "stale"];
+const FAULT_NAMES: [&str; 8] =
+    ["silent", "refusing", "withholding", "skipping", "forging", "undercounting", "redacting", "stale"];
 
 #[test]
 fn deliver_every_record_once_and_in_order_before_reporting_completeness() {
@@ -160,8 +188,10 @@ fn deliver_every_record_once_and_in_order_before_reporting_completeness() {
                 LedgerUpdate::Submission { outcome, .. } => {
                     stored_count += usize::from(*outcome == SubmissionOutcome::Stored)
                 }
-                LedgerUpdate::Read { .. } | LedgerUpdate::Configuration(_) => {
-                    panic!("no read or change was started")
+                LedgerUpdate::Read { .. }
+                | LedgerUpdate::Configuration(_)
+                | LedgerUpdate::Withheld { .. } => {
+                    panic!("no read, change or challenge was started")
                 }
             }
         }

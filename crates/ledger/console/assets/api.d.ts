@@ -30,6 +30,8 @@ export interface Venue {
   instruction: Committee;
   claims: ClaimTotals;
   collateral: {
+    available: number;
+    locked: number;
     free_claims: number;
     locked_claims: number;
     evidence_weight_ratio: number;
@@ -53,6 +55,11 @@ export interface RecordSummary {
   kind: string;
   nullifier: string | null;
   venue: number | null;
+  deadline_ms: number | null;
+}
+
+export interface Dispute extends RecordSummary {
+  venue_bond_change: number;
 }
 
 export interface Overview {
@@ -69,6 +76,7 @@ export interface Overview {
   venues: Venue[];
   other_nodes: NodeHealth[];
   records: RecordSummary[];
+  disputes: Dispute[];
 }
 
 export interface BlockPage {
@@ -78,10 +86,12 @@ export interface BlockPage {
     signers: { index: number; key: string | null; signature: string }[];
   };
   record_count: number;
-  records: (RecordSummary & { event: Record<string, unknown> })[];
+  records: RecordSummary[];
 }
 
 export interface NullifierSearch {
   blocks: BlockPage[];
-  next_before: number | null;
+  next_from: number | null;
+  searched_height: number;
+  is_final: boolean;
 }

@@ -16,6 +16,8 @@ import { ABSENT, abbreviateHex, formatCount, formatName, formatTime } from "./fo
 
 const SETTLEMENT_NODE_COUNT = 16;
 const RECORDS_PER_PAGE = 20;
+const LOOKUP_TIMEOUT_MS = 30_000;
+const REFRESH_INTERVAL_MS = 2000;
 /** @type {Record<string, string>} */
 const KIND_TONES = {
   trade_settled: "green",
@@ -31,6 +33,11 @@ const KIND_TONES = {
 
 let lookup = new AbortController();
 
+/** @param {AbortSignal} signal */
+function addTimeout(signal) {
+  return AbortSignal.any([signal, AbortSignal.timeout(LOOKUP_TIMEOUT_MS)]);
+}
+
 /** @param {RecordSummary} record */
 function createKindBadge({ kind }) {
   return createBadge(KIND_TONES[kind] ?? "gray", formatName(kind));
@@ -43,25 +50,33 @@ function createNullifierLink({ nullifier }) {
     : ABSENT;
 }
 
+/** @type {{title: string, isNumeric?: boolean, createCell: (record: RecordSummary) => Child}[]} */
+export const RECORD_COLUMNS = [
+  { title: "Record", createCell: createKindBadge },
+  { title: "Nullifier", createCell: createNullifierLink },
+  { title: "Venue", isNumeric: true, createCell: (record) => formatCount(record.venue) },
+  {
+    title: "Height",
+    isNumeric: true,
+    createCell: ({ height, index }) => createElement("a", { href: `#block/${height}/${index}` }, formatCount(height)),
+  },
+  { title: "Time", isNumeric: true, createCell: (record) => formatTime(record.wall_time_ms) },
+];
+
+/** @type {RecordSummary[]} */
+let shownRecords = [];
+
 /** @param {RecordSummary[]} records */
 export function renderRecentRecords(records) {
   // The rows must not change under the pointer or the keyboard focus.
-  if (getElement("records").querySelector("tbody:hover, tbody :focus-visible")) return;
-  const table = createTable(records, [
-    { title: "Record", createCell: createKindBadge },
-    { title: "Nullifier", createCell: createNullifierLink },
-    { title: "Venue", isNumeric: true, createCell: (record) => formatCount(record.venue) },
-    {
-      title: "Height",
-      isNumeric: true,
-      createCell: ({ height, index }) => createElement("a", { href: `#block/${height}/${index}` }, formatCount(height)),
-    },
-    { title: "Time", isNumeric: true, createCell: (record) => formatTime(record.wall_time_ms) },
-  ]);
+  const isPaused = getElement("records").querySelector("tbody:hover, tbody :focus-visible") !== null;
+  if (!isPaused) shownRecords = records;
   updateChildren(
     "records",
-    createHeading("Recent records"),
-    records.length > 0 ? table : createNote("The recent blocks have no records."),
+    createHeading("Recent records", isPaused && createBadge("gray", "Paused")),
+    shownRecords.length > 0
+      ? createTable(shownRecords, RECORD_COLUMNS)
+      : createNote("The recent blocks have no records."),
   );
 }
 
@@ -107,7 +122,7 @@ function createBlock({ certificate, record_count, records }, openCount) {
         " ",
         createNote(`record ${record.index}`),
       ),
-      createFields(record.event[record.kind] ?? record.event),
+      createFields({ nullifier: record.nullifier, venue: record.venue, deadline_ms: record.deadline_ms }),
     );
   return createElement(
     "div",
@@ -138,7 +153,7 @@ function createBlock({ certificate, record_count, records }, openCount) {
 
 /** @param {...Child} children */
 function renderDetail(...children) {
-  const heading = createHeading("What the settlement committee sees");
+  const heading = createHeading("What everybody may read");
   getElement("detail").replaceChildren(heading, createElement("div", {}, ...children));
 }
 
@@ -151,16 +166,10 @@ function renderIntroduction() {
       { class: "prose" },
       createParagraph(
         "Select a record, or look up a nullifier or a height. ",
-        "The console reads the block from a settlement node, verifies its certificate, and shows every field.",
+        "The console verifies the block's certificate, and has six settlement nodes confirm its records.",
       ),
-      createParagraph(
-        "A record has ",
-        "pseudonymous accounts, opaque asset ids, commitments, encrypted memos, the venue and the timing.",
-      ),
-      createParagraph(
-        "It never has ",
-        "a price, a quantity, an amount of cash, a member's name or an instrument's name.",
-      ),
+      createParagraph("A public record has ", "a nullifier, a venue, a deadline and an outcome."),
+      createParagraph("It never has ", "a party, an asset, a price, a quantity or an amount of cash."),
     ),
   );
 }
@@ -172,7 +181,7 @@ function renderIntroduction() {
  */
 async function showBlock(height, offset, signal) {
   /** @type {BlockPage} */
-  const page = await fetchJson(`api/blocks/${height}?offset=${offset}`, signal);
+  const page = await fetchJson(`api/blocks/${height}?offset=${offset}`, addTimeout(signal));
   const createLink = (/** @type {number} */ target, /** @type {string} */ text) =>
     createElement("a", { href: `#block/${height}/${target}` }, text);
   const nextOffset = offset + page.records.length;
@@ -193,25 +202,38 @@ async function showBlock(height, offset, signal) {
 async function showNullifier(nullifier, signal, previous) {
   /** @type {NullifierSearch} */
   const result = await fetchJson(
-    `api/nullifiers/${nullifier}${previous ? `?before=${previous.next_before}` : ""}`,
-    signal,
+    `api/nullifiers/${nullifier}${previous ? `?from=${previous.next_from}` : ""}`,
+    addTimeout(signal),
   );
-  result.blocks.push(...(previous?.blocks ?? []));
-  const button = createElement("button", { type: "button" }, "Search earlier blocks");
-  button.addEventListener("click", () => runLookup((nextSignal) => showNullifier(nullifier, nextSignal, result)));
+  const isUnchanged = previous !== undefined && previous.blocks.length > 0 && result.blocks.length === 0;
+  const blocks = [...(previous?.blocks ?? []), ...result.blocks];
+  if (!isUnchanged) {
+    const progress =
+      result.next_from === null
+        ? "No record has this nullifier."
+        : `Searching from height ${formatCount(result.next_from)}…`;
+    renderDetail(
+      createFields({ nullifier }),
+      ...blocks.map((page) => createBlock(page, page.records.length)),
+      blocks.length === 0 && createElement("p", { class: "block" }, progress),
+    );
+  }
+  const isPending =
+    !result.is_final && blocks.some((page) => page.records.some(({ kind }) => kind === "claim_accepted"));
+  if (result.next_from === null && !isPending) return;
+  const next = { ...result, blocks, next_from: result.searched_height + 1 };
+  const continueSearch = () => showNullifier(nullifier, signal, next).catch((error) => showFailure(error, signal));
+  setTimeout(continueSearch, result.next_from === null ? REFRESH_INTERVAL_MS : 0);
+}
+
+/**
+ * @param {unknown} error
+ * @param {AbortSignal} signal
+ */
+function showFailure(error, signal) {
+  if (signal.aborted) return;
   renderDetail(
-    createFields({ nullifier }),
-    ...result.blocks.map((page) => createBlock(page, page.records.length)),
-    result.next_before === null &&
-      result.blocks.length === 0 &&
-      createElement("p", { class: "block" }, "No record has this nullifier."),
-    result.next_before !== null &&
-      createElement(
-        "div",
-        { class: "pager" },
-        createNote(`Searched back to height ${formatCount(result.next_before)}.`),
-        button,
-      ),
+    createElement("p", { class: "alert red" }, `Lookup failed: ${error instanceof Error ? error.message : error}`),
   );
 }
 
@@ -221,14 +243,9 @@ async function runLookup(show) {
   lookup = new AbortController();
   const { signal } = lookup;
   renderDetail(createNote("Reading and verifying…"));
-  try {
-    await show(signal);
-  } catch (error) {
-    if (signal.aborted) return;
-    renderDetail(
-      createElement("p", { class: "alert red" }, `Lookup failed: ${error instanceof Error ? error.message : error}`),
-    );
-  }
+  await show(signal).catch((error) => showFailure(error, signal));
+  if (signal.aborted) return;
+  getElement("detail").focus({ preventScroll: true });
   getElement("detail").scrollIntoView({ block: "start" });
 }
 
@@ -237,6 +254,8 @@ export function showFragment() {
   const [, nullifier] = location.hash.match(/^#nullifier\/([0-9a-f]{64})$/i) ?? [];
   if (height) runLookup((signal) => showBlock(height, Number(offset ?? 0), signal));
   else if (nullifier) runLookup((signal) => showNullifier(nullifier, signal));
+  else if (location.hash)
+    runLookup(() => Promise.reject(new Error(`the link ${location.hash} names no block or nullifier`)));
   else {
     lookup.abort();
     renderIntroduction();

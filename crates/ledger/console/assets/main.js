@@ -1,4 +1,5 @@
 /** @import { Overview } from "./api.js" */
+import { renderDisputes } from "./disputes.js";
 import { createBadge, fetchJson, getElement, updateChildren } from "./dom.js";
 import { renderRecentRecords, showFragment, submitQuery } from "./explorer.js";
 import { renderOverview } from "./overview.js";
@@ -22,6 +23,7 @@ async function refreshOverview() {
     return POLL_INTERVAL_MS;
   }
   renderOverview(overview);
+  renderDisputes(overview.disputes);
   renderRecentRecords(overview.records);
   return overview.is_synchronized ? POLL_INTERVAL_MS : POLL_INTERVAL_MS / 4;
 }

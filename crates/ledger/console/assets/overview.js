@@ -101,7 +101,7 @@ function renderStatus(overview) {
   );
   updateChildren(
     "footer",
-    "Read-only, from public data. Blocks and bonds are verified against the genesis file of network ",
+    "Read-only, from public data. Six settlement nodes confirm each record and bond of network ",
     createElement("code", {}, overview.network_id),
     ". Each node reports its own health. Times are UTC.",
   );
@@ -118,6 +118,11 @@ function renderAlerts(overview) {
   )) {
     alerts.push(["red", `Committee ${name} has ${countReady(nodes)} ready nodes, and needs ${threshold}.`]);
   }
+  if (
+    getTone(overview.settlement) === "amber" &&
+    countReady(overview.settlement.nodes) === overview.settlement.threshold
+  )
+    alerts.push(["amber", "One more failure of a settlement node halts the ledger."]);
   const unhealthyNodes = listNodes(overview).filter((node) => node.state !== "ready" && node.state !== "unknown");
   for (const state of new Set(unhealthyNodes.map((node) => node.state))) {
     const names = unhealthyNodes.filter((node) => node.state === state).map((node) => node.name);
@@ -301,6 +306,11 @@ function renderVenues(overview) {
       title: "Evidence cap used",
       isNumeric: true,
       createCell: ({ collateral }) => (collateral ? `${Math.round(100 * collateral.evidence_weight_ratio)}%` : ABSENT),
+    },
+    {
+      title: "Bond",
+      isNumeric: true,
+      createCell: ({ collateral }) => formatCount(collateral && collateral.available + collateral.locked),
     },
     { title: "Free bond, in claims", isNumeric: true, createCell: createBondCell },
   ]);

@@ -1,46 +1,29 @@
-//! What the console keeps of the recent blocks: open claims, totals for each second, and an index of nullifiers.
+//! What the console keeps of the recent blocks: open claims, and totals for each second.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use serde::Serialize;
-use vireo_protocol::{CertifiedBlock, Configuration, Event, Header, Nullifier, VenueId};
+use vireo_protocol::{
+    Configuration, Header, Nullifier, VenueId,
+    rpc::{EventKind, PublicBlock, PublicRecord},
+};
 
 /// Five minutes under load.
 pub(crate) const MAX_INDEXED_BLOCKS: usize = 3_000;
 const MAX_SERIES_SECONDS: u64 = 300;
 const MAX_RECENT_RECORDS: usize = 14;
 
-/// Returns the nullifier that names the event's trade, payment or bond operation.
-pub(crate) fn find_nullifier(event: &Event) -> Option<Nullifier> {
-    match event {
-        Event::PaymentApplied(effects) => Some(effects.nullifier),
-        Event::BondChanged { nullifier, .. } | Event::OperationRefused { nullifier, .. } => Some(*nullifier),
-        _ => event.find_trade().map(|trade| trade.nullifier),
-    }
-}
-
-fn get_prefix(nullifier: &Nullifier) -> u32 {
-    u32::from_le_bytes(std::array::from_fn(|index| nullifier.0[index]))
-}
-
-#[derive(Clone, Serialize)]
+#[derive(Clone, Copy, Serialize)]
 pub(crate) struct RecordSummary {
-    height: u64,
-    index: usize,
+    pub height: u64,
     wall_time_ms: u64,
-    kind: &'static str,
-    nullifier: Option<Nullifier>,
-    venue: Option<VenueId>,
+    #[serde(flatten)]
+    pub record: PublicRecord,
 }
 
 impl RecordSummary {
-    pub fn new(header: &Header, index: usize, event: &Event) -> Self {
-        let venue = match event {
-            Event::BatchExecuted { venue, .. } => Some(*venue),
-            _ => event.find_trade().map(|trade| trade.venue),
-        };
-        let Header { height, wall_time_ms, .. } = *header;
-        Self { height, index, wall_time_ms, kind: event.into(), nullifier: find_nullifier(event), venue }
+    pub fn new(header: &Header, record: &PublicRecord) -> Self {
+        Self { height: header.height, wall_time_ms: header.wall_time_ms, record: *record }
     }
 }
 
@@ -107,8 +90,6 @@ impl ClaimTotals {
 struct IndexedBlock {
     height: u64,
     wall_time_ms: u64,
-    /// Sorted.
-    nullifier_prefixes: Box<[u32]>,
 }
 
 #[derive(Default)]
@@ -131,7 +112,7 @@ impl LedgerView {
     }
 
     /// Applies the block after the previous one.
-    pub fn apply_block(&mut self, block: &CertifiedBlock, latency_ms: Option<u64>) {
+    pub fn apply_block(&mut self, block: &PublicBlock, latency_ms: Option<u64>) {
         let (header, records) = (block.certificate.header, &block.records);
         let second = header.wall_time_ms / 1_000;
         let mut sample = self.samples.remove(&second).unwrap_or_default();
@@ -139,53 +120,48 @@ impl LedgerView {
             self.span.map(|(_, latest)| header.wall_time_ms.saturating_sub(latest.wall_time_ms));
         sample.interval_ms = sample.interval_ms.max(interval_ms);
         sample.latency_ms = sample.latency_ms.max(latency_ms);
-        records.iter().for_each(|record| self.apply_event(&record.event, &mut sample));
+        records.iter().for_each(|record| self.apply_record(record, &mut sample));
         self.samples.insert(second, sample);
         self.samples = self.samples.split_off(&second.saturating_sub(MAX_SERIES_SECONDS));
         self.span.get_or_insert((header, header)).1 = header;
 
-        let nullifiers = records.iter().filter_map(|record| find_nullifier(&record.event));
-        let mut nullifier_prefixes: Box<[_]> = nullifiers.map(|nullifier| get_prefix(&nullifier)).collect();
-        nullifier_prefixes.sort_unstable();
         if self.blocks.len() == MAX_INDEXED_BLOCKS {
             self.blocks.pop_front();
         }
         let Header { height, wall_time_ms, .. } = header;
-        self.blocks.push_back(IndexedBlock { height, wall_time_ms, nullifier_prefixes });
+        self.blocks.push_back(IndexedBlock { height, wall_time_ms });
 
-        for (index, record) in
-            records.iter().enumerate().skip(records.len().saturating_sub(MAX_RECENT_RECORDS))
-        {
-            self.recent_records.push_front(RecordSummary::new(&header, index, &record.event));
+        for record in &records[records.len().saturating_sub(MAX_RECENT_RECORDS)..] {
+            self.recent_records.push_front(RecordSummary::new(&header, record));
         }
         self.recent_records.truncate(MAX_RECENT_RECORDS);
     }
 
-    fn apply_event(&mut self, event: &Event, sample: &mut Sample) {
-        let Some(trade) = event.find_trade() else { return };
+    fn apply_record(&mut self, record: &PublicRecord, sample: &mut Sample) {
+        let Some((nullifier, venue)) = record.nullifier.zip(record.venue) else { return };
         let mut set_stage = |stage, challenge_deadline_ms| {
-            let claim = OpenClaim { venue: trade.venue, challenge_deadline_ms, stage };
-            self.claims.entry(trade.nullifier).or_insert(claim).stage = stage;
+            self.claims.entry(nullifier).or_insert(OpenClaim { venue, challenge_deadline_ms, stage }).stage =
+                stage;
         };
-        match *event {
-            Event::TradeSettled(_) => {
+        match (record.kind, record.deadline_ms) {
+            (EventKind::TradeSettled, _) => {
                 sample.trades += 1;
                 sample.settlements += 1;
             }
-            Event::ClaimAccepted { challenge_deadline_ms, .. } => {
+            (EventKind::ClaimAccepted, challenge_deadline_ms) => {
                 sample.trades += 1;
-                set_stage(ClaimStage::Pending, Some(challenge_deadline_ms));
+                set_stage(ClaimStage::Pending, challenge_deadline_ms);
             }
-            Event::ClaimChallenged { response_deadline_ms, .. } => {
+            (EventKind::ClaimChallenged, Some(response_deadline_ms)) => {
                 sample.challenges += 1;
                 set_stage(ClaimStage::Challenged { response_deadline_ms }, None);
             }
-            Event::ClaimDefended { .. } => set_stage(ClaimStage::Defended, None),
-            Event::ClaimSettled { .. } => {
+            (EventKind::ClaimDefended, _) => set_stage(ClaimStage::Defended, None),
+            (EventKind::ClaimSettled, _) => {
                 sample.settlements += 1;
-                self.claims.remove(&trade.nullifier);
+                self.claims.remove(&nullifier);
             }
-            Event::ClaimRejected { .. } => drop(self.claims.remove(&trade.nullifier)),
+            (EventKind::ClaimRejected, _) => drop(self.claims.remove(&nullifier)),
             _ => {}
         }
     }
@@ -223,11 +199,7 @@ impl LedgerView {
     }
 
     pub fn list_recent_records(&self) -> Vec<RecordSummary> {
-        self.recent_records.iter().cloned().collect()
-    }
-
-    pub fn get_first_indexed_height(&self) -> Option<u64> {
-        self.blocks.front().map(|block| block.height)
+        self.recent_records.iter().copied().collect()
     }
 
     /// Returns the timestamp of the block at `height`, or of the oldest indexed block if that is later.
@@ -235,55 +207,43 @@ impl LedgerView {
         let index = self.blocks.partition_point(|block| block.height < height);
         self.blocks.get(index).map(|block| block.wall_time_ms)
     }
-
-    /// Returns the indexed heights that may have an event of `nullifier`, in ascending order.
-    pub fn list_candidate_heights(&self, nullifier: &Nullifier) -> Vec<u64> {
-        let prefix = get_prefix(nullifier);
-        let blocks =
-            self.blocks.iter().filter(|block| block.nullifier_prefixes.binary_search(&prefix).is_ok());
-        blocks.map(|block| block.height).collect()
-    }
 }
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use vireo_crypto::{Commitment, Digest, PublicKey};
-    use vireo_protocol::{
-        CertifiedHeader, Memo, PartyEffects, Ranking, Record, Side, TradeEffects, TradeReference,
-    };
+    use vireo_protocol::CertifiedHeader;
 
     use super::*;
 
-    const KEY: PublicKey = PublicKey([0; 32]);
-
     /// Both clocks advance by one second for each height.
-    pub fn create_block(height: u64, events: impl IntoIterator<Item = Event>) -> CertifiedBlock {
+    pub fn create_block(height: u64, records: impl IntoIterator<Item = PublicRecord>) -> PublicBlock {
         let header = Header {
             height,
             wall_time_ms: height * 1_000,
             ledger_time_ms: height * 1_000,
             ..Header::default()
         };
-        let records = events.into_iter().map(|event| Record { event, sequences: Vec::new() }).collect();
-        CertifiedBlock { certificate: CertifiedHeader { header, signatures: Vec::new() }, records }
+        let (certificate, records) =
+            (CertifiedHeader { header, signatures: Vec::new() }, Vec::from_iter(records));
+        PublicBlock { certificate, record_count: records.len() as u32, records }
     }
 
-    fn create_reference(id: u8) -> TradeReference {
-        let (nullifier, trade_digest) = (Nullifier([id; 32]), Digest::default());
-        TradeReference { nullifier, trade_digest, client: KEY, dealer: KEY, venue: (id % 2).into() }
+    pub fn create_record(kind: EventKind, id: u8, deadline_ms: Option<u64>) -> PublicRecord {
+        PublicRecord {
+            index: id.into(),
+            kind,
+            nullifier: Some(Nullifier([id; 32])),
+            venue: Some((id % 2).into()),
+            deadline_ms,
+        }
     }
 
-    fn create_claim(id: u8, challenge_deadline_ms: u64) -> Event {
-        let party = PartyEffects { spent_notes: Vec::new(), change: Vec::new(), memo: Memo(Vec::new()) };
-        let reference = create_reference(id);
-        let effects =
-            TradeEffects { reference, attempt: 0, lines: Vec::new(), client: party.clone(), dealer: party };
-        let ranking = Ranking { side: Side::Buy, winner: Commitment([0; 32]) };
-        Event::ClaimAccepted { effects, ranking, evidence_weight: 1, challenge_deadline_ms }
+    fn create_claim(id: u8, challenge_deadline_ms: u64) -> PublicRecord {
+        create_record(EventKind::ClaimAccepted, id, Some(challenge_deadline_ms))
     }
 
-    fn create_challenge(id: u8, response_deadline_ms: u64) -> Event {
-        Event::ClaimChallenged { reference: create_reference(id), challenger: KEY, response_deadline_ms }
+    fn create_challenge(id: u8, response_deadline_ms: u64) -> PublicRecord {
+        create_record(EventKind::ClaimChallenged, id, Some(response_deadline_ms))
     }
 
     #[test]
@@ -304,15 +264,14 @@ pub(crate) mod tests {
         assert_eq!((venues[0].challenged, venues[0].pending, venues[1].pending), (2, 0, 1));
 
         let events = [
-            Event::ClaimDefended { reference: create_reference(2), challenger: KEY },
-            Event::ClaimRejected { reference: create_reference(4), challenger: KEY },
-            Event::ClaimSettled { reference: create_reference(1), was_challenged: false },
+            create_record(EventKind::ClaimDefended, 2, None),
+            create_record(EventKind::ClaimRejected, 4, None),
+            create_record(EventKind::ClaimSettled, 1, None),
         ];
         view.apply_block(&create_block(7, events), Some(80));
         let expected =
             ClaimTotals { defended: 1, challenge_deadline_in_ms: Some(17_000), ..Default::default() };
         assert_eq!(view.count_claims(2).0, expected);
-        assert_eq!(view.list_candidate_heights(&Nullifier([2; 32])), [5, 6, 7]);
         let samples = view.list_samples(Some(9_500));
         let list_values =
             |sample: &Sample| (sample.second, sample.challenges, sample.settlements, sample.latency_ms);
@@ -326,7 +285,7 @@ pub(crate) mod tests {
         (1..=MAX_INDEXED_BLOCKS as u64 + 10)
             .for_each(|height| view.apply_block(&create_block(height, []), None));
 
-        assert_eq!(view.get_first_indexed_height(), Some(11));
+        assert_eq!(view.blocks[0].height, 11);
         assert_eq!(view.samples.len() as u64, MAX_SERIES_SECONDS + 1);
         assert_eq!(view.list_samples(Some(u64::MAX)).len() as u64, MAX_SERIES_SECONDS);
     }

@@ -1,8 +1,9 @@
-//! A read-only web console, built from certified public data.
+//! A read-only web console, built from public data.
 //!
-//! The console is an anonymous client of the network. It holds no key, verifies every block and state value from the
-//! genesis file, and has no connection to any node unless a browser has asked for something in the last 20 s.
+//! The console is an anonymous client of the network. It holds no key, reads only the public feed and public state
+//! values, and has no connection to any node unless a browser has asked for something in the last 20 s.
 
+mod disputes;
 mod explorer;
 mod health;
 mod ledger_view;

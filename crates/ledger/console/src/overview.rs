@@ -3,12 +3,13 @@
 use serde::Serialize;
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
-    NetworkId, VenueId,
+    BondBalance, NetworkId, VenueId,
     limits::{DECISION_QUORUM, INSTRUCTION_THRESHOLD, SETTLEMENT_QUORUM},
 };
 use vireo_runtime::{SystemClock, WallClock};
 
 use crate::{
+    disputes::Dispute,
     health::{NodeHealth, list_other_keys},
     ledger_view::{ClaimTotals, RecordSummary, Sample},
     session::{NetworkState, Session},
@@ -23,9 +24,11 @@ struct Committee {
     nodes: Vec<NodeHealth>,
 }
 
-/// A bond is given as the number of claims that it covers.
 #[derive(Serialize)]
 struct Collateral {
+    #[serde(flatten)]
+    bond: BondBalance,
+    /// The number of claims that the available bond covers.
     free_claims: u64,
     locked_claims: u64,
     evidence_weight_ratio: f64,
@@ -57,10 +60,11 @@ pub(crate) struct Overview {
     venues: Vec<VenueOverview>,
     other_nodes: Vec<NodeHealth>,
     records: Vec<RecordSummary>,
+    disputes: Vec<Dispute>,
 }
 
 pub(crate) fn create_overview(session: &Session) -> Overview {
-    let NetworkState { configuration, head, venues, ledger, reports } = &*session.state.lock();
+    let NetworkState { configuration, head, venues, ledger, disputes, reports } = &*session.state.lock();
     let (now_ms, is_synchronized) = (SystemClock.get_unix_time_ms(), *session.is_synchronized.borrow());
     let list_health = |keys: &[PublicKey]| keys.iter().map(|key| reports.get_health(*key, ledger)).collect();
     let (claims, venue_claims) = ledger.count_claims(configuration.venues.len());
@@ -74,6 +78,7 @@ pub(crate) fn create_overview(session: &Session) -> Overview {
         },
         claims,
         collateral: venues.get(usize::from(id)).map(|(bond, status)| Collateral {
+            bond: *bond,
             free_claims: bond.available / configuration.parameters.claim_bond,
             locked_claims: bond.locked / configuration.parameters.claim_bond,
             evidence_weight_ratio: status.pending_weight as f64
@@ -97,6 +102,7 @@ pub(crate) fn create_overview(session: &Session) -> Overview {
         },
         venues: (0..=VenueId::MAX).zip(&configuration.venues).zip(venue_claims).map(create_venue).collect(),
         other_nodes: list_health(&list_other_keys(configuration, &session.addresses)),
+        disputes: disputes.list_disputes(&configuration.parameters),
         records: ledger.list_recent_records(),
     }
 }

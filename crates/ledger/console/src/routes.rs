@@ -27,11 +27,12 @@ const SECURITY_POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, media type and content of each file.
-const ASSETS: [(&str, &str, &str); 9] = [
+const ASSETS: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../assets/console.css")),
     ("/logo.svg", "image/svg+xml", include_str!("../assets/logo.svg")),
     ("/chart.js", SCRIPT, include_str!("../assets/chart.js")),
+    ("/disputes.js", SCRIPT, include_str!("../assets/disputes.js")),
     ("/dom.js", SCRIPT, include_str!("../assets/dom.js")),
     ("/explorer.js", SCRIPT, include_str!("../assets/explorer.js")),
     ("/format.js", SCRIPT, include_str!("../assets/format.js")),
@@ -140,7 +141,7 @@ async fn serve_block(
 
 #[derive(Deserialize)]
 struct SearchParameters {
-    before: Option<u64>,
+    from: Option<u64>,
 }
 
 async fn serve_nullifier(
@@ -148,8 +149,8 @@ async fn serve_nullifier(
     Path(nullifier): Path<String>,
     parameters: Result<Query<SearchParameters>, QueryRejection>,
 ) -> Result<Json<NullifierSearch>, ApiError> {
-    let before = parameters?.before;
+    let from = parameters?.from;
     let nullifier = nullifier.parse::<Nullifier>();
     let nullifier = nullifier.map_err(|error| ApiError(StatusCode::BAD_REQUEST, error.to_string()))?;
-    Ok(Json(console.run_lookup(async |session| search_nullifier(session, nullifier, before).await).await?))
+    Ok(Json(console.run_lookup(async |session| search_nullifier(session, nullifier, from).await).await?))
 }

@@ -10,14 +10,15 @@ use tokio::{
 use vireo_crypto::{Secret, SigningKey};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_protocol::{
-    BondBalance, CertifiedBlock, Configuration, Header, StateKey, StateValue, VenueId, VenueStatus,
-    rpc::Query,
+    BondBalance, Configuration, Header, Nullifier, StateKey, StateValue, Stream, VenueId, VenueStatus,
+    rpc::{PublicPage, PublicQuery, Query, Selection},
     wire::{Channel, Outbox},
 };
 use vireo_runtime::{StatusRequest, SystemClock, WallClock};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
 use crate::{
+    disputes::Disputes,
     health::{NodeReports, list_node_keys},
     ledger_view::{LedgerView, MAX_INDEXED_BLOCKS},
 };
@@ -45,6 +46,7 @@ pub(crate) struct NetworkState {
     /// By venue id.
     pub venues: Vec<(BondBalance, VenueStatus)>,
     pub ledger: LedgerView,
+    pub disputes: Disputes,
     pub reports: NodeReports,
 }
 
@@ -70,9 +72,9 @@ impl Session {
         endpoint.add_changed_peers(&configuration);
         let client = LedgerClient::new(configuration.clone(), &secret, CLIENT_OPTIONS);
         let (reads, read_receiver) = mpsc::channel(MAX_QUEUED_READS);
-        let (venues, ledger, reports) = Default::default();
+        let (venues, ledger, disputes, reports) = Default::default();
         let session = Arc::new(Self {
-            state: Mutex::new(NetworkState { configuration, head: None, venues, ledger, reports }),
+            state: Mutex::new(NetworkState { configuration, head: None, venues, ledger, disputes, reports }),
             is_synchronized: watch::Sender::new(false),
             addresses,
             reads,
@@ -85,6 +87,7 @@ impl Session {
                 () = session.drive_client(client, endpoint, events, read_receiver) => {}
                 () = session.follow_blocks() => {}
                 () = session.follow_venues() => {}
+                () = session.follow_disputes() => {}
             }
         });
         Ok(result)
@@ -101,10 +104,17 @@ impl Session {
         Ok(self.read_state(Vec::new()).await?.0)
     }
 
-    /// Returns at least one verified block, from `first_height` on.
-    pub async fn read_blocks(&self, first_height: u64) -> Result<Vec<CertifiedBlock>, LedgerUnavailable> {
-        match self.read(Query::Blocks { first_height }).await? {
-            VerifiedRead::Blocks(blocks) => Ok(blocks),
+    pub async fn read_page(&self, query: PublicQuery) -> Result<PublicPage, LedgerUnavailable> {
+        match self.read(Query::Public(query)).await? {
+            VerifiedRead::Public(page) => Ok(page),
+            _ => Err(LedgerUnavailable),
+        }
+    }
+
+    /// Returns the height from which to search for `nullifier`.
+    pub async fn locate_nullifier(&self, nullifier: Nullifier) -> Result<u64, LedgerUnavailable> {
+        match self.read(Query::Locate(nullifier)).await? {
+            VerifiedRead::Locate { first_height } => Ok(first_height),
             _ => Err(LedgerUnavailable),
         }
     }
@@ -217,9 +227,9 @@ impl Session {
         let mut synchronized_ms = None;
         loop {
             let head_height = self.state.lock().head.map_or(0, |header| header.height);
-            let blocks = match self.read_blocks(next_height).await {
+            let blocks = match self.read_page(PublicQuery::from_height(next_height)).await {
                 _ if head_height > next_height + 2 * MAX_INDEXED_BLOCKS as u64 => return,
-                Ok(blocks) => blocks,
+                Ok(page) => page.blocks,
                 Err(LedgerUnavailable) if head_height >= next_height => return,
                 Err(LedgerUnavailable) => continue,
             };
@@ -236,6 +246,30 @@ impl Session {
                 self.is_synchronized.send_replace(true);
             }
         }
+    }
+
+    async fn follow_disputes(&self) {
+        loop {
+            // The next round repeats a read that has failed.
+            let _ = self.read_disputes().await;
+            sleep(STATE_INTERVAL).await;
+        }
+    }
+
+    async fn read_disputes(&self) -> Result<(), LedgerUnavailable> {
+        let venues = (0..=VenueId::MAX).take(self.state.lock().configuration.venues.len());
+        let keys = venues.clone().map(|venue| StateKey::RecordCount(Stream::Disputes(venue)));
+        for (venue, value) in venues.zip(self.read_state(keys.collect()).await?.1) {
+            let Some(StateValue::RecordCount(record_count)) = value else { continue };
+            let Some(first_sequence) = self.state.lock().disputes.find_unread_sequence(venue, record_count)
+            else {
+                continue;
+            };
+            let selection = Selection::Disputes { venue, first_sequence };
+            let page = self.read_page(PublicQuery { selection, max_height: u64::MAX }).await?;
+            self.state.lock().disputes.add_page(venue, &page);
+        }
+        Ok(())
     }
 
     async fn follow_venues(&self) {

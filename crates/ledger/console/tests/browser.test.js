@@ -106,7 +106,14 @@ test("follow a claim from the recent records, and find it by its nullifier and i
     await detail.getByText("Claim accepted").waitFor();
     const nullifier = page.url().split("/").at(-1) ?? "";
     const text = await detail.innerText();
-    assert.match(text, /Verified: 11 of 16 signatures[\s\S]*quantity\s+[0-9a-f]{64}[\s\S]*Claim settled/);
+    assert.match(text, /Verified: 11 of 16 signatures[\s\S]*deadline_ms\s+\d+[\s\S]*Claim settled/);
+    const response = await (await page.request.get(`${consoleUrl}api/nullifiers/${nullifier}`)).text();
+    const market = JSON.parse(await readFile(join(directory, "network/market.json"), "utf8"));
+    for (const { address } of market.members) {
+      assert.match(address.account, /^[0-9a-f]{64}$/);
+      assert.ok(!response.includes(address.account), response);
+    }
+    assert.doesNotMatch(response, /asset|memo|trade_digest/);
     await checkLayout(page, "claim");
 
     const height = text.match(/Block ([\d,]+)/)?.[1] ?? "";

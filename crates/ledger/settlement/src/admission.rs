@@ -4,7 +4,7 @@ use vireo_crypto::PublicKey;
 use vireo_ledger_rules::{ClaimStatus, ClaimSummary, ValidationError, check_shape};
 use vireo_protocol::{
     BondBalance, ChallengeBatch, Configuration, EncodedSubmission, EvidenceBatch, Nullifier, ProvedDecision,
-    Submission, limits::MAX_SUBMISSION_BYTES, rpc::SubmitStatus,
+    Signed, Submission, limits::MAX_SUBMISSION_BYTES, rpc::SubmitStatus,
 };
 
 use crate::{
@@ -43,7 +43,7 @@ pub fn parse_submission(
     })?;
     let priority = check_expiry(&submission, hints.get_ledger_time_ms()).and_then(|()| match &submission {
         Submission::Evidence(batch) => prioritize_evidence(hints, batch),
-        Submission::Challenges(batch) => prioritize_challenges(configuration, hints, &batch.body),
+        Submission::Challenges(batch) => prioritize_challenges(configuration, hints, batch),
         Submission::Change(signed) if signed.change.number <= configuration.get_change_count() => {
             Err(reject(format!("the ledger already has a change with number {}", signed.change.number)))
         }
@@ -86,16 +86,19 @@ fn prioritize_evidence(hints: &impl LedgerHints, batch: &EvidenceBatch) -> Prior
     Ok((deadline_ms, subjects.collect()))
 }
 
+/// The signature is verified here, so that no forgery takes room or rank in the challenges' lane.
 fn prioritize_challenges(
     configuration: &Configuration,
     hints: &impl LedgerHints,
-    batch: &ChallengeBatch,
+    Signed { body: batch, signature }: &Signed<ChallengeBatch>,
 ) -> Priority {
     let claims = batch.claims.iter().map(|claim| hints.get_claim(claim));
     let deadline_ms = find_earliest_deadline(claims, ClaimStatus::Pending)?;
     if hints.get_bond(&batch.challenger).available < configuration.parameters.challenge_bond {
         return Err(BUSY);
     }
+    (batch.challenger.verify(&batch.compute_digest(configuration.get_network_id()), signature))
+        .map_err(|error| SubmitStatus::Invalid { reason: error.to_string() })?;
     Ok((deadline_ms, vec![DisputeSubject::Challenger(batch.challenger)]))
 }
 
@@ -147,7 +150,7 @@ fn find_earliest_deadline(
 #[cfg(test)]
 mod tests {
     use vireo_crypto::{Commitment, MerkleTree, Proof, Signature};
-    use vireo_protocol::{Decision, DecisionCertificate, Evidence, Ranking, Side, Signed};
+    use vireo_protocol::{Decision, DecisionCertificate, Evidence, Ranking, Side};
 
     use super::*;
     use crate::test_support::{

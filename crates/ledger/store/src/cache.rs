@@ -70,9 +70,10 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    pub fn add_rows(&self, batch: &mut WriteBatch) {
+    /// `first_height` is that of the first of the blocks.
+    pub fn add_rows(&self, first_height: u64, batch: &mut WriteBatch) {
         self.notes.add_rows(Table::Notes, batch);
-        self.nullifiers.add_rows(Table::Nullifiers, batch);
+        self.nullifiers.0.keys().for_each(|id| batch.set_by_id(Table::Nullifiers, id, Some(&first_height)));
         self.claims.add_rows(Table::Claims, batch);
     }
 }

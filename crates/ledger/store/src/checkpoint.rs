@@ -75,7 +75,7 @@ impl Checkpoint {
         if Extent::load(tables)?.is_none_or(|extent| extent.height < self.extent.height) {
             self.extent.add_row(&mut batch);
         }
-        self.changes.add_rows(&mut batch);
+        self.changes.add_rows(self.previous_height + 1, &mut batch);
         for entry in self.tree.list_changes_since(&self.previous_tree) {
             batch.insert(Table::State, &entry.0, &entry);
         }

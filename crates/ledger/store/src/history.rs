@@ -18,6 +18,8 @@ use crate::tables::{Table, WriteBatch};
 const MAX_RECENT_BYTES: usize = 16 << 20;
 /// What a block counts towards a byte limit besides its records.
 pub(crate) const BLOCK_OVERHEAD_BYTES: usize = 1 << 10;
+/// The number of latest heights at which the node can confirm another node's state values.
+const RECENT_TREE_COUNT: usize = 100;
 const MAX_POSITIONS_PER_CHUNK: usize = 256;
 
 /// A certified block, ready to prove any of its records.
@@ -99,8 +101,8 @@ impl StreamTail {
 pub(crate) struct History {
     /// The certificate of the latest block, if there is one.
     pub certificate: Option<Arc<CertifiedHeader>>,
-    /// The state after the latest block.
-    pub tree: StateTree,
+    /// The state after each of the latest blocks, oldest first. They share their unchanged subtrees.
+    recent_trees: VecDeque<StateTree>,
     /// Has an entry for every stream with a record, so that a poll costs one lookup for each cursor.
     pub streams: HashMap<Stream, StreamTail>,
     /// The locations of the latest blocks, oldest first.
@@ -122,7 +124,7 @@ impl History {
         Self {
             certificate: certificate.map(Arc::new),
             streams: streams.collect(),
-            tree,
+            recent_trees: [tree].into(),
             locations: VecDeque::new(),
             recent_blocks: VecDeque::new(),
             recent_bytes: 0,
@@ -137,6 +139,10 @@ impl History {
         self.get_by_height(&self.recent_blocks, height).cloned()
     }
 
+    pub fn get_recent_tree(&self, height: u64) -> Option<StateTree> {
+        self.get_by_height(&self.recent_trees, height).cloned()
+    }
+
     pub fn get_location(&self, height: u64) -> Option<BlockLocation> {
         self.get_by_height(&self.locations, height).copied()
     }
@@ -149,7 +155,11 @@ impl History {
                 self.streams.entry(stream).or_default().positions.push(RecordPosition { height, index });
             }
         }
-        (self.certificate, self.tree) = (Some(block.certificate.clone()), tree);
+        self.certificate = Some(block.certificate.clone());
+        if self.recent_trees.len() == RECENT_TREE_COUNT {
+            self.recent_trees.pop_front();
+        }
+        self.recent_trees.push_back(tree);
         self.locations.push_back(location);
         self.recent_bytes += block.byte_count;
         while self.recent_bytes > MAX_RECENT_BYTES

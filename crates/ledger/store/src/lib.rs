@@ -21,6 +21,7 @@ mod history;
 mod metrics;
 mod open_claims;
 mod prefetch;
+mod public;
 mod query;
 mod reader;
 mod snapshot;

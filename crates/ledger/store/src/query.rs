@@ -7,11 +7,12 @@ use std::{
     sync::Arc,
 };
 
+use vireo_ledger_access::{check_assertion, create_block_records, read_public_page};
 use vireo_ledger_rules::StateTree;
 use vireo_protocol::{
     CertifiedHeader, ProvedRecord, StateKey, Stream,
     limits::MAX_CURSORS_PER_READ,
-    rpc::{BlockRecords, Cursor, ProvedState, Query, ReadResult},
+    rpc::{BlockRecords, Cursor, Query, ReadResult, StateValues},
 };
 
 use crate::{
@@ -37,15 +38,25 @@ impl StoreReader {
                 Ok(Some(ReadResult::Unavailable))
             }
             Query::State { keys } if keys.len() > MAX_CURSORS_PER_READ => Ok(Some(ReadResult::Unavailable)),
+            Query::Confirm(assertion) if assertion.entries.len() > MAX_CURSORS_PER_READ => {
+                Ok(Some(ReadResult::Unavailable))
+            }
             Query::Records { cursors, max_record_count, with_counts } => self.read_records(
                 cursors,
                 MAX_RECORDS_PER_RESULT.min(*max_record_count as usize),
-                *with_counts,
+                with_counts.then(|| query.list_state_keys()),
             ),
             Query::State { keys } => {
                 let version = StateVersion::from_history(&self.shared.history.read());
-                Ok(version.map(|version| ReadResult::State(version.prove_keys(keys.iter().copied()))))
+                Ok(version.map(|version| ReadResult::State(version.read_values(keys))))
             }
+            Query::Public(query) => {
+                Ok(read_public_page(self, query)?.map(|page| ReadResult::Public(Some(page))))
+            }
+            Query::Locate(nullifier) => {
+                Ok(Some(ReadResult::Located { first_height: self.locate_nullifier(nullifier)? }))
+            }
+            Query::Confirm(assertion) => Ok(Some(ReadResult::Confirmed(check_assertion(self, assertion)?))),
             Query::Blocks { first_height } => self.read_blocks(*first_height),
         }
     }
@@ -68,7 +79,7 @@ impl StoreReader {
         &self,
         cursors: &[Cursor],
         max_count: usize,
-        with_counts: bool,
+        count_keys: Option<Vec<StateKey>>,
     ) -> Result<Option<ReadResult>> {
         let history = self.shared.history.read();
         let Some(version) = StateVersion::from_history(&history) else { return Ok(None) };
@@ -78,14 +89,24 @@ impl StoreReader {
         let Some(positions) = merge_backlogs(&self.shared.tables, backlogs, max_count)? else {
             return Ok(Some(ReadResult::Unavailable));
         };
-        let Some(blocks) = self.prove_records(&positions)? else { return Ok(Some(ReadResult::Unavailable)) };
-        let keys = cursors.iter().map(|cursor| StateKey::RecordCount(cursor.stream));
-        let counts = with_counts.then(|| version.prove_keys(keys));
-        Ok((with_counts || !blocks.is_empty()).then_some(ReadResult::Records { blocks, counts }))
+        let Some(blocks) = self.prove_records(cursors, &positions)? else {
+            return Ok(Some(ReadResult::Unavailable));
+        };
+        let counts = count_keys.map(|keys| version.read_values(&keys));
+        Ok((counts.is_some() || !blocks.is_empty()).then_some(ReadResult::Records { blocks, counts }))
+    }
+
+    pub(crate) fn find_position(&self, cursor: Cursor) -> Result<Option<RecordPosition>> {
+        let backlogs = list_backlogs(&self.shared.history.read(), &[cursor], 1);
+        Ok(merge_backlogs(&self.shared.tables, backlogs, 1)?.and_then(|positions| positions.first().copied()))
     }
 
     /// Proves a prefix of `positions`, which are sorted. Returns `None` if the store lacks one of them.
-    fn prove_records(&self, positions: &[RecordPosition]) -> Result<Option<Vec<BlockRecords>>> {
+    fn prove_records(
+        &self,
+        cursors: &[Cursor],
+        positions: &[RecordPosition],
+    ) -> Result<Option<Vec<BlockRecords>>> {
         let (mut blocks, mut result_bytes, mut loaded_bytes) = (Vec::new(), 0, 0);
         for group in positions.chunk_by(|left, right| left.height == right.height) {
             let Some(block) = self.load_block(group[0].height)? else { return Ok(None) };
@@ -101,7 +122,7 @@ impl StoreReader {
                     break;
                 }
             }
-            blocks.push(BlockRecords { certificate: CertifiedHeader::clone(&block.certificate), records });
+            blocks.push(create_block_records(cursors, CertifiedHeader::clone(&block.certificate), records));
             result_bytes += BLOCK_OVERHEAD_BYTES;
             loaded_bytes += block.byte_count;
             if result_bytes >= MAX_RESULT_BYTES || loaded_bytes >= MAX_LOADED_BYTES {
@@ -117,12 +138,12 @@ struct StateVersion(Arc<CertifiedHeader>, StateTree);
 
 impl StateVersion {
     fn from_history(history: &History) -> Option<Self> {
-        Some(Self(history.certificate.clone()?, history.tree.clone()))
+        Some(Self(history.certificate.clone()?, history.get_recent_tree(history.get_height())?))
     }
 
-    fn prove_keys(&self, keys: impl Iterator<Item = StateKey>) -> ProvedState {
-        let proofs = keys.map(|key| self.1.create_proof(&key)).collect();
-        ProvedState { certificate: CertifiedHeader::clone(&self.0), proofs }
+    fn read_values(&self, keys: &[StateKey]) -> StateValues {
+        let values = keys.iter().map(|key| self.1.get_value(key)).collect();
+        StateValues { certificate: CertifiedHeader::clone(&self.0), values }
     }
 }
 

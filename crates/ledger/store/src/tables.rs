@@ -60,7 +60,7 @@ pub(crate) enum Table {
     Notes = 2,
     /// State key to the pair of key and value.
     State = 3,
-    /// Nullifiers, without values.
+    /// Nullifier to the first height of the checkpoint that added it. A row from a snapshot or an older release has no value.
     Nullifiers = 4,
     /// Big-endian height to [`crate::history::BlockLocation`].
     Blocks = 5,
@@ -204,6 +204,11 @@ impl Tables {
     pub fn contains_id(&self, table: Table, id: &Nullifier) -> lsm_tree::Result<bool> {
         let key = table.create_id_key(id);
         self.get_tree(&key).contains_key(key, SeqNo::MAX)
+    }
+
+    pub fn get_by_id(&self, table: Table, id: &Nullifier) -> lsm_tree::Result<Option<Slice>> {
+        let key = table.create_id_key(id);
+        self.get_tree(&key).get(key, SeqNo::MAX)
     }
 
     pub fn get_row<T: BorshDeserialize>(&self, table: Table, key: &impl BorshSerialize) -> Result<Option<T>> {

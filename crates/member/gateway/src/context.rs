@@ -4,9 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey};
-use vireo_ledger_client::LedgerClient;
 use vireo_market::Market;
-use vireo_protocol::{Configuration, EncodedSubmission, Nullifier, Payment, Receipt, Submission};
+use vireo_protocol::{Configuration, Nullifier, Payment, Receipt, Submission};
 use vireo_prover::PaymentError;
 use vireo_runtime::{Effects, Priority};
 
@@ -21,6 +20,7 @@ use crate::{
     event_buffer::EventBuffer,
     failures::FailureLog,
     finished::FinishedIndex,
+    ledger_clients::LedgerClients,
     orders::{AttemptId, SignedAttempt},
     payments::PaymentIndex,
     storage::LogWriter,
@@ -77,7 +77,7 @@ pub(crate) struct Context {
     pub configuration: Arc<Configuration>,
     pub market: Arc<Market>,
     pub rng: ChaCha12Rng,
-    pub ledger: LedgerClient,
+    pub ledger: LedgerClients,
     /// The latest block up to which every account's events are applied. `None` until the gateway has caught up.
     pub complete: Option<LedgerPosition>,
     /// The accounts from this index on were added after `complete`, and may lack events.
@@ -133,7 +133,7 @@ impl Context {
     }
 
     pub fn submit(&mut self, submission: &Submission) -> Digest {
-        self.ledger.submit(self.now_ms, EncodedSubmission::new(submission), &mut self.effects.outbox)
+        self.ledger.submit(self.now_ms, submission, &mut self.effects.outbox)
     }
 
     pub fn emit_event(&mut self, account: AccountIndex, kind: EventKind, receipt: Option<Arc<Receipt>>) {

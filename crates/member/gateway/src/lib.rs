@@ -13,6 +13,7 @@ mod failures;
 mod finished;
 pub mod front_end;
 mod gateway;
+mod ledger_clients;
 mod metrics;
 mod node;
 mod orders;

@@ -8,7 +8,7 @@ use vireo_crypto::{PublicKey, SigningKey};
 use vireo_market::Market;
 use vireo_market_sync::{MarketFollower, UpdatesFile};
 use vireo_runtime::{NodeConfig, NodeContext, read_secret_json, run_node_with_services};
-use vireo_transport::Endpoint;
+use vireo_transport::{Endpoint, derive_anonymous_key};
 
 use crate::{
     GatewayCore,
@@ -75,7 +75,9 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
     };
     let create_core = |node: NodeContext| {
         let (own_key, seed) = (node.signing_key.get_public_key(), node.seed.clone());
+        let anonymous_key = derive_anonymous_key(&node.secret).get_public_key();
         let core = GatewayCore::new(node, market.clone(), members)?
+            .with_anonymous_key(anonymous_key)
             .with_auction_archive(&config.data_directory, config.auction_byte_budget)?;
         Ok(MarketFollower::new(core, market, store, own_key, &seed).with_observer(update_directory))
     };

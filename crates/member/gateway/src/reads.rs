@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::PublicKey;
-use vireo_ledger_client::{ReadTimeout, VerifiedRead};
+use vireo_ledger_client::{ReadError, VerifiedRead};
 use vireo_protocol::{
     BondBalance, Receipt, StateKey, StateValue, Stream, VenueId, VenueStatus,
     rpc::{Cursor, Query},
@@ -209,19 +209,43 @@ impl Reads {
         &mut self,
         context: &mut Context,
         read_id: u64,
-        result: Result<VerifiedRead, ReadTimeout>,
+        result: Result<VerifiedRead, ReadError>,
     ) {
         let Some((caller, purpose)) = self.reads.remove(&read_id) else { return };
         let result = match result {
             Ok(VerifiedRead::State { header, values }) => {
                 Ok(Some(create_state_reply(&purpose, (&header).into(), &values)))
             }
-            Ok(VerifiedRead::Records(receipts)) => self.handle_receipts(context, caller, purpose, receipts),
-            Ok(VerifiedRead::Blocks(_)) => Ok(None),
+            Ok(VerifiedRead::Records(records)) => self.handle_records(context, caller, purpose, records),
+            Ok(VerifiedRead::Blocks(_) | VerifiedRead::Public(_) | VerifiedRead::Locate { .. }) => Ok(None),
             Err(error) => Err(ApiError::new(ErrorCode::Unavailable, error.to_string())),
         };
         if let Some(result) = result.transpose() {
             context.send_reply(caller, result);
+        }
+    }
+
+    /// A page has consecutive receipts, so it ends before the first withheld record.
+    fn handle_records(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        purpose: Purpose,
+        records: Vec<Option<Arc<Receipt>>>,
+    ) -> CallResult {
+        let withheld_count = records.iter().take_while(|record| record.is_none()).count() as u64;
+        match purpose {
+            _ if withheld_count == 0 => self.handle_receipts(
+                context,
+                caller,
+                purpose,
+                records.into_iter().map_while(|record| record).collect(),
+            ),
+            Purpose::TradeUpdates { account, first_sequence } => Ok(Some(Reply::TradeUpdates(
+                create_trade_updates(context, account, first_sequence + withheld_count, &[]),
+            ))),
+            Purpose::Receipts { .. } => Ok(Some(Reply::Receipts(Vec::new()))),
+            _ => Err(ApiError::new(ErrorCode::NotFound, "the record is a dispute of other accounts' trade")),
         }
     }
 

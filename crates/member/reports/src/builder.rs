@@ -135,6 +135,11 @@ impl<'a> StatementBuilder<'a> {
         self.wallet.get_event_count()
     }
 
+    /// Passes over a record that the settlement nodes withhold, which moves no note of the account.
+    pub fn skip_record(&mut self) {
+        self.wallet.skip_event();
+    }
+
     /// Every receipt up to the closing height must have been applied.
     pub fn create_checkpoint(&self) -> Checkpoint {
         let (wallet, pending_claims) = (self.wallet.clone(), self.pending_claims.clone());

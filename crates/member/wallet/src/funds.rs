@@ -57,6 +57,10 @@ impl<H: Copy + Ord> Funds<H> {
         }
     }
 
+    pub fn skip_event(&mut self) {
+        Arc::make_mut(&mut self.wallet).skip_event();
+    }
+
     /// Returns the inputs that spend `groups`, or `None` if one of them is already spent.
     pub fn create_funding(&self, groups: &[GroupId]) -> Option<Funding> {
         let mut funding = Funding::default();

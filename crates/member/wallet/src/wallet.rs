@@ -111,6 +111,11 @@ impl Wallet {
         self.event_count
     }
 
+    /// Counts an event that the settlement nodes withhold: a dispute that the account began in others' trade.
+    pub fn skip_event(&mut self) {
+        self.event_count += 1;
+    }
+
     /// Returns the number of notes that the account has received without a valid opening.
     ///
     /// It includes the change and the legs of each open claim with an invalid memo, which open only if refunded.

@@ -24,7 +24,7 @@ use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRea
 use vireo_protocol::{
     ChallengeBatch, Configuration, EncodedSubmission, Header, Nullifier, Signed, Submission,
     limits::MAX_CHALLENGES_PER_BATCH,
-    rpc::{LedgerRequest, Query},
+    rpc::{LedgerRequest, PublicQuery, Query},
     wire::{Channel, Envelope, Outbox},
 };
 use vireo_runtime::{Core, Effects, Input, NodeConfig, run_node_with_services};
@@ -216,8 +216,8 @@ impl ChallengerCore {
                 && let Some(reader) = self.reader.as_mut().filter(|reader| reader.read_id == Some(request_id))
             {
                 reader.read_id = None;
-                let Ok(VerifiedRead::Blocks(blocks)) = result else { continue };
-                for block in &blocks {
+                let Ok(VerifiedRead::Public(page)) = result else { continue };
+                for block in &page.blocks {
                     reader.claims.apply_block(block);
                     reader.next_height += 1;
                     reader.read_time_ms = block.certificate.header.ledger_time_ms;
@@ -346,7 +346,7 @@ impl Core for ChallengerCore {
             self.reader.take().or_else(|| self.create_reader(now_ms))
         };
         if let Some(reader) = self.reader.as_mut().filter(|reader| reader.read_id.is_none()) {
-            let query = Query::Blocks { first_height: reader.next_height };
+            let query = Query::Public(PublicQuery::from_height(reader.next_height));
             reader.read_id = Some(self.ledger.read(now_ms, query, &mut effects.outbox));
         }
     }

@@ -197,7 +197,7 @@ fn send_invalid_challenges_at_the_given_rate_without_any_effect() {
             Submission::Challenges(batch) => batch.body.claims.len(),
             other => panic!("unexpected submission {other:?}"),
         },
-        LedgerRequest::Read(_) | LedgerRequest::GetChanges { .. } => 0,
+        LedgerRequest::Authorize(_) | LedgerRequest::Read(_) | LedgerRequest::GetChanges { .. } => 0,
     };
     assert_eq!(fixture.requests.borrow().iter().map(count_claims).sum::<usize>(), 600);
     let expected = ChallengerReport { active_flood_count: 0, challenge_count: 0, invalid_count: 600 };

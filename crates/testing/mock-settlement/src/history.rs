@@ -1,11 +1,12 @@
 //! Certified blocks in memory, with the answers to reads of them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
+use vireo_ledger_access::{CertifiedLedger, check_assertion, create_block_records, read_public_page};
 use vireo_ledger_rules::{ExecutedBlock, StateTree};
 use vireo_protocol::{
-    CertifiedBlock, CertifiedHeader, ProvedRecord, Record, StateKey, Stream,
-    rpc::{BlockRecords, Cursor, ProvedState, Query, ReadRequest, ReadResult},
+    CertifiedBlock, CertifiedHeader, ProvedRecord, Record, Stream,
+    rpc::{BlockRecords, Cursor, Query, ReadRequest, ReadResult, StateValues},
 };
 
 struct StoredBlock {
@@ -59,13 +60,18 @@ impl History {
         match query {
             Query::Records { cursors, max_record_count, with_counts } => {
                 let records = self.prove_records(cursors, blocks.len(), *max_record_count);
-                let keys = cursors.iter().map(|cursor| StateKey::RecordCount(cursor.stream));
-                let counts = blocks.last().filter(|_| *with_counts).map(|block| block.prove_state(keys));
+                let counts = blocks.last().filter(|_| *with_counts).map(|block| block.read_state(query));
                 (is_due || *with_counts || !records.is_empty())
                     .then_some(ReadResult::Records { blocks: records, counts })
             }
-            Query::State { keys } => {
-                Some(ReadResult::State(blocks.last()?.prove_state(keys.iter().copied())))
+            Query::State { .. } => Some(ReadResult::State(blocks.last()?.read_state(query))),
+            Query::Public(query) => {
+                let Ok(page) = read_public_page(self, query);
+                (is_due || page.is_some()).then_some(ReadResult::Public(page))
+            }
+            Query::Locate(_) => Some(ReadResult::Located { first_height: 1 }),
+            Query::Confirm(assertion) => {
+                Some(ReadResult::Confirmed(check_assertion(self, assertion) == Ok(true)))
             }
             Query::Blocks { first_height } => {
                 let blocks: Vec<_> = (blocks.iter().skip(first_height.saturating_sub(1) as usize))
@@ -77,6 +83,10 @@ impl History {
                 (is_due || !blocks.is_empty()).then_some(ReadResult::Blocks(blocks))
             }
         }
+    }
+
+    fn get_block(&self, height: u64) -> Option<&StoredBlock> {
+        self.blocks.get(height.checked_sub(1)? as usize)
     }
 
     fn prove_records(
@@ -98,15 +108,40 @@ impl History {
                 record: executed.records[index].clone(),
                 path: executed.record_tree.create_path(index),
             });
-            BlockRecords { certificate: certificate.clone(), records: records.collect() }
+            create_block_records(cursors, certificate.clone(), records.collect())
         };
         positions.chunk_by(|left, right| left.0 == right.0).map(prove_group).collect()
     }
 }
 
+impl CertifiedLedger for History {
+    type Error = Infallible;
+
+    fn get_certified_height(&self) -> u64 {
+        self.get_height()
+    }
+
+    fn find_state(&self, height: u64) -> Option<StateTree> {
+        self.get_block(height).map(|block| block.state_tree.clone())
+    }
+
+    fn find_record_height(&self, Cursor { stream, sequence }: Cursor) -> Result<Option<u64>, Infallible> {
+        let position = self.positions.get(&stream).and_then(|positions| positions.get(sequence as usize));
+        Ok(position.map(|(block_index, _)| *block_index as u64 + 1))
+    }
+
+    fn inspect_block<T>(
+        &self,
+        height: u64,
+        inspect: impl FnOnce(&CertifiedHeader, &[Record]) -> T,
+    ) -> Result<Option<T>, Infallible> {
+        Ok(self.get_block(height).map(|block| inspect(&block.certificate, &block.executed.records)))
+    }
+}
+
 impl StoredBlock {
-    fn prove_state(&self, keys: impl Iterator<Item = StateKey>) -> ProvedState {
-        let proofs = keys.map(|key| self.state_tree.create_proof(&key)).collect();
-        ProvedState { certificate: self.certificate.clone(), proofs }
+    fn read_state(&self, query: &Query) -> StateValues {
+        let values = query.list_state_keys().iter().map(|key| self.state_tree.get_value(key)).collect();
+        StateValues { certificate: self.certificate.clone(), values }
     }
 }

@@ -9,10 +9,11 @@ mod history;
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 
 use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_ledger_access::{Grant, ReadPolicy};
 use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, VerifiedSubmission, verify_submissions};
 use vireo_protocol::{
     CertifiedBlock, Configuration, EncodedSubmission, Event, GenesisSpec, Submission,
-    rpc::{LedgerRequest, LedgerResponse, ReadRequest, SubmitStatus},
+    rpc::{LedgerRequest, LedgerResponse, ReadRequest, ReadResult, SubmitStatus},
 };
 use vireo_prover::testing::TestNetwork;
 use vireo_runtime::{Core, Effects, Input};
@@ -84,7 +85,12 @@ impl MemoryCommittee {
 
     /// Returns a core to run under the key of any settlement node. All nodes must share one clock.
     pub fn create_node(&self) -> MemoryNode {
-        MemoryNode { committee: self.clone(), waiting_reads: Vec::new(), next_block_ms: 0 }
+        MemoryNode {
+            committee: self.clone(),
+            policy: ReadPolicy::default(),
+            waiting_reads: Vec::new(),
+            next_block_ms: 0,
+        }
     }
 
     /// Adds `submission` to the next block, if it is valid.
@@ -115,6 +121,7 @@ impl MemoryCommittee {
 
 pub struct MemoryNode {
     committee: MemoryCommittee,
+    policy: ReadPolicy,
     /// Each reader with its request and the end of its wait.
     waiting_reads: Vec<(PublicKey, ReadRequest, u64)>,
     next_block_ms: u64,
@@ -131,9 +138,25 @@ impl Core for MemoryNode {
                     (submission.compute_digest(), self.committee.0.borrow_mut().submit(&submission));
                 effects.outbox.send(envelope.peer, &LedgerResponse::Submitted { digest, status });
             }
+            Ok(LedgerRequest::Authorize(capabilities)) => {
+                let TestNetwork { configuration, rng, .. } = &mut self.committee.0.borrow_mut().network;
+                if let Ok(grant) =
+                    Grant::verify(configuration.get_network_id(), envelope.peer, &capabilities, rng)
+                {
+                    self.policy.add_grant(grant);
+                }
+            }
             Ok(LedgerRequest::Read(request)) => {
-                let due_ms = now_ms + u64::from(request.max_wait_ms);
-                self.waiting_reads.push((envelope.peer, request, due_ms));
+                let configuration = self.committee.get_configuration();
+                let ledger_time_ms =
+                    self.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
+                if self.policy.permits_query(&configuration, ledger_time_ms, &envelope.peer, &request.query) {
+                    let due_ms = now_ms + u64::from(request.max_wait_ms);
+                    self.waiting_reads.push((envelope.peer, request, due_ms));
+                } else {
+                    let (request_id, result) = (request.request_id, ReadResult::Unauthorized);
+                    effects.outbox.send(envelope.peer, &LedgerResponse::Read { request_id, result });
+                }
             }
             Ok(LedgerRequest::GetChanges { change_count }) => {
                 let response =

@@ -320,7 +320,9 @@ impl DecisionCore {
                     self.disputes.defender.prune_witnesses(header.ledger_time_ms);
                     self.disputes.prune_log(header.ledger_time_ms, response_window_ms, effects);
                 }
-                LedgerUpdate::Submission { .. } | LedgerUpdate::Read { .. } => {}
+                LedgerUpdate::Submission { .. }
+                | LedgerUpdate::Withheld { .. }
+                | LedgerUpdate::Read { .. } => {}
             }
         }
         self.check_catch_up();

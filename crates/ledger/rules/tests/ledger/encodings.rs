@@ -14,7 +14,7 @@ use vireo_protocol::{
     BondChange, CertifiedBlock, CertifiedHeader, EncodedSubmission, GenesisSpec, Mode, Parameters, Party,
     ProvedRecord, StateKey, Stream, Submission,
     rpc::{
-        BlockRecords, Cursor, LedgerRequest, LedgerResponse, ProvedState, Query, ReadRequest, ReadResult,
+        BlockRecords, Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, StateValues,
         SubmitStatus,
     },
     wire::encode,
@@ -76,12 +76,16 @@ fn keep_the_encoding_of_blocks_and_reads() {
     let block = block.unwrap();
     let certificate = CertifiedHeader { header: block.header, signatures: vec![(3, Signature([9; 64]))] };
     let (key, cursor) = (StateKey::Venue(0), Cursor { stream: Stream::Disputes(1), sequence: 2 });
-    let state = ProvedState {
+    let state = StateValues {
         certificate: certificate.clone(),
-        proofs: vec![ledger.get_state().tree.create_proof(&key)],
+        values: vec![ledger.get_state().tree.get_value(&key)],
     };
     let record = ProvedRecord { record: block.records[0].clone(), path: block.record_tree.create_path(0) };
-    let blocks = vec![BlockRecords { certificate: certificate.clone(), records: vec![record] }];
+    let blocks = vec![BlockRecords {
+        certificate: certificate.clone(),
+        records: vec![record],
+        withheld: vec![cursor],
+    }];
 
     let queries = [
         Query::Records { cursors: vec![cursor], max_record_count: 5, with_counts: true },

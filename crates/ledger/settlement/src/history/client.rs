@@ -9,6 +9,7 @@ use vireo_crypto::PublicKey;
 use vireo_protocol::{
     CertifiedBlock, Configuration, Header, NetworkId,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
+    rpc::{LedgerRequest, Query, ReadCapability, ReadCredential, ReadRequest},
     wire::Envelope,
 };
 use vireo_transport::Endpoint;
@@ -41,6 +42,12 @@ struct Node {
     failure_count: u32,
 }
 
+impl Node {
+    fn is_source(&self) -> bool {
+        self.status.is_some_and(|status| status.is_reader_authorized)
+    }
+}
+
 pub struct HistoryClient {
     endpoint: Endpoint,
     /// `None` only ends [`Self::wait`].
@@ -49,6 +56,7 @@ pub struct HistoryClient {
     nodes: [Node; SETTLEMENT_NODE_COUNT],
     statuses_read_at: Option<Instant>,
     next_request_id: u64,
+    capability: Option<ReadCapability>,
 }
 
 impl HistoryClient {
@@ -61,9 +69,15 @@ impl HistoryClient {
             network_id: *configuration.get_network_id(),
             nodes: configuration.settlement_nodes.map(|key| Node { key, status: None, failure_count: 0 }),
             statuses_read_at: None,
+            capability: None,
             // An answer to an earlier process with this key matches no request.
             next_request_id: rand::random::<u64>() / 2,
         }
+    }
+
+    /// Reads with the rights of `credential`, besides those of the endpoint's key.
+    pub fn set_credential(&mut self, credential: &ReadCredential) {
+        self.capability = Some(credential.sign_capability(&self.network_id, &self.endpoint.get_public_key()));
     }
 
     /// Follows the replacement of settlement nodes.
@@ -124,6 +138,40 @@ impl HistoryClient {
 
     /// Asks every node what it holds. The result has `None` for each that does not answer.
     pub fn read_statuses(&mut self) -> Result<[Option<HistoryStatus>; SETTLEMENT_NODE_COUNT]> {
+        self.update_statuses()?;
+        if self.present_capability()? {
+            self.update_statuses()?;
+        }
+        Ok(self.nodes.map(|node| node.status))
+    }
+
+    /// Returns whether any node lacked the capability.
+    fn present_capability(&self) -> Result<bool> {
+        let refusing_nodes = self.nodes.iter().filter(|node| node.status.is_some() && !node.is_source());
+        let mut keys: Vec<_> = refusing_nodes.map(|node| node.key).collect();
+        let Some(capability) = self.capability.clone().filter(|_| !keys.is_empty()) else { return Ok(false) };
+        // A node answers the read only after it has verified the capability.
+        let read = ReadRequest {
+            request_id: 0,
+            min_height: 1,
+            max_wait_ms: 0,
+            query: Query::State { keys: Vec::new() },
+        };
+        for request in [LedgerRequest::Authorize(vec![capability]), LedgerRequest::Read(read)] {
+            keys.iter().for_each(|&key| self.endpoint.send(Envelope::new(key, &request)));
+        }
+        let deadline = Instant::now() + STATUS_TIMEOUT;
+        while !keys.is_empty() && Instant::now() < deadline {
+            match self.inbox.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+                Ok(Some(envelope)) => keys.retain(|key| *key != envelope.peer),
+                Ok(None) | Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Err(ClientStopped),
+            }
+        }
+        Ok(true)
+    }
+
+    fn update_statuses(&mut self) -> Result<()> {
         let results = self.send_query(self.list_other_keys(), HistoryQuery::Status, STATUS_TIMEOUT)?;
         for node in &mut self.nodes {
             node.status = results.iter().find_map(|result| match *result {
@@ -132,12 +180,12 @@ impl HistoryClient {
             });
         }
         self.statuses_read_at = Some(Instant::now());
-        Ok(self.nodes.map(|node| node.status))
+        Ok(())
     }
 
     /// Returns the number of nodes that have answered every query since the latest for their status.
     pub fn count_responsive_nodes(&self) -> usize {
-        self.nodes.iter().filter(|node| node.status.is_some()).count()
+        self.nodes.iter().filter(|node| node.is_source()).count()
     }
 
     /// Returns a height up to which some correct node has seen the proofs archived or has discarded them.
@@ -153,7 +201,7 @@ impl HistoryClient {
             self.read_statuses()?;
         }
         let mut sources: Vec<_> =
-            (0..SETTLEMENT_NODE_COUNT).filter(|&index| self.nodes[index].status.is_some()).collect();
+            (0..SETTLEMENT_NODE_COUNT).filter(|&index| self.nodes[index].is_source()).collect();
         sources
             .sort_by_key(|&index| (self.nodes[index].failure_count, get_rank(get_pack_index(height), index)));
         Ok(sources)

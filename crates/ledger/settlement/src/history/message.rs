@@ -48,6 +48,8 @@ pub struct HistoryStatus {
     pub pruned_height: u64,
     /// Whether the node accepts acknowledgements from the key that asked.
     pub is_archiver_known: bool,
+    /// Whether the node answers that key's queries for blocks and proofs.
+    pub is_reader_authorized: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -107,7 +107,7 @@ impl HistoryContext {
 
     pub fn report_metrics(&self, report: &mut Report) {
         let HistoryStatus { receipt_height, proof_height, pruned_height, .. } =
-            self.get_status(&self.endpoint.get_public_key());
+            self.get_status(&self.endpoint.get_public_key(), true);
         report.add_gauge(
             "vireo_history_receipt_height",
             "The node serves every receipt up to here",
@@ -125,7 +125,7 @@ impl HistoryContext {
         );
     }
 
-    fn get_status(&self, requester: &PublicKey) -> HistoryStatus {
+    fn get_status(&self, requester: &PublicKey, is_reader_authorized: bool) -> HistoryStatus {
         let certified_height = self.get_certified_height();
         HistoryStatus {
             certified_height,
@@ -133,12 +133,13 @@ impl HistoryContext {
             proof_height: self.proofs.get_backfilled_count() * HEIGHTS_PER_PACK,
             pruned_height: self.proofs.get_pruned_count() * HEIGHTS_PER_PACK,
             is_archiver_known: self.proofs.is_archiver(requester),
+            is_reader_authorized,
         }
     }
 
     fn answer_query(&self, requester: &PublicKey, query: HistoryQuery) -> anyhow::Result<HistoryResult> {
         Ok(match query {
-            HistoryQuery::Status => HistoryResult::Status(self.get_status(requester)),
+            HistoryQuery::Status => HistoryResult::Status(self.get_status(requester, true)),
             HistoryQuery::Blocks { first_height } => {
                 match self.store.answer_query(&Query::Blocks { first_height })? {
                     Some(ReadResult::Blocks(blocks)) => HistoryResult::Blocks(blocks),
@@ -186,9 +187,7 @@ impl HistoryContext {
 #[derive(Clone)]
 pub(crate) struct HistoryService {
     context: Arc<HistoryContext>,
-    /// Of peers and archivers, which the requests of unknown peers must not delay.
-    known_requests: SyncSender<(PublicKey, HistoryMessage)>,
-    unknown_requests: SyncSender<(PublicKey, HistoryMessage)>,
+    requests: SyncSender<(PublicKey, HistoryMessage)>,
     filing: SyncSender<Option<(u64, NodeIndex)>>,
     backfill: SyncSender<Option<Envelope>>,
 }
@@ -200,10 +199,11 @@ impl HistoryService {
         context: Arc<HistoryContext>,
         receipts: Option<Backfill>,
     ) -> anyhow::Result<Self> {
-        let start_server = |name| {
-            let ((sender, requests), context) = (sync_channel(QUEUE_CAPACITY), context.clone());
-            threads.spawn(name, move || context.serve_requests(&requests)).map(|()| sender)
-        };
+        let (requests, request_receiver) = sync_channel(QUEUE_CAPACITY);
+        threads.spawn("history", {
+            let context = context.clone();
+            move || context.serve_requests(&request_receiver)
+        })?;
         let ((filing, reports), (backfill, inbox)) =
             (sync_channel(QUEUE_CAPACITY), sync_channel(QUEUE_CAPACITY));
         threads.spawn("proof-filing", {
@@ -218,13 +218,7 @@ impl HistoryService {
                 result => result,
             }
         })?;
-        Ok(Self {
-            known_requests: start_server("history-known")?,
-            unknown_requests: start_server("history-unknown")?,
-            context,
-            filing,
-            backfill,
-        })
+        Ok(Self { requests, context, filing, backfill })
     }
 
     pub fn notify_caught_up(&self) {
@@ -240,8 +234,14 @@ impl HistoryService {
         }
     }
 
-    /// `peer` is the index of the sender, if it is another settlement node.
-    pub fn handle_message(&self, envelope: &Envelope, peer: Option<NodeIndex>) -> Result<(), DecodeError> {
+    /// `peer` is the index of the sender, if it is another settlement node. Without `is_authorized`, every query is
+    /// answered with the status.
+    pub fn handle_message(
+        &self,
+        envelope: &Envelope,
+        peer: Option<NodeIndex>,
+        is_authorized: bool,
+    ) -> Result<(), DecodeError> {
         let sender = envelope.peer;
         let message = (envelope.payload.len() <= MAX_REQUEST_BYTES).then(|| envelope.decode()).transpose()?;
         match (message, peer) {
@@ -251,19 +251,21 @@ impl HistoryService {
             (Some(HistoryMessage::PackFiled { index }), Some(peer)) => {
                 _ = self.filing.try_send(Some((index, peer)))
             }
-            (Some(HistoryMessage::Query { request_id, query: HistoryQuery::Status }), _) => {
+            (Some(HistoryMessage::Query { request_id, query }), _)
+                if !is_authorized || matches!(query, HistoryQuery::Status) =>
+            {
                 self.context.send_result(
                     sender,
                     request_id,
-                    HistoryResult::Status(self.context.get_status(&sender)),
+                    HistoryResult::Status(self.context.get_status(&sender, is_authorized)),
                 );
             }
-            (Some(message @ (HistoryMessage::Query { .. } | HistoryMessage::Archived { .. })), _) => {
-                let is_known = peer.is_some() || self.context.proofs.is_archiver(&sender);
-                let queue = if is_known { &self.known_requests } else { &self.unknown_requests };
-                let _ = queue.try_send((sender, message));
+            (Some(message @ (HistoryMessage::Query { .. } | HistoryMessage::Archived { .. })), _)
+                if is_authorized =>
+            {
+                _ = self.requests.try_send((sender, message));
             }
-            (_, None) => {}
+            _ => {}
         }
         Ok(())
     }

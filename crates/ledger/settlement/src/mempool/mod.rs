@@ -31,7 +31,7 @@ use self::{
     lane::BlockUsage,
     queue::Queue,
     quotas::{ChallengerQuotas, find_challenger},
-    reserves::DisputeReserves,
+    reserves::ClientReserves,
     roster::Roster,
 };
 pub use self::{
@@ -67,14 +67,14 @@ pub struct Candidate {
 pub enum Source {
     /// Any key. It expects a [`SubmitStatus`].
     Client(PublicKey),
-    /// A key of the genesis file or the address book. It expects a [`SubmitStatus`].
+    /// A key that a file names or that a funded account sponsors. It expects a [`SubmitStatus`].
     KnownClient(PublicKey),
     /// A settlement node that answers a request.
     Peer(PublicKey),
 }
 
 impl Source {
-    fn get_key(self) -> PublicKey {
+    pub(crate) fn get_key(self) -> PublicKey {
         let (Self::Client(key) | Self::KnownClient(key) | Self::Peer(key)) = self;
         key
     }
@@ -134,10 +134,11 @@ struct Entry {
     rank: Rank,
     subjects: Vec<DisputeSubject>,
     stage: Stage,
-    /// The known client whose [`DisputeReserves`] share the submission occupies.
+    /// The known client whose [`ClientReserves`] share the submission occupies.
     reserve_holder: Option<PublicKey>,
-    /// The account whose [`ChallengerQuotas`] share the submission occupies once it is verified.
+    /// The account whose [`ChallengerQuotas`] share the submission occupies if `is_quota_charged`.
     challenger: Option<PublicKey>,
+    is_quota_charged: bool,
     holders: NodeSet,
     waiters: Vec<PublicKey>,
     admission_height: u64,
@@ -168,7 +169,7 @@ pub(crate) struct Mempool {
     /// The height of the finalized block that names each submission, for the blocks that the chain retains.
     finalized_heights: HashMap<Digest, u64>,
     lane_bytes: [usize; Lane::ALL.len()],
-    reserves: DisputeReserves,
+    reserves: ClientReserves,
     quotas: ChallengerQuotas,
     queue: Queue,
     roster: Roster,
@@ -188,7 +189,7 @@ impl Mempool {
             proposable: BTreeMap::new(),
             finalized_heights: HashMap::new(),
             lane_bytes: Default::default(),
-            reserves: DisputeReserves::default(),
+            reserves: ClientReserves::default(),
             quotas: ChallengerQuotas::default(),
             queue: Queue::new(worker_count),
             roster: Roster::new(own_index),
@@ -226,6 +227,7 @@ impl Mempool {
                 stage,
                 reserve_holder: None,
                 challenger: None,
+                is_quota_charged: false,
                 holders,
                 waiters,
                 admission_height,
@@ -250,7 +252,7 @@ impl Mempool {
     fn insert(&mut self, digest: Digest, entry: Entry) {
         self.lane_bytes[entry.rank.lane as usize] += get_charged_bytes(&entry.encoded);
         if let Some(client) = entry.reserve_holder {
-            self.reserves.charge_bytes(client, get_charged_bytes(&entry.encoded));
+            self.reserves.charge_bytes(client, entry.rank.lane, get_charged_bytes(&entry.encoded));
         }
         self.digests_by_sequence.insert(entry.rank.sequence, digest);
         self.entries.insert(digest, entry);
@@ -261,9 +263,9 @@ impl Mempool {
         let entry = self.entries.remove(digest)?;
         self.lane_bytes[entry.rank.lane as usize] -= get_charged_bytes(&entry.encoded);
         if let Some(client) = entry.reserve_holder {
-            self.reserves.release_bytes(client, get_charged_bytes(&entry.encoded));
+            self.reserves.release_bytes(client, entry.rank.lane, get_charged_bytes(&entry.encoded));
         }
-        if let Some(account) = entry.challenger.filter(|_| !matches!(entry.stage, Stage::Unverified { .. })) {
+        if let Some(account) = entry.challenger.filter(|_| entry.is_quota_charged) {
             self.quotas.release_bytes(account, get_charged_bytes(&entry.encoded));
         }
         self.digests_by_sequence.remove(&entry.rank.sequence);
@@ -314,9 +316,9 @@ impl Mempool {
         // However many accounts flood the lane, each other one that has a bond can start.
         let is_first_challenge =
             candidate.refusal.is_none() && challenger.is_some_and(|account| self.quotas.is_unused(&account));
-        let has_room = self.queue.get_lane_bytes(lane) < lane.get_queue_limit() * admission as usize
-            && (is_first_challenge
-                || self.lane_bytes[lane as usize] < lane.get_memory_limit() * admission as usize);
+        let has_room = is_first_challenge
+            || (self.queue.get_lane_bytes(lane) < lane.get_queue_limit() * admission as usize
+                && self.lane_bytes[lane as usize] < lane.get_memory_limit() * admission as usize);
         let is_admitted = (has_room || self.reserves.find_holder(source, candidate).is_some())
             && challenger.is_none_or(|account| self.quotas.has_room(&account, admission))
             && !self.queue.is_source_throttled(now_ms, &source.get_key());
@@ -326,6 +328,12 @@ impl Mempool {
     fn enqueue(&mut self, now_ms: u64, source: Source, admission: Admission, candidate: Candidate) {
         let reserve_holder = self.reserves.find_holder(source, &candidate);
         let challenger = find_challenger(&candidate.submission);
+        // Without a refusal, admission has verified the challenger's signature and bond.
+        let signer = challenger.filter(|_| candidate.refusal.is_none());
+        let is_first_challenge = signer.is_some_and(|account| self.quotas.is_unused(&account));
+        signer
+            .into_iter()
+            .for_each(|account| self.quotas.charge_bytes(account, get_charged_bytes(&candidate.encoded)));
         let Candidate { digest, encoded, submission, lane, deadline_ms, subjects, .. } = candidate;
         let rank = Rank { lane, deadline_ms, sequence: self.next_sequence };
         self.next_sequence += 1;
@@ -339,6 +347,7 @@ impl Mempool {
             stage: Stage::Unverified { source: source.get_key(), admission },
             reserve_holder,
             challenger,
+            is_quota_charged: signer.is_some(),
             holders: missing.as_ref().map(|missing| missing.holders).unwrap_or_default(),
             waiters: source.get_waiter().into_iter().collect(),
             admission_height: self.certified_height,
@@ -346,6 +355,8 @@ impl Mempool {
         };
         if entry.holders.len() >= SETTLEMENT_QUORUM {
             self.queue.promote(rank, true);
+        } else if is_first_challenge {
+            self.queue.promote(rank, false);
         } else if lane == Lane::Instructions && self.roster.is_standby(now_ms, &digest) {
             self.queue.stand_by(now_ms, rank);
         }
@@ -372,13 +383,16 @@ impl Mempool {
             let Some(entry) = self.entries.get_mut(&digest) else { continue };
             let Stage::Unverified { source, admission } = entry.stage else { continue };
             let is_over_quota = entry.named_height == 0
+                && !entry.is_quota_charged
                 && entry.challenger.is_some_and(|account| !self.quotas.has_room(&account, admission));
             match result {
                 Ok(_) if is_over_quota => {
                     _ = self.remove(&digest, &SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS })
                 }
                 Ok(verified) => {
-                    if let Some(account) = entry.challenger {
+                    if let Some(account) = entry.challenger
+                        && !std::mem::replace(&mut entry.is_quota_charged, true)
+                    {
                         self.quotas.charge_bytes(account, get_charged_bytes(&entry.encoded));
                     }
                     entry.stage = Stage::Syncing(Arc::new(verified));

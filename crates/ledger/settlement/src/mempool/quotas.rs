@@ -1,7 +1,7 @@
 //! Each bond account's share of the memory for challenges.
 //!
 //! One account can sign any number of valid challenges, and send them under any number of keys. It is charged only
-//! once its signature is verified, so nobody else can use up its share.
+//! once its signature is verified, so nobody else can use up its share. For a client's challenges that is at admission.
 
 use std::collections::HashMap;
 

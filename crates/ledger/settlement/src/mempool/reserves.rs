@@ -1,34 +1,47 @@
-//! Room for each known client's disputes that no other submission can take.
+//! Room for each known client's disputes and payments that no other submission can take.
 //!
 //! One bond account can sign any number of valid challenges. If they could fill their lane's memory, every watcher
-//! would be refused, and a false claim would settle.
+//! would be refused, and a false claim would settle. Likewise one member's payments must not keep out the splits of
+//! every other.
 
 use std::collections::HashMap;
 
 use vireo_crypto::PublicKey;
 
-use super::{Candidate, Source, get_charged_bytes};
+use super::{Candidate, Lane, Source, get_charged_bytes};
 
-/// It holds the largest batch of challenges several times over.
-const RESERVED_BYTES_PER_CLIENT: usize = 1 << 20;
+fn get_reserved_bytes(lane: Lane) -> usize {
+    match lane {
+        // The largest batch of challenges, several times over.
+        Lane::Evidence | Lane::Challenges => 1 << 20,
+        Lane::Operations => 128 << 10,
+        Lane::Instructions => 0,
+    }
+}
 
-/// The bytes that each known client has in use, from admission to certification.
+/// The bytes that each known client has in use, from admission to certification. The dispute lanes share a reserve.
 #[derive(Default)]
-pub(super) struct DisputeReserves(HashMap<PublicKey, usize>);
+pub(super) struct ClientReserves(HashMap<(PublicKey, bool), usize>);
 
-impl DisputeReserves {
-    /// Returns the client, if `candidate` is a dispute that fits in its reserve.
+impl ClientReserves {
+    /// Returns the client, if `candidate` fits in its reserve.
     pub fn find_holder(&self, source: Source, candidate: &Candidate) -> Option<PublicKey> {
         let Source::KnownClient(client) = source else { return None };
-        let byte_count = self.0.get(&client).unwrap_or(&0) + get_charged_bytes(&candidate.encoded);
-        (candidate.lane.is_dispute() && byte_count <= RESERVED_BYTES_PER_CLIENT).then_some(client)
+        let used_bytes = self.0.get(&(client, candidate.lane.is_dispute())).unwrap_or(&0);
+        (used_bytes + get_charged_bytes(&candidate.encoded) <= get_reserved_bytes(candidate.lane))
+            .then_some(client)
     }
 
-    pub fn charge_bytes(&mut self, client: PublicKey, byte_count: usize) {
-        *self.0.entry(client).or_default() += byte_count;
+    pub fn charge_bytes(&mut self, client: PublicKey, lane: Lane, byte_count: usize) {
+        *self.0.entry((client, lane.is_dispute())).or_default() += byte_count;
     }
 
-    pub fn release_bytes(&mut self, client: PublicKey, byte_count: usize) {
-        self.0.entry(client).and_modify(|used_bytes| *used_bytes -= byte_count);
+    pub fn release_bytes(&mut self, client: PublicKey, lane: Lane, byte_count: usize) {
+        let key = (client, lane.is_dispute());
+        let used_bytes = self.0.get_mut(&key).expect("a submission in a reserve is charged");
+        *used_bytes -= byte_count;
+        if *used_bytes == 0 {
+            self.0.remove(&key);
+        }
     }
 }

@@ -1,4 +1,4 @@
-use vireo_ledger_rules::derive_submission;
+use vireo_ledger_rules::{ClaimStatus, ClaimSummary, derive_submission};
 use vireo_protocol::{ChallengeBatch, Nullifier, Signed};
 
 use super::{
@@ -6,7 +6,7 @@ use super::{
     queue::{PENALTY_MS, ROUND_INTERVAL_MS, STANDBY_DELAY_MS},
     *,
 };
-use crate::test_support::{create_candidate, create_digest, create_genesis, create_node_key};
+use crate::test_support::{TestHints, create_candidate, create_digest, create_genesis, create_node_key};
 
 const CLIENT: Source = Source::KnownClient(PublicKey([1; 32]));
 const PEER: Source = Source::Peer(PublicKey([2; 32]));
@@ -382,8 +382,14 @@ fn limit_each_challengers_memory_and_admit_another_account_to_a_full_lane() {
 #[test]
 fn charge_an_account_for_no_forgery_and_keep_its_challenges_that_a_block_names() {
     let mut mempool = create_mempool();
-    (0..4).for_each(|index| mempool.admit(0, CLIENT, create_large_challenge(index, 100)));
+    for index in 0..4 {
+        let refusal = Some(SubmitStatus::Invalid { reason: "invalid signature".to_owned() });
+        let forgery = Candidate { refusal, ..create_large_challenge(index, 100) };
+        mempool.add_holder(0, forgery.digest, 1);
+        mempool.admit(0, CLIENT, forgery);
+    }
     let forgeries = mempool.take_round(0).unwrap().items;
+    assert_eq!(forgeries.len(), 4);
     let results = forgeries.iter().map(|item| (item.digest, Err("invalid signature".to_owned())));
     mempool.finish_round(0, true, results.collect());
     assert_eq!(submit_challenge_burst(&mut mempool, 100, false), 2);
@@ -393,4 +399,63 @@ fn charge_an_account_for_no_forgery_and_keep_its_challenges_that_a_block_names()
     mempool.require_submissions(0, &[digest], Requirement::Proposed { height: 1, leader: 1 });
     mempool.admit(0, PEER, named);
     assert_eq!(run_rounds(&mut mempool, 0), [digest]);
+}
+
+/// Parses the largest batch of challenges of account `account_index`, with the signature of key `signer_index`.
+fn parse_large_challenge(
+    variant: u64,
+    account_index: usize,
+    signer_index: usize,
+    deadline_ms: u64,
+) -> Candidate {
+    let claim =
+        ClaimSummary { deadline_ms, status: ClaimStatus::Pending, venue: 0, trade_digest: create_digest(0) };
+    let hints = TestHints { claims: vec![claim; 256], available_bond: u64::MAX, ..TestHints::default() };
+    let claims = (0..4_096).map(|index| Nullifier(create_digest(index).0)).collect();
+    let body = ChallengeBatch {
+        challenger: create_node_key(account_index).get_public_key(),
+        claims,
+        expiry_ms: 1 + variant,
+    };
+    let signature =
+        create_node_key(signer_index).sign(&body.compute_digest(create_genesis().get_network_id()));
+    let encoded = EncodedSubmission::new(&Submission::Challenges(Signed { body, signature }));
+    crate::parse_submission(&create_genesis(), &hints, &encoded).unwrap()
+}
+
+#[test]
+fn verify_an_unknown_challenger_in_the_next_round_despite_forged_and_valid_junk() {
+    let mut mempool = create_mempool();
+    for (variant, account_index) in (0..80).zip((100..120).cycle()) {
+        let signer_index = if variant < 40 { 99 } else { account_index };
+        let junk = parse_large_challenge(variant, account_index, signer_index, 1);
+        mempool.admit(0, Source::Client(PublicKey(create_digest(variant).0)), junk);
+        if variant == 59 {
+            run_rounds(&mut mempool, 0);
+        }
+    }
+    for variant in 80..120 {
+        mempool.admit(
+            0,
+            Source::Client(PublicKey(create_digest(variant).0)),
+            parse_large_challenge(variant, 200, 99, 1),
+        );
+    }
+
+    let challenge = parse_large_challenge(0, 200, 200, 2);
+    let digest = challenge.digest;
+    mempool.admit(0, Source::Client(PublicKey([9; 32])), challenge);
+
+    assert_eq!(mempool.take_round(ROUND_INTERVAL_MS).unwrap().items[0].digest, digest);
+}
+
+#[test]
+fn admit_a_known_clients_payment_to_a_lane_that_another_has_filled() {
+    let mut mempool = create_mempool();
+    (0..9).for_each(|index| mempool.admit(0, CLIENT, create_ranked(index, Lane::Operations, 0, MIB)));
+    assert_eq!(list_statuses(&mut mempool), [BUSY]);
+
+    mempool.admit(0, Source::KnownClient(PublicKey([9; 32])), create_ranked(9, Lane::Operations, 0, 10_000));
+
+    assert!(run_rounds(&mut mempool, 0).contains(&create_candidate(9).digest));
 }

@@ -1,8 +1,12 @@
 //! The threads that decode and hash submissions, so that invalid input delays neither the replica nor other messages.
 
-use std::sync::{Arc, mpsc as std_mpsc};
+use std::{
+    sync::{Arc, mpsc as std_mpsc},
+    time::Instant,
+};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use vireo_crypto::PublicKey;
 use vireo_ledger_rules::ClaimSummary;
 use vireo_protocol::{
@@ -13,12 +17,17 @@ use vireo_protocol::{
 };
 use vireo_store::StoreReader;
 
-use super::{Shared, Threads};
-use crate::{Input, LedgerHints, Source, mempool::BUSY_RETRY_MS, parse_submission};
+use super::{
+    Shared, Threads,
+    fair_queue::{FairQueue, QueueLimits},
+};
+use crate::{Input, Lane, LedgerHints, Source, mempool::BUSY_RETRY_MS, parse_submission};
 
-const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
-/// The least that a queued submission is charged, which bounds their number.
-const MIN_CHARGED_BYTES: usize = 4096;
+const QUEUE_LIMITS: QueueLimits = QueueLimits {
+    max_bytes_per_peer: MAX_MESSAGE_BYTES,
+    max_bytes: 2 * MAX_MESSAGE_BYTES,
+    min_charged_bytes: 8 << 10,
+};
 
 impl LedgerHints for StoreReader {
     fn get_ledger_time_ms(&self) -> u64 {
@@ -35,8 +44,8 @@ impl LedgerHints for StoreReader {
 }
 
 struct Queue {
-    sender: std_mpsc::Sender<(Source, EncodedSubmission, OwnedSemaphorePermit)>,
-    free_bytes: Arc<Semaphore>,
+    submissions: Arc<Mutex<FairQueue<(Source, EncodedSubmission)>>>,
+    wake_sender: std_mpsc::SyncSender<()>,
 }
 
 pub(super) struct Ingress {
@@ -55,6 +64,31 @@ fn send_status(shared: &Shared, source: Source, encoded: &EncodedSubmission, sta
     }
 }
 
+/// Passes `encoded` to the replica, or answers `source` if it fails the cheap checks.
+fn forward_submission(
+    shared: &Shared,
+    inputs: &mpsc::Sender<Input>,
+    source: Source,
+    encoded: &EncodedSubmission,
+) {
+    let configuration = shared.latest.get_configuration();
+    let candidate = match parse_submission(&configuration, &shared.store_reader, encoded) {
+        Ok(candidate) => candidate,
+        Err(status) => return send_status(shared, source, encoded, status),
+    };
+    let source = match (source, candidate.lane) {
+        // The known clients' share of these lanes belongs to the venues, so no member can fill it.
+        (Source::KnownClient(key), Lane::Instructions | Lane::Evidence)
+            if !configuration.is_node_key(&key) =>
+        {
+            Source::Client(key)
+        }
+        _ => source,
+    };
+    // The send fails only if the node is stopping.
+    drop(inputs.blocking_send(Input::Submission { source, candidate }));
+}
+
 impl Ingress {
     pub fn start(
         threads: &Threads,
@@ -62,21 +96,22 @@ impl Ingress {
         inputs: mpsc::Sender<Input>,
     ) -> anyhow::Result<Self> {
         let start_queue = |name| {
-            let (sender, receiver) = std_mpsc::channel();
-            let (shared, inputs) = (shared.clone(), inputs.clone());
+            let (wake_sender, wake_receiver) = std_mpsc::sync_channel(1);
+            let queue =
+                Queue { submissions: Arc::new(Mutex::new(FairQueue::new(QUEUE_LIMITS))), wake_sender };
+            let (shared, inputs, submissions) = (shared.clone(), inputs.clone(), queue.submissions.clone());
             threads.spawn(name, move || {
-                for (source, encoded, _permit) in receiver {
-                    match parse_submission(&shared.latest.get_configuration(), &shared.store_reader, &encoded)
-                    {
-                        Ok(candidate) => {
-                            inputs.blocking_send(Input::Submission { source, candidate }).unwrap_or_default()
-                        }
-                        Err(status) => send_status(&shared, source, &encoded, status),
-                    }
+                let pop_submission = || submissions.lock().pop_item();
+                for (source, encoded) in
+                    wake_receiver.iter().flat_map(|()| std::iter::from_fn(pop_submission))
+                {
+                    let start = Instant::now();
+                    forward_submission(&shared, &inputs, source, &encoded);
+                    submissions.lock().add_usage(source.get_key(), start.elapsed());
                 }
                 Ok(())
             })?;
-            anyhow::Ok(Queue { sender, free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) })
+            anyhow::Ok(queue)
         };
         Ok(Self {
             known_sources: start_queue("ingress-known")?,
@@ -89,17 +124,16 @@ impl Ingress {
     pub fn submit(&self, source: Source, encoded: EncodedSubmission) {
         let queue =
             if matches!(source, Source::Client(_)) { &self.unknown_sources } else { &self.known_sources };
-        let charged_bytes = encoded.0.len().clamp(MIN_CHARGED_BYTES, MAX_MESSAGE_BYTES) as u32;
-        let is_accepted = self.shared.is_serving() || matches!(source, Source::Peer(_));
-        match queue.free_bytes.clone().try_acquire_many_owned(charged_bytes) {
-            // The thread ends only after this sender is dropped.
-            Ok(permit) if is_accepted => drop(queue.sender.send((source, encoded, permit))),
-            _ => send_status(
-                &self.shared,
-                source,
-                &encoded,
-                SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS },
-            ),
+        let refused_submissions = if self.shared.is_serving() || matches!(source, Source::Peer(_)) {
+            let byte_count = encoded.0.len();
+            queue.submissions.lock().push_item(source.get_key(), (source, encoded), byte_count)
+        } else {
+            vec![(source, encoded)]
+        };
+        // If the channel is full, the thread is about to wake anyway.
+        let _ = queue.wake_sender.try_send(());
+        for (source, encoded) in refused_submissions {
+            send_status(&self.shared, source, &encoded, SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS });
         }
     }
 }

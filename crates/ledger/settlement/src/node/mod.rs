@@ -3,6 +3,7 @@
 //! The replica runs on the calling thread. Everything that can block has a thread of its own: the store, the two
 //! logs, the parsing of submissions, and the reads of clients and of lagging peers.
 
+mod access;
 mod block_log;
 mod changes;
 mod clock_steps;
@@ -43,6 +44,7 @@ pub use self::epochs::{run_settlement_node, run_settlement_node_until};
 pub(crate) use self::submission_log::PendingProofs;
 pub use self::submission_log::{Entry as SubmissionLogEntry, PENDING_DIRECTORY};
 use self::{
+    access::Access,
     block_log::BlockLog,
     changes::LatestConfiguration,
     clock_steps::ClockStepFilter,
@@ -72,6 +74,7 @@ struct Shared {
     /// The configuration with which the node started this epoch.
     configuration: Arc<Configuration>,
     latest: LatestConfiguration,
+    access: Access,
     own_index: NodeIndex,
     endpoint: Endpoint,
     store_reader: StoreReader,
@@ -112,6 +115,7 @@ struct Node<'a> {
     own_index: NodeIndex,
     committee: Arc<Committee>,
     addresses: Addresses,
+    auditor_keys: Vec<PublicKey>,
     changes_file: PathBuf,
     listen_address: SocketAddr,
     consensus_listen_address: SocketAddr,
@@ -167,6 +171,7 @@ impl<'a> Node<'a> {
             own_index,
             committee,
             addresses,
+            auditor_keys: [&config.auditor_keys[..], &config.archiver_keys].concat(),
             changes_file: config.get_changes_file(),
             listen_address: config.listen_address,
             consensus_listen_address: (config.consensus_listen_address)
@@ -200,7 +205,8 @@ impl<'a> Node<'a> {
             &self.addresses.consensus,
             &self.configuration,
         )?;
-        let known_keys = list_known_keys(&self.configuration, &self.addresses);
+        let mut known_keys = list_known_keys(&self.configuration, &self.addresses);
+        known_keys.extend(&self.auditor_keys);
         let (endpoint, transport_events) = Endpoint::start(EndpointConfig {
             listen_address: Some(self.listen_address),
             addresses: self.addresses.rpc,
@@ -219,6 +225,7 @@ impl<'a> Node<'a> {
         );
         let shared = Arc::new(Shared {
             history: Arc::new(history_context),
+            access: Access::new(known_keys, self.auditor_keys),
             latest: LatestConfiguration::new(self.configuration.clone()),
             configuration: self.configuration,
             own_index: self.own_index,
@@ -264,7 +271,6 @@ impl<'a> Node<'a> {
         };
         let router = Router {
             shared: shared.clone(),
-            known_keys,
             ingress: Ingress::start(&threads, shared.clone(), network_inputs.clone())?,
             reads,
             history: history.clone(),

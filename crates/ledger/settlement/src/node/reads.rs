@@ -12,12 +12,17 @@ use std::{
 use parking_lot::Mutex;
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
-    rpc::{LedgerResponse, Query, ReadRequest, ReadResult},
+    rpc::{LedgerResponse, Query, ReadCapability, ReadRequest, ReadResult},
     wire::Envelope,
 };
 
-use super::{Shared, Threads, fair_queue::FairQueue};
+use super::{
+    Shared, Threads,
+    fair_queue::{FairQueue, QueueLimits},
+};
 
+const QUEUE_LIMITS: QueueLimits =
+    QueueLimits { max_bytes_per_peer: 4 << 20, max_bytes: 256 << 20, min_charged_bytes: 32 << 10 };
 const MAX_PARKED_PER_READER: usize = 16;
 const MAX_PARKED_READS: usize = 4096;
 const MAX_PARKED_BYTES: usize = 256 << 20;
@@ -33,7 +38,10 @@ impl Read {
         match &self.request.query {
             Query::Records { cursors, .. } => size_of_val(&cursors[..]),
             Query::State { keys } => size_of_val(&keys[..]),
-            Query::Blocks { .. } => 0,
+            Query::Confirm(assertion) => {
+                size_of_val(&assertion.entries[..]) + size_of_val(&assertion.withheld[..])
+            }
+            Query::Blocks { .. } | Query::Public(_) | Query::Locate(_) => 0,
         }
     }
 
@@ -62,14 +70,25 @@ impl ReadServices {
     }
 
     pub fn submit(&self, read: Read, is_known_reader: bool) {
-        let service = match read.request.query {
+        let service = match &read.request.query {
             _ if !is_known_reader => &self.unknown,
-            Query::Blocks { .. } => &self.known_blocks,
-            Query::Records { .. } | Query::State { .. } => &self.known_records,
+            Query::Blocks { .. } | Query::Public(_) | Query::Locate(_) => &self.known_blocks,
+            Query::Confirm(assertion) if assertion.page.is_some() => &self.known_blocks,
+            Query::Records { .. } | Query::State { .. } | Query::Confirm(_) => &self.known_records,
         };
         let max_wait = Duration::from_millis(read.request.max_wait_ms.into()).min(MAX_WAIT);
-        queue_read(&service.shared, &service.queue, Instant::now() + max_wait, read);
-        service.wake_thread();
+        service.submit_job(Job::Read { deadline: Instant::now() + max_wait, read, is_permitted: false });
+    }
+
+    /// Queues `capabilities` ahead of the sender's next read of records.
+    pub fn submit_capabilities(
+        &self,
+        reader: PublicKey,
+        capabilities: Vec<ReadCapability>,
+        is_known_reader: bool,
+    ) {
+        let service = if is_known_reader { &self.known_records } else { &self.unknown };
+        service.submit_job(Job::Authorize { reader, capabilities });
     }
 
     pub fn notify_certified(&self) {
@@ -79,15 +98,40 @@ impl ReadServices {
     }
 }
 
-/// Each read with the end of its wait. A page of old records costs far more than a poll, so readers
-/// get equal time: otherwise one member could keep every watcher from seeing a false claim.
-type ReadQueue = Arc<Mutex<FairQueue<(Instant, Read)>>>;
+enum Job {
+    Authorize {
+        reader: PublicKey,
+        capabilities: Vec<ReadCapability>,
+    },
+    /// `is_permitted` is set for a read that has been parked, and so has been checked before.
+    Read {
+        deadline: Instant,
+        read: Read,
+        is_permitted: bool,
+    },
+}
 
-fn queue_read(shared: &Shared, queue: &ReadQueue, deadline: Instant, read: Read) {
-    let (reader, byte_count) = (read.reader, read.count_bytes());
-    let result = queue.lock().push_item(reader, (deadline, read), byte_count);
-    if let Err((_, read)) = result {
-        read.send_result(shared, ReadResult::Unavailable);
+impl Job {
+    fn get_reader(&self) -> PublicKey {
+        let (Self::Authorize { reader, .. } | Self::Read { read: Read { reader, .. }, .. }) = self;
+        *reader
+    }
+}
+
+/// A page of old records costs far more than a poll, so readers get equal time: otherwise one member could keep
+/// every watcher from seeing a false claim.
+type ReadQueue = Arc<Mutex<FairQueue<Job>>>;
+
+fn queue_job(shared: &Shared, queue: &ReadQueue, job: Job) {
+    let byte_count = match &job {
+        Job::Authorize { capabilities, .. } => size_of_val(&capabilities[..]),
+        Job::Read { read, .. } => read.count_bytes(),
+    };
+    let refused_jobs = queue.lock().push_item(job.get_reader(), job, byte_count);
+    for job in refused_jobs {
+        if let Job::Read { read, .. } = job {
+            read.send_result(shared, ReadResult::Unavailable);
+        }
     }
 }
 
@@ -100,12 +144,18 @@ struct ReadService {
 
 impl ReadService {
     fn start(threads: &Threads, name: &'static str, shared: Arc<Shared>) -> anyhow::Result<Self> {
-        let ((wake_sender, wake_receiver), queue) = (mpsc::sync_channel(1), ReadQueue::default());
+        let ((wake_sender, wake_receiver), queue) =
+            (mpsc::sync_channel(1), Arc::new(Mutex::new(FairQueue::new(QUEUE_LIMITS))));
         let (reads, counts) = Default::default();
         let parked_reads =
             ParkedReads { shared: shared.clone(), queue: queue.clone(), reads, counts, byte_count: 0 };
         threads.spawn(name, move || parked_reads.run(&wake_receiver))?;
         Ok(Self { shared, queue, wake_sender })
+    }
+
+    fn submit_job(&self, job: Job) {
+        queue_job(&self.shared, &self.queue, job);
+        self.wake_thread();
     }
 
     fn wake_thread(&self) {
@@ -133,14 +183,14 @@ impl ParkedReads {
                 self.counts.clear();
                 self.byte_count = 0;
                 for (deadline, read) in self.reads.drain(..) {
-                    queue_read(&self.shared, &self.queue, deadline, read);
+                    queue_job(&self.shared, &self.queue, Job::Read { deadline, read, is_permitted: true });
                 }
             }
             self.answer_timed_out();
-            let next_read = self.queue.lock().pop_item();
-            if let Some((deadline, read)) = next_read {
-                let (reader, start) = (read.reader, Instant::now());
-                self.answer_or_park(deadline, read)?;
+            let next_job = self.queue.lock().pop_item();
+            if let Some(job) = next_job {
+                let (reader, start) = (job.get_reader(), Instant::now());
+                self.run_job(job)?;
                 self.queue.lock().add_usage(reader, start.elapsed());
                 continue;
             }
@@ -154,6 +204,32 @@ impl ParkedReads {
                 return Ok(());
             }
         }
+    }
+
+    fn run_job(&mut self, job: Job) -> anyhow::Result<()> {
+        let (shared, reader) = (self.shared.clone(), job.get_reader());
+        // An account may get its first deposit after its capability, so each audit looks for a sponsor again.
+        let may_have_sponsor = match job {
+            Job::Authorize { capabilities, .. } => {
+                shared.access.add_capabilities(&shared, reader, &capabilities);
+                true
+            }
+            Job::Read { read, is_permitted: false, .. }
+                if !shared.access.permits_query(&shared, &reader, &read.request.query) =>
+            {
+                read.send_result(&shared, ReadResult::Unauthorized);
+                false
+            }
+            Job::Read { deadline, read, .. } => {
+                let is_audit = matches!(read.request.query, Query::Records { with_counts: true, .. });
+                self.answer_or_park(deadline, read)?;
+                is_audit
+            }
+        };
+        if may_have_sponsor && !shared.access.is_known(&shared, &reader) {
+            shared.access.find_sponsor(&shared, reader)?;
+        }
+        Ok(())
     }
 
     fn answer_or_park(&mut self, deadline: Instant, read: Read) -> anyhow::Result<()> {
@@ -186,13 +262,9 @@ impl ParkedReads {
                     count.remove();
                 }
             }
-            let result = match read.request.query {
-                _ if self.shared.get_certified_height() < read.request.min_height => ReadResult::Unavailable,
-                Query::Records { with_counts: false, .. } => {
-                    ReadResult::Records { blocks: Vec::new(), counts: None }
-                }
-                Query::Blocks { .. } => ReadResult::Blocks(Vec::new()),
-                Query::Records { with_counts: true, .. } | Query::State { .. } => ReadResult::Unavailable,
+            let result = match self.shared.get_certified_height() < read.request.min_height {
+                true => ReadResult::Unavailable,
+                false => read.request.query.create_empty_result(),
             };
             read.send_result(&self.shared, result);
         }

@@ -1,6 +1,6 @@
 //! Decodes inbound messages and passes each to its handler. Only committee members reach the replica directly.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::bail;
 use tokio::sync::mpsc;
@@ -24,7 +24,6 @@ use crate::{Input, NodeIndex, PeerMessage, Source, VoteReport, history::HistoryS
 
 pub(super) struct Router {
     pub shared: Arc<Shared>,
-    pub known_keys: HashSet<PublicKey>,
     pub ingress: Ingress,
     pub reads: ReadServices,
     pub history: HistoryService,
@@ -38,6 +37,13 @@ impl Router {
     /// Returns only on a failure.
     pub async fn run(self, mut events: mpsc::Receiver<TransportEvent>) -> anyhow::Result<()> {
         while let Some(event) = events.recv().await {
+            match &event {
+                TransportEvent::Connected(peer) => self.shared.access.handle_connect(&self.shared, *peer),
+                TransportEvent::Disconnected(peer) => {
+                    self.shared.access.handle_disconnect(&self.shared, peer)
+                }
+                TransportEvent::Message(_) => {}
+            }
             let TransportEvent::Message(envelope) = event else { continue };
             match self.route_message(&envelope) {
                 // The send fails only if the node is stopping.
@@ -61,7 +67,11 @@ impl Router {
                     Status { is_ready: shared.is_ready(), height: Some(shared.get_certified_height()) };
                 shared.endpoint.send(Envelope::new(envelope.peer, &status));
             }
-            (Channel::History, _) => self.history.handle_message(envelope, peer)?,
+            (Channel::History, _) => self.history.handle_message(
+                envelope,
+                peer,
+                shared.access.permits_blocks(shared, &envelope.peer),
+            )?,
             (Channel::LedgerRequest, _) => {
                 self.route_request(envelope.peer, peer.is_some(), envelope.decode()?)
             }
@@ -113,14 +123,16 @@ impl Router {
     }
 
     fn route_request(&self, sender: PublicKey, is_committee_member: bool, request: LedgerRequest) {
-        let is_known =
-            self.known_keys.contains(&sender) || self.shared.latest.get_configuration().is_node_key(&sender);
+        let is_known = self.shared.access.is_known(&self.shared, &sender);
         match request {
             LedgerRequest::Submit(encoded) => {
                 self.ingress.submit(
                     if is_known { Source::KnownClient(sender) } else { Source::Client(sender) },
                     encoded,
                 );
+            }
+            LedgerRequest::Authorize(capabilities) => {
+                self.reads.submit_capabilities(sender, capabilities, is_known)
             }
             LedgerRequest::GetChanges { change_count } => {
                 let response =

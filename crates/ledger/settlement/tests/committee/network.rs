@@ -134,7 +134,8 @@ impl Network {
                  listen_address = '{rpc_address}'\nconsensus_listen_address = '{consensus_address}'\n"
             );
             fs::write(&config_file, config_text).unwrap();
-            let config = NodeConfig::load(config_file).unwrap();
+            let auditor_keys = vec![create_node_key(CLIENT_KEY_INDEX).get_public_key()];
+let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap() };
             write_key_file(&config.key_file, &create_node_secret(index)).unwrap();
             Node { key, config, clock: Arc::default(), is_replaced: false, running: None }
         });
@@ -470,7 +471,7 @@ impl Network {
             return None;
         };
         state.certificate.verify(&self.configuration, &mut rand::rng()).unwrap();
-        match state.proofs[0].verify(key, state.certificate.header.state_root).unwrap() {
+        match state.values[0] {
             Some(StateValue::Bond(balance)) => Some(balance.available),
             _ => Some(0),
         }

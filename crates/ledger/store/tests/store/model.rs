@@ -122,11 +122,8 @@ impl Model {
         let header = counts.certificate.header;
         assert_eq!(counts.certificate, self.get_block(header.height).certificate);
         let expected_counts = self.count_records(header.height);
-        assert_eq!(counts.proofs.len(), cursors.len());
-        for (cursor, proof) in cursors.iter().zip(&counts.proofs) {
-            let count = proof
-                .verify(vireo_protocol::StateKey::RecordCount(cursor.stream), header.state_root)
-                .unwrap();
+        assert_eq!(counts.values.len(), cursors.len());
+        for (cursor, count) in cursors.iter().zip(counts.values) {
             assert_eq!(count, expected_counts.get(&cursor.stream).copied().map(StateValue::RecordCount));
         }
 

@@ -41,9 +41,7 @@ fn show_a_block_only_once_its_certificate_is_synced() {
         Some(ReadResult::Blocks(vec![model.get_block(1).clone()]))
     );
     let Some(ReadResult::State(state)) = reader.answer_query(&queries[1]).unwrap() else { panic!() };
-    assert!(
-        state.proofs[0].verify(StateKey::Venue(0), model.get_block(1).certificate.header.state_root).is_ok()
-    );
+    assert_eq!((&state.certificate, state.values.len()), (&model.get_block(1).certificate, 1));
 
     let cursors = vec![Cursor { sequence: 1, ..FIRST_BATCH }, Cursor { sequence: u64::MAX, ..FIRST_BATCH }];
     for query in [

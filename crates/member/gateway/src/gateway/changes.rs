@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vireo_ledger_client::LedgerUpdate;
 use vireo_market::Market;
 use vireo_market_sync::MarketCore;
-use vireo_protocol::{Configuration, Stream, rpc::Cursor};
+use vireo_protocol::Configuration;
 use vireo_runtime::Effects;
 
 use super::GatewayCore;
@@ -50,8 +50,7 @@ impl GatewayCore {
     pub fn add_members(&mut self, now_ms: u64, market: &Market, file: MembersFile) -> anyhow::Result<()> {
         let context = &mut self.context;
         for index in context.accounts.add_members(market, file)? {
-            let stream = Stream::Account(context.accounts[index].keys.get_account());
-            context.ledger.subscribe(Cursor { stream, sequence: 0 });
+            context.ledger.follow_account(&context.accounts[index].keys.signing_key, 0);
         }
         // A queued header says nothing of the new streams.
         self.ledger_updates.retain(|update| !matches!(update, LedgerUpdate::Complete(_)));

@@ -74,6 +74,14 @@ impl GatewayCore {
                     let ((account, receipt), opened) = opened_events.next().expect("each receipt was opened");
                     self.apply_receipt(*account, sequence, receipt, &opened);
                 }
+                LedgerUpdate::Withheld { stream, .. } => {
+                    let accounts = &mut self.context.accounts;
+                    if let Stream::Account(key) = stream
+                        && let Some(account) = accounts.find_account(&key)
+                    {
+                        accounts.update_funds(account).skip_event();
+                    }
+                }
                 LedgerUpdate::Configuration(_) => {}
                 LedgerUpdate::Complete(header) => self.handle_complete(&header),
                 LedgerUpdate::Submission { digest, outcome } => {

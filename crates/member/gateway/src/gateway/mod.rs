@@ -11,13 +11,9 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
-use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
+use vireo_ledger_client::LedgerUpdate;
 use vireo_market::{Market, messages::ToMember};
-use vireo_protocol::{
-    Stream,
-    rpc::Cursor,
-    wire::{Channel, Envelope},
-};
+use vireo_protocol::wire::{Channel, Envelope};
 use vireo_runtime::{Core, Effects, Input, NodeContext};
 use vireo_wallet::{Allocation, Shortfall};
 
@@ -28,6 +24,7 @@ use crate::{
     context::{Completed, Completion, Context, SyncAction},
     dealers::Dealers,
     event_buffer::EventBuffer,
+    ledger_clients::LedgerClients,
     orders::Orders,
     payments::Payments,
     reads::Reads,
@@ -54,7 +51,11 @@ impl GatewayCore {
         let mut context = Context {
             now_ms: 0,
             effects: Effects::default(),
-            ledger: LedgerClient::new(node.configuration.clone(), &node.seed, ClientOptions::for_gateway()),
+            ledger: LedgerClients::new(
+                node.configuration.clone(),
+                node.signing_key.get_public_key(),
+                &node.seed,
+            ),
             complete: None,
             complete_account_count: 0,
             accounts: Accounts::new(&node.secret, &market, members)?,
@@ -74,12 +75,18 @@ impl GatewayCore {
         let (mut orders, mut watcher) = Default::default();
         recover_state(node.entries.as_slice(), &mut context, &mut orders, &mut watcher)?;
         for account in context.accounts.iter() {
-            let stream = Stream::Account(account.keys.get_account());
-            context.ledger.subscribe(Cursor { stream, sequence: account.get_wallet().get_event_count() });
+            context.ledger.follow_account(&account.keys.signing_key, account.get_wallet().get_event_count());
         }
         context.ledger.subscribe_to_changes();
         let (dealers, payments, reads) = Default::default();
         Ok(Self { context, orders, dealers, payments, watcher, reads, ledger_updates: VecDeque::new() })
+    }
+
+    /// Reads and submits for the members under the transport's `anonymous_key`, which no file names.
+    pub fn with_anonymous_key(mut self, anonymous_key: vireo_crypto::PublicKey) -> Self {
+        let account_keys = self.context.accounts.iter().map(|account| &account.keys.signing_key);
+        self.context.ledger.use_anonymous_key(anonymous_key, account_keys);
+        self
     }
 
     /// Replaces the default bound on the finished orders and payments whose outcomes a repeated id returns.
@@ -280,7 +287,7 @@ impl Core for GatewayCore {
     }
 
     fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
-        self.context.ledger.get_header()
+        self.context.ledger.get_public_header()
     }
 
     fn report_metrics(&self, _now_ms: u64, report: &mut vireo_metrics::Report) {

@@ -74,7 +74,8 @@ pub(super) async fn list_receipts(
     let event_count = caller.client.get_stream_head(caller.get_member(), 0).await?.event_count;
     let read = caller.client.list_receipts(caller.get_member(), first_sequence, limit as u32);
     let receipts = caller.read_history(&caller.identity.member, read).await?;
-    let next_sequence = first_sequence + receipts.len() as u64;
+    // A page that starts at a withheld record is empty.
+    let next_sequence = first_sequence.saturating_add(receipts.len().max(1) as u64);
     Ok(Json(Page {
         items: receipts.iter().map(|receipt| Receipt::new(caller.identity.account, receipt)).collect(),
         next_cursor: (next_sequence < event_count).then(|| next_sequence.to_string()),

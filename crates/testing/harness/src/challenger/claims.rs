@@ -2,7 +2,10 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use vireo_protocol::{CertifiedBlock, Event, Nullifier};
+use vireo_protocol::{
+    Nullifier,
+    rpc::{EventKind, PublicBlock},
+};
 
 /// How many challenged claims, and how many final ones, are kept as targets for invalid challenges.
 const MAX_SAMPLE_COUNT: usize = 4_096;
@@ -34,19 +37,19 @@ fn is_selected(claim: &Nullifier, fraction: f64) -> bool {
 }
 
 impl ClaimTracker {
-    pub fn apply_block(&mut self, block: &CertifiedBlock) {
+    pub fn apply_block(&mut self, block: &PublicBlock) {
         for record in &block.records {
-            match &record.event {
-                Event::ClaimAccepted { effects, challenge_deadline_ms, .. } => {
-                    self.pending.push_back((*challenge_deadline_ms, effects.reference.nullifier));
-                    self.unchallenged.insert(effects.reference.nullifier);
+            match (record.kind, record.nullifier, record.deadline_ms) {
+                (EventKind::ClaimAccepted, Some(claim), Some(deadline_ms)) => {
+                    self.pending.push_back((deadline_ms, claim));
+                    self.unchallenged.insert(claim);
                 }
-                Event::ClaimChallenged { reference, .. } => {
-                    self.unchallenged.remove(&reference.nullifier);
-                    push_sample(&mut self.challenged, reference.nullifier);
+                (EventKind::ClaimChallenged, Some(claim), _) => {
+                    self.unchallenged.remove(&claim);
+                    push_sample(&mut self.challenged, claim);
                 }
-                Event::ClaimSettled { reference, .. } | Event::ClaimRejected { reference, .. } => {
-                    push_sample(&mut self.finalized, reference.nullifier);
+                (EventKind::ClaimSettled | EventKind::ClaimRejected, Some(claim), _) => {
+                    push_sample(&mut self.finalized, claim)
                 }
                 _ => {}
             }

@@ -117,6 +117,7 @@ impl ForgingCore {
                 }
                 LedgerUpdate::Configuration(_)
                 | LedgerUpdate::Submission { .. }
+                | LedgerUpdate::Withheld { .. }
                 | LedgerUpdate::Read { .. } => {}
             }
         }

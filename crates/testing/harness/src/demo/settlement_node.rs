@@ -12,9 +12,10 @@ use tokio::{sync::mpsc::Receiver, time::timeout};
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_protocol::{
     Configuration, Receipt, Stream,
-    rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult},
+    rpc::{Cursor, LedgerRequest, LedgerResponse, Query, ReadCapability, ReadRequest, ReadResult},
     wire::Envelope,
 };
+use vireo_runtime::NodeConfig;
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
 use crate::network::{Network, NodeId};
@@ -28,12 +29,13 @@ pub(super) struct SettlementNode {
     key: PublicKey,
     directory: PathBuf,
     configuration: Arc<Configuration>,
+    capability: ReadCapability,
     endpoint: Endpoint,
     events: Receiver<TransportEvent>,
 }
 
 impl SettlementNode {
-    /// Connects to the first settlement node as an unknown peer.
+    /// Connects to the first settlement node on a capability of that node's own key.
     pub async fn connect(network: &Network) -> Result<Self> {
         let name = NodeId::Settlement(0).to_string();
         let node = network.get_endpoints().get_node(&name)?;
@@ -42,7 +44,12 @@ impl SettlementNode {
         let (endpoint, events) = Endpoint::start(EndpointConfig { addresses, ..config }).await?;
         let (directory, configuration) =
             (network.get_layout().get_node_directory(&name), network.load_configuration()?);
-        Ok(Self { name, key: node.key, directory, configuration, endpoint, events })
+        let node_key = SigningKey::from_secret(
+            &NodeConfig::load(network.get_layout().get_config_file(&name))?.load_secret()?,
+        );
+        let capability =
+            ReadCapability::new(configuration.get_network_id(), &node_key, &endpoint.get_public_key());
+        Ok(Self { name, key: node.key, directory, configuration, capability, endpoint, events })
     }
 
     /// Extends `receipts`, a prefix of the stream of `account`, with verified receipts until `is_complete`.
@@ -58,6 +65,8 @@ impl SettlementNode {
             let query =
                 Query::Records { cursors, max_record_count: MAX_RECORDS_PER_READ, with_counts: false };
             let request = ReadRequest { request_id, min_height: 0, max_wait_ms: MAX_WAIT_MS, query };
+            self.endpoint
+                .send(Envelope::new(self.key, &LedgerRequest::Authorize(vec![self.capability.clone()])));
             self.endpoint.send(Envelope::new(self.key, &LedgerRequest::Read(request)));
             let Ok(Some(ReadResult::Records { blocks, .. })) =
                 timeout(RESEND_INTERVAL, self.receive_result(request_id)).await

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use vireo_crypto::PublicKey;
+use vireo_ledger_access::{Grant, ReadPolicy};
 use vireo_ledger_rules::{BlockInput, ClaimSummary, ExecutedBlock, Ledger, MemoryStorage, StateTree};
 use vireo_mock_settlement::History;
 use vireo_protocol::{
@@ -91,6 +92,7 @@ pub struct SettlementNode {
     /// A height that a correct peer had certified at the start. The node refuses clients below it.
     catch_up_height: u64,
     is_syncing: [bool; LOG_COUNT],
+    policy: ReadPolicy,
     /// Each reader with its request and the end of its wait.
     waiting_reads: Vec<(PublicKey, ReadRequest, u64)>,
     /// The earliest time at which a waiting read can have an answer.
@@ -167,6 +169,7 @@ impl SettlementNode {
             catch_up_height: heights[SETTLEMENT_FAULT_BOUND],
             replica_effects: Default::default(),
             is_syncing: Default::default(),
+            policy: ReadPolicy::default(),
             waiting_reads: Vec::new(),
             next_read_check_ms: u64::MAX,
             index,
@@ -212,6 +215,24 @@ impl SettlementNode {
                 LedgerRequest::GetChanges { change_count } => {
                     outbox
                         .send(sender, &LedgerResponse::from_changes(&DIRECTORY.configuration, change_count));
+                    None
+                }
+                LedgerRequest::Authorize(capabilities) => {
+                    let (network_id, mut rng) =
+                        (DIRECTORY.configuration.get_network_id(), ChaCha8Rng::seed_from_u64(now_ms));
+                    self.policy.add_grant(Grant::verify(network_id, sender, &capabilities, &mut rng).ok()?);
+                    None
+                }
+                LedgerRequest::Read(ReadRequest { request_id, query, .. })
+                    if !self.policy.permits_query(
+                        &DIRECTORY.configuration,
+                        self.store.ledger.get_header().ledger_time_ms,
+                        &sender,
+                        &query,
+                    ) =>
+                {
+                    outbox
+                        .send(sender, &LedgerResponse::Read { request_id, result: ReadResult::Unauthorized });
                     None
                 }
                 LedgerRequest::Read(mut request) => {

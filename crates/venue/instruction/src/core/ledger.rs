@@ -42,6 +42,7 @@ impl InstructionCore {
                     self.set_configuration(now_ms, configuration, outbox)
                 }
                 LedgerUpdate::Receipt { receipt, .. } => self.handle_receipt(now_ms, &receipt),
+                LedgerUpdate::Withheld { .. } => {}
                 LedgerUpdate::Complete(header) => {
                     self.defender.prune_witnesses(header.ledger_time_ms);
                     self.load_key_share(now_ms);

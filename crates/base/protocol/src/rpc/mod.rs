@@ -2,13 +2,19 @@
 //!
 //! Reads are stateless long polls. A reader therefore sets its own pace, and can continue at any node.
 
+mod assertion;
+mod capability;
+mod public;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Digest;
 
+pub use self::{assertion::*, capability::*, public::*};
 use crate::{
-    CertifiedBlock, CertifiedHeader, EncodedSubmission, ProvedRecord, Receipt, StateKey, StateProof, Stream,
+    CertifiedBlock, CertifiedHeader, EncodedSubmission, Nullifier, ProvedRecord, Receipt, StateKey,
+    StateValue, Stream,
     wire::{Channel, Message},
 };
 
@@ -20,6 +26,8 @@ pub enum LedgerRequest {
     GetChanges {
         change_count: u32,
     },
+    /// Extends the sender's read rights until it disconnects. It has no response, and precedes any later read.
+    Authorize(Vec<ReadCapability>),
 }
 
 impl Message for LedgerRequest {
@@ -46,8 +54,8 @@ impl ReadRequest {
     }
 }
 
-/// The first record of `stream` that the reader lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A position in `stream`. In a query, it is that of the first record that the reader lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
     pub stream: Stream,
     pub sequence: u64,
@@ -68,6 +76,39 @@ pub enum Query {
     Blocks {
         first_height: u64,
     },
+    /// A page of the public feed. The node waits until there is one.
+    Public(PublicQuery),
+    /// The height from which to look for the record that consumed a nullifier.
+    Locate(Nullifier),
+    /// Whether the node agrees with another node's assertion.
+    Confirm(Box<Assertion>),
+}
+
+impl Query {
+    /// Returns the keys of the [`StateValues`] that answer this query.
+    pub fn list_state_keys(&self) -> Vec<StateKey> {
+        match self {
+            Self::Records { cursors, with_counts: true, .. } => {
+                cursors.iter().map(|cursor| StateKey::RecordCount(cursor.stream)).collect()
+            }
+            Self::State { keys } => keys.clone(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns the answer of a node that has reached `min_height`, and has waited in vain for something to return.
+    pub fn create_empty_result(&self) -> ReadResult {
+        match self {
+            Self::Records { with_counts: false, .. } => {
+                ReadResult::Records { blocks: Vec::new(), counts: None }
+            }
+            Self::Blocks { .. } => ReadResult::Blocks(Vec::new()),
+            Self::Public(_) => ReadResult::Public(None),
+            Self::Records { .. } | Self::State { .. } | Self::Locate(_) | Self::Confirm(_) => {
+                ReadResult::Unavailable
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -123,25 +164,47 @@ pub enum SubmitStatus {
 pub struct BlockRecords {
     pub certificate: CertifiedHeader,
     pub records: Vec<ProvedRecord>,
+    /// The positions of the records that the reader must not see: see [`crate::Record::find_withheld_position`].
+    pub withheld: Vec<Cursor>,
 }
 
-/// One proof for each requested key, against the node's latest certified header.
+/// The value of each requested key at the node's latest certified header.
+///
+/// They are an [`Assertion`], since the hashes of a Merkle proof would reveal other accounts' record counts.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ProvedState {
+pub struct StateValues {
     pub certificate: CertifiedHeader,
-    pub proofs: Vec<StateProof>,
+    pub values: Vec<Option<StateValue>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReadResult {
     /// `blocks` is a prefix of the requested records, cut at `max_record_count` or at the node's size limit.
-    /// `counts` proves [`StateKey::RecordCount`] for each cursor, if `with_counts` was set.
+    /// `counts` holds [`StateKey::RecordCount`] for each cursor, if `with_counts` was set.
     Records {
         blocks: Vec<BlockRecords>,
-        counts: Option<ProvedState>,
+        counts: Option<StateValues>,
     },
-    State(ProvedState),
+    State(StateValues),
     Blocks(Vec<CertifiedBlock>),
     /// The node is below `min_height`, catching up or overloaded, or the request exceeds a limit.
     Unavailable,
+    /// The reader lacks the right to some part of the query.
+    Unauthorized,
+    Public(Option<PublicPage>),
+    /// The node's uncertified word that no record below `first_height` has consumed the nullifier.
+    Located {
+        first_height: u64,
+    },
+    Confirmed(bool),
+}
+
+impl ReadResult {
+    pub fn find_state(&self) -> Option<&StateValues> {
+        match self {
+            Self::Records { counts, .. } => counts.as_ref(),
+            Self::State(state) => Some(state),
+            _ => None,
+        }
+    }
 }

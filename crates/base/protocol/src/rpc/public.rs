@@ -1,0 +1,128 @@
+//! The public feed: what everybody may read of each record. It names no account and no asset.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Digest, hash};
+
+use crate::{CertifiedHeader, Event, Nullifier, VenueId};
+
+/// The variant of an [`Event`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    TradeSettled,
+    ClaimAccepted,
+    ClaimChallenged,
+    ClaimDefended,
+    ClaimSettled,
+    ClaimRejected,
+    InstructionRefused,
+    BatchExecuted,
+    PaymentApplied,
+    BondChanged,
+    OperationRefused,
+    ConfigurationChanged,
+}
+
+/// The public part of a record.
+///
+/// It omits the challenger, since a gateway challenges only its own members' claims. It also omits the trade's
+/// digest, with which a reader could test guesses of the parties against a header's `record_root`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct PublicRecord {
+    /// The record's index in its block.
+    pub index: u32,
+    pub kind: EventKind,
+    /// That of the trade, payment or bond operation.
+    pub nullifier: Option<Nullifier>,
+    pub venue: Option<VenueId>,
+    /// The challenge deadline of an accepted claim, or the response deadline of a challenged one.
+    pub deadline_ms: Option<u64>,
+}
+
+impl PublicRecord {
+    pub fn new(index: u32, event: &Event) -> Self {
+        let trade = event.find_trade();
+        let (nullifier, venue) = trade.map(|trade| (trade.nullifier, trade.venue)).unzip();
+        let from_kind = |kind| Self { index, kind, nullifier, venue, deadline_ms: None };
+        let with_deadline = |kind, deadline_ms| Self { deadline_ms: Some(deadline_ms), ..from_kind(kind) };
+        let with_nullifier = |kind, nullifier| Self { nullifier: Some(nullifier), ..from_kind(kind) };
+        match *event {
+            Event::TradeSettled(_) => from_kind(EventKind::TradeSettled),
+            Event::ClaimAccepted { challenge_deadline_ms, .. } => {
+                with_deadline(EventKind::ClaimAccepted, challenge_deadline_ms)
+            }
+            Event::ClaimChallenged { response_deadline_ms, .. } => {
+                with_deadline(EventKind::ClaimChallenged, response_deadline_ms)
+            }
+            Event::ClaimDefended { .. } => from_kind(EventKind::ClaimDefended),
+            Event::ClaimSettled { .. } => from_kind(EventKind::ClaimSettled),
+            Event::ClaimRejected { .. } => from_kind(EventKind::ClaimRejected),
+            Event::InstructionRefused { .. } => from_kind(EventKind::InstructionRefused),
+            Event::BatchExecuted { venue, .. } => {
+                Self { venue: Some(venue), ..from_kind(EventKind::BatchExecuted) }
+            }
+            Event::PaymentApplied(ref effects) => {
+                with_nullifier(EventKind::PaymentApplied, effects.nullifier)
+            }
+            Event::BondChanged { nullifier, .. } => with_nullifier(EventKind::BondChanged, nullifier),
+            Event::OperationRefused { nullifier, .. } => {
+                with_nullifier(EventKind::OperationRefused, nullifier)
+            }
+            Event::ConfigurationChanged(_) => from_kind(EventKind::ConfigurationChanged),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Selection {
+    /// Every block, with all its records.
+    Blocks { first_height: u64 },
+    /// The records of [`crate::Stream::Disputes`], from the block that holds `first_sequence` on.
+    Disputes { venue: VenueId, first_sequence: u64 },
+    /// The records of one trade, payment or bond operation.
+    Nullifier { nullifier: Nullifier, first_height: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublicQuery {
+    pub selection: Selection,
+    pub max_height: u64,
+}
+
+impl PublicQuery {
+    /// Selects consecutive blocks from `first_height` on.
+    pub fn from_height(first_height: u64) -> Self {
+        Self { selection: Selection::Blocks { first_height }, max_height: u64::MAX }
+    }
+
+    /// Selects the block at `height`.
+    pub fn for_block(height: u64) -> Self {
+        Self { max_height: height, ..Self::from_height(height) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublicBlock {
+    pub certificate: CertifiedHeader,
+    /// The number of all the block's records, selected or not.
+    pub record_count: u32,
+    pub records: Vec<PublicRecord>,
+}
+
+/// Everything that a query selects up to `last_height`, in ledger order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublicPage {
+    pub blocks: Vec<PublicBlock>,
+    pub last_height: u64,
+    /// For [`Selection::Disputes`]: the sequence of the first record after the page.
+    pub next_sequence: u64,
+}
+
+impl PublicPage {
+    /// Omits the signatures of the certificates, which differ among nodes.
+    pub fn compute_digest(&self) -> Digest {
+        let blocks =
+            self.blocks.iter().map(|block| (&block.certificate.header, block.record_count, &block.records));
+        hash("vireo/public-page", &(blocks.collect::<Vec<_>>(), self.last_height, self.next_sequence))
+    }
+}

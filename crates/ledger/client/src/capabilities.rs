@@ -1,0 +1,35 @@
+//! Presents the client's capabilities to each node, once for each connection.
+
+use vireo_crypto::PublicKey;
+use vireo_protocol::{
+    limits::SETTLEMENT_NODE_COUNT,
+    rpc::{LedgerRequest, MAX_CAPABILITIES_PER_REQUEST, ReadCapability},
+    wire::Outbox,
+};
+
+#[derive(Default)]
+pub(crate) struct Capabilities {
+    capabilities: Vec<ReadCapability>,
+    /// The length of the prefix of `capabilities` that each node has been sent.
+    presented_counts: [usize; SETTLEMENT_NODE_COUNT],
+}
+
+impl Capabilities {
+    pub fn add_capability(&mut self, capability: ReadCapability) {
+        self.capabilities.push(capability);
+    }
+
+    /// Records that a node may have lost the capabilities.
+    pub fn reset_node(&mut self, node_index: usize) {
+        self.presented_counts[node_index] = 0;
+    }
+
+    /// Sends `node` the capabilities that it lacks.
+    pub fn present_to_node(&mut self, node_index: usize, node: PublicKey, outbox: &mut Outbox) {
+        let presented_count =
+            std::mem::replace(&mut self.presented_counts[node_index], self.capabilities.len());
+        for chunk in self.capabilities[presented_count..].chunks(MAX_CAPABILITIES_PER_REQUEST) {
+            outbox.send(node, &LedgerRequest::Authorize(chunk.to_vec()));
+        }
+    }
+}
