@@ -31,3 +31,5 @@ if ! command -v cargo-deny >/dev/null; then
     cargo install --locked --root "$target_directory/tools" cargo-deny@0.19.0
   fi
 fi
+
+scripts/fetch-fix-dictionary.sh >/dev/null

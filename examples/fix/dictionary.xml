@@ -66,6 +66,7 @@
       <field name="PriceType" required="N"/>
       <field name="Currency" required="N"/>
       <field name="TimeInForce" required="N"/>
+      <field name="ExpireTime" required="N"/>
       <field name="SettlDate" required="N"/>
       <field name="TransactTime" required="N"/>
       <field name="Text" required="N"/>
@@ -85,10 +86,33 @@
       <field name="OrderQty" required="N"/>
       <field name="OrdType" required="Y"/>
       <field name="TimeInForce" required="N"/>
+      <field name="ExpireTime" required="N"/>
+      <group name="NoCurrencyValues" required="N">
+        <field name="ValuedCurrency" required="N"/>
+        <field name="CurrencyValue" required="N"/>
+      </group>
       <field name="SettlDate" required="N"/>
       <field name="TransactTime" required="N"/>
       <field name="Text" required="N"/>
       <field name="SettlementMode" required="N"/>
+    </message>
+    <message name="OrderCancelRequest" msgtype="F" msgcat="app">
+      <field name="OrigClOrdID" required="Y"/>
+      <field name="OrderID" required="N"/>
+      <field name="ClOrdID" required="Y"/>
+      <component name="Instrument" required="N"/>
+      <field name="Side" required="N"/>
+      <field name="OrderQty" required="N"/>
+      <field name="TransactTime" required="N"/>
+    </message>
+    <message name="OrderCancelReject" msgtype="9" msgcat="app">
+      <field name="OrderID" required="Y"/>
+      <field name="ClOrdID" required="Y"/>
+      <field name="OrigClOrdID" required="Y"/>
+      <field name="OrdStatus" required="Y"/>
+      <field name="CxlRejResponseTo" required="Y"/>
+      <field name="CxlRejReason" required="N"/>
+      <field name="Text" required="N"/>
     </message>
     <message name="OrderStatusRequest" msgtype="H" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -99,6 +123,7 @@
     <message name="ExecutionReport" msgtype="8" msgcat="app">
       <field name="OrderID" required="Y"/>
       <field name="ClOrdID" required="N"/>
+      <field name="OrigClOrdID" required="N"/>
       <field name="OrdStatusReqID" required="N"/>
       <field name="ExecID" required="Y"/>
       <field name="ExecRefID" required="N"/>
@@ -128,6 +153,12 @@
         <field name="ClOrdID" required="N"/>
         <field name="OrderID" required="N"/>
       </group>
+      <group name="NoUnderlyings" required="N">
+        <field name="UnderlyingSymbol" required="N"/>
+      </group>
+      <group name="NoLegs" required="N">
+        <component name="InstrumentLeg" required="N"/>
+      </group>
       <group name="NoCapacities" required="Y">
         <field name="OrderCapacity" required="Y"/>
         <field name="OrderCapacityQty" required="Y"/>
@@ -141,6 +172,12 @@
       <field name="TransactTime" required="Y"/>
       <component name="TradeAmounts" required="N"/>
       <field name="Text" required="N"/>
+    </message>
+    <message name="ConfirmationAck" msgtype="AU" msgcat="app">
+      <field name="ConfirmID" required="Y"/>
+      <field name="TradeDate" required="Y"/>
+      <field name="TransactTime" required="Y"/>
+      <field name="AffirmStatus" required="Y"/>
     </message>
     <message name="QuoteRequest" msgtype="R" msgcat="app">
       <field name="QuoteReqID" required="Y"/>
@@ -200,6 +237,7 @@
       <field name="QuoteID" required="Y"/>
       <field name="QuoteRespType" required="Y"/>
       <field name="ClOrdID" required="Y"/>
+      <field name="Text" required="N"/>
       <component name="Instrument" required="Y"/>
     </message>
   </messages>
@@ -270,6 +308,7 @@
       <value enum="1" description="MARKET"/>
       <value enum="2" description="LIMIT"/>
     </field>
+    <field number="41" name="OrigClOrdID" type="STRING"/>
     <field number="43" name="PossDupFlag" type="BOOLEAN"/>
     <field number="44" name="Price" type="PRICE"/>
     <field number="45" name="RefSeqNum" type="SEQNUM"/>
@@ -284,6 +323,7 @@
       <value enum="0" description="DAY"/>
       <value enum="3" description="IMMEDIATE_OR_CANCEL"/>
       <value enum="4" description="FILL_OR_KILL"/>
+      <value enum="6" description="GOOD_TILL_DATE"/>
     </field>
     <field number="60" name="TransactTime" type="UTCTIMESTAMP"/>
     <field number="62" name="ValidUntilTime" type="UTCTIMESTAMP"/>
@@ -294,6 +334,7 @@
     <field number="80" name="AllocQty" type="QTY"/>
     <field number="97" name="PossResend" type="BOOLEAN"/>
     <field number="98" name="EncryptMethod" type="INT"/>
+    <field number="102" name="CxlRejReason" type="INT"/>
     <field number="103" name="OrdRejReason" type="INT"/>
     <field number="108" name="HeartBtInt" type="INT"/>
     <field number="112" name="TestReqID" type="STRING"/>
@@ -328,6 +369,7 @@
       <value enum="5" description="REJECTED"/>
       <value enum="9" description="QUOTE_NOT_FOUND"/>
     </field>
+    <field number="311" name="UnderlyingSymbol" type="STRING"/>
     <field number="371" name="RefTagID" type="INT"/>
     <field number="372" name="RefMsgType" type="STRING"/>
     <field number="373" name="SessionRejectReason" type="INT"/>
@@ -335,6 +377,7 @@
     <field number="380" name="BusinessRejectReason" type="INT"/>
     <field number="381" name="GrossTradeAmt" type="AMT"/>
     <field number="423" name="PriceType" type="INT"/>
+    <field number="434" name="CxlRejResponseTo" type="CHAR"/>
     <field number="442" name="MultiLegReportingType" type="CHAR">
       <value enum="2" description="INDIVIDUAL_LEG_OF_A_MULTI_LEG_SECURITY"/>
       <value enum="3" description="MULTI_LEG_SECURITY"/>
@@ -368,14 +411,19 @@
       <value enum="3" description="EXPIRED"/>
       <value enum="5" description="DONE_AWAY"/>
     </field>
+    <field number="711" name="NoUnderlyings" type="NUMINGROUP"/>
     <field number="773" name="ConfirmType" type="INT"/>
     <field number="790" name="OrdStatusReqID" type="STRING"/>
     <field number="862" name="NoCapacities" type="NUMINGROUP"/>
     <field number="863" name="OrderCapacityQty" type="QTY"/>
+    <field number="940" name="AffirmStatus" type="INT"/>
     <field number="20001" name="SettlementMode" type="CHAR">
       <value enum="O" description="OPTIMISTIC"/>
       <value enum="P" description="PROVEN"/>
     </field>
     <field number="20002" name="ReplayTrades" type="BOOLEAN"/>
+    <field number="20003" name="NoCurrencyValues" type="NUMINGROUP"/>
+    <field number="20004" name="ValuedCurrency" type="CURRENCY"/>
+    <field number="20005" name="CurrencyValue" type="FLOAT"/>
   </fields>
 </fix>

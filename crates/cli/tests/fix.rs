@@ -24,8 +24,8 @@ const CLIENT: &str = "client-1";
 const DEALER: &str = "dealer-1";
 const DEALER_PRICES: [&str; 3] = ["ZZ0000000016=99.515625", "EURUSD=1.0875", "GBPUSD=9"];
 const ONE_DEALER: &str = "453=1|448=dealer-1|447=D|452=35";
-const BOND_ORDER: &str = "35=D|11=bond|55=[N/A]|48=ZZ0000000016|22=4|54=1|38=1000000|40=2|44=100";
-const FX_ORDER: &str = "35=D|11=fx|55=EUR/USD|54=2|38=250000|15=EUR|40=1";
+const BOND_ORDER: &str = "35=D|11=bond|55=[N/A]|48=ZZ0000000016|22=4|54=1|38=1000000|40=2|44=100|20001=O";
+const FX_ORDER: &str = "35=D|11=fx|55=EUR/USD|54=2|38=250000|15=EUR|40=1|20001=O";
 /// The bond has accrued 15 of 181 days at 4.25%.
 const BOND_TERMS: &str = "48=ZZ0000000016|6=99.515625|381=995156.25|157=15|159=1761.05|118=996917.30";
 const FX_TERMS: &str = "55=EUR/USD|6=1.0875|119=271875.00|120=USD";
@@ -173,9 +173,18 @@ async fn trade_with_quickfix_through_gateway_restarts() {
         Network::start_with(&network_directory, Path::new(EXECUTABLE), prepare).await.unwrap();
     fund_sandbox(&network).await.unwrap();
     let (client_gateway, dealer_gateway) = (get_gateway(&network, CLIENT), get_gateway(&network, DEALER));
-    let tls_setting = format!("CertificationAuthoritiesFile={}/certificate.pem", directory.display());
+    // The client validates with the standard dictionary, and the dealer with the example's.
+    let dictionary =
+        Command::new(format!("{EXAMPLE_DIRECTORY}/../../scripts/fetch-fix-dictionary.sh")).output().unwrap();
+    assert!(dictionary.status.success(), "{dictionary:?}");
+    let client_settings = format!(
+        "CertificationAuthoritiesFile={}/certificate.pem\nDataDictionary={}",
+        directory.display(),
+        String::from_utf8(dictionary.stdout).unwrap()
+    );
     let program = directory.join("member");
-    let mut client = Engine::start(&program, &write_settings(&network, CLIENT, directory, &tls_setting), &[]);
+    let mut client =
+        Engine::start(&program, &write_settings(&network, CLIENT, directory, &client_settings), &[]);
     let mut dealer =
         Engine::start(&program, &write_settings(&network, DEALER, directory, ""), &DEALER_PRICES);
     client.wait_for_messages("35=A", 1);
@@ -223,6 +232,8 @@ async fn trade_with_quickfix_through_gateway_restarts() {
     client.wait_for_messages("35=AK|11=package", 2);
     dealer.wait_for_messages("35=AK", 4);
     client.wait_for_messages("150=4|11=declined|58=no_trade", 1);
+
+    client.send_message("35=AU|664=any|75=20270115|60=20270115-12:00:00|940=3");
 
     // A full resend must be valid, and must reach neither application.
     for (engine, fill_count) in [(&mut client, 5), (&mut dealer, 4)] {

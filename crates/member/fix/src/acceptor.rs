@@ -104,6 +104,7 @@ impl Acceptor {
         members.iter_mut().for_each(|member| member.session.count_unconfirmed_reports());
         let context = Context {
             time: Time::default(),
+            started_ms: None,
             network_id,
             instruments: Instruments::new(&market),
             market,
@@ -182,6 +183,7 @@ impl Acceptor {
     /// It must run at start, after each burst of inputs, and when [`Acceptor::get_next_deadline_ms`] passes.
     pub fn advance(&mut self, time: Time) -> Effects {
         self.context.time = time;
+        self.context.started_ms.get_or_insert(time.monotonic_ms);
         while let Some(&(_, timer)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= time.monotonic_ms) {
             self.timers.pop_first();
             match timer {

@@ -65,6 +65,8 @@ pub(crate) enum Purpose {
 
 pub(crate) struct Context {
     pub time: Time,
+    /// The monotonic time of the first [`crate::Acceptor::advance`].
+    pub started_ms: Option<u64>,
     pub network_id: NetworkId,
     pub market: Arc<Market>,
     pub instruments: Instruments,

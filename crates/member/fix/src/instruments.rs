@@ -30,7 +30,7 @@ pub(crate) fn format_date(date: impl Into<civil::Date>) -> impl Display {
     date.into().strftime("%Y%m%d")
 }
 
-fn format_pair(instrument: &Instrument) -> Option<String> {
+pub(crate) fn format_pair(instrument: &Instrument) -> Option<String> {
     match instrument.kind {
         InstrumentKind::Bond(_) => None,
         InstrumentKind::Fx { base_currency } => Some(format!("{base_currency}/{}", instrument.currency)),

@@ -16,10 +16,12 @@ mod context;
 mod instruments;
 mod member;
 mod order_entry;
+mod quote_entry;
 mod reports;
 mod server;
 mod session;
 mod storage;
+mod terms;
 
 pub use acceptor::{Acceptor, AcceptorConfig, Input};
 pub use context::{Action, ConnectionId, Effects, Time};

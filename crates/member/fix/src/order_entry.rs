@@ -1,142 +1,151 @@
 //! Decodes NewOrderSingle and NewOrderMultileg. A field that the order would not honour is refused.
 
 use vireo_gateway::api::{NewOrder, NewOrderLine};
-use vireo_market::{Date, Instrument, MemberId};
-use vireo_protocol::{Mode, Side};
-
-use crate::{
-    codec::{FieldError, Message, MessageType, tag},
-    context::Context,
-    instruments::{InstrumentTags, LEG_TAGS, SINGLE_TAGS, format_date, get_dealt_currency, get_price_type},
+use vireo_market::{Currency, Date, Instrument, MAX_REFERENCE_BYTES, MemberId, ReferenceValue};
+use vireo_protocol::{
+    Mode, Side, check_count,
+    limits::{MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER},
 };
 
-/// The values of PartyRole (452) that name a dealer to ask: contra firm and liquidity provider.
-const DEALER_ROLES: [u64; 2] = [17, 35];
+use crate::{
+    codec::{FieldError, Message, MessageType, RejectReason, tag},
+    context::Context,
+    instruments::format_date,
+    terms::{
+        LEG_LINE_TAGS, LineTags, SINGLE_LINE_TAGS, TermsError, check_package, check_settlement, check_value,
+        create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
+        decode_quantity,
+    },
+};
 
-/// Values of OrdRejReason (103).
-#[derive(Clone, Copy)]
-pub(crate) enum OrderRejectReason {
-    UnknownSymbol = 1,
-    UnknownOrder = 5,
-    DuplicateOrder = 6,
-    Unsupported = 11,
-    IncorrectQuantity = 13,
-    Other = 99,
-}
+/// An order is stale if any of its timestamps is older than this.
+const MAX_ORDER_AGE_MS: u64 = 30_000;
+/// The `received_unix_ms` of a stale order. The gateway answers with the original's status if it has one. Otherwise
+/// it makes no attempt, and reports the expiry once no attempt of a lost original can trade either.
+pub(crate) const STALE_RECEIPT_TIME_MS: u64 = 0;
 
-pub(crate) enum OrderError {
-    /// Answered with a Reject.
-    Field(FieldError),
-    /// Answered with an ExecutionReport.
-    Refused(OrderRejectReason, String),
-}
-
-impl From<FieldError> for OrderError {
-    fn from(error: FieldError) -> Self {
-        Self::Field(error)
-    }
-}
-
-struct LineTags {
-    instrument: InstrumentTags,
-    side: u32,
-    quantity: u32,
-    price: u32,
-}
-
-const SINGLE_LINE_TAGS: LineTags =
-    LineTags { instrument: SINGLE_TAGS, side: tag::SIDE, quantity: tag::ORDER_QTY, price: tag::PRICE };
-const LEG_LINE_TAGS: LineTags =
-    LineTags { instrument: LEG_TAGS, side: tag::LEG_SIDE, quantity: tag::LEG_QTY, price: tag::LEG_PRICE };
-
-fn create_unsupported_error(text: impl Into<String>) -> OrderError {
-    OrderError::Refused(OrderRejectReason::Unsupported, text.into())
-}
-
-/// Fails if `tag` is present with a value outside `values`.
-fn check_value(message: &Message, tag: u32, values: &[&str]) -> Result<(), OrderError> {
-    match message.find_text(tag)? {
-        Some(_) if values.is_empty() => Err(create_unsupported_error(format!("tag {tag} must be absent"))),
-        Some(value) if !values.contains(&value) => {
-            Err(create_unsupported_error(format!("tag {tag} must be {}", values.join(" or "))))
-        }
-        _ => Ok(()),
-    }
-}
-
-pub(crate) fn decode_order(context: &Context, message: &Message) -> Result<NewOrder, OrderError> {
+pub(crate) fn decode_order(
+    context: &Context,
+    member: &MemberId,
+    message: &Message,
+) -> Result<NewOrder, TermsError> {
     let order_id = message.get_identifier(tag::CL_ORD_ID)?.to_owned();
+    let now_ms = context.time.utc.0;
     check_value(message, tag::ORD_TYPE, &["1", "2"])?;
-    // Day, immediate or cancel, and fill or kill all hold for one auction of the whole quantity.
-    check_value(message, tag::TIME_IN_FORCE, &["0", "3", "4"])?;
-    let mut settlement_date = None;
-    decode_date(context, message, tag::SETTL_DATE, &mut settlement_date)?;
+    // Day, immediate or cancel, fill or kill, and good till date all hold for one auction of the whole quantity.
+    check_value(message, tag::TIME_IN_FORCE, &["0", "3", "4", "6"])?;
+    // Quantities are in units.
+    check_value(message, tag::QTY_TYPE, &["0"])?;
     check_value(message, tag::SETTLEMENT_MODE, &["O", "P"])?;
+    let expiry = match message.find_text(tag::TIME_IN_FORCE)? {
+        Some("6") => Some(message.get_timestamp(tag::EXPIRE_TIME)?),
+        _ => message.find_timestamp(tag::EXPIRE_TIME)?,
+    };
+    let is_stale = is_stale(context, message)? || expiry.is_some_and(|expiry| expiry.0 <= now_ms);
+    if !is_stale {
+        check_value(
+            message,
+            tag::TRADE_DATE,
+            &[&format_date(context.market.get_trade_date(now_ms)).to_string()],
+        )?;
+    }
+    let mut settlement_date = None;
+    decode_date(context, message, &SINGLE_LINE_TAGS, &mut settlement_date)?;
     let has_limit = message.get_text(tag::ORD_TYPE)? == "2";
     let lines = if message.get_type() == Some(MessageType::NewOrderMultileg) {
         decode_legs(context, message, &mut settlement_date)?
     } else {
-        let (instrument, line) = decode_line(context, message, &SINGLE_LINE_TAGS)?;
-        check_value(message, tag::CURRENCY, &[get_dealt_currency(instrument)])?;
-        check_value(message, tag::PRICE_TYPE, &[get_price_type(instrument)])?;
-        vec![line]
+        vec![decode_single_line(context, message)?]
     };
     if lines.iter().any(|line| line.limit_price.is_some()) != has_limit {
         return Err(create_unsupported_error(
             "OrdType (40) must be 2 for an order with a limit price, and 1 for one without",
         ));
     }
+    let reference = message.find_text(tag::TEXT)?.unwrap_or_default().to_owned();
+    let dealers = decode_counterparties(message, member)?;
+    let currency_values = decode_currency_values(message)?;
+    // The gateway checks these too, but only after the order has taken space in the log and in memory.
+    for (tag, count, max_count) in [
+        (tag::TEXT, reference.len(), MAX_REFERENCE_BYTES),
+        (tag::NO_LEGS, lines.len(), MAX_LINES_PER_ORDER),
+        (tag::NO_PARTY_IDS, dealers.len(), MAX_QUOTES_PER_ORDER),
+        (tag::NO_CURRENCY_VALUES, currency_values.len(), MAX_LINES_PER_ORDER),
+    ] {
+        check_count("length", count, 0, max_count).map_err(|error| create_value_error(tag, error))?;
+    }
     Ok(NewOrder {
         order_id,
-        reference: message.find_text(tag::TEXT)?.unwrap_or_default().to_owned(),
+        reference,
         lines,
-        dealers: decode_dealers(message)?,
-        mode: if message.find_text(tag::SETTLEMENT_MODE)? == Some("P") {
-            Mode::Proven
-        } else {
+        dealers,
+        mode: if message.find_text(tag::SETTLEMENT_MODE)? == Some("O") {
             Mode::Optimistic
+        } else {
+            Mode::Proven
         },
         path_count: 1,
-        lifetime_ms: None,
-        received_unix_ms: None,
-        currency_values: Vec::new(),
         settlement_date,
+        lifetime_ms: expiry.filter(|_| !is_stale).map(|expiry| expiry.0 - now_ms),
+        received_unix_ms: Some(if is_stale { STALE_RECEIPT_TIME_MS } else { now_ms }),
+        currency_values,
     })
 }
 
-/// Sets `date` to the value of `tag`, if the message has one. Every date of an order must be the same.
+/// A copy of an order from before the acceptor's start is stale at any age. An acceptor that has lost its disk asks
+/// for such copies by itself, and the original may have had a final answer.
+fn is_stale(context: &Context, message: &Message) -> Result<bool, FieldError> {
+    let sending_time = message.get_timestamp(tag::SENDING_TIME)?;
+    let earlier_times =
+        [message.find_timestamp(tag::ORIG_SENDING_TIME)?, message.find_timestamp(tag::TRANSACT_TIME)?];
+    let first_time = earlier_times.into_iter().flatten().fold(sending_time, Ord::min);
+    let is_copy = message.get_flag(tag::POSS_DUP_FLAG)? || message.get_flag(tag::POSS_RESEND)?;
+    let uptime_ms = context.started_ms.map_or(0, |started_ms| context.time.monotonic_ms - started_ms);
+    Ok(first_time.0 + MAX_ORDER_AGE_MS < context.time.utc.0
+        || (is_copy && sending_time.0 - first_time.0 > uptime_ms))
+}
+
+/// Sets `date` to the settlement date in `fields`, if they have one. Every date of an order must be the same.
 ///
 /// An earlier business date passes, so that the gateway recognizes a repeated order. It refuses a new one.
 fn decode_date(
     context: &Context,
-    message: &Message,
-    tag: u32,
+    fields: &Message,
+    tags: &LineTags,
     date: &mut Option<Date>,
-) -> Result<(), OrderError> {
-    let Some(text) = message.find_text(tag)? else { return Ok(()) };
-    let mut earlier_dates = context.market.history.rolls.iter().map(|roll| roll.previous_date);
-    let earlier_date = earlier_dates.rfind(|earlier| format_date(*earlier).to_string() == text);
-    let expected = *date.get_or_insert(earlier_date.unwrap_or(context.market.settlement_date));
-    check_value(message, tag, &[&format_date(expected).to_string()])
+) -> Result<(), TermsError> {
+    let market = &context.market;
+    if let Some(text) = fields.find_text(tags.settlement_date)? {
+        let mut earlier_dates = market.history.rolls.iter().map(|roll| roll.previous_date);
+        let earlier_date = earlier_dates.rfind(|earlier| format_date(*earlier).to_string() == text);
+        date.get_or_insert(earlier_date.unwrap_or(market.settlement_date));
+    }
+    check_settlement(fields, tags, date.unwrap_or(market.settlement_date))
+}
+
+fn decode_single_line(context: &Context, message: &Message) -> Result<NewOrderLine, TermsError> {
+    let (instrument, line) = decode_line(context, message, &SINGLE_LINE_TAGS)?;
+    check_value(message, tag::SETTL_CURRENCY, &[instrument.currency.as_str()])?;
+    if decode_quantity(message, tag::MIN_QTY, instrument)? > Some(line.quantity) {
+        return Err(create_unsupported_error("tag 110 must not exceed OrderQty (38)"));
+    }
+    Ok(line)
 }
 
 fn decode_legs(
     context: &Context,
     message: &Message,
     settlement_date: &mut Option<Date>,
-) -> Result<Vec<NewOrderLine>, OrderError> {
+) -> Result<Vec<NewOrderLine>, TermsError> {
     check_value(message, tag::PRICE, &[])?;
-    check_value(message, tag::ORDER_QTY, &["1"])?;
-    check_value(message, tag::SIDE, &["B", "1"])?;
+    check_package(message)?;
     let legs = message.list_entries(tag::NO_LEGS, tag::LEG_SYMBOL)?;
     if legs.len() < 2 {
         return Err(create_unsupported_error("NoLegs (555) must be at least 2"));
     }
     let decode_leg = |leg| {
-        let (instrument, line) = decode_line(context, leg, &LEG_LINE_TAGS)?;
-        check_value(leg, tag::LEG_CURRENCY, &[get_dealt_currency(instrument)])?;
-        decode_date(context, leg, tag::LEG_SETTL_DATE, settlement_date)?;
-        Ok(line)
+        decode_date(context, leg, &LEG_LINE_TAGS, settlement_date)?;
+        Ok(decode_line(context, leg, &LEG_LINE_TAGS)?.1)
     };
     legs.iter().map(decode_leg).collect()
 }
@@ -145,38 +154,26 @@ fn decode_line<'a>(
     context: &'a Context,
     fields: &Message,
     tags: &LineTags,
-) -> Result<(&'a Instrument, NewOrderLine), OrderError> {
-    let [symbol_tag, security_id_tag, _] = tags.instrument;
-    let name = fields.get_identifier(if fields.find_text(security_id_tag)?.is_some() {
-        security_id_tag
-    } else {
-        symbol_tag
-    })?;
-    let instrument = (context.instruments.find_instrument(&context.market, name)).ok_or_else(|| {
-        OrderError::Refused(OrderRejectReason::UnknownSymbol, format!("instrument {name} is not listed"))
-    })?;
+) -> Result<(&'a Instrument, NewOrderLine), TermsError> {
+    let instrument = decode_instrument(context, fields, tags)?;
     check_value(fields, tags.side, &["1", "2"])?;
     let side = if fields.get_text(tags.side)? == "1" { Side::Buy } else { Side::Sell };
-    let quantity = (instrument.parse_quantity(fields.get_text(tags.quantity)?)).map_err(|error| {
-        OrderError::Refused(OrderRejectReason::IncorrectQuantity, format!("tag {}: {error}", tags.quantity))
-    })?;
-    let limit_price = (fields.find_text(tags.price)?.map(|text| instrument.parse_price(text)).transpose())
-        .map_err(|error| {
-            OrderError::Refused(OrderRejectReason::Other, format!("tag {}: {error}", tags.price))
-        })?;
+    let quantity = decode_quantity(fields, tags.quantity, instrument)?
+        .ok_or(FieldError::new(tags.quantity, RejectReason::Missing))?;
+    let limit_price =
+        (fields.find_text(tags.limit_price)?.map(|text| instrument.parse_price(text)).transpose())
+            .map_err(|error| create_value_error(tags.limit_price, error))?;
     Ok((instrument, NewOrderLine { instrument: instrument.id.clone(), side, quantity, limit_price }))
 }
 
-/// An order that names no dealer goes to all of them.
-fn decode_dealers(message: &Message) -> Result<Vec<MemberId>, OrderError> {
-    let mut dealers = Vec::new();
-    for party in message.list_entries(tag::NO_PARTY_IDS, tag::PARTY_ID)? {
-        if DEALER_ROLES.contains(&party.get_number(tag::PARTY_ROLE)?) {
-            let dealer = party.get_identifier(tag::PARTY_ID)?.parse::<MemberId>();
-            dealers.push(
-                dealer.map_err(|error| OrderError::Refused(OrderRejectReason::Other, error.to_string()))?,
-            );
-        }
-    }
-    Ok(dealers)
+fn decode_currency_values(message: &Message) -> Result<Vec<(Currency, ReferenceValue)>, TermsError> {
+    let decode_entry = |entry: &Message| {
+        let (currency, value) =
+            (entry.get_identifier(tag::VALUED_CURRENCY)?, entry.get_identifier(tag::CURRENCY_VALUE)?);
+        Ok((
+            currency.parse().map_err(|error| create_value_error(tag::VALUED_CURRENCY, error))?,
+            value.parse().map_err(|error| create_value_error(tag::CURRENCY_VALUE, error))?,
+        ))
+    };
+    message.list_entries(tag::NO_CURRENCY_VALUES, tag::VALUED_CURRENCY)?.iter().map(decode_entry).collect()
 }

@@ -10,9 +10,10 @@ use vireo_protocol::{Nullifier, Party, Side};
 
 use crate::{
     codec::{Body, Message, MessageType, UtcTimestamp, tag},
+    context::Context,
     instruments::{NO_SYMBOL, PACKAGE_SIDE, SINGLE_TAGS, format_date, format_side, get_dealt_currency},
     member::PendingTrade,
-    order_entry::OrderRejectReason,
+    terms::OrderRejectReason,
 };
 
 /// The ExecID of a status report, as the specification requires.
@@ -32,7 +33,7 @@ pub(crate) enum Status {
 }
 
 impl Status {
-    fn as_code(self) -> char {
+    pub fn as_code(self) -> char {
         char::from(self as u8)
     }
 }
@@ -63,6 +64,10 @@ impl Subject {
         }
     }
 
+    pub fn create_undisclosed() -> Self {
+        Self::Unknown { symbol: NO_SYMBOL.to_owned(), side: '7' }
+    }
+
     pub fn from_message(message: &Message) -> Self {
         let side = message.find_echo(tag::SIDE).and_then(|side| side.parse().ok());
         Self::Unknown {
@@ -74,7 +79,7 @@ impl Subject {
 
     fn from_trade(trade: &TradeStatus) -> Self {
         match &trade.lines[..] {
-            [] => Self::Unknown { symbol: NO_SYMBOL.to_owned(), side: '7' },
+            [] => Self::create_undisclosed(),
             [line] => Self::Line {
                 instrument: line.instrument.clone(),
                 side: get_own_side(trade, line),
@@ -127,7 +132,23 @@ pub(crate) struct OrderReporter<'a> {
     pub subject: Subject,
 }
 
-impl OrderReporter<'_> {
+impl<'a> OrderReporter<'a> {
+    pub fn new(context: &'a Context, nullifier: Nullifier, order_id: &'a str, subject: Subject) -> Self {
+        Self { market: &context.market, time: context.time.utc, order_id: Some(order_id), nullifier, subject }
+    }
+
+    /// Like [`Self::create_transition`], as the answer to the OrderCancelRequest `cancellation_id`.
+    pub fn create_cancel_answer(self, cancellation_id: &'a str, status: Status, text: &str) -> Body {
+        // A provisional failure may already have used the ExecID of this transition.
+        let kind = if status == Status::PendingCancel { 'R' } else { 'O' };
+        let (execution_id, order_id) =
+            (format!("{:.24}-{kind}{}", self.nullifier, status.as_code()), self.order_id);
+        (Self { order_id: Some(cancellation_id), ..self })
+            .create_report(execution_id, status.as_code(), status, None)
+            .add_optional_field(tag::ORIG_CL_ORD_ID, order_id)
+            .add_field(tag::TEXT, text)
+    }
+
     /// Reports the one change of the order to `status`.
     pub fn create_transition(&self, status: Status, text: &str) -> Body {
         let execution_id = format!("{:.24}-O{}", self.nullifier, status.as_code());
@@ -329,6 +350,8 @@ impl TradeReporter<'_> {
             .add_field(tag::NO_ORDERS, 1)
             .add_field(tag::CL_ORD_ID, self.trade.order_id.as_deref().unwrap_or("NONE"))
             .add_field(tag::ORDER_ID, self.trade.status.nullifier)
+            .add_field(tag::NO_UNDERLYINGS, 0)
+            .add_field(tag::NO_LEGS, 0)
             .add_field(tag::NO_CAPACITIES, 1)
             .add_field(tag::ORDER_CAPACITY, 'P')
             .add_field(tag::ORDER_CAPACITY_QTY, &amounts.quantity);
@@ -347,7 +370,7 @@ impl TradeReporter<'_> {
             .add_field(tag::SIDE, format_side(get_own_side(&self.trade.status, line)))
             .add_field(tag::CURRENCY, get_dealt_currency(instrument))
             .add_field(tag::TRANSACT_TIME, self.time)
-            .add_field(tag::TRADE_DATE, format_date(self.trade.trade_time.to_datetime()))
+            .add_field(tag::TRADE_DATE, format_date(self.market.get_trade_date(self.trade.trade_time.0)))
             .add_field(tag::SETTL_DATE, format_date(line.settlement_date))
             .add_field(tag::GROSS_TRADE_AMT, instrument.format_cash(line.principal))
             .add_field(tag::NET_MONEY, instrument.format_cash(line.cash));

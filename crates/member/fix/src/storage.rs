@@ -12,11 +12,12 @@ use vireo_runtime::LogCommand;
 
 use crate::{
     Action,
-    member::{PendingTrade, StoredOrder, TradeCursor},
+    member::{PendingTrade, StoredOrder, StoredOrderV1, TradeCursor},
     session::{SentMessage, SequenceNumbers},
 };
 
-const LOG_VERSION: u32 = 1;
+/// Version 2 appends [`Change::Order`], so one decoder reads both.
+const LOG_VERSION: u32 = 2;
 const RETAINED_GENERATION_COUNT: u64 = 8;
 
 /// A value of `None` deletes the record.
@@ -27,8 +28,9 @@ pub(crate) enum Change {
     SequencesReset,
     Message(u64, Arc<SentMessage>),
     Cursor(TradeCursor),
-    Order(Nullifier, Option<Arc<StoredOrder>>),
+    OrderV1(Nullifier, Option<StoredOrderV1>),
     Trade(Nullifier, Option<Arc<PendingTrade>>),
+    Order(Nullifier, Option<Arc<StoredOrder>>),
 }
 
 /// A record with the generation of its latest copy in the log.
@@ -75,7 +77,7 @@ impl LogWriter {
         mut restore_change: impl FnMut(&MemberId, Change, u64),
     ) -> anyhow::Result<Self> {
         let header = match entries.last() {
-            Some(entry) => split_entry(entry, network_id)?.0,
+            Some(entry) => EntryHeader { version: LOG_VERSION, ..split_entry(entry, network_id)?.0 },
             None => EntryHeader { version: LOG_VERSION, network_id, generation: 0, first_generation: 0 },
         };
         let mut written_bytes = 0;
@@ -143,7 +145,10 @@ impl LogWriter {
 fn split_entry(mut entry: &[u8], network_id: NetworkId) -> anyhow::Result<(EntryHeader, &[u8])> {
     let header = EntryHeader::deserialize(&mut entry).context("a FIX log entry has no header")?;
     let version = header.version;
-    ensure!(version == LOG_VERSION, "FIX log version {version} is not supported, expected {LOG_VERSION}");
+    ensure!(
+        (1..=LOG_VERSION).contains(&version),
+        "FIX log version {version} is not supported, expected 1 to {LOG_VERSION}"
+    );
     ensure!(
         header.network_id == network_id,
         "the FIX log is of network {}, expected {network_id}",

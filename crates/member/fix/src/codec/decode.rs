@@ -27,6 +27,8 @@ pub enum FrameError {
 pub enum RejectReason {
     #[error("is required")]
     Missing = 1,
+    #[error("is not supported in this message")]
+    Unsupported = 2,
     #[error("has no value")]
     Empty = 4,
     #[error("has a value that is out of range")]
@@ -37,6 +39,8 @@ pub enum RejectReason {
     WrongCompId = 9,
     #[error("is too far from the acceptor's clock, or is later than SendingTime")]
     InaccurateTime = 10,
+    #[error("is not a MsgType of FIX 4.4")]
+    InvalidMessageType = 11,
     #[error("appears more than once")]
     Repeated = 13,
     #[error("must be the first field of its group")]
@@ -165,6 +169,10 @@ impl<'a> Message<'a> {
 
     pub fn get_timestamp(&self, tag: u32) -> Result<UtcTimestamp, FieldError> {
         self.get_value(tag, UtcTimestamp::parse)
+    }
+
+    pub fn find_timestamp(&self, tag: u32) -> Result<Option<UtcTimestamp>, FieldError> {
+        self.find_text(tag)?.map(|_| self.get_timestamp(tag)).transpose()
     }
 
     /// An absent flag is false.

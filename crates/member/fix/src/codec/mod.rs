@@ -1,11 +1,13 @@
 //! The FIX 4.4 tag-value encoding.
 
 mod decode;
+mod dictionary;
 mod encode;
 pub mod tag;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use decode::{FieldError, FrameError, Message, RejectReason, find_frame_length};
+pub use dictionary::{InboundTags, is_valid_message_type};
 pub use encode::{Body, Header, UtcTimestamp};
 
 /// The limit of BodyLength (9). A package of 128 legs takes about 10 KiB.
@@ -64,4 +66,7 @@ define_message_types! {
     QuoteRequestReject = "AG",
     QuoteStatusReport = "AI",
     QuoteResponse = "AJ",
+    OrderCancelRequest = "F",
+    OrderCancelReject = "9",
+    ConfirmationAck = "AU",
 }

@@ -1,12 +1,14 @@
 //! One hosted member: its session, and the application state behind it.
 
+mod cancellations;
 mod orders;
 mod quotes;
+mod stored_order;
 mod trades;
 
 use std::sync::Arc;
 
-pub(crate) use orders::StoredOrder;
+pub(crate) use stored_order::{StoredOrder, StoredOrderV1};
 pub(crate) use trades::{PendingTrade, TradeCursor};
 use vireo_gateway::{
     api::{ApiError, Call, EventKind, MemberEvent, OrderState, OrderStatus, Reply},
@@ -17,7 +19,7 @@ use vireo_market::MemberId;
 use self::{orders::Orders, quotes::Requests, trades::Trades};
 use crate::{
     ConnectionId,
-    codec::{Message, MessageType, tag},
+    codec::{FieldError, Message, MessageType, tag},
     context::{Context, Purpose},
     session::{BusinessRejectReason, Session},
     storage::{Change, LogWriter, Logged},
@@ -59,6 +61,10 @@ impl Member {
                 self.session.restore_report(sequence, Logged { value, generation })
             }
             Change::Cursor(cursor) => self.trades.restore_cursor(cursor),
+            Change::OrderV1(nullifier, order) => self.restore_change(
+                Change::Order(nullifier, order.map(|order| Arc::new(order.into()))),
+                generation,
+            ),
             Change::Order(nullifier, order) => {
                 self.orders.restore_order(nullifier, order.map(|value| Logged { value, generation }))
             }
@@ -97,12 +103,14 @@ impl Member {
                 self.handle_order(context, message)
             }
             Some(MessageType::OrderStatusRequest) => self.handle_status_request(context, message),
+            Some(MessageType::OrderCancelRequest) => self.handle_cancel_request(context, message),
+            Some(MessageType::ConfirmationAck) => self.handle_confirmation_ack(context, message),
             Some(MessageType::Quote) => self.handle_quote(context, message),
             Some(MessageType::QuoteRequestReject) => self.handle_decline(context, message),
             _ => {
                 let reason = BusinessRejectReason::UnsupportedMessageType;
                 let text = match message.get_text(tag::MSG_TYPE) {
-                    Ok("F" | "G" | "AC") => "an order cannot be cancelled or replaced",
+                    Ok("G" | "AC") => "an order cannot be replaced; cancel it and send another",
                     Ok("Z") => "a quote is firm until it expires; ValidUntilTime (62) shortens that",
                     _ => "unsupported MsgType",
                 };
@@ -177,6 +185,20 @@ impl Member {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    /// Accepts "received" and "affirmed", which need no answer.
+    fn handle_confirmation_ack(
+        &mut self,
+        context: &mut Context,
+        message: &Message,
+    ) -> Result<(), FieldError> {
+        message.get_identifier(tag::CONFIRM_ID)?;
+        if !matches!(message.get_number(tag::AFFIRM_STATUS)?, 1 | 3) {
+            let text = "tag 940 must be 1 or 3, since a settlement is final";
+            self.session.reject_request(context, message, BusinessRejectReason::Other, text);
+        }
+        Ok(())
     }
 
     fn refuse_request(&mut self, context: &mut Context, message: &Message, text: &str) {

@@ -7,53 +7,35 @@
 //! not the gateway's sync. A check, which stores nothing and can therefore start at once, obtains that consent while
 //! the order is being synced. See `journal/fix-session.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure, NewOrder, NewOrderV1, OrderState, Reply};
+use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure, NewOrder, OrderState, Reply};
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
 
-use super::Member;
+use super::{Member, StoredOrder, stored_order::Phase};
 use crate::{
-    codec::{Body, FieldError, Message, tag},
+    codec::{FieldError, Message, tag},
     context::{Context, Purpose},
-    order_entry::{OrderError, OrderRejectReason, decode_order},
+    order_entry::{STALE_RECEIPT_TIME_MS, decode_order},
     reports::{OrderReporter, Status, Subject, describe_failure},
     storage::{Change, LogWriter, Logged},
+    terms::{OrderRejectReason, TermsError},
 };
 
 const MAX_OPEN_ORDERS: usize = 65_536;
 /// New orders are refused for at least this long after an overload, so it is short of what the gateway's queue holds.
 const SUBMISSION_RETRY_DELAY_MS: u64 = 20;
 
-/// What the member has last been told.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Phase {
-    Unacknowledged,
-    Acknowledged,
-    Failing(Failure),
-}
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct StoredOrder {
-    #[borsh(serialize_with = "serialize_order", deserialize_with = "deserialize_order")]
-    order: NewOrder,
-    phase: Phase,
-}
-
-fn serialize_order(order: &NewOrder, writer: &mut impl std::io::Write) -> std::io::Result<()> {
-    NewOrderV1::from(order.clone()).serialize(writer)
-}
-
-fn deserialize_order(reader: &mut impl std::io::Read) -> std::io::Result<NewOrder> {
-    NewOrderV1::deserialize_reader(reader).map(Into::into)
-}
-
 struct OpenOrder {
     stored: Logged<StoredOrder>,
     /// The submission that has no reply yet.
     call_id: Option<u64>,
+    /// Whether the last cancellation found no such order at the gateway.
+    is_unknown: bool,
 }
 
 #[derive(Default)]
@@ -73,9 +55,19 @@ impl Orders {
         self.open.is_empty()
     }
 
+    pub fn is_full(&self) -> bool {
+        self.open.len() >= MAX_OPEN_ORDERS
+    }
+
+    pub fn get_order(&self, nullifier: &Nullifier) -> Option<&StoredOrder> {
+        self.open.get(nullifier).map(|open| &*open.stored.value)
+    }
+
     pub fn restore_order(&mut self, nullifier: Nullifier, stored: Option<Logged<StoredOrder>>) {
         match stored {
-            Some(stored) => self.open.insert(nullifier, OpenOrder { stored, call_id: None }),
+            Some(stored) => {
+                self.open.insert(nullifier, OpenOrder { stored, call_id: None, is_unknown: false })
+            }
             None => self.open.remove(&nullifier),
         };
     }
@@ -94,39 +86,6 @@ impl Orders {
     }
 }
 
-fn create_reporter<'a>(
-    context: &'a Context,
-    nullifier: Nullifier,
-    order_id: &'a str,
-    subject: Subject,
-) -> OrderReporter<'a> {
-    OrderReporter {
-        market: &context.market,
-        time: context.time.utc,
-        order_id: Some(order_id),
-        nullifier,
-        subject,
-    }
-}
-
-impl StoredOrder {
-    fn create_reporter<'a>(&'a self, context: &'a Context, nullifier: Nullifier) -> OrderReporter<'a> {
-        create_reporter(context, nullifier, &self.order.order_id, Subject::from_order(&self.order))
-    }
-
-    /// The gateway may know more, but a status must not overtake the reports that are still to come.
-    fn create_status(&self, context: &Context, nullifier: Nullifier) -> Body {
-        let reporter = self.create_reporter(context, nullifier);
-        match self.phase {
-            Phase::Unacknowledged => reporter.create_status(Status::PendingNew, ""),
-            Phase::Acknowledged => reporter.create_status(Status::New, ""),
-            Phase::Failing(failure) => {
-                reporter.create_status(Status::PendingCancel, describe_failure(failure))
-            }
-        }
-    }
-}
-
 impl Member {
     pub(super) fn handle_order(
         &mut self,
@@ -135,11 +94,15 @@ impl Member {
     ) -> Result<(), FieldError> {
         let order_id = message.get_identifier(tag::CL_ORD_ID)?;
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
-        let original = self.orders.open.get(&nullifier).map(|open| &open.stored.value);
-        let (reason, text) = match (decode_order(context, message), original) {
-            (Err(OrderError::Field(error)), _) => return Err(error),
-            (Err(OrderError::Refused(reason, text)), None) => (reason, text),
-            (Ok(order), Some(original)) if original.order == order => {
+        let original = self.orders.get_order(&nullifier);
+        let (reason, text) = match (decode_order(context, &self.identity.member, message), original) {
+            (Err(TermsError::Field(error)), _) => return Err(error),
+            (Err(TermsError::Refused(reason, text)), None) => (reason, text),
+            (_, Some(StoredOrder { order: None, .. })) => {
+                self.refuse_request(context, message, "a cancellation of this ClOrdID is in progress");
+                return Ok(());
+            }
+            (Ok(order), Some(original)) if original.has_terms(order.clone()) => {
                 self.session.send_report(context, original.create_status(context, nullifier), false);
                 return Ok(());
             }
@@ -147,19 +110,24 @@ impl Member {
                 (OrderRejectReason::DuplicateOrder, "ClOrdID is in use with other terms".to_owned())
             }
             (Ok(order), None) => {
-                if !self.orders.deferred.is_empty() || self.orders.open.len() >= MAX_OPEN_ORDERS {
+                if !self.orders.deferred.is_empty() || self.orders.is_full() {
                     self.refuse_request(context, message, "the gateway is overloaded");
                 } else {
-                    self.store_order(context, nullifier, StoredOrder { order, phase: Phase::Unacknowledged });
-                    self.orders.unsubmitted.push(nullifier);
+                    self.queue_order(context, nullifier, StoredOrder::new(order_id, Some(order)));
                 }
                 return Ok(());
             }
         };
-        let reporter = create_reporter(context, nullifier, order_id, Subject::from_message(message));
+        let reporter = OrderReporter::new(context, nullifier, order_id, Subject::from_message(message));
         let report = reporter.create_rejection(self.session.create_unique_id(context), reason, &text);
         self.session.send_report(context, report, false);
         Ok(())
+    }
+
+    /// Logs `stored` and queues its submission, which supersedes one that has no reply yet.
+    pub(super) fn queue_order(&mut self, context: &mut Context, nullifier: Nullifier, stored: StoredOrder) {
+        self.store_order(context, nullifier, stored).call_id = None;
+        self.orders.unsubmitted.push(nullifier);
     }
 
     /// An order waits for the member's trade cursor, which must precede its fill.
@@ -173,11 +141,25 @@ impl Member {
                 continue;
             };
             let (member, stored) = (self.identity.member.clone(), open.stored.value.clone());
-            let call = Call::SubmitOrder { member: member.clone(), order: stored.order.clone() };
+            let call = match (stored.order.clone(), &stored.cancellation_id) {
+                (Some(order), None) => Call::SubmitOrder { member, order },
+                // The gateway records it as failed, so a delayed copy of the first submission cannot trade.
+                (Some(order), Some(_)) if open.is_unknown => Call::SubmitOrder {
+                    member,
+                    order: NewOrder { received_unix_ms: Some(STALE_RECEIPT_TIME_MS), ..order },
+                },
+                _ => Call::CancelOrder { member, order_id: stored.order_id.clone() },
+            };
             let submission_id = self.start_call(context, Purpose::Order(nullifier), call);
             self.orders.open.entry(nullifier).and_modify(|open| open.call_id = Some(submission_id));
-            if stored.phase == Phase::Unacknowledged {
-                let call = Call::CheckOrder { member, order: stored.order.clone() };
+            if let StoredOrder {
+                order: Some(order),
+                phase: Phase::Unacknowledged,
+                cancellation_id: None,
+                ..
+            } = &*stored
+            {
+                let call = Call::CheckOrder { member: self.identity.member.clone(), order: order.clone() };
                 self.start_call(context, Purpose::Check { nullifier, submission_id }, call);
             }
         }
@@ -210,9 +192,28 @@ impl Member {
             return;
         };
         open.call_id = None;
+        open.is_unknown = matches!(reply, Err(ApiError { code: ErrorCode::NotFound, .. }));
+        let stored = open.stored.value.clone();
         self.orders.deferred.remove(&nullifier);
         match reply {
-            Ok(Reply::Order(report)) => self.update_order(context, nullifier, report.status.state),
+            Ok(Reply::Order(report)) => {
+                let state = report.status.state;
+                if stored.cancellation_id.is_some()
+                    && matches!(state, OrderState::Open | OrderState::Matched { .. })
+                {
+                    self.repeat_submission(context, nullifier);
+                }
+                self.update_order(context, nullifier, state);
+            }
+            Err(ApiError { code: ErrorCode::NotFound, .. }) if stored.order.is_some() => {
+                self.orders.unsubmitted.push(nullifier)
+            }
+            Err(ApiError { code: ErrorCode::NotFound | ErrorCode::InvalidArgument, .. })
+                if stored.order.is_none() =>
+            {
+                self.close_order(context, nullifier);
+                self.reject_cancellation(context, nullifier, &stored, Status::Rejected);
+            }
             Err(ApiError {
                 code: code @ (ErrorCode::Conflict | ErrorCode::InvalidArgument | ErrorCode::Refused),
                 message,
@@ -223,19 +224,19 @@ impl Member {
                 } else {
                     OrderRejectReason::Other
                 };
-                let reporter = open.stored.value.create_reporter(context, nullifier);
-                let report =
-                    reporter.create_rejection(self.session.create_unique_id(context), reason, &message);
-                self.session.send_report(context, report, false);
-                self.close_order(context, nullifier);
+                self.reject_order(context, nullifier, reason, &message);
             }
             // A repeated copy of the call may yet be accepted, so the order cannot be reported as rejected.
             _ => {
-                self.orders.unsubmitted.push(nullifier);
                 self.orders.deferred.insert(nullifier);
-                self.orders.retry_ms.get_or_insert(context.time.monotonic_ms + SUBMISSION_RETRY_DELAY_MS);
+                self.repeat_submission(context, nullifier);
             }
         }
+    }
+
+    fn repeat_submission(&mut self, context: &Context, nullifier: Nullifier) {
+        self.orders.unsubmitted.push(nullifier);
+        self.orders.retry_ms.get_or_insert(context.time.monotonic_ms + SUBMISSION_RETRY_DELAY_MS);
     }
 
     /// Reports what has changed if the order is open, and the gateway has it in `state`.
@@ -243,7 +244,8 @@ impl Member {
         let Some(stored) = self.orders.open.get(&nullifier).map(|open| open.stored.value.clone()) else {
             return;
         };
-        let (status, text, phase) = match (&state, stored.phase) {
+        let reporter = stored.create_reporter(context, nullifier);
+        let (report, phase) = match (&state, stored.phase) {
             (
                 OrderState::Traded(_) | OrderState::Failed { failure: Failure::Duplicate, is_final: true },
                 _,
@@ -254,15 +256,23 @@ impl Member {
             (OrderState::Failed { is_final: true, .. }, _) => {
                 return self.finish_order(context, nullifier, &state);
             }
-            (&OrderState::Failed { failure, .. }, Phase::Unacknowledged | Phase::Acknowledged) => {
-                (Status::PendingCancel, describe_failure(failure), Phase::Failing(failure))
+            (_, Phase::Cancelling) => return,
+            (OrderState::Failed { .. }, _) if let Some(id) = &stored.cancellation_id => {
+                let text = describe_failure(Failure::Cancelled);
+                (reporter.create_cancel_answer(id, Status::PendingCancel, text), Phase::Cancelling)
             }
-            (_, Phase::Unacknowledged) => (Status::New, "", Phase::Acknowledged),
+            _ if stored.is_stale() => return,
+            (&OrderState::Failed { failure, .. }, Phase::Unacknowledged | Phase::Acknowledged) => (
+                reporter.create_transition(Status::PendingCancel, describe_failure(failure)),
+                Phase::Failing(failure),
+            ),
+            (_, Phase::Unacknowledged) if stored.order.is_some() => {
+                (reporter.create_transition(Status::New, ""), Phase::Acknowledged)
+            }
             _ => return,
         };
-        let report = stored.create_reporter(context, nullifier).create_transition(status, text);
         self.session.send_report(context, report, false);
-        self.store_order(context, nullifier, StoredOrder { order: stored.order.clone(), phase });
+        self.store_order(context, nullifier, StoredOrder { phase, ..(*stored).clone() });
     }
 
     /// Every fill has been reported, so each traded order that is still open repeats an earlier one.
@@ -272,13 +282,17 @@ impl Member {
         }
     }
 
-    /// Returns the ClOrdID of the order, if it was open.
-    pub(super) fn close_order(&mut self, context: &mut Context, nullifier: Nullifier) -> Option<String> {
+    /// Returns the order, if it was open.
+    pub(super) fn close_order(
+        &mut self,
+        context: &mut Context,
+        nullifier: Nullifier,
+    ) -> Option<Arc<StoredOrder>> {
         let open = self.orders.open.remove(&nullifier)?;
         self.orders.traded.remove(&nullifier);
         self.orders.deferred.remove(&nullifier);
         context.log.append_change(&self.identity.member, Change::Order(nullifier, None));
-        Some(open.stored.value.order.order_id.clone())
+        Some(open.stored.value)
     }
 
     pub(super) fn handle_status_request(
@@ -289,8 +303,8 @@ impl Member {
         let order_id = message.get_identifier(tag::CL_ORD_ID)?.to_owned();
         let request_id = message.find_echo(tag::ORD_STATUS_REQ_ID).map(str::to_owned);
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, &order_id);
-        if let Some(open) = self.orders.open.get(&nullifier) {
-            let report = open.stored.value.create_status(context, nullifier);
+        if let Some(stored @ StoredOrder { order: Some(_), .. }) = self.orders.get_order(&nullifier) {
+            let report = stored.create_status(context, nullifier);
             self.session.send_report(
                 context,
                 report.add_optional_field(tag::ORD_STATUS_REQ_ID, request_id),
@@ -321,10 +335,10 @@ impl Member {
             _ => return tracing::warn!(member = %self.identity.member, "an OrderStatusRequest has timed out"),
         };
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
-        let report = match self.orders.open.get(&nullifier) {
-            Some(open) => open.stored.value.create_status(context, nullifier),
-            None => {
-                create_reporter(context, nullifier, order_id, subject).create_state_report(state.as_ref())
+        let report = match self.orders.get_order(&nullifier) {
+            Some(stored @ StoredOrder { order: Some(_), .. }) => stored.create_status(context, nullifier),
+            _ => {
+                OrderReporter::new(context, nullifier, order_id, subject).create_state_report(state.as_ref())
             }
         };
         self.session.send_report(
@@ -334,38 +348,78 @@ impl Member {
         );
     }
 
+    fn reject_order(
+        &mut self,
+        context: &mut Context,
+        nullifier: Nullifier,
+        reason: OrderRejectReason,
+        text: &str,
+    ) {
+        let Some(stored) = self.close_order(context, nullifier) else { return };
+        let execution_id = self.session.create_unique_id(context);
+        let report = stored.create_reporter(context, nullifier).create_rejection(execution_id, reason, text);
+        self.session.send_report(context, report, false);
+        self.reject_cancellation(context, nullifier, &stored, Status::Rejected);
+    }
+
+    /// Reports a final failure, or a trade whose fill was reported before this order's message.
     fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, state: &OrderState) {
-        let Some(stored) = self.orders.open.get(&nullifier).map(|open| &open.stored.value) else { return };
-        let reporter = stored.create_reporter(context, nullifier);
-        let (report, is_possible_resend) = match state {
-            OrderState::Failed { failure: Failure::Duplicate, .. } => {
-                let (execution_id, reason) =
-                    (self.session.create_unique_id(context), OrderRejectReason::DuplicateOrder);
-                (
-                    reporter.create_rejection(
-                        execution_id,
-                        reason,
-                        "an earlier order with this ClOrdID has traded",
-                    ),
-                    false,
-                )
-            }
-            // An order that was never acknowledged may repeat one whose cancellation has been reported.
-            &OrderState::Failed { failure, .. } => (
-                reporter.create_transition(Status::Canceled, describe_failure(failure)),
-                stored.phase == Phase::Unacknowledged,
-            ),
-            _ => (reporter.create_state_report(Some(state)), false),
+        let Some(stored) = self.orders.open.get(&nullifier).map(|open| open.stored.value.clone()) else {
+            return;
         };
-        self.session.send_report(context, report, is_possible_resend);
+        let (reporter, has_terms) = (stored.create_reporter(context, nullifier), stored.order.is_some());
+        // An order that was never acknowledged may repeat one whose cancellation has been reported.
+        let is_unacknowledged = stored.phase == Phase::Unacknowledged;
+        match *state {
+            OrderState::Failed { failure: Failure::Duplicate, .. } if has_terms => {
+                let text = "an earlier order with this ClOrdID has traded";
+                self.reject_order(context, nullifier, OrderRejectReason::DuplicateOrder, text);
+            }
+            OrderState::Failed { failure: Failure::Duplicate, .. } => {
+                self.reject_cancellation(context, nullifier, &stored, Status::Filled)
+            }
+            OrderState::Failed { failure: Failure::Expired, .. } if stored.is_stale() => {
+                let text = "the order is stale: see tags 52, 60, 122 and 126";
+                self.reject_order(context, nullifier, OrderRejectReason::StaleOrder, text);
+            }
+            OrderState::Failed { failure, .. }
+                if !has_terms && is_unacknowledged && failure != Failure::Cancelled =>
+            {
+                self.reject_cancellation(context, nullifier, &stored, Status::Canceled);
+            }
+            OrderState::Failed { failure, .. } => {
+                let report = match &stored.cancellation_id {
+                    Some(id) => {
+                        reporter.create_cancel_answer(id, Status::Canceled, describe_failure(failure))
+                    }
+                    None => reporter.create_transition(Status::Canceled, describe_failure(failure)),
+                };
+                self.session.send_report(context, report, is_unacknowledged);
+            }
+            _ => {
+                if has_terms {
+                    self.session.send_report(context, reporter.create_state_report(Some(state)), false);
+                }
+                self.reject_cancellation(context, nullifier, &stored, Status::Filled);
+            }
+        }
         self.close_order(context, nullifier);
     }
 
-    fn store_order(&mut self, context: &mut Context, nullifier: Nullifier, stored: StoredOrder) {
+    fn store_order(
+        &mut self,
+        context: &mut Context,
+        nullifier: Nullifier,
+        stored: StoredOrder,
+    ) -> &mut OpenOrder {
         let stored = context
             .log
             .append_record(&self.identity.member, stored, |stored| Change::Order(nullifier, Some(stored)));
         let call_id = self.orders.open.get(&nullifier).and_then(|open| open.call_id);
-        self.orders.open.insert(nullifier, OpenOrder { stored, call_id });
+        self.orders
+            .open
+            .entry(nullifier)
+            .insert_entry(OpenOrder { stored, call_id, is_unknown: false })
+            .into_mut()
     }
 }

@@ -10,7 +10,6 @@ use vireo_gateway::api::{
     ApiError, Call, DeclineReason, ErrorCode, QuoteRequest, QuoteState, Reply, RequestedLine,
 };
 use vireo_market::Market;
-use vireo_protocol::Side;
 
 use super::Member;
 use crate::{
@@ -18,8 +17,9 @@ use crate::{
     context::{Context, Purpose},
     instruments::{
         LEG_TAGS, NO_SYMBOL, PACKAGE_SIDE, SINGLE_TAGS, format_date, format_side, get_dealt_currency,
-        get_price_type,
     },
+    quote_entry::{NewQuote, decode_quote},
+    terms::TermsError,
 };
 
 /// Past this count the oldest request is forgotten.
@@ -32,21 +32,6 @@ const OUTCOME_TIMEOUT_MS: u64 = 20_000;
 enum QuoteStatus {
     Rejected = 5,
     NotFound = 9,
-}
-
-enum QuoteError {
-    Field(FieldError),
-    Refused(QuoteStatus, String),
-}
-
-impl From<FieldError> for QuoteError {
-    fn from(error: FieldError) -> Self {
-        Self::Field(error)
-    }
-}
-
-fn create_refusal(text: impl Into<String>) -> QuoteError {
-    QuoteError::Refused(QuoteStatus::Rejected, text.into())
 }
 
 struct OpenRequest {
@@ -89,23 +74,20 @@ impl Member {
         let request_id = message.get_identifier(tag::QUOTE_REQ_ID)?;
         let open =
             request_id.parse().ok().and_then(|request_id: Digest| self.requests.open.get_mut(&request_id));
-        let result = open
-            .ok_or_else(|| QuoteError::Refused(QuoteStatus::NotFound, "QuoteReqID is not open".to_owned()))
-            .and_then(|open| {
-                let lifetime_ms = decode_lifetime_ms(context, message)?;
-                let prices = decode_prices(context, &open.request.lines, message)?;
+        let Some(open) = open else {
+            self.refuse_quote(context, request_id, quote_id, QuoteStatus::NotFound, "QuoteReqID is not open");
+            return Ok(());
+        };
+        match decode_quote(context, &self.identity.member, &open.request, message) {
+            Ok(NewQuote { prices, lifetime_ms }) => {
                 open.quote_id.get_or_insert_with(|| quote_id.to_owned());
-                Ok((open.request.request_id, prices, lifetime_ms))
-            });
-        match result {
-            Ok((request_id, prices, lifetime_ms)) => {
-                let call =
-                    Call::Quote { member: self.identity.member.clone(), request_id, prices, lifetime_ms };
+                let (member, request_id) = (self.identity.member.clone(), open.request.request_id);
+                let call = Call::Quote { member, request_id, prices, lifetime_ms };
                 self.start_call(context, Purpose::Quote { request_id, quote_id: quote_id.to_owned() }, call);
             }
-            Err(QuoteError::Field(error)) => return Err(error),
-            Err(QuoteError::Refused(status, text)) => {
-                self.refuse_quote(context, request_id, quote_id, status, &text)
+            Err(TermsError::Field(error)) => return Err(error),
+            Err(TermsError::Refused(_, text)) => {
+                self.refuse_quote(context, request_id, quote_id, QuoteStatus::Rejected, &text)
             }
         }
         Ok(())
@@ -184,7 +166,8 @@ impl Member {
             .add_field(tag::QUOTE_RESP_ID, self.session.create_unique_id(context))
             .add_field(tag::QUOTE_ID, quote_id)
             .add_field(tag::QUOTE_RESP_TYPE, response_type)
-            .add_field(tag::CL_ORD_ID, request.nullifier);
+            .add_field(tag::CL_ORD_ID, request.nullifier)
+            .add_optional_field(tag::TEXT, (state == QuoteState::Late).then_some("late"));
         self.session.send_transient(context, &add_subject(body, &context.market, &request.lines));
         if matches!(state, QuoteState::Expired | QuoteState::Late) {
             self.requests.open.remove(&request_id);
@@ -259,60 +242,4 @@ fn create_quote_request(context: &Context, request: &QuoteRequest) -> Body {
     body.add_field(tag::EXPIRE_TIME, UtcTimestamp(context.time.utc.0 + market.quote_timeout_ms))
         .add_counterparty(&request.client)
         .add_field(tag::TEXT, &request.reference)
-}
-
-fn decode_lifetime_ms(context: &Context, quote: &Message) -> Result<Option<u64>, FieldError> {
-    let compute_lifetime = |time: UtcTimestamp| time.0.saturating_sub(context.time.utc.0);
-    quote
-        .find_text(tag::VALID_UNTIL_TIME)?
-        .map(|_| quote.get_timestamp(tag::VALID_UNTIL_TIME).map(compute_lifetime))
-        .transpose()
-}
-
-fn decode_prices(
-    context: &Context,
-    lines: &[RequestedLine],
-    quote: &Message,
-) -> Result<Vec<u64>, QuoteError> {
-    if let [line] = lines {
-        return Ok(vec![decode_price(context, line, quote, false)?]);
-    }
-    let legs = quote.list_entries(tag::NO_LEGS, tag::LEG_SYMBOL)?;
-    if legs.len() != lines.len() {
-        return Err(create_refusal(format!("NoLegs (555) must be {}", lines.len())));
-    }
-    lines.iter().zip(&legs).map(|(line, leg)| decode_price(context, line, leg, true)).collect()
-}
-
-/// Returns the dealer's price for the client's side, if `fields` are for the instrument and the size of `line`.
-fn decode_price(
-    context: &Context,
-    line: &RequestedLine,
-    fields: &Message,
-    is_leg: bool,
-) -> Result<u64, QuoteError> {
-    let ([symbol_tag, security_id_tag, _], price_tag, size_tag) = match (is_leg, line.side) {
-        (false, Side::Buy) => (SINGLE_TAGS, tag::OFFER_PX, tag::OFFER_SIZE),
-        (false, Side::Sell) => (SINGLE_TAGS, tag::BID_PX, tag::BID_SIZE),
-        (true, Side::Buy) => (LEG_TAGS, tag::LEG_OFFER_PX, tag::LEG_QTY),
-        (true, Side::Sell) => (LEG_TAGS, tag::LEG_BID_PX, tag::LEG_QTY),
-    };
-    let name = fields.find_text(security_id_tag)?.map_or_else(|| fields.get_text(symbol_tag), Ok)?;
-    let instrument = (context.instruments.find_instrument(&context.market, name))
-        .filter(|instrument| instrument.id == line.instrument)
-        .ok_or_else(|| create_refusal(format!("the request is for instrument {}", line.instrument)))?;
-    let (price_type_tag, price_type) =
-        (if is_leg { tag::LEG_PRICE_TYPE } else { tag::PRICE_TYPE }, get_price_type(instrument));
-    if fields.find_text(price_type_tag)?.is_some_and(|value| value != price_type) {
-        return Err(create_refusal(format!("tag {price_type_tag} must be {price_type}")));
-    }
-    if fields
-        .find_text(size_tag)?
-        .is_some_and(|size| !instrument.parse_quantity(size).is_ok_and(|size| size >= line.quantity))
-    {
-        return Err(create_refusal(format!("tag {size_tag} must cover the requested quantity")));
-    }
-    let price =
-        fields.find_text(price_tag)?.ok_or_else(|| create_refusal(format!("tag {price_tag} is required")))?;
-    instrument.parse_price(price).map_err(|error| create_refusal(format!("tag {price_tag}: {error}")))
 }

@@ -14,7 +14,7 @@ use super::{Member, RETRY_DELAY_MS};
 use crate::{
     codec::UtcTimestamp,
     context::{Context, Purpose},
-    reports::TradeReporter,
+    reports::{Status, TradeReporter},
     storage::{Change, LogWriter, Logged},
 };
 
@@ -189,11 +189,15 @@ impl Member {
     fn report_update(&mut self, context: &mut Context, update: TradeUpdate) {
         self.trades.cursor.next_sequence = Some(update.sequence + 1);
         let time = UtcTimestamp(update.wall_time_ms);
+        let mut filled_order = None;
         let reports = match update.change {
             TradeChange::Started(status) => {
                 let nullifier = status.nullifier;
+                if status.party == Party::Client {
+                    filled_order = self.close_order(context, nullifier).map(|stored| (nullifier, stored));
+                }
                 let order_id = match status.party {
-                    Party::Client => (self.close_order(context, nullifier))
+                    Party::Client => (filled_order.as_ref().map(|(_, stored)| stored.order_id.clone()))
                         .or_else(|| self.trades.pending.get(&nullifier)?.value.order_id.clone())
                         .or(update.order_id),
                     Party::Dealer => Some(nullifier.to_string()),
@@ -226,6 +230,9 @@ impl Member {
         };
         for report in reports {
             self.session.send_report(context, report, self.trades.cursor.is_replaying);
+        }
+        if let Some((nullifier, stored)) = filled_order {
+            self.reject_cancellation(context, nullifier, &stored, Status::Filled);
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::{Link, REQUEST_TIMEOUT_MS, SequenceNumbers, Session};
 use crate::{
     ACCEPTOR_COMP_ID, ConnectionId,
-    codec::{Body, FieldError, Message, MessageType, RejectReason, tag},
+    codec::{Body, FieldError, Message, MessageType, RejectReason, is_valid_message_type, tag},
     context::Context,
     storage::Change,
 };
@@ -77,12 +77,15 @@ impl Session {
         logon: &Message,
         sequence: u64,
     ) -> Result<(), FieldError> {
+        logon.check_tags()?;
+        logon.get_flag(tag::REPLAY_TRADES)?;
         let (heartbeat_seconds, is_reset) =
             (logon.get_number(tag::HEART_BT_INT)?, logon.get_flag(tag::RESET_SEQ_NUM_FLAG)?);
         for (tag, is_valid) in [
             (tag::HEART_BT_INT, (1..=MAX_HEARTBEAT_SECONDS).contains(&heartbeat_seconds)),
             (tag::ENCRYPT_METHOD, logon.get_number(tag::ENCRYPT_METHOD)? == 0),
             (tag::MSG_SEQ_NUM, !is_reset || sequence == 1),
+            (tag::TEST_MESSAGE_INDICATOR, !logon.get_flag(tag::TEST_MESSAGE_INDICATOR)?),
         ] {
             is_valid.then_some(()).ok_or(FieldError::new(tag, RejectReason::OutOfRange))?;
         }
@@ -132,6 +135,7 @@ impl Session {
                 self.answer_logon(context, message, sequence)?
             }
             Some(MessageType::SequenceReset) if !has_flag(tag::GAP_FILL_FLAG) => {
+                message.check_tags()?;
                 self.skip_inbound_numbers(message)?
             }
             _ if sequence == self.numbers.next_inbound => return self.handle_message(context, message),
@@ -156,6 +160,10 @@ impl Session {
         if let Some((progress_ms, _)) = self.link.as_mut().and_then(|link| link.inbound_gap.as_mut()) {
             *progress_ms = context.time.monotonic_ms;
         }
+        if !is_valid_message_type(message.get_text(tag::MSG_TYPE)?) {
+            return Err(FieldError::new(tag::MSG_TYPE, RejectReason::InvalidMessageType));
+        }
+        message.check_tags()?;
         let message_type = message.get_type();
         if message_type != Some(MessageType::SequenceReset)
             && message.get_flag(tag::POSS_DUP_FLAG)?

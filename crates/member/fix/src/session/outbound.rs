@@ -14,6 +14,7 @@ const RESEND_WINDOW_BYTES: usize = 1 << 20;
 /// Values of BusinessRejectReason (380).
 #[derive(Clone, Copy)]
 pub(crate) enum BusinessRejectReason {
+    Other = 0,
     UnsupportedMessageType = 3,
     Unavailable = 4,
 }
@@ -54,7 +55,9 @@ impl Session {
         reason: BusinessRejectReason,
         text: &str,
     ) {
-        let request_id = [tag::CL_ORD_ID, tag::QUOTE_ID].into_iter().find_map(|tag| message.find_echo(tag));
+        let request_id = [tag::CL_ORD_ID, tag::QUOTE_ID, tag::CONFIRM_ID]
+            .into_iter()
+            .find_map(|tag| message.find_echo(tag));
         let body = create_reject(MessageType::BusinessMessageReject, message)
             .add_optional_field(tag::BUSINESS_REJECT_REF_ID, request_id)
             .add_field(tag::BUSINESS_REJECT_REASON, reason as u8)

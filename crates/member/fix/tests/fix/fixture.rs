@@ -6,8 +6,11 @@ use std::{
 };
 
 use vireo_fix::{Acceptor, AcceptorConfig, Action, ConnectionId, Input, Time, codec::UtcTimestamp};
-use vireo_gateway::{api::*, front_end::Credentials};
-use vireo_market::MemberId;
+use vireo_gateway::{
+    api::*,
+    front_end::{Credentials, Directory},
+};
+use vireo_market::{Market, MarketSpec, MemberId};
 use vireo_protocol::{Header, Parameters};
 use vireo_prover::testing::*;
 use vireo_runtime::LogCommand;
@@ -22,6 +25,9 @@ pub const OTHER_CLIENT: &str = "client-1";
 pub const DEALER: &str = "dealer-0";
 /// An order without its ClOrdID.
 pub const BOND_ORDER: &str = "35=D|55=[N/A]|48=US91282CLF67|22=4|54=1|38=100|40=1";
+pub const FX_ORDER: &str = "35=D|55=EUR/USD|54=1|38=100|40=1";
+pub const PACKAGE_ORDER: &str =
+    "35=AB|54=B|40=1|555=2|600=[N/A]|602=US91282CLF67|624=1|687=100|600=EUR/USD|624=2|687=50";
 pub const SETTLED: TradeStage = TradeStage::Settled(LedgerPosition { height: 9, ledger_time_ms: 900 });
 pub const REJECTED: TradeStage = TradeStage::Rejected(LedgerPosition { height: 9, ledger_time_ms: 900 });
 /// Small, so that other inputs arrive between the events of one batch.
@@ -95,6 +101,13 @@ impl Fixture {
             config,
             last_connection: 0,
         }
+    }
+
+    pub fn change_market(&mut self, change: impl FnOnce(&mut MarketSpec)) {
+        let mut spec = create_market_spec();
+        change(&mut spec);
+        let market = Arc::new(Market::try_from(spec).unwrap());
+        self.acceptor.set_directory(Directory { market, credentials: self.config.credentials.clone() });
     }
 
     /// Kills the process, which loses its connections, its unread output and its unsynced entries.
@@ -239,10 +252,10 @@ impl Fixture {
         messages
     }
 
-    /// Sends a bond order, and consumes its acknowledgement.
+    /// Sends an optimistic bond order, and consumes its acknowledgement.
     #[track_caller]
     pub fn submit_order(&mut self, peer: &mut Peer, order_id: &str) {
-        self.send_message(peer, &format!("{BOND_ORDER}|11={order_id}"));
+        self.send_message(peer, &format!("{BOND_ORDER}|11={order_id}|20001=O"));
         self.expect_messages(peer, &[&format!("35=8|11={order_id}|150=0|39=0|151=100.00|14=0")]);
     }
 

@@ -27,6 +27,8 @@ pub struct ModelGateway {
     pub answers: Vec<Call>,
     pub quote_reply: Result<QuoteState, ApiError>,
     pub order_error: Option<ErrorCode>,
+    /// Replaces the accrued interest of each line.
+    pub accrued: Option<i64>,
 }
 
 impl ModelGateway {
@@ -50,6 +52,7 @@ impl ModelGateway {
             answers,
             quote_reply,
             order_error: None,
+            accrued: None,
         }
     }
 
@@ -72,6 +75,14 @@ impl ModelGateway {
                 let error =
                     self.order_error.filter(|_| is_new).map(|code| ApiError::new(code, "not accepted"));
                 error.map_or(Ok(Reply::OrderChecked { is_new }), Err)
+            }
+            Call::CancelOrder { member, order_id } => {
+                let status =
+                    self.orders.get_mut(&(member.clone(), order_id.clone())).map(|(_, status)| status);
+                if let Some(status) = status.filter(|status| status.state == OrderState::Open) {
+                    status.state = OrderState::Failed { failure: Failure::Cancelled, is_final: false };
+                }
+                self.get_order(member, order_id)
             }
             Call::GetOrder { member, order_id } => self.get_order(member, order_id),
             Call::ListTradeUpdates { member, first_sequence } => {
@@ -105,6 +116,7 @@ impl ModelGateway {
             let price = listed.parse_price(price).unwrap();
             let principal = compute_principal(quantity, price).unwrap();
             let accrued = listed.compute_accrued(quantity, self.market.settlement_date).unwrap();
+            let accrued = self.accrued.unwrap_or(accrued);
             TradeLine {
                 instrument,
                 side,
@@ -152,6 +164,10 @@ impl ModelGateway {
         status.state = OrderState::Failed { failure, is_final };
         let event = EventKind::Order(status.clone());
         self.emit_event(CLIENT, event);
+    }
+
+    pub fn get_terms(&self, order_id: &str) -> &NewOrder {
+        &self.orders[&(parse_member(CLIENT), order_id.to_owned())].0
     }
 
     pub fn get_status(&mut self, order_id: &str) -> &mut OrderStatus {
@@ -207,7 +223,14 @@ impl ModelGateway {
     fn submit_order(&mut self, member: MemberId, order: NewOrder) -> Result<Reply, ApiError> {
         let key = (member.clone(), order.order_id.clone());
         match (self.orders.get(&key), self.order_error) {
-            (Some((original, _)), _) if *original != order => {
+            (Some((original @ NewOrder { lifetime_ms, received_unix_ms, .. }, _)), _)
+                if *original
+                    != NewOrder {
+                        lifetime_ms: *lifetime_ms,
+                        received_unix_ms: *received_unix_ms,
+                        ..order.clone()
+                    } =>
+            {
                 return Err(ApiError::new(ErrorCode::Conflict, "in use"));
             }
             (Some(_), _) => {}
@@ -220,7 +243,11 @@ impl ModelGateway {
                     .find(|identity| identity.member == member)
                     .unwrap();
                 let nullifier = identity.compute_order_nullifier(&self.network_id, &key.1);
-                let status = OrderStatus::new(key.1.clone(), nullifier, OrderState::Open);
+                let state = match order.received_unix_ms {
+                    Some(0) => OrderState::Failed { failure: Failure::Expired, is_final: true },
+                    _ => OrderState::Open,
+                };
+                let status = OrderStatus::new(key.1.clone(), nullifier, state);
                 self.orders.insert(key.clone(), (order, status));
             }
         }

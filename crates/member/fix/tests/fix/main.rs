@@ -1,8 +1,11 @@
 mod codec;
+mod dictionary;
 mod faults;
 mod fixture;
 mod gateway;
+mod lifetimes;
 mod orders;
 mod quotes;
 mod session;
+mod terms;
 mod wire;

@@ -8,7 +8,7 @@ use crate::fixture::*;
 fn report_a_bond_trade_to_both_sides() {
     let mut fixture = Fixture::new();
     let (mut client, dealer) = (fixture.start_session(CLIENT), fixture.start_session(DEALER));
-    fixture.send_message(&mut client, "35=D|11=A1|55=[N/A]|48=US91282CLF67|54=1|38=1000000|40=2|44=99-24|453=2|448=trader|452=11|448=dealer-0|452=35");
+    fixture.send_message(&mut client, "35=D|11=A1|55=[N/A]|48=US91282CLF67|54=1|38=1000000|40=2|44=99-24|453=2|448=trader|452=11|448=dealer-0|452=35|20001=O");
     fixture.expect_messages(&client, &["35=8|150=0|11=A1|48=US91282CLF67|22=4|38=1000000.00"]);
     let (order, status) = fixture.gateway.orders.values().next().unwrap().clone();
     assert_eq!((order.dealers, order.mode), (vec![parse_member(DEALER)], Mode::Optimistic));
@@ -85,7 +85,7 @@ fn cancel_an_order_only_once_its_failure_is_final() {
     fixture.restart_process();
     fixture.log_on(&mut client, "");
     fixture.expect_messages(&client, &["35=A", "150=4|39=4|11=A1|151=0|58=no_trade"]);
-    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1|20001=O"));
     fixture.expect_messages(&client, &["150=4|39=4|11=A1|97=Y"]);
 }
 
@@ -93,8 +93,10 @@ fn cancel_an_order_only_once_its_failure_is_final() {
 fn answer_a_retry_with_the_status_of_the_original() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);
-    let (order, other_order) =
-        (format!("{BOND_ORDER}|11=A1"), format!("{BOND_ORDER}|11=A1").replace("38=100", "38=200"));
+    let (order, other_order) = (
+        format!("{BOND_ORDER}|11=A1|20001=O"),
+        format!("{BOND_ORDER}|11=A1|20001=O").replace("38=100", "38=200"),
+    );
     fixture.send_message(&mut client, &order);
     fixture.run_until_idle();
     fixture.restart_process();
@@ -272,7 +274,7 @@ fn retry_accepted_orders_and_refuse_new_ones_under_overload() {
 
 /// Sends order A1, and returns once it is acknowledged. Its submission is then the last unanswered call.
 fn acknowledge_unsubmitted_order(fixture: &mut Fixture, client: &mut Peer) {
-    fixture.send_message(client, &format!("{BOND_ORDER}|11=A1"));
+    fixture.send_message(client, &format!("{BOND_ORDER}|11=A1|20001=O"));
     assert!(matches!(fixture.calls.back(), Some((_, Call::CheckOrder { .. }))));
     assert!(fixture.answer_call(fixture.calls.len() - 1));
     assert!(fixture.take_messages(client).is_empty(), "the acknowledgement must wait for the sync");

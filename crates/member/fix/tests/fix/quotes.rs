@@ -6,10 +6,10 @@ use vireo_prover::testing::{BOND_ID, FX_ID};
 
 use crate::fixture::*;
 
-const REQUEST_ID: Digest = Digest([1; 32]);
+pub const REQUEST_ID: Digest = Digest([1; 32]);
 const NULLIFIER: Nullifier = Nullifier([2; 32]);
 
-fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &str) {
+pub fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &str) {
     let create_line = |&(instrument, side): &(&str, Side)| RequestedLine {
         instrument: instrument.parse().unwrap(),
         side,
@@ -27,7 +27,7 @@ fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &str) 
     fixture.gateway.emit_event(DEALER, EventKind::Request(request));
 }
 
-fn emit_state(fixture: &mut Fixture, state: QuoteState) {
+pub fn emit_state(fixture: &mut Fixture, state: QuoteState) {
     fixture
         .gateway
         .emit_event(DEALER, EventKind::Quote { request_id: REQUEST_ID, nullifier: NULLIFIER, state });

@@ -140,7 +140,7 @@ fn reject_an_invalid_message_and_consume_its_number() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);
     for (fields, reply) in [
-        ("35=F|11=A2|41=A1".to_owned(), "35=j|372=F|379=A2|380=3"),
+        ("35=G|11=A2|41=A1".to_owned(), "35=j|372=G|379=A2|380=3"),
         ("35=Z|117=Q1|298=1".to_owned(), "35=j|372=Z|379=Q1|380=3"),
         (BOND_ORDER.to_owned(), "35=3|371=11|373=1"),
         (format!("{BOND_ORDER}|11="), "35=3|371=11|373=4"),
@@ -195,7 +195,7 @@ fn bound_the_reports_of_a_member_that_confirms_none() {
     let mut fixture = Fixture::with_generation_bytes(16 << 20);
     let mut client = fixture.start_session(CLIENT);
     for _ in 0..MAX_UNCONFIRMED_REPORTS {
-        fixture.send_message(&mut client, "35=F");
+        fixture.send_message(&mut client, "35=G");
     }
     fixture.run_until_idle();
     fixture.output.clear();

@@ -1,0 +1,89 @@
+//! The log's record of an order whose final report is still to come.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_gateway::api::{Failure, NewOrder, NewOrderV1};
+use vireo_protocol::Nullifier;
+
+use crate::{
+    codec::Body,
+    context::Context,
+    order_entry::STALE_RECEIPT_TIME_MS,
+    reports::{OrderReporter, Status, Subject, describe_failure},
+};
+
+/// What the member has last been told.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Phase {
+    Unacknowledged,
+    Acknowledged,
+    Failing(Failure),
+    /// The OrderCancelRequest is acknowledged.
+    Cancelling,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredOrder {
+    pub(super) order_id: String,
+    /// `None` if the session knows the order only from an OrderCancelRequest.
+    pub(super) order: Option<NewOrder>,
+    pub(super) phase: Phase,
+    /// The ClOrdID of the OrderCancelRequest.
+    pub(super) cancellation_id: Option<String>,
+}
+
+impl StoredOrder {
+    pub(super) fn new(order_id: &str, order: Option<NewOrder>) -> Self {
+        Self { order_id: order_id.to_owned(), order, phase: Phase::Unacknowledged, cancellation_id: None }
+    }
+
+    pub(super) fn is_stale(&self) -> bool {
+        self.order.as_ref().is_some_and(|order| order.received_unix_ms == Some(STALE_RECEIPT_TIME_MS))
+            && self.phase == Phase::Unacknowledged
+    }
+
+    /// The times of an order differ with each of its copies, and are no terms.
+    pub(super) fn has_terms(&self, copy: NewOrder) -> bool {
+        self.order.as_ref().is_some_and(|order @ &NewOrder { lifetime_ms, received_unix_ms, .. }| {
+            *order == NewOrder { lifetime_ms, received_unix_ms, ..copy }
+        })
+    }
+
+    pub(super) fn create_reporter<'a>(
+        &'a self,
+        context: &'a Context,
+        nullifier: Nullifier,
+    ) -> OrderReporter<'a> {
+        let subject = self.order.as_ref().map_or_else(Subject::create_undisclosed, Subject::from_order);
+        OrderReporter::new(context, nullifier, &self.order_id, subject)
+    }
+
+    /// The gateway may know more, but a status must not overtake the reports that are still to come.
+    pub(super) fn get_status(&self) -> (Status, &'static str) {
+        match self.phase {
+            Phase::Unacknowledged => (Status::PendingNew, ""),
+            Phase::Acknowledged => (Status::New, ""),
+            Phase::Failing(failure) => (Status::PendingCancel, describe_failure(failure)),
+            Phase::Cancelling => (Status::PendingCancel, describe_failure(Failure::Cancelled)),
+        }
+    }
+
+    pub(super) fn create_status(&self, context: &Context, nullifier: Nullifier) -> Body {
+        let (status, text) = self.get_status();
+        self.create_reporter(context, nullifier).create_status(status, text)
+    }
+}
+
+/// The record in version 1 of the log.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredOrderV1 {
+    order: NewOrderV1,
+    phase: Phase,
+}
+
+impl From<StoredOrderV1> for StoredOrder {
+    /// The order's age is unknown, so it continues only if the gateway has accepted it.
+    fn from(StoredOrderV1 { order, phase }: StoredOrderV1) -> Self {
+        let order = NewOrder { received_unix_ms: Some(STALE_RECEIPT_TIME_MS), ..order.into() };
+        Self { order_id: order.order_id.clone(), order: Some(order), phase, cancellation_id: None }
+    }
+}

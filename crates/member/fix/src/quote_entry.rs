@@ -1,0 +1,105 @@
+//! Decodes a Quote. It is signed as a firm price for the whole request, so any other term is refused.
+
+use vireo_gateway::api::{QuoteRequest, RequestedLine};
+use vireo_market::{Date, MemberId};
+use vireo_protocol::Side;
+
+use crate::{
+    codec::{Message, tag},
+    context::Context,
+    instruments::{NO_SYMBOL, format_side},
+    terms::{
+        LEG_LINE_TAGS, SINGLE_LINE_TAGS, TermsError, check_package, check_settlement, check_value,
+        create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
+        decode_quantity,
+    },
+};
+
+/// A package has these terms only in its legs.
+const SINGLE_LINE_ONLY_TAGS: [u32; 11] = [
+    tag::SECURITY_ID,
+    tag::SECURITY_ID_SOURCE,
+    tag::PRODUCT,
+    tag::COUPON_RATE,
+    tag::MATURITY_DATE,
+    tag::CURRENCY,
+    tag::PRICE_TYPE,
+    tag::BID_PX,
+    tag::OFFER_PX,
+    tag::BID_SIZE,
+    tag::OFFER_SIZE,
+];
+
+pub(crate) struct NewQuote {
+    pub prices: Vec<u64>,
+    pub lifetime_ms: Option<u64>,
+}
+
+pub(crate) fn decode_quote(
+    context: &Context,
+    dealer: &MemberId,
+    request: &QuoteRequest,
+    quote: &Message,
+) -> Result<NewQuote, TermsError> {
+    // The quote must be tradeable.
+    check_value(quote, tag::QUOTE_TYPE, &["1"])?;
+    if decode_counterparties(quote, dealer)?.iter().any(|firm| ![dealer, &request.client].contains(&firm)) {
+        return Err(create_unsupported_error(format!("tag 448 must be {dealer} or {}", request.client)));
+    }
+    let expiry = quote.find_timestamp(tag::VALID_UNTIL_TIME)?;
+    let prices = match &request.lines[..] {
+        [line] => {
+            check_value(quote, tag::NO_LEGS, &["0"])?;
+            check_value(quote, tag::LEG_SYMBOL, &[])?;
+            vec![decode_price(context, line, request.settlement_date, quote, false)?]
+        }
+        _ => decode_package_prices(context, request, quote)?,
+    };
+    Ok(NewQuote { prices, lifetime_ms: expiry.map(|expiry| expiry.0.saturating_sub(context.time.utc.0)) })
+}
+
+fn decode_package_prices(
+    context: &Context,
+    request: &QuoteRequest,
+    quote: &Message,
+) -> Result<Vec<u64>, TermsError> {
+    SINGLE_LINE_ONLY_TAGS.into_iter().try_for_each(|tag| check_value(quote, tag, &[]))?;
+    check_value(quote, tag::SYMBOL, &[NO_SYMBOL])?;
+    check_package(quote)?;
+    check_settlement(quote, &SINGLE_LINE_TAGS, request.settlement_date)?;
+    let legs = quote.list_entries(tag::NO_LEGS, tag::LEG_SYMBOL)?;
+    if legs.len() != request.lines.len() {
+        return Err(create_unsupported_error(format!("NoLegs (555) must be {}", request.lines.len())));
+    }
+    let decode_leg = |(line, leg)| decode_price(context, line, request.settlement_date, leg, true);
+    request.lines.iter().zip(&legs).map(decode_leg).collect()
+}
+
+/// Returns the dealer's price for the client's side, if `fields` state no other terms than those of `line`.
+fn decode_price(
+    context: &Context,
+    line: &RequestedLine,
+    settlement_date: Date,
+    fields: &Message,
+    is_leg: bool,
+) -> Result<u64, TermsError> {
+    let tags = if is_leg { &LEG_LINE_TAGS } else { &SINGLE_LINE_TAGS };
+    let instrument = decode_instrument(context, fields, tags)?;
+    if instrument.id != line.instrument {
+        return Err(create_unsupported_error(format!("the request is for instrument {}", line.instrument)));
+    }
+    check_settlement(fields, tags, settlement_date)?;
+    check_value(fields, tags.side, &[&format_side(line.side).to_string()])?;
+    let (price_tag, size_tag) = match line.side {
+        Side::Buy => (tags.offer_price, tag::OFFER_SIZE),
+        Side::Sell => (tags.bid_price, tag::BID_SIZE),
+    };
+    for tag in [tags.quantity, size_tag] {
+        if decode_quantity(fields, tag, instrument)?.is_some_and(|size| size < line.quantity) {
+            return Err(create_unsupported_error(format!("tag {tag} must cover the requested quantity")));
+        }
+    }
+    let price = (fields.find_text(price_tag)?)
+        .ok_or_else(|| create_unsupported_error(format!("tag {price_tag} is required")))?;
+    instrument.parse_price(price).map_err(|error| create_value_error(price_tag, error))
+}

@@ -1,0 +1,179 @@
+//! Stale orders, ExpireTime and cancellation.
+
+use vireo_fix::codec::UtcTimestamp;
+use vireo_gateway::api::{Call, ErrorCode, Failure, NewOrder, OrderState};
+
+use crate::fixture::*;
+
+const CANCELLED: OrderState = OrderState::Failed { failure: Failure::Cancelled, is_final: false };
+
+fn offset_time(fixture: &Fixture, offset_ms: i64) -> UtcTimestamp {
+    UtcTimestamp(fixture.time.utc.0.strict_add_signed(offset_ms))
+}
+
+#[test]
+fn refuse_a_stale_order_unless_it_repeats_a_known_one() {
+    let mut fixture = Fixture::new();
+    fixture.advance_time(40_000);
+    fixture.advance_time(40_000);
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "known");
+    fixture.gateway.start_trade("known", "99.5");
+    fixture.expect_messages(&client, &["150=F"]);
+    for (index, (field, offset_ms)) in
+        [("43=Y|122", -6 * 3_600_000), ("43=Y|122", -30_001), ("97=Y|60", -30_001), ("126", 0)]
+            .into_iter()
+            .enumerate()
+    {
+        let order = format!("{BOND_ORDER}|20001=O|{field}={}", offset_time(&fixture, offset_ms));
+        fixture.send_message(&mut client, &format!("{order}|11=A{index}"));
+        fixture.expect_messages(&client, &[&format!("150=8|39=8|103=8|11=A{index}")]);
+        fixture.send_message(&mut client, &format!("{order}|11=known"));
+        fixture.expect_messages(&client, &["150=I|39=2|11=known"]);
+    }
+    fixture
+        .send_message(&mut client, &format!("{BOND_ORDER}|11=B|43=Y|122={}", offset_time(&fixture, -30_000)));
+    fixture.expect_messages(&client, &["150=0|11=B"]);
+}
+
+#[test]
+fn never_trade_a_failed_order_that_the_engine_resends_to_an_empty_disk() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let copy = format!("{BOND_ORDER}|11=A1|20001=O|43=Y|122={}", fixture.time.utc);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.fail_order("A1", Failure::NoTrade, true);
+    fixture.expect_messages(&client, &["150=4|11=A1"]);
+    fixture.advance_time(1_000);
+    (fixture.log, fixture.gateway.orders) = Default::default();
+    fixture.restart_process();
+
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A", "35=2|7=1|16=0"]);
+    fixture.send_numbered_message(&client, 1, "35=4|43=Y|123=Y|36=2");
+    fixture.send_numbered_message(&client, 2, &copy);
+
+    fixture.expect_messages(&client, &["150=8|103=8|11=A1"]);
+    assert!(fixture.gateway.get_status("A1").is_final());
+}
+
+#[test]
+fn count_the_lifetime_from_the_first_arrival_across_copies_and_restarts() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let (arrival, order) =
+        (fixture.time.utc, format!("{BOND_ORDER}|11=A1|59=6|126={}", offset_time(&fixture, 60_000)));
+    fixture.gateway.order_error = Some(ErrorCode::Overloaded);
+    fixture.send_message(&mut client, &order);
+    fixture.run_until_idle();
+    fixture.advance_time(1_500);
+    fixture.restart_process();
+    fixture.gateway.order_error = None;
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A", "150=0|11=A1"]);
+    fixture.send_message(&mut client, &order);
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2|59=6"));
+    fixture.expect_messages(&client, &["150=I|39=0|11=A1", "35=3|371=126|373=1"]);
+
+    let terms = fixture.gateway.get_terms("A1");
+    assert_eq!((terms.received_unix_ms, terms.lifetime_ms), (Some(arrival.0), Some(60_000)));
+}
+
+#[test]
+fn cancel_an_order_although_a_kill_follows_the_request() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    let request = "35=F|11=C1|41=A1|55=[N/A]|54=1|38=100";
+    fixture.send_message(&mut client, request);
+    while fixture.sync_command().is_some() {}
+    fixture.restart_process();
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A", "150=6|39=6|11=C1|41=A1|151=100.00"]);
+    assert_eq!(fixture.gateway.get_status("A1").state, CANCELLED);
+
+    fixture.send_message(&mut client, request);
+    fixture.send_message(&mut client, "35=F|11=C2|41=A1");
+    fixture.expect_messages(&client, &["150=I|39=6|11=A1", "35=9|11=C2|41=A1|39=6|102=3"]);
+    fixture.gateway.fail_order("A1", Failure::Cancelled, true);
+    fixture.expect_messages(&client, &["150=4|39=4|11=C1|41=A1|58=cancelled|97="]);
+}
+
+#[test]
+fn reject_the_cancellation_of_an_order_that_trades_has_ended_or_is_unknown() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    ["A1", "A2"].into_iter().for_each(|order_id| fixture.submit_order(&mut client, order_id));
+    fixture.send_message(&mut client, "35=F|11=C0|41=A1|37=another");
+    fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+    fixture.expect_messages(&client, &["35=9|11=C0|102=1", "150=6|11=C1"]);
+    fixture.gateway.get_status("A1").state = OrderState::Open;
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.gateway.fail_order("A2", Failure::NoTrade, true);
+    fixture.expect_messages(&client, &["150=F|11=A1", "35=9|11=C1|41=A1|39=2|102=0|434=1", "150=4|11=A2"]);
+
+    for (order_id, answer) in [("A1", "39=2|102=0"), ("A2", "39=4|102=0"), ("A3", "37=NONE|39=8|102=1")] {
+        fixture.send_message(&mut client, &format!("35=F|11=C2|41={order_id}"));
+        fixture.expect_messages(&client, &[&format!("35=9|11=C2|41={order_id}|{answer}")]);
+    }
+    fixture.submit_order(&mut client, "A3");
+}
+
+#[test]
+fn cancel_an_order_of_another_api_and_one_that_the_gateway_has_not_accepted() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.gateway.order_error = Some(ErrorCode::Overloaded);
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    fixture.run_until_idle();
+    fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+    fixture.gateway.order_error = None;
+    fixture.advance_time(20);
+    fixture.expect_messages(&client, &["150=4|11=C1|41=A1"]);
+
+    let order = NewOrder {
+        order_id: "rest".to_owned(),
+        received_unix_ms: None,
+        ..fixture.gateway.get_terms("A1").clone()
+    };
+    fixture.gateway.answer_call(&Call::SubmitOrder { member: parse_member(CLIENT), order }).unwrap().unwrap();
+    fixture.send_message(&mut client, "35=F|11=C2|41=rest");
+    fixture.expect_messages(&client, &["150=6|11=C2|41=rest"]);
+    fixture.gateway.fail_order("rest", Failure::Cancelled, true);
+    fixture.expect_messages(&client, &["150=4|11=C2|41=rest"]);
+}
+
+#[test]
+fn continue_the_open_orders_of_a_version_1_log() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let log = fixture.log.clone();
+    ["accepted", "lost"].into_iter().for_each(|order_id| fixture.submit_order(&mut client, order_id));
+    // A version, a network id and two generations precede the changes. Variant 4 is an order, and phase 1 is acknowledged.
+    let mut entry = log.last().unwrap().1[..52].to_vec();
+    let changes = fixture.gateway.orders.values().cloned().map(|(order, status)| {
+        let terms = (
+            order.order_id,
+            order.reference,
+            order.lines,
+            order.dealers,
+            order.mode,
+            1u8,
+            order.settlement_date,
+        );
+        (parse_member(CLIENT), 4u8, status.nullifier, Some((terms, 1u8)))
+    });
+    borsh::to_writer(&mut entry, &changes.collect::<Vec<_>>()).unwrap();
+    fixture.log = [log, vec![(0, entry)]].concat();
+    fixture.log.iter_mut().for_each(|(_, entry)| entry[0] = 1);
+    fixture.gateway.orders.retain(|(_, order_id), _| order_id == "accepted");
+
+    fixture.restart_process();
+    client.next_sequence = 2;
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A", "150=4|11=lost|58=expired"]);
+    fixture.restart_process();
+    fixture.gateway.fail_order("accepted", Failure::NoTrade, true);
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A", "150=4|11=accepted|38=100.00|58=no_trade"]);
+}
