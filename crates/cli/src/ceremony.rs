@@ -9,8 +9,8 @@ use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::{Deserialize, de::DeserializeOwned, de::value::StrDeserializer};
 use vireo_ceremony::{
-    CeremonyError, GroupKeyAttestation, KeyPurpose, Layout, MarketPlan, NewMember, NodeAddresses,
-    NodeDescriptor, NodeOptions, Roster, Signed, add_members, compute_file_digest, create_key, create_node,
+    AllRoles, GroupKeyAttestation, KeyPurpose, Layout, MarketPlan, NewMember, NodeAddresses, NodeDescriptor,
+    NodeDescriptors, NodeOptions, Signed, add_members, compute_file_digest, create_key, create_node,
     generate_key_share, move_node, read_descriptor, renew_key_share,
 };
 use vireo_deployment::{Endpoints, Profile};
@@ -162,12 +162,12 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
         }
         CeremonyCommand::CreateNode { node, role } => {
             let (name, addresses) = node.into_parts();
-            let node = create_node(&layout, &NodeOptions { name, role, addresses }, |_| {})?;
+            let node = create_node::<AllRoles>(&layout, &NodeOptions { name, role, addresses }, |_| {})?;
             format!("Key: {}\n{}", node.key, describe_publication(&node.name))
         }
         CeremonyCommand::MoveNode(node) => {
             let (name, addresses) = node.into_parts();
-            describe_publication(&move_node(&layout, &name, &addresses, |_| {})?.name)
+            describe_publication(&move_node::<AllRoles>(&layout, &name, &addresses, |_| {})?.name)
         }
         CeremonyCommand::CreateKey { name, purpose } => {
             format!("Key: {}\n{}", create_key(&layout, &name, purpose)?.key, describe_publication(&name))
@@ -198,22 +198,22 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
             )?
         }
         CeremonyCommand::BuildGenesis => {
-            let roster = Roster::load(&layout)?;
-            let network_id = *roster.write_genesis()?.get_network_id();
-            Endpoints::update_directory(&layout, &roster)?;
+            let descriptors = NodeDescriptors::load(&layout)?;
+            let network_id = *descriptors.write_genesis()?.get_network_id();
+            Endpoints::update_directory(&layout, &descriptors)?;
             let addresses_digest = compute_file_digest(&layout.get_addresses_file())?;
             format!("Network id: {network_id}\nAddresses digest: {addresses_digest}")
         }
         CeremonyCommand::BuildMarket { instruments, currencies, table_options } => {
-            let roster = Roster::load(&layout)?;
+            let descriptors = NodeDescriptors::load(&layout)?;
             let file = InstrumentFile::load_listings(&instruments, &table_options)?;
             let currency_values = currencies
                 .map(|path| load_currency_values(&path, &table_options))
                 .transpose()?
                 .unwrap_or_default();
             let reference_data = ReferenceData { prices: file.list_reference_prices(), currency_values };
-            roster.write_market(file.instruments, reference_data)?;
-            Endpoints::update_directory(&layout, &roster)?;
+            vireo_ceremony::write_market(&descriptors, file.instruments, reference_data)?;
+            Endpoints::update_directory(&layout, &descriptors)?;
             format!("Market digest: {}", compute_file_digest(&layout.get_market_file())?)
         }
     };
@@ -235,7 +235,7 @@ fn read_quorum(layout: &Layout, names: &[String]) -> Result<[NodeDescriptor; VEN
 
 #[tokio::main(flavor = "current_thread")]
 async fn run_key_generation(
-    generation: impl Future<Output = Result<Signed<GroupKeyAttestation>, CeremonyError>>,
+    generation: impl Future<Output = Result<Signed<GroupKeyAttestation>>>,
     attestation_file: &Path,
 ) -> Result<String> {
     write_json(attestation_file, &generation.await?)?;

@@ -79,7 +79,7 @@ pub struct NetworkFiles {
 
 impl NetworkFiles {
     pub fn load_market(&self) -> Result<Market> {
-        self.endpoints.load_market(&self.layout)
+        vireo_ceremony::read_latest_market(&self.layout, &self.endpoints)
     }
 
     pub fn get_member(&self, id: &MemberId) -> Result<&MemberEndpoint> {

@@ -9,6 +9,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
+use vireo_ceremony::LoadMarket;
 use vireo_crypto::SigningKey;
 use vireo_gateway::api::{ClientConfig, EventKind, GatewayClient, MemberEvent, StreamItem};
 use vireo_harness::network::{NetworkSpec, Profile};

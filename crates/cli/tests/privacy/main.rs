@@ -22,6 +22,7 @@ use commonware_runtime::{
     tokio::{Config, Context, Runner},
 };
 use procfs::process::{MMPermissions, MemoryPageFlags, PageInfo, Process};
+use vireo_ceremony::LoadMarket;
 use vireo_harness::{
     challenger::{ChallengerCall, Flood, FloodTiming, call_challenger},
     network::{Layout, Network, NetworkSpec, NodeEndpoint, Profile, create_network},

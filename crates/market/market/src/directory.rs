@@ -6,9 +6,9 @@ use std::{
     sync::Arc,
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{Digest, PublicKey, define_bytes, hash, is_small_order_x25519};
+use vireo_crypto::{Digest, PublicKey, hash, is_small_order_x25519};
+pub use vireo_identity::{Address, EncryptionKey, Member, MemberRole};
 use vireo_protocol::{AssetId, LineAssets, Side};
 
 use crate::{
@@ -20,41 +20,6 @@ pub const MARKET_VERSION: u32 = 1;
 /// After a roll, an order may name the previous date if it expires within the quote timeout plus this time. That
 /// covers every attempt that a gateway signed before the roll, or in the four seconds after it.
 pub const ROLL_OVERLAP_MS: u64 = 10_000;
-
-define_bytes! {
-    /// The X25519 key to which a payment's memo is encrypted.
-    pub struct EncryptionKey([u8; 32])
-}
-
-/// What a payer needs to know about a payee.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Address {
-    pub account: PublicKey,
-    pub encryption_key: EncryptionKey,
-}
-
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum MemberRole {
-    Dealer,
-    Client,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Member {
-    pub id: MemberId,
-    pub role: MemberRole,
-    pub address: Address,
-    /// The node key of the gateway that hosts this member.
-    pub gateway: PublicKey,
-    /// A suspended member can neither order nor quote.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_suspended: bool,
-}
 
 /// The unvalidated content of a market file.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

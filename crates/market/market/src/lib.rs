@@ -9,7 +9,6 @@ mod date;
 mod day_count;
 mod decimal;
 mod directory;
-mod identifier;
 mod instrument;
 pub mod messages;
 mod order;
@@ -19,7 +18,6 @@ mod quote;
 mod ranking;
 mod reference;
 mod schedule;
-mod text_encoding;
 mod verifier;
 
 pub use accrued::{BondInstrument, CouponFrequency, CouponRate, MAX_EX_DIVIDEND_DAYS};
@@ -33,7 +31,6 @@ pub use decimal::{
     DecimalError, MAX_AMOUNT, PRICE_SCALE, PRICE_SCALE_DIGITS, compute_principal, format_amount, parse_amount,
 };
 pub use directory::*;
-pub use identifier::{InstrumentId, MAX_IDENTIFIER_BYTES, MemberId, is_scientific_notation};
 pub use instrument::{Instrument, InstrumentError, InstrumentKind};
 pub use order::*;
 pub use proposal::MAX_ROLL_DAYS;
@@ -43,3 +40,5 @@ pub use ranking::{CurrencyValue, RankedLine, open_scores};
 pub use reference::*;
 pub use text_encoding::ParseError;
 pub use verifier::*;
+use vireo_identity::text_encoding;
+pub use vireo_identity::{InstrumentId, MAX_IDENTIFIER_BYTES, MemberId, is_scientific_notation};

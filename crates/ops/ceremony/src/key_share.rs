@@ -2,16 +2,12 @@
 
 use std::time::Duration;
 
+use anyhow::Result;
 use vireo_crypto::SigningKey;
+use vireo_genesis::{CeremonyError, GroupKeyAttestation, NodeDescriptor, Signed, split_address};
 use vireo_instruction::{KeyGenerationConfig, KeyShare, run_key_generation};
 use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
 use vireo_runtime::{NodeConfig, Role};
-
-use crate::{
-    GroupKeyAttestation, NodeDescriptor, Signed,
-    descriptor::split_address,
-    error::{CeremonyError, Result},
-};
 
 /// Generates a key share with the other members of `quorum`, which is in the plan's order, and writes it to the
 /// node's `key_share_file`. Returns this member's attestation of the group key.
@@ -25,10 +21,12 @@ pub async fn generate_key_share(
     })?;
     for (index, NodeDescriptor { name, role, key, .. }) in quorum.iter().enumerate() {
         if *role != Role::Instruction {
-            return Err(CeremonyError::from_option("quorum", format!("{name} has role {role}")));
+            return Err(CeremonyError::from_option("quorum", format!("{name} has role {role}")).into());
         }
         if quorum[..index].iter().any(|earlier| earlier.key == *key) {
-            return Err(CeremonyError::from_option("quorum", format!("the key of {name} occurs twice")));
+            return Err(
+                CeremonyError::from_option("quorum", format!("the key of {name} occurs twice")).into()
+            );
         }
     }
     let signing_key = SigningKey::from_secret(&config.load_secret()?);

@@ -9,25 +9,15 @@
 //! its own copy of its own descriptors, so equal digests show that every slot has the key of the firm that the plan
 //! names.
 
-mod descriptor;
-mod error;
-mod genesis;
 mod key_share;
-mod layout;
 mod market;
 mod members;
-mod node;
-mod plan;
+mod roles;
+mod stored_market;
 
-pub use descriptor::{
-    DESCRIPTOR_VERSION, Descriptor, GroupKeyAttestation, KeyDescriptor, KeyPurpose, MemberDescriptor,
-    NodeDescriptor, Signed, read_descriptor, read_member_descriptors,
-};
-pub use error::CeremonyError;
-pub use genesis::{Roster, assemble_venue};
 pub use key_share::{generate_key_share, renew_key_share};
-pub use layout::Layout;
-pub use market::{MarketPlan, PRICE_PUBLISHER_KEY_NAME, compute_file_digest};
+pub use market::{MarketPlan, PRICE_PUBLISHER_KEY_NAME, write_market};
 pub use members::{AddedMember, NewMember, add_members};
-pub use node::{NodeAddresses, NodeOptions, create_key, create_node, move_node};
-pub use plan::{Plan, VenuePlan};
+pub use roles::AllRoles;
+pub use stored_market::{LoadMarket, read_latest_market};
+pub use vireo_genesis::*;

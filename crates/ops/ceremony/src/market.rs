@@ -2,25 +2,19 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
     path::Path,
 };
 
+use anyhow::Result;
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
-use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_crypto::{Digest, PublicKey, SigningKey};
+use vireo_genesis::{CeremonyError, Layout, NodeDescriptors, create_key_file};
 use vireo_market::{
-    Address, Asset, Calendar, Currency, Date, Instrument, MARKET_VERSION, Market, MarketSpec, Member,
-    ReferenceData, TimeZone,
+    Address, Asset, Calendar, Currency, Date, Instrument, MARKET_VERSION, Market, MarketSpec, ReferenceData,
+    TimeZone,
 };
-use vireo_runtime::{FileError, FormatVersion, read_toml, write_secret_json, write_secret_toml};
-
-use crate::{
-    Layout, Roster,
-    error::{CeremonyError, Result},
-    node::create_key_file,
-    read_member_descriptors,
-};
+use vireo_runtime::{FormatVersion, read_toml, write_secret_json, write_secret_toml};
 
 /// The name of the price publisher's file in `keys/`.
 pub const PRICE_PUBLISHER_KEY_NAME: &str = "price-publisher";
@@ -81,9 +75,10 @@ impl MarketPlan {
     pub fn create_files(self, layout: &Layout) -> Result<()> {
         let path = layout.get_market_plan_file();
         if path.exists() {
-            return Err(CeremonyError::FileExists(path));
+            return Err(CeremonyError::FileExists(path).into());
         }
-        let publisher_key = create_key_file(&layout.get_key_file(PRICE_PUBLISHER_KEY_NAME))?;
+        let publisher_key =
+            SigningKey::from_secret(&create_key_file(&layout.get_key_file(PRICE_PUBLISHER_KEY_NAME))?);
         Ok(write_secret_toml(path, &Self { price_publisher: Some(publisher_key.get_public_key()), ..self })?)
     }
 
@@ -92,53 +87,34 @@ impl MarketPlan {
     }
 }
 
-impl Roster {
-    /// Returns the members of the plan's `gateway`, each of which has signed its choice of that gateway.
-    pub fn list_members(&self, gateway: &str) -> Result<Vec<Member>> {
-        let (path, gateway_key) = (self.layout.get_member_descriptors_file(gateway), self.get_key(gateway));
-        let members = read_member_descriptors(&path)?;
-        if let Some(member) = members.iter().find(|member| member.gateway != gateway_key) {
-            let reason =
-                format!("member {} names gateway {}, expected {gateway_key}", member.id, member.gateway);
-            return Err(CeremonyError::from_content(&path, reason));
-        }
-        Ok(members.iter().map(|member| member.to_member()).collect())
-    }
-
-    /// Writes the market file, with its members in the order of their ids.
-    pub fn write_market(
-        &self,
-        instruments: Vec<Instrument>,
-        reference_data: ReferenceData,
-    ) -> Result<Market> {
-        let plan = MarketPlan::load(&self.layout.get_market_plan_file())?;
-        let members = self.plan.gateways.par_iter().map(|gateway| self.list_members(gateway));
-        let mut members = members.collect::<Result<Vec<_>>>()?.concat();
-        members.sort_by(|left, right| left.id.cmp(&right.id));
-        let issuers = self.nodes.iter().filter(|node| self.plan.issuers.contains(&node.name));
-        let market = Market::try_from(MarketSpec {
-            version: MARKET_VERSION,
-            settlement_date: plan.settlement_date,
-            quote_timeout_ms: plan.quote_timeout_ms,
-            asset_salt: plan.asset_salt,
-            issuers: issuers
-                .filter_map(|node| Some(Address { account: node.key, encryption_key: node.encryption_key? }))
-                .collect(),
-            issuer_indexes: plan.issuer_indexes,
-            currencies: plan.currencies,
-            instruments,
-            members,
-            calendar: Calendar { time_zone: plan.time_zone, holidays: plan.holidays },
-            reference_data,
-            price_publisher: plan.price_publisher,
-            history: Default::default(),
-        })?;
-        write_secret_json::<MarketSpec>(self.layout.get_market_file(), &market)?;
-        Ok(market)
-    }
-}
-
-/// Returns the digest by which firms compare a file that each has built.
-pub fn compute_file_digest(path: &Path) -> Result<Digest> {
-    Ok(hash("vireo/ceremony-file", &fs::read(path).map_err(FileError::from_io(path))?))
+/// Writes the market file, with its members in the order of their ids.
+pub fn write_market(
+    descriptors: &NodeDescriptors,
+    instruments: Vec<Instrument>,
+    reference_data: ReferenceData,
+) -> Result<Market> {
+    let plan = MarketPlan::load(&descriptors.layout.get_market_plan_file())?;
+    let members = descriptors.plan.gateways.par_iter().map(|gateway| descriptors.list_members(gateway));
+    let mut members = members.collect::<Result<Vec<_>, _>>()?.concat();
+    members.sort_by(|left, right| left.id.cmp(&right.id));
+    let issuers = descriptors.nodes.iter().filter(|node| descriptors.plan.issuers.contains(&node.name));
+    let market = Market::try_from(MarketSpec {
+        version: MARKET_VERSION,
+        settlement_date: plan.settlement_date,
+        quote_timeout_ms: plan.quote_timeout_ms,
+        asset_salt: plan.asset_salt,
+        issuers: issuers
+            .filter_map(|node| Some(Address { account: node.key, encryption_key: node.encryption_key? }))
+            .collect(),
+        issuer_indexes: plan.issuer_indexes,
+        currencies: plan.currencies,
+        instruments,
+        members,
+        calendar: Calendar { time_zone: plan.time_zone, holidays: plan.holidays },
+        reference_data,
+        price_publisher: plan.price_publisher,
+        history: Default::default(),
+    })?;
+    write_secret_json::<MarketSpec>(descriptors.layout.get_market_file(), &market)?;
+    Ok(market)
 }

@@ -2,19 +2,16 @@
 
 use std::collections::HashSet;
 
+use anyhow::Result;
 use rayon::prelude::*;
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_gateway::api::{HostedMember, MembersFile, Token, hash_token};
+use vireo_genesis::{
+    CeremonyError, Layout, MemberDescriptor, Signed, check_name, create_key_file, generate_secret,
+};
 use vireo_market::{MemberId, MemberRole};
 use vireo_prover::AccountKeys;
 use vireo_runtime::{NodeConfig, lock_directory, read_json, read_secret_json, write_secret_json};
-
-use crate::{
-    Layout, MemberDescriptor, Signed,
-    descriptor::check_name,
-    error::{CeremonyError, Result},
-    node::{create_key_file, generate_secret},
-};
 
 #[derive(Clone, Debug)]
 pub struct NewMember {
@@ -49,7 +46,7 @@ pub fn add_members(layout: &Layout, gateway: &str, members: &[NewMember]) -> Res
 
     let mut ids: HashSet<_> = members_file.members.iter().map(|member| &member.id).collect();
     if let Some(NewMember { id, .. }) = members.iter().find(|member| !ids.insert(&member.id)) {
-        return Err(CeremonyError::from_option("member", format!("{gateway} already hosts {id}")));
+        return Err(CeremonyError::from_option("member", format!("{gateway} already hosts {id}")).into());
     }
     let create_member = |member: &NewMember| {
         let (seed, token) = (generate_secret(), Token::generate());
@@ -57,10 +54,13 @@ pub fn add_members(layout: &Layout, gateway: &str, members: &[NewMember]) -> Res
         let descriptor =
             MemberDescriptor { id: member.id.clone(), role: member.role, address, gateway: gateway_key };
         let signed = Signed::new(descriptor.clone(), &SigningKey::from_secret(&seed));
-        let api_key = create_key_file(&layout.get_api_key_file(&address.account))?.get_public_key();
+        let api_secret = create_key_file(&layout.get_api_key_file(&address.account))?;
+        let api_key = SigningKey::from_secret(&api_secret).get_public_key();
         let api_keys = [&[api_key][..], &members_file.operator_keys, &member.api_keys].concat();
         let hosted_member = HostedMember {
-            token_hashes: vec![hash_token(token.expose_text())],
+            token_hashes: [&token, &Token::from_api_key(&api_secret)]
+                .map(|token| hash_token(token.expose_text()))
+                .into(),
             may_challenge: member.may_challenge,
             ..HostedMember::new(member.id.clone(), seed, api_keys)
         };

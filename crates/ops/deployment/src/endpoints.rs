@@ -7,11 +7,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use vireo_ceremony::{NodeDescriptor, Roster, read_descriptor};
 use vireo_crypto::{PublicKey, SigningKey};
-use vireo_gateway::api::Token;
-use vireo_market::{Market, Member, MemberId, MemberRole};
-use vireo_market_sync::{UpdatesFile, read_market};
+use vireo_genesis::{NodeDescriptor, NodeDescriptors, read_descriptor};
+use vireo_identity::{Member, MemberId, MemberRole, Token};
 use vireo_runtime::{FormatVersion, NodeConfig, Role, read_json, read_key_file, write_secret_json};
 use vireo_transport::AddressBook;
 
@@ -133,25 +131,25 @@ fn describe_member(layout: &Layout, gateway: &str, member: Member) -> MemberEndp
 }
 
 impl Endpoints {
-    /// Lists every node of `roster`, and the members and command keys that the directory of `layout` holds.
-    pub fn describe_directory(layout: &Layout, roster: &Roster) -> Result<Self> {
+    /// Lists every node of `descriptors`, and the members and command keys that the directory of `layout` holds.
+    pub fn describe_directory(layout: &Layout, descriptors: &NodeDescriptors) -> Result<Self> {
         let (mut nodes, mut console_url) = (Vec::new(), None);
-        for descriptor in &roster.nodes {
+        for descriptor in &descriptors.nodes {
             let (node, node_console_url) = describe_node(layout, descriptor)?;
             console_url = console_url.or(node_console_url);
             nodes.push(node);
         }
         let mut members = Vec::new();
-        for gateway in roster.plan.gateways.iter().filter(|gateway| layout.has_node(gateway)) {
-            let listed_members = roster.list_members(gateway)?.into_iter();
+        for gateway in descriptors.plan.gateways.iter().filter(|gateway| layout.has_node(gateway)) {
+            let listed_members = descriptors.list_members(gateway)?.into_iter();
             members.extend(listed_members.map(|member| describe_member(layout, gateway, member)));
         }
-        let issuer = roster.plan.issuers.iter().find(|issuer| layout.has_node(issuer));
+        let issuer = descriptors.plan.issuers.iter().find(|issuer| layout.has_node(issuer));
         Ok(Self {
             version: FormatVersion,
-            profile: Profile::from_plan(&roster.plan),
+            profile: Profile::from_plan(&descriptors.plan),
             has_movable_ports: false,
-            issuer: issuer.unwrap_or(&roster.plan.bond_issuer).clone(),
+            issuer: issuer.unwrap_or(&descriptors.plan.bond_issuer).clone(),
             console_url,
             nodes,
             members,
@@ -160,12 +158,12 @@ impl Endpoints {
     }
 
     /// Writes the endpoints of a firm's directory. Those of a test network hold its tokens, and are kept.
-    pub fn update_directory(layout: &Layout, roster: &Roster) -> Result<()> {
+    pub fn update_directory(layout: &Layout, descriptors: &NodeDescriptors) -> Result<()> {
         let directory = layout.get_directory();
         if Layout::has_network(directory) && !Self::load(directory)?.gateways.is_empty() {
             return Ok(());
         }
-        Self::describe_directory(layout, roster)?.write(layout)
+        Self::describe_directory(layout, descriptors)?.write(layout)
     }
 
     /// Lets the commands of `vireo` act for a new `member` of `gateway`, if the directory already has a network.
@@ -184,14 +182,6 @@ impl Endpoints {
 
     pub fn write(&self, layout: &Layout) -> Result<()> {
         Ok(write_secret_json(layout.get_endpoints_file(), self)?)
-    }
-
-    /// Reads the market with every update that the directory, or a gateway or an issuer in it, has saved.
-    pub fn load_market(&self, layout: &Layout) -> Result<Market> {
-        let mut holders = self.nodes.iter().filter(|node| matches!(node.role, Role::Gateway | Role::Issuer));
-        holders.try_fold(read_market(&layout.get_market_file())?, |market, node| {
-            UpdatesFile::in_directory(&layout.get_data_directory(&node.name)).update_market(market)
-        })
     }
 
     /// Reads the endpoints of the network in `directory`, and makes their paths absolute.

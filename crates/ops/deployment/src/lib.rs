@@ -20,4 +20,4 @@ pub use process::{
     Process, create_command, create_exit_error, exit_with_parent, read_cpu_time, read_peak_memory_bytes,
 };
 pub use profile::{NodeId, Profile};
-pub use vireo_ceremony::Layout;
+pub use vireo_genesis::Layout;

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, fs, sync::Arc};
 
-use vireo_ceremony::{NodeDescriptor, read_descriptor};
+use vireo_genesis::{NodeDescriptor, read_descriptor};
 use vireo_protocol::{Configuration, VenueCommittee};
 use vireo_runtime::{CHANGES_FILE, FileError, Role, read_changes, read_configuration};
 

@@ -11,7 +11,6 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use vireo_market::Market;
 use vireo_protocol::Configuration;
 use vireo_runtime::{Addresses, Role, Status, lock_directory, raise_open_file_limit, read_json};
 
@@ -210,10 +209,6 @@ impl Network {
 
     pub fn load_addresses(&self) -> Result<Addresses> {
         Ok(read_json(self.layout.get_addresses_file())?)
-    }
-
-    pub fn load_market(&self) -> Result<Arc<Market>> {
-        self.endpoints.load_market(&self.layout).map(Arc::new)
     }
 
     /// Waits until every current node that runs on this machine reports that it is ready. Fails as soon as one exits.

@@ -15,8 +15,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
-use vireo_ceremony::NodeAddresses;
-use vireo_gateway::api::Token;
+use vireo_genesis::NodeAddresses;
+use vireo_identity::Token;
 use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
 use vireo_runtime::{
     Addresses, NodeConfig, Role, read_json, read_toml, write_json, write_secret_json, write_toml,

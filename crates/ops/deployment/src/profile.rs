@@ -4,8 +4,8 @@ use std::{fmt, num::NonZero, str::FromStr, thread::available_parallelism};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use vireo_ceremony::{Plan, VenuePlan};
-use vireo_market::MemberRole;
+use vireo_genesis::{Plan, VenuePlan};
+use vireo_identity::MemberRole;
 use vireo_protocol::{
     Parameters,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},

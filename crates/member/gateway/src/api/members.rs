@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
-use vireo_crypto::{Digest, PublicKey, Secret, impl_redacted_debug};
+use vireo_crypto::{Digest, PublicKey, Secret};
+pub use vireo_identity::Token;
 use vireo_market::MemberId;
 use vireo_runtime::FormatVersion;
 
@@ -26,23 +27,6 @@ pub struct HostedMember {
 impl HostedMember {
     pub fn new(id: MemberId, seed: Secret, api_keys: Vec<PublicKey>) -> Self {
         Self { id, seed, api_keys, token_hashes: Vec::new(), may_challenge: false }
-    }
-}
-
-/// A member's bearer token for REST, and its password for FIX.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Token(String);
-
-impl_redacted_debug!(Token);
-
-impl Token {
-    /// The token has 256 random bits, so a fast hash protects it.
-    pub fn generate() -> Self {
-        Self(format!("vireo_{}", hex::encode(rand::random::<[u8; 32]>())))
-    }
-
-    pub fn expose_text(&self) -> &str {
-        &self.0
     }
 }
 

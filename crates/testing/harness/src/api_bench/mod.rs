@@ -18,6 +18,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use tokio::{sync::mpsc, task::JoinSet, time::timeout};
+use vireo_ceremony::LoadMarket;
 use vireo_gateway::api::{NewOrder, NewOrderLine};
 use vireo_market::{Market, MemberId, MemberRole};
 use vireo_protocol::{Mode, Side};

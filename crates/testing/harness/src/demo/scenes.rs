@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result};
+use vireo_ceremony::LoadMarket;
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::{GatewayClient, TradeStage, TradeStatus};
 use vireo_market::{Asset, Market, MemberId};

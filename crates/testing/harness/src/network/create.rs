@@ -8,7 +8,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use vireo_ceremony::{MarketPlan, NewMember, NodeOptions, Roster, add_members, create_key, create_node};
+use vireo_ceremony::{
+    AllRoles, MarketPlan, NewMember, NodeDescriptors, NodeOptions, add_members, create_key, create_node,
+    write_market,
+};
 use vireo_deployment::{INCOMPLETE_MARKER_FILE, NodeId, PortBlock, PortRange, remove_incomplete_marker};
 use vireo_gateway::api::Token;
 use vireo_market::MemberId;
@@ -78,17 +81,17 @@ async fn create_network_at(
                 spec.discard_proofs_above_bytes.filter(|_| role == Role::Settlement);
             ports.set_service_addresses(index, config);
         };
-        create_node(&layout, &options, adjust_config).map(drop)
+        create_node::<AllRoles>(&layout, &options, adjust_config).map(drop)
     })?;
     let tokens = create_members(&layout, spec)?;
     generate_key_shares(executable, &layout, &ports, &plan).await?;
     placement.map_or(Ok(()), |placement| placement.move_nodes(&layout))?;
 
-    let roster = Roster::load(&layout)?;
-    roster.write_genesis()?;
-    roster.write_market(spec.instruments.clone(), spec.reference_data.clone())?;
+    let descriptors = NodeDescriptors::load(&layout)?;
+    descriptors.write_genesis()?;
+    write_market(&descriptors, spec.instruments.clone(), spec.reference_data.clone())?;
 
-    let mut endpoints = Endpoints::describe_directory(&layout, &roster)?;
+    let mut endpoints = Endpoints::describe_directory(&layout, &descriptors)?;
     let member_indexes: HashMap<_, _> = spec.members.iter().map(|(id, _)| id).zip(0..).collect();
     endpoints.members.sort_by_key(|member| member_indexes[&member.id]);
     let tokens = endpoints.members.iter().map(|member| tokens[&member.id].clone());

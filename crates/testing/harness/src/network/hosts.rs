@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 use anyhow::{Context, Result, anyhow, ensure};
 use rayon::prelude::*;
 use serde::Deserialize;
-use vireo_ceremony::{NodeAddresses, move_node};
+use vireo_ceremony::{AllRoles, NodeAddresses, move_node};
 use vireo_deployment::{NodeId, PortRange};
 use vireo_runtime::{FileError, NodeConfig, Role, create_private_directory, read_toml};
 
@@ -107,7 +107,7 @@ impl Placement {
                 config.worker_thread_count = node.worker_thread_count;
                 self.ports.set_service_addresses(index, config);
             };
-            Ok(move_node(layout, &node.id.to_string(), &addresses, adjust_config).map(drop)?)
+            Ok(move_node::<AllRoles>(layout, &node.id.to_string(), &addresses, adjust_config).map(drop)?)
         })
     }
 
@@ -125,7 +125,10 @@ impl Placement {
                 }
                 let has_market = nodes.iter().any(|id| id.get_role() != Role::Settlement);
                 let market_file = has_market.then_some(Layout::MARKET_FILE);
-                for name in [Layout::GENESIS_FILE, Layout::ADDRESSES_FILE].into_iter().chain(market_file) {
+                for name in [Layout::PLAN_FILE, Layout::GENESIS_FILE, Layout::ADDRESSES_FILE]
+                    .into_iter()
+                    .chain(market_file)
+                {
                     fs::copy(layout.resolve_path(name), host_layout.resolve_path(name))?;
                 }
                 endpoints.write(&host_layout)

@@ -1,7 +1,7 @@
 //! What a network consists of.
 
 use anyhow::{Context, Result, ensure};
-use vireo_ceremony::Plan;
+use vireo_ceremony::{LoadMarket, Plan};
 use vireo_deployment::Network;
 use vireo_market::{Asset, Currency, Date, Instrument, Market, MemberId, MemberRole, ReferenceData};
 use vireo_protocol::{Configuration, Parameters};

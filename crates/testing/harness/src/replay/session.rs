@@ -4,6 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use tokio::runtime::Handle;
+use vireo_ceremony::LoadMarket;
 use vireo_gateway::api::{ApiError, ClientConfig, ErrorCode, EventStream, GatewayClient};
 use vireo_market::{Market, MemberRole};
 use vireo_protocol::Configuration;

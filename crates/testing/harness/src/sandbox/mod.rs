@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 pub(crate) use quoter::derive_api_key;
 pub use quoter::run_quoter_node;
+use vireo_ceremony::LoadMarket;
 use vireo_crypto::SigningKey;
 use vireo_gateway::api::{ClientConfig, GatewayClient};
 use vireo_issuer::IssuerClient;

@@ -7,10 +7,10 @@ use vireo_protocol::{
     Parameters,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
 };
-use vireo_runtime::{FormatVersion, Role, read_toml};
+use vireo_runtime::{FormatVersion, NodeConfig, Role, read_toml};
 
 use crate::{
-    KeyPurpose,
+    KeyPurpose, Layout,
     descriptor::check_name,
     error::{CeremonyError, Result},
 };
@@ -34,7 +34,7 @@ pub struct Plan {
     /// Nodes of any role that get an entry in the address file, and nothing else.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_nodes: Vec<String>,
-    /// Permits windows that five faulty settlement nodes could outlast. Short windows make tests quick; a network that
+    /// Permits lying nodes, floods, and windows that five faulty settlement nodes could outlast. A network that
     /// holds anything of value must not set it. See `journal/claim-windows.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_test_network: bool,
@@ -109,4 +109,15 @@ impl Plan {
         let operators = self.operators.iter().map(|name| (name.as_str(), KeyPurpose::Operator));
         operators.chain(self.venues.iter().map(|venue| (venue.bond_account.as_str(), KeyPurpose::Bond)))
     }
+}
+
+/// Fails unless the plan beside the genesis file of `config` sets `is_test_network`. `feature` is what requires that.
+///
+/// The genesis file cannot hold the flag, since every field of it changes the network id.
+pub fn check_test_network(config: &NodeConfig, feature: &'static str) -> Result<()> {
+    let plan_file = config.genesis_file.with_file_name(Layout::PLAN_FILE);
+    if plan_file.exists() && Plan::load(&plan_file)?.is_test_network {
+        return Ok(());
+    }
+    Err(CeremonyError::NotTestNetwork { feature, plan_file })
 }

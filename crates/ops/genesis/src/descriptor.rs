@@ -8,7 +8,7 @@ use borsh::BorshSerialize;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vireo_crypto::{Digest, PublicKey, Signature, SigningKey, hash};
-use vireo_market::{Address, EncryptionKey, Member, MemberId, MemberRole};
+use vireo_identity::{Address, EncryptionKey, Member, MemberId, MemberRole};
 use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
 use vireo_runtime::{Role, read_json};
 
@@ -40,6 +40,11 @@ impl<T: Descriptor> Signed<T> {
     pub fn new(descriptor: T, signing_key: &SigningKey) -> Self {
         let signature = signing_key.sign(&compute_digest(&descriptor));
         Self { version: DESCRIPTOR_VERSION, descriptor, signature }
+    }
+
+    /// For a descriptor that this firm has written itself.
+    pub fn into_unverified(self) -> T {
+        self.descriptor
     }
 
     /// Returns the descriptor if it is well-formed and its signer has signed it.
@@ -76,7 +81,7 @@ pub fn read_member_descriptors(path: &Path) -> Result<Vec<MemberDescriptor>> {
 }
 
 /// A name is part of file names, and has no dot, so that it cannot collide with another name's files.
-pub(crate) fn check_name(name: &str) -> Result<(), String> {
+pub fn check_name(name: &str) -> Result<(), String> {
     let is_allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-';
     if (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_allowed) && !name.starts_with('-') {
         return Ok(());
@@ -87,7 +92,7 @@ pub(crate) fn check_name(name: &str) -> Result<(), String> {
 }
 
 /// Splits `host:port`, where the host is a name, an IPv4 address or an IPv6 address in brackets.
-pub(crate) fn split_address<'a>(field: &str, address: &'a str) -> Result<(&'a str, u16), String> {
+pub fn split_address<'a>(field: &str, address: &'a str) -> Result<(&'a str, u16), String> {
     let is_host = |host: &str| match host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
         Some(host) => host.parse::<std::net::Ipv6Addr>().is_ok(),
         None => {

@@ -2,8 +2,6 @@
 
 use std::path::{Path, PathBuf};
 
-use vireo_instruction::KeyGenerationError;
-use vireo_market::MarketError;
 use vireo_runtime::FileError;
 
 #[derive(Debug, thiserror::Error)]
@@ -14,18 +12,16 @@ pub enum CeremonyError {
     InvalidOption { option: &'static str, reason: String },
     #[error("{0} already exists, and the ceremony never replaces a key")]
     FileExists(PathBuf),
-    #[error("the market is invalid")]
-    Market(#[from] MarketError),
-    #[error(transparent)]
-    KeyGeneration(#[from] KeyGenerationError),
+    #[error("{feature} runs only on a test network, and {plan_file} does not set is_test_network")]
+    NotTestNetwork { feature: &'static str, plan_file: PathBuf },
 }
 
 impl CeremonyError {
-    pub(crate) fn from_content(path: &Path, reason: impl ToString) -> Self {
+    pub fn from_content(path: &Path, reason: impl ToString) -> Self {
         Self::File(FileError::Invalid { path: path.to_owned(), reason: reason.to_string() })
     }
 
-    pub(crate) fn from_option(option: &'static str, reason: impl ToString) -> Self {
+    pub fn from_option(option: &'static str, reason: impl ToString) -> Self {
         Self::InvalidOption { option, reason: reason.to_string() }
     }
 }

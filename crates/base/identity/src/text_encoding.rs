@@ -12,12 +12,13 @@ pub struct ParseError {
 impl ParseError {
     const MAX_QUOTED_CHARACTERS: usize = 80;
 
-    pub(crate) fn new(kind: &'static str, text: &str, expected: &'static str) -> Self {
+    pub fn new(kind: &'static str, text: &str, expected: &'static str) -> Self {
         Self { kind, text: text.chars().take(Self::MAX_QUOTED_CHARACTERS).collect(), expected }
     }
 }
 
 /// Implements serde and borsh through `Display` and `FromStr`, so that decoding always validates.
+#[macro_export]
 macro_rules! impl_text_encoding {
     ($type:ty) => {
         $crate::text_encoding::impl_text_serde!($type);
@@ -39,6 +40,7 @@ macro_rules! impl_text_encoding {
 }
 
 /// Implements serde through `Display` and `FromStr`.
+#[macro_export]
 macro_rules! impl_text_serde {
     ($type:ty) => {
         impl serde::Serialize for $type {
@@ -57,4 +59,4 @@ macro_rules! impl_text_serde {
     };
 }
 
-pub(crate) use {impl_text_encoding, impl_text_serde};
+pub use {impl_text_encoding, impl_text_serde};

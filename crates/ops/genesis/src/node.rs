@@ -5,16 +5,14 @@ use std::{
     path::Path,
 };
 
-use vireo_crypto::{Secret, SigningKey};
-use vireo_gateway::api::MembersFile;
-use vireo_prover::AccountKeys;
+use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_identity::EncryptionKey;
 use vireo_runtime::{
-    FileError, NodeConfig, Role, lock_directory, read_toml, write_json, write_key_file, write_secret_json,
-    write_toml,
+    FileError, NodeConfig, Role, lock_directory, read_toml, write_json, write_key_file, write_toml,
 };
 
 use crate::{
-    Descriptor, KeyDescriptor, KeyPurpose, Layout, MemberDescriptor, NodeDescriptor, Signed,
+    Descriptor, KeyDescriptor, KeyPurpose, Layout, NodeDescriptor, Signed,
     descriptor::{check_name, split_address},
     error::{CeremonyError, Result},
 };
@@ -38,7 +36,19 @@ pub struct NodeOptions {
     pub addresses: NodeAddresses,
 }
 
-pub(crate) fn generate_secret() -> Secret {
+/// The parts of an issuer's and a gateway's setup that need crates which see plaintext.
+pub trait PlaintextRoles {
+    fn derive_encryption_key(issuer_secret: &Secret) -> Result<EncryptionKey>;
+
+    fn create_gateway_files(
+        layout: &Layout,
+        name: &str,
+        members_file: &Path,
+        command_key: PublicKey,
+    ) -> Result<()>;
+}
+
+pub fn generate_secret() -> Secret {
     Secret::generate(&mut rand::rng())
 }
 
@@ -47,11 +57,11 @@ fn check_absent(path: &Path) -> Result<()> {
 }
 
 /// Generates a key in `path`, which must not exist.
-pub(crate) fn create_key_file(path: &Path) -> Result<SigningKey> {
+pub fn create_key_file(path: &Path) -> Result<Secret> {
     check_absent(path)?;
     let secret = generate_secret();
     write_key_file(path, &secret)?;
-    Ok(SigningKey::from_secret(&secret))
+    Ok(secret)
 }
 
 /// Writes `keys/<name>.key` and its descriptor.
@@ -59,21 +69,21 @@ pub fn create_key(layout: &Layout, name: &str, purpose: KeyPurpose) -> Result<Ke
     check_name(name).map_err(|reason| CeremonyError::from_option("key", reason))?;
     let path = layout.get_descriptor_file(name);
     check_absent(&path)?;
-    let signing_key = create_key_file(&layout.get_key_file(name))?;
+    let signing_key = SigningKey::from_secret(&create_key_file(&layout.get_key_file(name))?);
     let descriptor = KeyDescriptor { name: name.to_owned(), purpose, key: signing_key.get_public_key() };
     write_json(path, &Signed::new(descriptor.clone(), &signing_key))?;
     Ok(descriptor)
 }
 
 /// Writes a node's key, configuration and descriptor. `adjust_config` may change the defaults of its role.
-pub fn create_node(
+pub fn create_node<Roles: PlaintextRoles>(
     layout: &Layout,
     options: &NodeOptions,
     adjust_config: impl FnOnce(&mut NodeConfig),
 ) -> Result<NodeDescriptor> {
     let NodeOptions { ref name, role, ref addresses } = *options;
     let secret = generate_secret();
-    let descriptor = describe_node(name, role, addresses, &secret)?;
+    let descriptor = describe_node::<Roles>(name, role, addresses, &secret)?;
     let (listen_address, consensus_listen_address) = derive_listen_addresses(addresses)?;
     let command_secret =
         matches!(role, Role::Gateway | Role::Issuer | Role::Challenger).then(generate_secret);
@@ -103,10 +113,8 @@ pub fn create_node(
         check_absent(&layout.get_command_key_file(name))?;
         write_key_file(layout.get_command_key_file(name), command_secret)?;
     }
-    if role == Role::Gateway {
-        let members_file = MembersFile::new(Vec::new(), command_key.into_iter().collect());
-        write_secret_json(directory.join(MEMBERS_FILE), &members_file)?;
-        write_secret_json(layout.get_member_descriptors_file(name), &Vec::<Signed<MemberDescriptor>>::new())?;
+    if let Some(command_key) = command_key.filter(|_| role == Role::Gateway) {
+        Roles::create_gateway_files(layout, name, &directory.join(MEMBERS_FILE), command_key)?;
     }
     write_key_file(directory.join(KEY_FILE), &secret)?;
     write_toml(layout.get_config_file(name), &config)?;
@@ -114,7 +122,7 @@ pub fn create_node(
 }
 
 /// Gives node `name` other addresses, and signs a new descriptor. Its key, and so the network id, stay the same.
-pub fn move_node(
+pub fn move_node<Roles: PlaintextRoles>(
     layout: &Layout,
     name: &str,
     addresses: &NodeAddresses,
@@ -124,7 +132,7 @@ pub fn move_node(
     let path = layout.get_config_file(name);
     let secret = NodeConfig::load(&path)?.load_secret()?;
     let mut config: NodeConfig = read_toml(&path)?;
-    let descriptor = describe_node(name, config.role, addresses, &secret)?;
+    let descriptor = describe_node::<Roles>(name, config.role, addresses, &secret)?;
     (config.listen_address, config.consensus_listen_address) = derive_listen_addresses(addresses)?;
     adjust_config(&mut config);
     config.check_fields().map_err(|reason| FileError::Invalid { path: path.clone(), reason })?;
@@ -132,7 +140,7 @@ pub fn move_node(
     publish_node(layout, descriptor, &secret)
 }
 
-fn describe_node(
+fn describe_node<Roles: PlaintextRoles>(
     name: &str,
     role: Role,
     addresses: &NodeAddresses,
@@ -144,7 +152,7 @@ fn describe_node(
         key: SigningKey::from_secret(secret).get_public_key(),
         address: addresses.address.clone(),
         consensus_address: addresses.consensus_address.clone(),
-        encryption_key: (role == Role::Issuer).then(|| AccountKeys::from_seed(secret).address.encryption_key),
+        encryption_key: (role == Role::Issuer).then(|| Roles::derive_encryption_key(secret)).transpose()?,
     };
     descriptor.check_fields().map_err(|reason| CeremonyError::from_option("node", reason))?;
     Ok(descriptor)

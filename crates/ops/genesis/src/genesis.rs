@@ -1,31 +1,32 @@
 //! Builds the genesis and address files. They depend only on the plan and the content of the descriptors.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, fs, path::Path};
 
 use rayon::prelude::*;
-use vireo_crypto::PublicKey;
+use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_identity::Member;
 use vireo_protocol::{
     Configuration, GENESIS_VERSION, GenesisSpec, OpeningBond, Operators, Venue, limits::VENUE_COMMITTEE_SIZE,
 };
-use vireo_runtime::{Addresses, Role, read_json, write_json};
+use vireo_runtime::{Addresses, FileError, Role, read_json, write_json};
 
 use crate::{
     GroupKeyAttestation, KeyDescriptor, KeyPurpose, Layout, NodeDescriptor, Plan, VenuePlan,
     descriptor::check_name,
     error::{CeremonyError, Result},
-    read_descriptor,
+    read_descriptor, read_member_descriptors,
 };
 
 /// A plan, and the verified descriptor of each name in it.
-pub struct Roster {
-    pub(crate) layout: Layout,
+pub struct NodeDescriptors {
+    pub layout: Layout,
     pub plan: Plan,
     /// Settlement nodes, then each venue's nodes, gateways, issuers, challengers and other nodes.
     pub nodes: Vec<NodeDescriptor>,
     keys: HashMap<String, PublicKey>,
 }
 
-impl Roster {
+impl NodeDescriptors {
     pub fn load(layout: &Layout) -> Result<Self> {
         let plan = Plan::load(&layout.get_plan_file())?;
         let slots: Vec<_> = plan.list_nodes().collect();
@@ -58,6 +59,18 @@ impl Roster {
     /// `name` must be in the plan.
     pub(crate) fn get_key(&self, name: &str) -> PublicKey {
         self.keys[name]
+    }
+
+    /// Returns the members of the plan's `gateway`, each of which has signed its choice of that gateway.
+    pub fn list_members(&self, gateway: &str) -> Result<Vec<Member>> {
+        let (path, gateway_key) = (self.layout.get_member_descriptors_file(gateway), self.get_key(gateway));
+        let members = read_member_descriptors(&path)?;
+        if let Some(member) = members.iter().find(|member| member.gateway != gateway_key) {
+            let reason =
+                format!("member {} names gateway {}, expected {gateway_key}", member.id, member.gateway);
+            return Err(CeremonyError::from_content(&path, reason));
+        }
+        Ok(members.iter().map(|member| member.to_member()).collect())
     }
 
     pub fn build_genesis(&self) -> Result<Configuration> {
@@ -173,4 +186,9 @@ pub fn assemble_venue(layout: &Layout, plan: &VenuePlan) -> Result<Venue> {
         instruction_key: agreed_key.expect("a quorum has members"),
         bond_account: read_key(layout, &plan.bond_account, KeyPurpose::Bond)?,
     })
+}
+
+/// Returns the digest by which firms compare a file that each has built.
+pub fn compute_file_digest(path: &Path) -> Result<Digest> {
+    Ok(hash("vireo/ceremony-file", &fs::read(path).map_err(FileError::from_io(path))?))
 }

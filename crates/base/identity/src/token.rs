@@ -1,0 +1,26 @@
+//! The credential of REST and FIX.
+
+use serde::{Deserialize, Serialize};
+use vireo_crypto::{Secret, impl_redacted_debug};
+
+/// A member's bearer token for REST, and its password for FIX.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token(String);
+
+impl_redacted_debug!(Token);
+
+impl Token {
+    /// The token has 256 random bits, so a fast hash protects it.
+    pub fn generate() -> Self {
+        Self::from_api_key(&Secret::generate(&mut rand::rng()))
+    }
+
+    /// Returns the token of programs that can read the member's API key, and so can already act for it.
+    pub fn from_api_key(api_key: &Secret) -> Self {
+        Self(format!("vireo_{}", hex::encode(api_key.derive_secret("vireo/api-token", &()).expose_bytes())))
+    }
+
+    pub fn expose_text(&self) -> &str {
+        &self.0
+    }
+}
