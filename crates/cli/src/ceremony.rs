@@ -175,7 +175,7 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
         CeremonyCommand::AddMember { gateway, id, role, may_challenge } => {
             let member = NewMember { id, role, may_challenge, api_keys: Vec::new() };
             let member = add_members(&layout, &gateway, &[member])?.remove(0);
-            Endpoints::add_member(&layout, &gateway, member.descriptor.to_member())?;
+            Endpoints::refresh_file(&layout)?;
             format!(
                 "Account: {}\nToken (not stored): {}\nSend {} to the firms that hold the market file",
                 member.descriptor.address.account,

@@ -1,19 +1,17 @@
 //! `endpoints.json`: how a client reaches a network.
 
-use std::{
-    net::SocketAddr,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{PublicKey, SigningKey};
-use vireo_genesis::{NodeDescriptor, NodeDescriptors, read_descriptor};
-use vireo_identity::{Member, MemberId, MemberRole, Token};
-use vireo_runtime::{FormatVersion, NodeConfig, Role, read_json, read_key_file, write_secret_json};
+use vireo_genesis::{NodeDescriptor, NodeDescriptors};
+use vireo_identity::{MemberId, MemberRole, Token};
+use vireo_protocol::Configuration;
+use vireo_runtime::{FormatVersion, Role, read_json, read_key_file, write_secret_json};
 use vireo_transport::AddressBook;
 
-use crate::{Layout, Profile};
+use crate::{Layout, Profile, discovery::{add_hosted_members, add_joined_nodes, describe_node, list_addressed_nodes, read_node_descriptors, update_front_ends}};
 
 /// It holds tokens, so only its owner may read the file. In the file, a relative path starts at the network's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +27,7 @@ pub struct Endpoints {
     pub console_url: Option<String>,
     pub nodes: Vec<NodeEndpoint>,
     pub members: Vec<MemberEndpoint>,
-    /// In the order of `members`. Only a test network lists them, and only for the members that it began with,
-    /// since no other token is stored.
+    /// One for each of `members` whose gateway serves REST, in the same order.
     pub gateways: Vec<GatewayEndpoint>,
 }
 
@@ -42,7 +39,7 @@ pub struct GatewayEndpoint {
     pub role: MemberRole,
     pub rest_url: String,
     pub token: Token,
-    /// `host:port`.
+    /// `host:port`, or empty if the gateway accepts no FIX session.
     pub fix_address: String,
 }
 
@@ -83,100 +80,71 @@ impl NodeEndpoint {
     }
 }
 
-/// Returns the URL of `listener`, which belongs to the node at `node_address`.
-fn format_url(node_address: &str, listener: SocketAddr, path: &str) -> String {
-    match node_address.rsplit_once(':') {
-        Some((host, _)) if listener.ip().is_unspecified() => {
-            format!("http://{host}:{}{path}", listener.port())
-        }
-        _ => format!("http://{listener}{path}"),
-    }
-}
-
-fn to_relative_path(layout: &Layout, path: PathBuf) -> PathBuf {
-    path.strip_prefix(layout.get_directory()).unwrap_or(&path).to_owned()
-}
-
-/// Returns the node's entry, and the URL of the console if it serves one from this directory.
-pub(crate) fn describe_node(
-    layout: &Layout,
-    descriptor: &NodeDescriptor,
-) -> Result<(NodeEndpoint, Option<String>)> {
-    let NodeDescriptor { name, role, key, address, .. } = descriptor.clone();
-    let config =
-        layout.has_node(&name).then(|| NodeConfig::load(layout.get_config_file(&name))).transpose()?;
-    let (metrics_address, console_address) =
-        config.map_or((None, None), |config| (config.metrics_listen_address, config.console_listen_address));
-    let console_url = console_address.map(|listener| format_url(&address, listener, "/"));
-    let command_key_file = Some(layout.get_command_key_file(&name)).filter(|path| path.exists());
-    let node = NodeEndpoint {
-        name,
-        role,
-        committee: role,
-        metrics_url: metrics_address.map(|listener| format_url(&address, listener, "/metrics")),
-        key,
-        address,
-        operator_key_file: command_key_file.map(|path| to_relative_path(layout, path)),
-    };
-    Ok((node, console_url))
-}
-
-fn describe_member(layout: &Layout, gateway: &str, member: Member) -> MemberEndpoint {
-    MemberEndpoint {
-        api_key_file: to_relative_path(layout, layout.get_api_key_file(&member.address.account)),
-        id: member.id,
-        role: member.role,
-        gateway: gateway.to_owned(),
-    }
-}
-
 impl Endpoints {
     /// Lists every node of `descriptors`, and the members and command keys that the directory of `layout` holds.
     pub fn describe_directory(layout: &Layout, descriptors: &NodeDescriptors) -> Result<Self> {
-        let (mut nodes, mut console_url) = (Vec::new(), None);
-        for descriptor in &descriptors.nodes {
-            let (node, node_console_url) = describe_node(layout, descriptor)?;
-            console_url = console_url.or(node_console_url);
-            nodes.push(node);
-        }
-        let mut members = Vec::new();
-        for gateway in descriptors.plan.gateways.iter().filter(|gateway| layout.has_node(gateway)) {
-            let listed_members = descriptors.list_members(gateway)?.into_iter();
-            members.extend(listed_members.map(|member| describe_member(layout, gateway, member)));
-        }
-        let issuer = descriptors.plan.issuers.iter().find(|issuer| layout.has_node(issuer));
-        Ok(Self {
+        let plan = &descriptors.plan;
+        Self::from_nodes(layout, &descriptors.nodes, Profile::from_plan(plan), &plan.bond_issuer)
+    }
+
+    fn from_nodes(layout: &Layout, descriptors: &[NodeDescriptor], profile: Profile, bond_issuer: &str) -> Result<Self> {
+        let own_issuer = descriptors.iter().find(|node| node.role == Role::Issuer && layout.has_node(&node.name));
+        let mut endpoints = Self {
             version: FormatVersion,
-            profile: Profile::from_plan(&descriptors.plan),
+            profile,
             has_movable_ports: false,
-            issuer: issuer.unwrap_or(&descriptors.plan.bond_issuer).clone(),
-            console_url,
-            nodes,
-            members,
+            issuer: own_issuer.map_or(bond_issuer, |node| &node.name).to_owned(),
+            console_url: None,
+            nodes: Vec::new(),
+            members: Vec::new(),
             gateways: Vec::new(),
-        })
+        };
+        descriptors.iter().try_for_each(|descriptor| endpoints.insert_node(layout, descriptor))?;
+        add_hosted_members(layout, &mut endpoints);
+        Ok(endpoints)
     }
 
-    /// Writes the endpoints of a firm's directory. Those of a test network hold its tokens, and are kept.
-    pub fn update_directory(layout: &Layout, descriptors: &NodeDescriptors) -> Result<()> {
-        let directory = layout.get_directory();
-        if Layout::has_network(directory) && !Self::load(directory)?.gateways.is_empty() {
-            return Ok(());
+    /// Replaces the entry with the same key, if there is one.
+    fn insert_node(&mut self, layout: &Layout, descriptor: &NodeDescriptor) -> Result<()> {
+        let (node, console_url) = describe_node(layout, descriptor)?;
+        self.console_url = self.console_url.take().or(console_url);
+        match self.nodes.iter_mut().find(|entry| entry.key == node.key) {
+            Some(entry) => *entry = node,
+            None => self.nodes.push(node),
         }
-        Self::describe_directory(layout, descriptors)?.write(layout)
+        Ok(())
     }
 
-    /// Lets the commands of `vireo` act for a new `member` of `gateway`, if the directory already has a network.
-    pub fn add_member(layout: &Layout, gateway: &str, member: Member) -> Result<()> {
+    /// Writes the endpoints of a firm's directory. Those that the launcher wrote for a test network are kept.
+    pub fn update_directory(layout: &Layout, descriptors: &NodeDescriptors) -> Result<()> {
+        if layout.get_endpoints_file().exists() {
+            let stored = Self::read_stored(layout)?;
+            if stored.has_movable_ports || stored.members.iter().any(|member| !layout.has_node(&member.gateway)) {
+                return Ok(());
+            }
+        }
+        Self::describe_directory(layout, descriptors)?.write(layout)?;
+        Self::refresh_file(layout)
+    }
+
+    /// Saves the listeners of the directory's own nodes, and its gateways and members, if it already has a network.
+    pub fn refresh_file(layout: &Layout) -> Result<()> {
         if !Layout::has_network(layout.get_directory()) {
             return Ok(());
         }
-        let mut endpoints: Self = read_json(layout.get_endpoints_file())?;
-        if endpoints.get_node(gateway).is_err() {
-            let (node, _) = describe_node(layout, &read_descriptor(&layout.get_descriptor_file(gateway))?)?;
-            endpoints.nodes.push(node);
+        let mut endpoints = Self::read_stored(layout)?;
+        let stored_console_url = endpoints.console_url.take();
+        for descriptor in read_node_descriptors(layout, |name| layout.has_node(name)) {
+            // The launcher moves a test network to other ports without signing new descriptors.
+            match endpoints.nodes.iter().find(|node| node.key == descriptor.key).map(|node| node.address.clone()) {
+                Some(address) => endpoints.insert_node(layout, &NodeDescriptor { address, ..descriptor })?,
+                None if descriptor.role == Role::Gateway => endpoints.insert_node(layout, &descriptor)?,
+                None => {}
+            }
         }
-        endpoints.members.push(describe_member(layout, gateway, member));
+        endpoints.console_url = endpoints.console_url.or(stored_console_url);
+        add_hosted_members(layout, &mut endpoints);
+        update_front_ends(layout, &mut endpoints)?;
         endpoints.write(layout)
     }
 
@@ -184,13 +152,34 @@ impl Endpoints {
         Ok(write_secret_json(layout.get_endpoints_file(), self)?)
     }
 
-    /// Reads the endpoints of the network in `directory`, and makes their paths absolute.
+    /// Reads `endpoints.json`, or else the genesis and address files, which a firm that joined later has copied.
+    pub(crate) fn read_stored(layout: &Layout) -> Result<Self> {
+        let path = layout.get_endpoints_file();
+        if path.exists() {
+            let endpoints: Self = read_json(&path)?;
+            endpoints.get_node(&endpoints.issuer).with_context(|| format!("{} is invalid", path.display()))?;
+            return Ok(endpoints);
+        }
+        let genesis: Configuration = read_json(layout.get_genesis_file())?;
+        let nodes = list_addressed_nodes(layout, &genesis)?;
+        let bond_issuer = (nodes.iter().find(|node| node.key == genesis.bond_issuer))
+            .with_context(|| format!("{} has no address for the bond issuer", layout.get_addresses_file().display()))?;
+        let client_gateway_count = nodes.iter().filter(|node| node.role == Role::Gateway).count();
+        let profile = Profile::Custom { venue_count: genesis.venues.len(), dealer_gateway_count: 0, client_gateway_count };
+        Self::from_nodes(layout, &nodes, profile, &bond_issuer.name)
+    }
+
+    /// Reads the endpoints of the network in `directory`, with the nodes and members that have joined since the file was
+    /// written, and makes their paths absolute. It writes the file if that is absent, for programs that read only it.
     pub fn load(directory: &Path) -> Result<Self> {
         ensure!(Layout::has_network(directory), "{} holds no network", directory.display());
         let layout = Layout::new(directory)?;
-        let path = layout.get_endpoints_file();
-        let mut endpoints: Self = read_json(&path)?;
-        endpoints.get_node(&endpoints.issuer).with_context(|| format!("{} is invalid", path.display()))?;
+        if !layout.get_endpoints_file().exists() {
+            Self::refresh_file(&layout)?;
+        }
+        let mut endpoints = Self::read_stored(&layout)?;
+        add_joined_nodes(&layout, &mut endpoints.nodes);
+        add_hosted_members(&layout, &mut endpoints);
         let operator_key_files =
             endpoints.nodes.iter_mut().filter_map(|node| node.operator_key_file.as_mut());
         for key_file in

@@ -2,6 +2,7 @@
 //!
 //! [`Layout`] describes the directory, and [`Network`] starts, inspects and stops the nodes whose files it holds.
 
+mod discovery;
 mod endpoints;
 mod marker;
 mod membership;
@@ -12,7 +13,7 @@ mod process;
 mod profile;
 
 pub use endpoints::{Endpoints, GatewayEndpoint, MemberEndpoint, NodeEndpoint};
-pub use marker::{INCOMPLETE_MARKER_FILE, remove_incomplete_marker};
+pub use marker::remove_incomplete_marker;
 pub use membership::Membership;
 pub use network::{Network, NodeUsage};
 pub use ports::{PortBlock, PortRange};

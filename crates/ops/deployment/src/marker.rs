@@ -6,12 +6,9 @@ use anyhow::{Context, Result};
 
 use crate::Layout;
 
-/// Marks the network files beside it as the remains of an interrupted creation, which may be deleted.
-pub const INCOMPLETE_MARKER_FILE: &str = ".incomplete";
-
 /// Runs before any node has data, so that a later loss of `endpoints.json` cannot make that data deletable.
 pub fn remove_incomplete_marker(layout: &Layout) -> Result<()> {
-    let marker_path = layout.resolve_path(INCOMPLETE_MARKER_FILE);
+    let marker_path = layout.resolve_path(Layout::INCOMPLETE_MARKER_FILE);
     if marker_path.exists() {
         fs::remove_file(&marker_path).with_context(|| format!("cannot remove {}", marker_path.display()))?;
     }

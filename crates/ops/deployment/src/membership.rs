@@ -1,15 +1,11 @@
-//! The nodes that changes have added to a network or removed from it since `endpoints.json` was written.
+//! Whether a node holds a slot, as far as the changes that a directory has saved show.
 
-use std::{collections::HashMap, fs, sync::Arc};
+use std::{fs, sync::Arc};
 
-use vireo_genesis::{NodeDescriptor, read_descriptor};
-use vireo_protocol::{Configuration, VenueCommittee};
+use vireo_protocol::Configuration;
 use vireo_runtime::{CHANGES_FILE, FileError, Role, read_changes, read_configuration};
 
-use crate::{Layout, NodeEndpoint, endpoints::describe_node};
-
-/// A node without a descriptor is named by this many hexadecimal digits of its key.
-const KEY_DIGITS_IN_NAME: usize = 8;
+use crate::{Layout, NodeEndpoint};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Membership {
@@ -62,40 +58,3 @@ pub(crate) fn load_latest_configuration(layout: &Layout) -> Result<Arc<Configura
     Ok(configuration)
 }
 
-/// Returns the nodes that `listed_nodes` lacks: those of this directory, and those that a saved change introduces.
-///
-/// It skips files that it cannot read, so that a damaged directory's processes can still be stopped.
-pub(crate) fn list_added_nodes(layout: &Layout, listed_nodes: &[NodeEndpoint]) -> Vec<NodeEndpoint> {
-    let names = list_file_stems(layout, Layout::DESCRIPTORS_DIRECTORY).into_iter();
-    let descriptors: Vec<NodeDescriptor> = names
-        .filter(|name| listed_nodes.iter().all(|node| node.name != *name))
-        .filter_map(|name| read_descriptor(&layout.get_descriptor_file(&name)).ok())
-        .collect();
-    let mut nodes: Vec<_> = (descriptors.iter().filter(|descriptor| layout.has_node(&descriptor.name)))
-        .filter_map(|descriptor| Some(describe_node(layout, descriptor).ok()?.0))
-        .collect();
-    let Ok(configuration) = load_latest_configuration(layout) else { return nodes };
-    let names_by_key: HashMap<_, _> = descriptors.into_iter().map(|node| (node.key, node.name)).collect();
-    for address in configuration.list_addresses() {
-        let key = address.key;
-        if listed_nodes.iter().chain(&nodes).any(|node| node.key == key) {
-            continue;
-        }
-        let role = match configuration.find_slot(&key).map(|slot| slot.committee) {
-            Some(VenueCommittee::Decision) => Role::Decision,
-            Some(VenueCommittee::Instruction) => Role::Instruction,
-            None => Role::Settlement,
-        };
-        let create_name = || format!("{role}-{}", &key.to_string()[..KEY_DIGITS_IN_NAME]);
-        nodes.push(NodeEndpoint {
-            name: names_by_key.get(&key).cloned().unwrap_or_else(create_name),
-            role,
-            committee: role,
-            key,
-            address: address.address.clone(),
-            metrics_url: None,
-            operator_key_file: None,
-        });
-    }
-    nodes
-}

@@ -17,7 +17,7 @@ use vireo_runtime::{Addresses, Role, Status, lock_directory, raise_open_file_lim
 use crate::{
     Endpoints, Layout, Membership, NodeEndpoint,
     marker::remove_incomplete_marker,
-    membership::{list_added_nodes, load_latest_configuration},
+    membership::load_latest_configuration,
     ports::PortBlock,
     probe::StatusProbe,
     process::{FAULTY_NODE_SUBCOMMAND, NODE_SUBCOMMAND, Process, create_command, create_exit_error},
@@ -80,9 +80,9 @@ impl NodeState {
 /// A network on this machine. Dropping it kills the processes that it has started, unless they are detached.
 pub struct Network {
     layout: Layout,
-    /// Its nodes are those of `endpoints.json`, followed by `added_nodes`.
     endpoints: Endpoints,
-    added_nodes: Vec<NodeEndpoint>,
+    /// The nodes of `endpoints.json`, which precede those that have joined since.
+    stored_node_count: usize,
     executable: PathBuf,
     /// Whether the processes started from here die with this one.
     is_owner: bool,
@@ -121,17 +121,16 @@ impl Network {
     /// command line names the configuration file of one of the network's nodes.
     pub fn attach(directory: &Path) -> Result<Self> {
         raise_open_file_limit()?;
-        let mut endpoints = Endpoints::load(directory)?;
+        let endpoints = Endpoints::load(directory)?;
         let layout = Layout::new(directory)?;
-        let added_nodes = list_added_nodes(&layout, &endpoints.nodes);
-        endpoints.nodes.extend_from_slice(&added_nodes);
+        let stored_node_count = Endpoints::read_stored(&layout)?.nodes.len();
         let mut processes = Process::find_nodes(&layout)?;
         let nodes = endpoints.nodes.iter().map(|node| processes.remove(&layout.get_config_file(&node.name)));
         let nodes = nodes.map(|process| Mutex::new(NodeState { process, ..NodeState::default() })).collect();
         Ok(Self {
             layout,
             endpoints,
-            added_nodes,
+            stored_node_count,
             executable: std::env::current_exe()?,
             is_owner: false,
             nodes,
@@ -155,7 +154,6 @@ impl Network {
         {
             network.ports = Some(PortBlock::reserve_for_network(&network.layout)?);
             network.endpoints = Endpoints::load(directory)?;
-            network.endpoints.nodes.extend_from_slice(&network.added_nodes);
         }
         let prepared = prepare(&mut network)?;
         let memberships = network.list_memberships()?;
@@ -175,7 +173,7 @@ impl Network {
 
     /// Returns whether node `name` runs from another directory, so that only its answers show its state.
     pub fn is_remote(&self, name: &str) -> bool {
-        let is_added = || self.added_nodes.iter().any(|node| node.name == name);
+        let is_added = || self.endpoints.nodes[self.stored_node_count..].iter().any(|node| node.name == name);
         (!self.endpoints.has_movable_ports || is_added()) && !self.layout.has_node(name)
     }
 

@@ -22,7 +22,7 @@ use vireo_runtime::{
     Addresses, NodeConfig, Role, read_json, read_toml, write_json, write_secret_json, write_toml,
 };
 
-use crate::{Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint, NodeId};
+use crate::{discovery::update_front_ends, Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint, NodeId};
 
 const MAX_NODE_COUNT: usize = 255;
 const MAX_GATEWAY_COUNT: usize = 64;
@@ -99,8 +99,7 @@ impl PortBlock {
                 node.metrics_url = Some(block.get_metrics_url(index));
             }
             endpoints.console_url = Some(block.get_console_url());
-            let tokens = endpoints.gateways.iter().map(|gateway| gateway.token.clone());
-            endpoints.gateways = block.list_gateways(&endpoints.nodes, &endpoints.members, tokens)?;
+            update_front_ends(layout, &mut endpoints)?;
             write_secret_json(layout.get_endpoints_file(), &endpoints)?;
         }
         Ok(block)

@@ -29,7 +29,8 @@ impl Layout {
     pub const GENESIS_FILE: &str = "genesis.json";
     pub const MARKET_FILE: &str = "market.json";
     pub const ADDRESSES_FILE: &str = "addresses.json";
-    /// Written last, so its presence means that the network is complete.
+    /// Marks the files beside it as the remains of a test network's interrupted creation, which may be deleted.
+    pub const INCOMPLETE_MARKER_FILE: &str = ".incomplete";
     pub const ENDPOINTS_FILE: &str = "endpoints.json";
     pub const DESCRIPTORS_DIRECTORY: &str = "descriptors";
     pub const MEMBERS_DIRECTORY: &str = "members";
@@ -57,9 +58,11 @@ impl Layout {
         Self::new(directory)
     }
 
-    /// Returns whether `directory` holds a completely created network.
+    /// Returns whether `directory` holds a completely created network. A firm that joins later starts with copies of
+    /// the genesis and address files.
     pub fn has_network(directory: &Path) -> bool {
-        directory.join(Self::ENDPOINTS_FILE).exists()
+        let has_file = |name| directory.join(name).exists();
+        has_file(Self::ENDPOINTS_FILE) || has_file(Self::GENESIS_FILE) && has_file(Self::ADDRESSES_FILE) && !has_file(Self::INCOMPLETE_MARKER_FILE)
     }
 
     /// Returns whether this directory holds the files of node `name`, as opposed to only its descriptor.

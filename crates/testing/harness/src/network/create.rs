@@ -12,7 +12,7 @@ use vireo_ceremony::{
     AllRoles, MarketPlan, NewMember, NodeDescriptors, NodeOptions, add_members, create_key, create_node,
     write_market,
 };
-use vireo_deployment::{INCOMPLETE_MARKER_FILE, NodeId, PortBlock, PortRange, remove_incomplete_marker};
+use vireo_deployment::{NodeId, PortBlock, PortRange, remove_incomplete_marker};
 use vireo_gateway::api::Token;
 use vireo_market::MemberId;
 use vireo_runtime::{NodeConfig, Role, lock_directory, raise_open_file_limit, write_toml};
@@ -130,7 +130,7 @@ fn create_members(layout: &Layout, spec: &NetworkSpec) -> Result<HashMap<MemberI
 
 /// Clears the remains of an interrupted creation, and refuses to overwrite anything else.
 fn begin_creation(directory: &Path) -> Result<Layout> {
-    let marker_path = directory.join(INCOMPLETE_MARKER_FILE);
+    let marker_path = directory.join(Layout::INCOMPLETE_MARKER_FILE);
     let is_incomplete = marker_path.exists() && !Layout::has_network(directory);
     for path in NETWORK_FILES.map(|name| directory.join(name)).into_iter().filter(|path| path.exists()) {
         ensure!(is_incomplete, "cannot create a network, because {} already exists", path.display());
