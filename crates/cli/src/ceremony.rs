@@ -6,35 +6,24 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
-use serde::{Deserialize, de::DeserializeOwned, de::value::StrDeserializer};
 use vireo_ceremony::{
-    AllRoles, GroupKeyAttestation, KeyPurpose, Layout, MarketPlan, NewMember, NodeAddresses, NodeDescriptor,
-    NodeDescriptors, NodeOptions, Signed, add_members, compute_file_digest, create_key, create_node,
-    generate_key_share, move_node, read_descriptor, renew_key_share,
+    AllRoles, GroupKeyAttestation, Layout, MarketPlan, NewMember, NodeDescriptor, NodeDescriptors, Signed,
+    add_members, compute_file_digest, generate_key_share, read_descriptor, renew_key_share,
+};
+use vireo_commands::{
+    ceremony::{CeremonyArguments, NodeStep, parse_keyword},
+    node::NodeArguments,
 };
 use vireo_deployment::{Endpoints, Profile};
 use vireo_market::{Currency, Date, MemberId, MemberRole, ReferenceData};
 use vireo_protocol::{Parameters, limits::VENUE_COMMITTEE_SIZE};
-use vireo_runtime::{Role, write_json, write_toml};
+use vireo_runtime::{write_json, write_toml};
 use vireo_tables::{TableOptions, instruments::InstrumentFile, reference_data::load_currency_values};
 
-use crate::{
-    node::NodeArguments,
-    output::{InvalidArgument, check_absent, print_text},
-};
-
-#[derive(clap::Args)]
-pub struct CeremonyArguments {
-    /// The firm's directory
-    #[arg(long, value_name = "DIR", env = "VIREO_NETWORK", default_value = ".", global = true)]
-    directory: PathBuf,
-    #[command(subcommand)]
-    command: CeremonyCommand,
-}
+use crate::output::{InvalidArgument, check_absent, print_text};
 
 #[derive(clap::Subcommand)]
-enum CeremonyCommand {
+pub enum CeremonyCommand {
     /// Write a plan.toml and a market.toml, for the firms to edit and agree on
     CreatePlan {
         /// The numbers of venues and gateways: small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS
@@ -50,22 +39,8 @@ enum CeremonyCommand {
         #[arg(long, value_delimiter = ',')]
         currencies: Vec<Currency>,
     },
-    /// Generate a node's key, and write its configuration and its descriptor
-    CreateNode {
-        #[command(flatten)]
-        node: NamedAddresses,
-        #[arg(long, value_parser = parse_keyword::<Role>(&["settlement", "decision", "instruction", "gateway", "issuer", "challenger"]))]
-        role: Role,
-    },
-    /// Give a node other addresses, and sign a new descriptor
-    MoveNode(NamedAddresses),
-    /// Generate an operator's key or that of a venue's bond account, and write its descriptor
-    CreateKey {
-        #[arg(long)]
-        name: String,
-        #[arg(long, value_parser = parse_keyword::<KeyPurpose>(&["operator", "bond"]))]
-        purpose: KeyPurpose,
-    },
+    #[command(flatten)]
+    Node(NodeStep),
     /// Generate a member's seed and credentials on a gateway of this firm, and print its token
     AddMember {
         /// The name of the gateway
@@ -107,8 +82,6 @@ enum CeremonyCommand {
         #[arg(long, value_name = "SECONDS", default_value_t = 3_600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
         timeout: u64,
     },
-    /// Build genesis.json and addresses.json from the plan and the descriptors, and print what to compare
-    BuildGenesis,
     /// Build market.json from market.toml, the members' descriptors and the instruments, and print its digest
     BuildMarket {
         /// In the format of a workload's instruments.csv
@@ -122,36 +95,10 @@ enum CeremonyCommand {
     },
 }
 
-#[derive(clap::Args)]
-struct NamedAddresses {
-    /// The node's name in the plan
-    #[arg(long)]
-    name: String,
-    /// Where other nodes reach it
-    #[arg(long, value_name = "HOST:PORT")]
-    address: String,
-    /// For a settlement node: where the other settlement nodes reach it for consensus
-    #[arg(long, value_name = "HOST:PORT")]
-    consensus_address: Option<String>,
-}
-
-impl NamedAddresses {
-    fn into_parts(self) -> (String, NodeAddresses) {
-        (self.name, NodeAddresses { address: self.address, consensus_address: self.consensus_address })
-    }
-}
-
-/// Accepts one of `keywords`, which are spelled as in the files.
-fn parse_keyword<T: DeserializeOwned + Clone + Send + Sync + 'static>(
-    keywords: &'static [&'static str],
-) -> impl TypedValueParser<Value = T> {
-    PossibleValuesParser::new(keywords)
-        .try_map(|text| Deserialize::deserialize(StrDeserializer::<serde::de::value::Error>::new(&text)))
-}
-
-pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) -> Result<()> {
+pub fn run_command(
+    CeremonyArguments { directory, command }: CeremonyArguments<CeremonyCommand>,
+) -> Result<()> {
     let layout = Layout::create(&directory)?;
-    let describe_publication = |name: &str| format!("Publish {}", layout.get_descriptor_file(name).display());
     let text = match command {
         CeremonyCommand::CreatePlan { profile, settlement_date, quote_timeout_ms, currencies } => {
             let (path, market_path) = (layout.get_plan_file(), layout.get_market_plan_file());
@@ -160,18 +107,7 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
             write_toml(&path, &profile.create_plan(Parameters::default()))?;
             format!("Publish {}\nWithhold {} from settlement firms", path.display(), market_path.display())
         }
-        CeremonyCommand::CreateNode { node, role } => {
-            let (name, addresses) = node.into_parts();
-            let node = create_node::<AllRoles>(&layout, &NodeOptions { name, role, addresses }, |_| {})?;
-            format!("Key: {}\n{}", node.key, describe_publication(&node.name))
-        }
-        CeremonyCommand::MoveNode(node) => {
-            let (name, addresses) = node.into_parts();
-            describe_publication(&move_node::<AllRoles>(&layout, &name, &addresses, |_| {})?.name)
-        }
-        CeremonyCommand::CreateKey { name, purpose } => {
-            format!("Key: {}\n{}", create_key(&layout, &name, purpose)?.key, describe_publication(&name))
-        }
+        CeremonyCommand::Node(step) => step.run::<AllRoles>(&layout)?,
         CeremonyCommand::AddMember { gateway, id, role, may_challenge } => {
             let member = NewMember { id, role, may_challenge, api_keys: Vec::new() };
             let member = add_members(&layout, &gateway, &[member])?.remove(0);
@@ -196,13 +132,6 @@ pub fn run_command(CeremonyArguments { directory, command }: CeremonyArguments) 
                 renew_key_share(&config, quorum, ports, Duration::from_secs(timeout)),
                 &output,
             )?
-        }
-        CeremonyCommand::BuildGenesis => {
-            let descriptors = NodeDescriptors::load(&layout)?;
-            let network_id = *descriptors.write_genesis()?.get_network_id();
-            Endpoints::update_directory(&layout, &descriptors)?;
-            let addresses_digest = compute_file_digest(&layout.get_addresses_file())?;
-            format!("Network id: {network_id}\nAddresses digest: {addresses_digest}")
         }
         CeremonyCommand::BuildMarket { instruments, currencies, table_options } => {
             let descriptors = NodeDescriptors::load(&layout)?;

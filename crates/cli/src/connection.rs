@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+pub use vireo_commands::backup::read_or_create_key;
 use vireo_crypto::{Secret, SigningKey};
 use vireo_gateway::api::{ClientConfig, GatewayClient, MembersFile};
 use vireo_harness::network::{Endpoints, Layout, MemberEndpoint, NodeEndpoint};
@@ -147,15 +148,6 @@ impl NetworkFiles {
 
 pub fn get_operator_key_file(node: &NodeEndpoint) -> Result<&Path> {
     node.operator_key_file.as_deref().with_context(|| format!("node {} has no operator_key_file", node.name))
-}
-
-/// Reads the key file at `path`, which it first creates with a random key if it is absent.
-pub fn read_or_create_key(path: &Path) -> Result<Secret> {
-    if path.symlink_metadata().is_err() {
-        vireo_runtime::write_key_file(path, &Secret::generate(&mut rand::rng()))?;
-        eprintln!("Created the key file {}.", path.display());
-    }
-    Ok(read_key_file(path)?)
 }
 
 pub fn read_signing_key(path: &Path) -> Result<SigningKey> {

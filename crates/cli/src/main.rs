@@ -8,7 +8,6 @@ mod ceremony;
 mod change;
 mod check;
 mod connection;
-mod console;
 mod demo;
 mod issuer;
 mod ledger;
@@ -21,21 +20,18 @@ mod replay;
 mod simulate;
 mod workload;
 
-use std::{process::ExitCode, sync::LazyLock};
+use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use vireo_commands::{
+    VERSION, backup::BackupCommand, ceremony::CeremonyArguments, console, node::NodeArguments,
+    output::INVALID_INPUT_STATUS,
+};
 use vireo_harness::{bench::InvalidBench, replay::InvalidReplay};
 use vireo_workload::{GeneratorError, InputError};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-static VERSION: LazyLock<String> = LazyLock::new(|| {
-    format!("{} (curve backend: {})", env!("CARGO_PKG_VERSION"), vireo_crypto::get_backend_name())
-});
-
-/// The exit status for an invalid input file. `clap` uses the same for invalid arguments.
-const INVALID_INPUT_STATUS: u8 = 2;
 
 /// A confidential settlement network for bonds and foreign exchange
 #[derive(Parser)]
@@ -49,7 +45,7 @@ struct Arguments {
 enum Command {
     /// Start a network, and show six trades beside what a settlement node stored of them
     Demo,
-    /// Create a test network, or start, inspect or stop the nodes of a directory
+    /// Create a test network, or start, inspect, restart or stop the nodes of a directory
     #[command(subcommand)]
     Network(network::NetworkCommand),
     /// Propose, sign, submit or list the changes of a running network
@@ -94,14 +90,14 @@ enum Command {
     /// Re-verify an archived or exported history offline. The exit status is 1 if a check fails, and 3 if proofs are missing
     Audit(audit::history::AuditArguments),
     /// Take one firm's steps in the creation of a network
-    Ceremony(ceremony::CeremonyArguments),
+    Ceremony(CeremonyArguments<ceremony::CeremonyCommand>),
     /// Serve the read-only web console of a network until SIGTERM
     Console(console::ConsoleArguments),
     /// Back up or restore the data or the keys of any node
     #[command(subcommand)]
-    Backup(backup::BackupCommand),
+    Backup(BackupCommand),
     /// Run one node until SIGTERM
-    Node(node::NodeArguments),
+    Node(NodeArguments),
     /// Run one node with injected faults until SIGTERM
     #[command(hide = true)]
     FaultyNode(node::FaultyNodeArguments),
@@ -131,7 +127,9 @@ fn main() -> ExitCode {
         Command::Audit(arguments) => audit::history::run_audit(arguments),
         Command::Ceremony(arguments) => ceremony::run_command(arguments).map(|()| ExitCode::SUCCESS),
         Command::Console(arguments) => console::run_console(&arguments).map(|()| ExitCode::SUCCESS),
-        Command::Backup(command) => backup::run_command(command).map(|()| ExitCode::SUCCESS),
+        Command::Backup(command) => {
+            vireo_commands::backup::run_command(command, backup::prepare_data).map(|()| ExitCode::SUCCESS)
+        }
         Command::Node(arguments) => node::run_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::FaultyNode(arguments) => node::run_faulty_node(&arguments).map(|()| ExitCode::SUCCESS),
     };

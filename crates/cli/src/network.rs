@@ -1,22 +1,16 @@
 //! `vireo network`: test networks, and a directory's nodes, which keep running between commands.
 
-use std::{
-    io::{self, Write},
-    path::{Path, PathBuf},
-    process::ExitCode,
-    time::Instant,
-};
+use std::{path::PathBuf, process::ExitCode, time::Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
+use vireo_commands::network::{
+    ControlCommand, DirectoryArgument, print_start_summary, run_until_interrupted,
+};
 use vireo_harness::{
-    network::{
-        Layout, Membership, Network, NetworkSpec, Placement, Profile, create_distributed_network,
-        create_network,
-    },
+    network::{Layout, Network, NetworkSpec, Placement, Profile, create_distributed_network, create_network},
     sandbox::{create_first_order_command, create_sandbox_spec, fund_sandbox, is_sandbox},
 };
 use vireo_protocol::Parameters;
-use vireo_runtime::{lock_directory, wait_for_termination};
 use vireo_workload::{GeneratorOptions, Workload, generate_workload};
 
 use crate::output::print_text;
@@ -27,17 +21,8 @@ pub enum NetworkCommand {
     Create(CreateArguments),
     /// Start the directory's nodes, after creating a test network if it has none, and return once they are ready
     Up(UpArguments),
-    /// Show each node's state. The exit status is 0 only if every current node is ready
-    Status(DirectoryArgument),
-    /// Stop the directory's nodes, and keep the network's data
-    Down(DirectoryArgument),
-}
-
-#[derive(clap::Args)]
-pub struct DirectoryArgument {
-    /// The directory that holds the network's keys, configuration and data
-    #[arg(long, value_name = "DIR")]
-    directory: PathBuf,
+    #[command(flatten)]
+    Control(ControlCommand),
 }
 
 #[derive(clap::Args)]
@@ -80,13 +65,8 @@ pub struct CreateArguments {
 pub async fn run_command(command: NetworkCommand) -> Result<ExitCode> {
     match command {
         NetworkCommand::Create(arguments) => create_for_hosts(&arguments).await?,
-        NetworkCommand::Up(arguments) => tokio::select! {
-            biased;
-            () = wait_for_termination()? => bail!("interrupted, and stopped the processes started so far"),
-            result = start_network(&arguments) => result?,
-        },
-        NetworkCommand::Status(location) => return print_status(&location.directory).await,
-        NetworkCommand::Down(location) => stop_network(&location.directory)?,
+        NetworkCommand::Up(arguments) => run_until_interrupted(start_network(&arguments)).await?,
+        NetworkCommand::Control(command) => return command.run().await,
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -132,13 +112,7 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
         (true, true) => format!("Resumed the {} network", endpoints.profile),
         (true, false) => "Started this directory's nodes".to_owned(),
     };
-    print_text(&format!(
-        "{outcome}: {} processes ready in {:.1} s\nEndpoints: {}",
-        network.measure_usage().iter().filter(|usage| usage.process_id.is_some()).count(),
-        started_at.elapsed().as_secs_f64(),
-        network.get_layout().get_endpoints_file().display(),
-    ))?;
-    endpoints.console_url.iter().try_for_each(|url| print_text(&format!("Console: {url}")))?;
+    print_start_summary(&network, &outcome, started_at)?;
     if is_sandbox(endpoints) {
         print_text(&format!(
             "\nBuy a bond, and wait for its receipt:\n\n{}",
@@ -177,51 +151,4 @@ fn check_stored_network(arguments: &UpArguments, workload: Option<&Workload>) ->
         directory.display()
     );
     workload.map_or(Ok(()), |workload| NetworkSpec::from_workload(profile, workload).check_network(&network))
-}
-
-async fn print_status(directory: &Path) -> Result<ExitCode> {
-    let network = Network::attach(directory)?;
-    let (nodes, statuses) = (&network.get_endpoints().nodes, network.request_statuses().await?);
-    let memberships = network.list_memberships()?;
-    let (mut ready_count, mut node_count) = (0, 0);
-    let mut output = io::stdout().lock();
-    let mut print_row = |[name, state, process_id, address, height, cpu, memory]: [&str; 7]| {
-        writeln!(
-            output,
-            "{name:<18} {state:<12} {process_id:>8}  {address:<21} {height:>9} {cpu:>8} {memory:>9}"
-        )
-    };
-    print_row(["NODE", "STATE", "PID", "ADDRESS", "HEIGHT", "CPU_S", "PEAK_MIB"])?;
-    for (((node, status), usage), membership) in
-        nodes.iter().zip(&statuses).zip(network.measure_usage()).zip(memberships)
-    {
-        let state = match (usage.process_id, status) {
-            _ if membership == Membership::Candidate => "candidate",
-            _ if membership == Membership::Replaced => "replaced",
-            _ if membership == Membership::Retired => "retired",
-            (None, _) if !network.is_remote(&node.name) => "stopped",
-            (_, None) => "unresponsive",
-            (_, Some(status)) if status.is_ready => "ready",
-            (_, Some(_)) => "catching-up",
-        };
-        node_count += usize::from(membership == Membership::Current);
-        ready_count += usize::from(state == "ready");
-        let [process_id, height, cpu, memory] = [
-            usage.process_id.map(|id| id.to_string()),
-            status.and_then(|status| status.height).map(|height| height.to_string()),
-            usage.process_id.map(|_| format!("{:.2}", usage.cpu_time.as_secs_f64())),
-            usage.process_id.map(|_| (usage.peak_memory_bytes >> 20).to_string()),
-        ]
-        .map(|cell| cell.unwrap_or("-".into()));
-        print_row([&node.name, state, &process_id, &node.address, &height, &cpu, &memory])?;
-    }
-    writeln!(output, "{ready_count} of {node_count} nodes are ready")?;
-    Ok(if ready_count == node_count { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-fn stop_network(directory: &Path) -> Result<()> {
-    ensure!(Layout::has_network(directory), "{} holds no network", directory.display());
-    let _lock = lock_directory(directory)?;
-    print_text(&format!("Stopped {} processes", Network::attach(directory)?.stop()?))?;
-    Ok(())
 }

@@ -1,27 +1,9 @@
 //! Results go to standard output, as a table or as JSON. Progress and warnings go to standard error.
 
-use std::{
-    io::{self, BufWriter, Write},
-    path::Path,
-};
-
 use anyhow::Result;
 use serde::Serialize;
+pub use vireo_commands::output::*;
 use vireo_reports::table::Table;
-
-/// An argument that is well-formed for `clap`, but not valid on this network. Its exit status is that of bad input.
-#[derive(Debug, thiserror::Error)]
-#[error("invalid {name}: {reason}")]
-pub struct InvalidArgument {
-    name: &'static str,
-    reason: String,
-}
-
-impl InvalidArgument {
-    pub fn new(name: &'static str, reason: impl ToString) -> Self {
-        Self { name, reason: reason.to_string() }
-    }
-}
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct OutputFormat {
@@ -41,30 +23,5 @@ impl OutputFormat {
 
     pub fn print_result(self, json: &impl Serialize, text: &str) -> Result<()> {
         if self.json { print_json(json) } else { print_text(text) }
-    }
-}
-
-/// Refuses an `--output` that would replace a file, which may be the only copy of a key.
-pub fn check_absent(output_file: &Path) -> Result<(), InvalidArgument> {
-    match output_file.symlink_metadata() {
-        Ok(_) => Err(InvalidArgument::new("--output", format!("{} already exists", output_file.display()))),
-        Err(_) => Ok(()),
-    }
-}
-
-pub fn print_json(value: &impl Serialize) -> Result<()> {
-    write_output(|output| serde_json::to_writer_pretty(&mut *output, value).map(|()| writeln!(output))?)
-}
-
-pub fn print_text(text: &str) -> Result<()> {
-    write_output(|output| writeln!(output, "{text}"))
-}
-
-/// A reader that closes the pipe early, such as `head`, is not an error.
-fn write_output(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<()> {
-    let mut output = BufWriter::new(io::stdout().lock());
-    match write(&mut output).and_then(|()| output.flush()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => Ok(result?),
     }
 }

@@ -1,36 +1,32 @@
 //! `vireo change`: propose, sign, submit and list the changes of a running network.
 
-mod description;
 mod listings;
 mod market;
 mod market_description;
 mod proposal;
 
-use std::{
-    io,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
 use serde_json::json;
+use vireo_commands::change::{
+    ChangeFile, SignArguments, describe_change, summarize_action, write_change_file,
+};
 use vireo_market::{Market, MarketUpdate};
-use vireo_protocol::{Change, ChangeAction, Configuration, OperatorSignature, SignedChange};
+use vireo_protocol::{Change, ChangeAction, Configuration, SignedChange};
 use vireo_reports::{
     format_time,
     table::{Column, Table},
 };
-use vireo_runtime::{CHANGES_FILE, FormatVersion, read_json, write_changes, write_json, write_secret_json};
+use vireo_runtime::{CHANGES_FILE, read_json, write_changes};
 
 use self::{
-    description::{describe_change, summarize_action},
     market::{MarketProposal, check_update, publish_update, read_signer_market},
     market_description::UpdateDescriber,
     proposal::Proposal,
 };
 use crate::{
-    audit::GenesisArgument,
-    connection::{NetworkArguments, NetworkFiles, read_signing_key},
+    connection::{NetworkArguments, NetworkFiles},
     output::{InvalidArgument, OutputFormat, check_absent, print_text},
 };
 
@@ -66,19 +62,6 @@ enum ProposalKind {
 }
 
 #[derive(clap::Args)]
-pub struct SignArguments {
-    file: PathBuf,
-    /// The operator's key file
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
-    #[command(flatten)]
-    genesis: GenesisArgument,
-    /// Sign without asking for confirmation
-    #[arg(long)]
-    yes: bool,
-}
-
-#[derive(clap::Args)]
 pub struct SubmitArguments {
     /// One or more copies of the change, whose signatures are merged
     #[arg(value_name = "FILE", required = true)]
@@ -97,17 +80,6 @@ pub struct ListArguments {
     format: OutputFormat,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ChangeFile {
-    version: FormatVersion<1>,
-    change: Change,
-    signatures: Vec<OperatorSignature>,
-    /// The plaintext behind a [`ChangeAction::ChangeMarket`], which must be withheld from settlement firms.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    market_update: Option<MarketUpdate>,
-}
-
 fn read_change_file(path: &Path) -> Result<(SignedChange, Option<MarketUpdate>)> {
     let ChangeFile { change, signatures, market_update, .. } = read_json(path)?;
     let digest = if let ChangeAction::ChangeMarket { digest } = change.action { Some(digest) } else { None };
@@ -117,12 +89,6 @@ fn read_change_file(path: &Path) -> Result<(SignedChange, Option<MarketUpdate>)>
         path.display()
     );
     Ok((SignedChange { change, signatures }, market_update))
-}
-
-fn write_change_file(path: &Path, signed: SignedChange, market_update: Option<MarketUpdate>) -> Result<()> {
-    let SignedChange { change, signatures } = signed;
-    let write_file = if market_update.is_some() { write_secret_json } else { write_json };
-    Ok(write_file(path, &ChangeFile { version: FormatVersion, change, signatures, market_update })?)
 }
 
 fn describe_file(
@@ -175,38 +141,17 @@ async fn propose_change(ProposeArguments { output, network, kind }: ProposeArgum
     print_text(&format!("{description}\nWrote {}, which {threshold} operators must sign", output.display()))
 }
 
-fn sign_change(SignArguments { file, key, genesis, yes }: SignArguments) -> Result<()> {
-    let (configuration, (mut signed, update)) = (genesis.load_configuration()?, read_change_file(&file)?);
-    let (number, change_count) = (signed.change.number, configuration.get_change_count());
-    ensure!(
-        signed.change.network_id != *configuration.get_network_id() || number <= change_count + 1,
-        "change {number} follows changes that the {CHANGES_FILE} beside the genesis file lacks, as it has \
-         {change_count}; `vireo change list` writes that file"
-    );
-    (configuration.check_next_change(&signed.change))
-        .with_context(|| format!("{} is not a valid next change", file.display()))?;
-    let signing_key = read_signing_key(&key)?;
-    let (operator, threshold) = (signing_key.get_public_key(), configuration.operators.threshold);
-    if !configuration.operators.keys.contains(&operator) {
-        return Err(InvalidArgument::new("--key", format!("{operator} is not an operator's key")).into());
-    }
-    let market = update.as_ref().and_then(|_| read_signer_market(&genesis.genesis, &configuration));
+fn sign_change(arguments: SignArguments) -> Result<()> {
+    let (file, (signed, update)) = (&arguments.file, read_change_file(&arguments.file)?);
+    let (configuration, signing_key) = arguments.check_change(&signed)?;
+    let market = update.as_ref().and_then(|_| read_signer_market(&arguments.genesis, &configuration));
     (update.iter().try_for_each(|update| match &market {
         Some(market) => market.check_update(update),
         None => update.check_plausibility(&Default::default()),
     }))
     .with_context(|| format!("{} is not a valid change of the market", file.display()))?;
-    print_text(&describe_file(&configuration, &signed.change, update.as_ref(), market.as_ref()))?;
-    if !yes {
-        eprint!("Type yes to sign: ");
-        let mut answer = String::new();
-        io::stdin().read_line(&mut answer)?;
-        ensure!(answer.trim().eq_ignore_ascii_case("yes"), "the change was not signed");
-    }
-    signed.add_signature(&signing_key);
-    let signature_count = signed.signatures.len();
-    write_change_file(&file, signed, update)?;
-    print_text(&format!("Signed. {} has {signature_count} of {threshold} signatures", file.display()))
+    let description = describe_file(&configuration, &signed.change, update.as_ref(), market.as_ref());
+    arguments.confirm_and_sign(&description, &signing_key, signed, update)
 }
 
 fn merge_change_files(files: &[PathBuf]) -> Result<(SignedChange, Option<MarketUpdate>)> {

@@ -2,7 +2,11 @@
 //!
 //! What runs on every load skips the files that it cannot read, so that a damaged directory's processes can be stopped.
 
-use std::{collections::{HashMap, HashSet}, net::SocketAddr, path::PathBuf};
+use std::{
+    collections::{HashMap, HashSet},
+    net::SocketAddr,
+    path::PathBuf,
+};
 
 use anyhow::Result;
 use vireo_crypto::PublicKey;
@@ -11,7 +15,10 @@ use vireo_identity::{Member, Token};
 use vireo_protocol::{Configuration, VenueCommittee};
 use vireo_runtime::{Addresses, NodeConfig, Role, read_json, read_key_file};
 
-use crate::{Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint, membership::{list_file_stems, load_latest_configuration}};
+use crate::{
+    Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint,
+    membership::{list_file_stems, load_latest_configuration},
+};
 
 /// A node without a descriptor is named by this many hexadecimal digits of its key.
 const KEY_DIGITS_IN_NAME: usize = 8;
@@ -38,13 +45,15 @@ pub(crate) fn describe_node(
         layout.has_node(&name).then(|| NodeConfig::load(layout.get_config_file(&name))).transpose()?;
     let (metrics_address, console_address) =
         config.map_or((None, None), |config| (config.metrics_listen_address, config.console_listen_address));
-    let console_url = console_address.map(|listener| format!("http://{}/", format_address(&address, listener)));
+    let console_url =
+        console_address.map(|listener| format!("http://{}/", format_address(&address, listener)));
     let command_key_file = Some(layout.get_command_key_file(&name)).filter(|path| path.exists());
     let node = NodeEndpoint {
         name,
         role,
         committee: role,
-        metrics_url: metrics_address.map(|listener| format!("http://{}/metrics", format_address(&address, listener))),
+        metrics_url: metrics_address
+            .map(|listener| format!("http://{}/metrics", format_address(&address, listener))),
         key,
         address,
         operator_key_file: command_key_file.map(|path| to_relative_path(layout, path)),
@@ -61,13 +70,22 @@ fn describe_member(layout: &Layout, gateway: &str, member: Member) -> MemberEndp
     }
 }
 
-pub(crate) fn read_node_descriptors(layout: &Layout, is_selected: impl Fn(&str) -> bool) -> Vec<NodeDescriptor> {
-    let names = list_file_stems(layout, Layout::DESCRIPTORS_DIRECTORY).into_iter().filter(|name| is_selected(name));
+pub(crate) fn read_node_descriptors(
+    layout: &Layout,
+    is_selected: impl Fn(&str) -> bool,
+) -> Vec<NodeDescriptor> {
+    let names =
+        list_file_stems(layout, Layout::DESCRIPTORS_DIRECTORY).into_iter().filter(|name| is_selected(name));
     names.filter_map(|name| read_descriptor(&layout.get_descriptor_file(&name)).ok()).collect()
 }
 
 /// Describes the node with `key` at `address`. If `descriptors` lacks it and it holds no slot, it counts as a gateway.
-fn infer_descriptor(configuration: &Configuration, descriptors: &[NodeDescriptor], key: PublicKey, address: String) -> NodeDescriptor {
+fn infer_descriptor(
+    configuration: &Configuration,
+    descriptors: &[NodeDescriptor],
+    key: PublicKey,
+    address: String,
+) -> NodeDescriptor {
     if let Some(descriptor) = descriptors.iter().find(|descriptor| descriptor.key == key) {
         return NodeDescriptor { address, ..descriptor.clone() };
     }
@@ -86,7 +104,8 @@ fn infer_descriptor(configuration: &Configuration, descriptors: &[NodeDescriptor
 pub(crate) fn list_addressed_nodes(layout: &Layout, genesis: &Configuration) -> Result<Vec<NodeDescriptor>> {
     let descriptors = read_node_descriptors(layout, |_| true);
     let addresses = read_json::<Addresses>(layout.get_addresses_file())?.rpc.into_iter();
-    let mut nodes: Vec<_> = addresses.map(|(key, address)| infer_descriptor(genesis, &descriptors, key, address)).collect();
+    let mut nodes: Vec<_> =
+        addresses.map(|(key, address)| infer_descriptor(genesis, &descriptors, key, address)).collect();
     nodes.sort_by_cached_key(|node| (node.role, node.name.clone()));
     Ok(nodes)
 }
@@ -99,7 +118,10 @@ pub(crate) fn add_joined_nodes(layout: &Layout, nodes: &mut Vec<NodeEndpoint>) {
     joined_nodes.retain(|node| node.role == Role::Gateway || layout.has_node(&node.name));
     if let Ok(configuration) = load_latest_configuration(layout) {
         let addresses = configuration.list_addresses();
-        joined_nodes.extend(addresses.map(|node| infer_descriptor(&configuration, &descriptors, node.key, node.address.clone())));
+        joined_nodes.extend(
+            addresses
+                .map(|node| infer_descriptor(&configuration, &descriptors, node.key, node.address.clone())),
+        );
     }
     for descriptor in joined_nodes {
         if nodes.iter().all(|node| node.key != descriptor.key) {
@@ -111,8 +133,11 @@ pub(crate) fn add_joined_nodes(layout: &Layout, nodes: &mut Vec<NodeEndpoint>) {
 /// Appends the members of this directory's gateways that `endpoints` lacks.
 pub(crate) fn add_hosted_members(layout: &Layout, endpoints: &mut Endpoints) {
     let mut ids: HashSet<_> = endpoints.members.iter().map(|member| member.id.clone()).collect();
-    for gateway in endpoints.nodes.iter().filter(|node| node.role == Role::Gateway && layout.has_node(&node.name)) {
-        let descriptors = read_json::<Vec<Signed<MemberDescriptor>>>(layout.get_member_descriptors_file(&gateway.name));
+    for gateway in
+        endpoints.nodes.iter().filter(|node| node.role == Role::Gateway && layout.has_node(&node.name))
+    {
+        let descriptors =
+            read_json::<Vec<Signed<MemberDescriptor>>>(layout.get_member_descriptors_file(&gateway.name));
         let members = descriptors.into_iter().flatten().map(|signed| signed.into_unverified().to_member());
         let new_members = members.filter(|member| ids.insert(member.id.clone()));
         endpoints.members.extend(new_members.map(|member| describe_member(layout, &gateway.name, member)));
@@ -121,8 +146,11 @@ pub(crate) fn add_hosted_members(layout: &Layout, endpoints: &mut Endpoints) {
 
 /// Sets `endpoints.gateways` from the configurations of this directory's gateways. A stored token is kept.
 pub(crate) fn update_front_ends(layout: &Layout, endpoints: &mut Endpoints) -> Result<()> {
-    let mut entries: HashMap<_, _> = endpoints.gateways.drain(..).map(|entry| (entry.member_id.clone(), entry)).collect();
-    for gateway in endpoints.nodes.iter().filter(|node| node.role == Role::Gateway && layout.has_node(&node.name)) {
+    let mut entries: HashMap<_, _> =
+        endpoints.gateways.drain(..).map(|entry| (entry.member_id.clone(), entry)).collect();
+    for gateway in
+        endpoints.nodes.iter().filter(|node| node.role == Role::Gateway && layout.has_node(&node.name))
+    {
         let config = NodeConfig::load(layout.get_config_file(&gateway.name))?;
         let Some(rest_listener) = config.rest_listen_address else { continue };
         let scheme = if config.tls_certificate_file.is_some() { "https" } else { "http" };
@@ -138,7 +166,10 @@ pub(crate) fn update_front_ends(layout: &Layout, endpoints: &mut Endpoints) -> R
                 role: member.role,
                 rest_url: format!("{scheme}://{}", format_address(&gateway.address, rest_listener)),
                 token,
-                fix_address: config.fix_listen_address.map(|listener| format_address(&gateway.address, listener)).unwrap_or_default(),
+                fix_address: config
+                    .fix_listen_address
+                    .map(|listener| format_address(&gateway.address, listener))
+                    .unwrap_or_default(),
             };
             entries.insert(member.id.clone(), entry);
         }

@@ -11,7 +11,13 @@ use vireo_protocol::Configuration;
 use vireo_runtime::{FormatVersion, Role, read_json, read_key_file, write_secret_json};
 use vireo_transport::AddressBook;
 
-use crate::{Layout, Profile, discovery::{add_hosted_members, add_joined_nodes, describe_node, list_addressed_nodes, read_node_descriptors, update_front_ends}};
+use crate::{
+    Layout, Profile,
+    discovery::{
+        add_hosted_members, add_joined_nodes, describe_node, list_addressed_nodes, read_node_descriptors,
+        update_front_ends,
+    },
+};
 
 /// It holds tokens, so only its owner may read the file. In the file, a relative path starts at the network's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,8 +93,14 @@ impl Endpoints {
         Self::from_nodes(layout, &descriptors.nodes, Profile::from_plan(plan), &plan.bond_issuer)
     }
 
-    fn from_nodes(layout: &Layout, descriptors: &[NodeDescriptor], profile: Profile, bond_issuer: &str) -> Result<Self> {
-        let own_issuer = descriptors.iter().find(|node| node.role == Role::Issuer && layout.has_node(&node.name));
+    fn from_nodes(
+        layout: &Layout,
+        descriptors: &[NodeDescriptor],
+        profile: Profile,
+        bond_issuer: &str,
+    ) -> Result<Self> {
+        let own_issuer =
+            descriptors.iter().find(|node| node.role == Role::Issuer && layout.has_node(&node.name));
         let mut endpoints = Self {
             version: FormatVersion,
             profile,
@@ -119,7 +131,9 @@ impl Endpoints {
     pub fn update_directory(layout: &Layout, descriptors: &NodeDescriptors) -> Result<()> {
         if layout.get_endpoints_file().exists() {
             let stored = Self::read_stored(layout)?;
-            if stored.has_movable_ports || stored.members.iter().any(|member| !layout.has_node(&member.gateway)) {
+            if stored.has_movable_ports
+                || stored.members.iter().any(|member| !layout.has_node(&member.gateway))
+            {
                 return Ok(());
             }
         }
@@ -136,7 +150,12 @@ impl Endpoints {
         let stored_console_url = endpoints.console_url.take();
         for descriptor in read_node_descriptors(layout, |name| layout.has_node(name)) {
             // The launcher moves a test network to other ports without signing new descriptors.
-            match endpoints.nodes.iter().find(|node| node.key == descriptor.key).map(|node| node.address.clone()) {
+            match endpoints
+                .nodes
+                .iter()
+                .find(|node| node.key == descriptor.key)
+                .map(|node| node.address.clone())
+            {
                 Some(address) => endpoints.insert_node(layout, &NodeDescriptor { address, ..descriptor })?,
                 None if descriptor.role == Role::Gateway => endpoints.insert_node(layout, &descriptor)?,
                 None => {}
@@ -157,15 +176,22 @@ impl Endpoints {
         let path = layout.get_endpoints_file();
         if path.exists() {
             let endpoints: Self = read_json(&path)?;
-            endpoints.get_node(&endpoints.issuer).with_context(|| format!("{} is invalid", path.display()))?;
+            endpoints
+                .get_node(&endpoints.issuer)
+                .with_context(|| format!("{} is invalid", path.display()))?;
             return Ok(endpoints);
         }
         let genesis: Configuration = read_json(layout.get_genesis_file())?;
         let nodes = list_addressed_nodes(layout, &genesis)?;
-        let bond_issuer = (nodes.iter().find(|node| node.key == genesis.bond_issuer))
-            .with_context(|| format!("{} has no address for the bond issuer", layout.get_addresses_file().display()))?;
+        let bond_issuer = (nodes.iter().find(|node| node.key == genesis.bond_issuer)).with_context(|| {
+            format!("{} has no address for the bond issuer", layout.get_addresses_file().display())
+        })?;
         let client_gateway_count = nodes.iter().filter(|node| node.role == Role::Gateway).count();
-        let profile = Profile::Custom { venue_count: genesis.venues.len(), dealer_gateway_count: 0, client_gateway_count };
+        let profile = Profile::Custom {
+            venue_count: genesis.venues.len(),
+            dealer_gateway_count: 0,
+            client_gateway_count,
+        };
         Self::from_nodes(layout, &nodes, profile, &bond_issuer.name)
     }
 

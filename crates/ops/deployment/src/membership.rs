@@ -57,4 +57,3 @@ pub(crate) fn load_latest_configuration(layout: &Layout) -> Result<Arc<Configura
     }
     Ok(configuration)
 }
-

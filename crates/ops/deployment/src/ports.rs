@@ -22,7 +22,9 @@ use vireo_runtime::{
     Addresses, NodeConfig, Role, read_json, read_toml, write_json, write_secret_json, write_toml,
 };
 
-use crate::{discovery::update_front_ends, Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint, NodeId};
+use crate::{
+    Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint, NodeId, discovery::update_front_ends,
+};
 
 const MAX_NODE_COUNT: usize = 255;
 const MAX_GATEWAY_COUNT: usize = 64;

@@ -62,7 +62,10 @@ impl Layout {
     /// the genesis and address files.
     pub fn has_network(directory: &Path) -> bool {
         let has_file = |name| directory.join(name).exists();
-        has_file(Self::ENDPOINTS_FILE) || has_file(Self::GENESIS_FILE) && has_file(Self::ADDRESSES_FILE) && !has_file(Self::INCOMPLETE_MARKER_FILE)
+        has_file(Self::ENDPOINTS_FILE)
+            || has_file(Self::GENESIS_FILE)
+                && has_file(Self::ADDRESSES_FILE)
+                && !has_file(Self::INCOMPLETE_MARKER_FILE)
     }
 
     /// Returns whether this directory holds the files of node `name`, as opposed to only its descriptor.

@@ -7,9 +7,7 @@ use std::{
 
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_identity::EncryptionKey;
-use vireo_runtime::{
-    FileError, NodeConfig, Role, lock_directory, read_toml, write_json, write_key_file, write_toml,
-};
+use vireo_runtime::{NodeConfig, Role, lock_directory, read_toml, write_json, write_key_file, write_toml};
 
 use crate::{
     Descriptor, KeyDescriptor, KeyPurpose, Layout, NodeDescriptor, Signed,
@@ -129,15 +127,28 @@ pub fn move_node<Roles: PlaintextRoles>(
     adjust_config: impl FnOnce(&mut NodeConfig),
 ) -> Result<NodeDescriptor> {
     check_name(name).map_err(|reason| CeremonyError::from_option("node", reason))?;
-    let path = layout.get_config_file(name);
-    let secret = NodeConfig::load(&path)?.load_secret()?;
-    let mut config: NodeConfig = read_toml(&path)?;
-    let descriptor = describe_node::<Roles>(name, config.role, addresses, &secret)?;
-    (config.listen_address, config.consensus_listen_address) = derive_listen_addresses(addresses)?;
-    adjust_config(&mut config);
-    config.check_fields().map_err(|reason| FileError::Invalid { path: path.clone(), reason })?;
-    write_toml(&path, &config)?;
+    let stored_config = NodeConfig::load(layout.get_config_file(name))?;
+    let (secret, listen_addresses) = (stored_config.load_secret()?, derive_listen_addresses(addresses)?);
+    let descriptor = describe_node::<Roles>(name, stored_config.role, addresses, &secret)?;
+    configure_node(layout, name, |config| {
+        (config.listen_address, config.consensus_listen_address) = listen_addresses;
+        adjust_config(config);
+    })?;
     publish_node(layout, descriptor, &secret)
+}
+
+/// Rewrites the configuration of node `name`, unless the result is invalid.
+pub fn configure_node(
+    layout: &Layout,
+    name: &str,
+    adjust_config: impl FnOnce(&mut NodeConfig),
+) -> Result<()> {
+    check_name(name).map_err(|reason| CeremonyError::from_option("node", reason))?;
+    let path = layout.get_config_file(name);
+    let mut config: NodeConfig = read_toml(&path)?;
+    adjust_config(&mut config);
+    config.check_fields().map_err(|reason| CeremonyError::from_option("node", reason))?;
+    Ok(write_toml(&path, &config)?)
 }
 
 fn describe_node<Roles: PlaintextRoles>(

@@ -3,7 +3,7 @@
 use vireo_crypto::PublicKey;
 use vireo_protocol::{Change, ChangeAction, Configuration, VenueId};
 
-pub(super) fn summarize_action(action: &ChangeAction) -> String {
+pub fn summarize_action(action: &ChangeAction) -> String {
     match action {
         ChangeAction::ReplaceSettlementNode { index, .. } => format!("replace settlement node {index}"),
         ChangeAction::AddVenue { venue, .. } => format!("add venue {venue}"),
@@ -25,7 +25,7 @@ pub(super) fn summarize_action(action: &ChangeAction) -> String {
 }
 
 /// `change` must have passed [`Configuration::check_next_change`].
-pub(super) fn describe_change(configuration: &Configuration, change: &Change) -> String {
+pub fn describe_change(configuration: &Configuration, change: &Change) -> String {
     let get_venue = |venue: VenueId| &configuration.venues[usize::from(venue)];
     let list_keys =
         |label, keys: &[PublicKey]| keys.iter().map(|key| (label, key.to_string())).collect::<Vec<_>>();

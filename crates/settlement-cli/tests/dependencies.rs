@@ -1,4 +1,4 @@
-//! The build keeps plaintext out of the settlement node and the web console.
+//! The build keeps plaintext out of the settlement node, the web console and their executable.
 
 use std::{collections::BTreeSet, process::Command};
 
@@ -8,7 +8,13 @@ use serde_json::Value;
 const CONFIDENTIAL_CRATES: &[&str] = &[
     "vireo-ledger-access",
     "vireo-ledger-client",
+    "vireo-backup",
+    "vireo-commands",
     "vireo-console",
+    "vireo-deployment",
+    "vireo-genesis",
+    "vireo-identity",
+    "vireo-settlement-cli",
     "vireo-crypto",
     "vireo-ledger-rules",
     "vireo-metrics",
@@ -47,4 +53,27 @@ fn keep_crates_that_see_plaintext_out_of_the_settlement_node_and_the_console() {
         assert!(dependencies.is_empty(), "{name} depends on {dependencies:?}, which may see plaintext");
     }
     assert!(list_plaintext_dependencies(&packages, "vireo-decision").contains("vireo-market"));
+}
+
+/// Returns the workspace's crates that a build of `package` alone links, each with its enabled features.
+fn resolve_crates(package: &str) -> BTreeSet<(String, String)> {
+    let arguments = "tree --locked --offline --edges normal,build --prefix none --format {p}|{f}| --package";
+    let output = Command::new(env!("CARGO")).args(arguments.split(' ')).arg(package).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let parse_line =
+        |line: &str| Some((line.split(' ').next()?.to_owned(), line.split('|').nth(1)?.to_owned()));
+    let text = String::from_utf8(output.stdout).unwrap();
+    text.lines().filter(|line| line.starts_with("vireo-")).map(|line| parse_line(line).unwrap()).collect()
+}
+
+#[test]
+fn link_no_plaintext_crate_and_no_test_tooling_into_the_settlement_executable() {
+    let crates = resolve_crates(env!("CARGO_PKG_NAME"));
+    assert!(crates.iter().any(|(name, _)| name == "vireo-store"), "{crates:?}");
+    for (name, features) in crates {
+        assert!(CONFIDENTIAL_CRATES.contains(&name.as_str()), "the executable links {name}");
+        assert!(["", "default"].contains(&features.as_str()), "the executable enables {features} of {name}");
+    }
+    let simulator_crates = resolve_crates("vireo-simulator");
+    assert!(simulator_crates.iter().any(|(name, features)| name == "vireo-prover" && features == "testing"));
 }

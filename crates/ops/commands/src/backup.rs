@@ -1,0 +1,156 @@
+//! `vireo backup`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use vireo_backup::{Manifest, StagedRestore, create_backup, export_keys, import_keys, verify_backup};
+use vireo_crypto::Secret;
+use vireo_runtime::{NodeConfig, Role, raise_open_file_limit, read_key_file};
+use vireo_store::Store;
+
+use crate::output::{check_absent, print_json, print_text};
+
+#[derive(clap::Subcommand)]
+pub enum BackupCommand {
+    /// Copy the data of a running or stopped node, without its keys
+    Create {
+        #[command(flatten)]
+        node: NodeArgument,
+        /// The directory to create. Only a settlement node's backup shows no amount or price
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+        /// Print JSON
+        #[arg(long = "json")]
+        is_json: bool,
+    },
+    /// Check a backup's signature, and the digest of each of its files
+    Verify {
+        #[arg(value_name = "BACKUP_DIR")]
+        backup: PathBuf,
+        /// Print JSON
+        #[arg(long = "json")]
+        is_json: bool,
+    },
+    /// Verify a backup and make it the data of a stopped node, whose data directory must be empty
+    Restore {
+        #[arg(value_name = "BACKUP_DIR")]
+        backup: PathBuf,
+        #[command(flatten)]
+        node: NodeArgument,
+        /// Print JSON
+        #[arg(long = "json")]
+        is_json: bool,
+    },
+    /// Encrypt a node's key, key share, member seeds and TLS key into one file
+    ExportKeys {
+        #[command(flatten)]
+        node: NodeArgument,
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// The key that encrypts the file. It is created if absent. Keep it apart from the file
+        #[arg(long, value_name = "FILE")]
+        wrapping_key_file: PathBuf,
+    },
+    /// Write the keys of `export-keys` to the paths of a node's configuration. It replaces no file
+    ImportKeys {
+        #[arg(value_name = "FILE")]
+        backup: PathBuf,
+        #[command(flatten)]
+        node: NodeArgument,
+        /// The key that encrypted the file
+        #[arg(long, value_name = "FILE")]
+        wrapping_key_file: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct NodeArgument {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+/// Makes the restored data in a directory safe to start from, for a role other than settlement.
+pub type PrepareData = fn(&NodeConfig, &Path) -> Result<()>;
+
+pub fn run_command(command: BackupCommand, prepare_data: PrepareData) -> Result<()> {
+    raise_open_file_limit()?;
+    match command {
+        BackupCommand::Create { node, output, is_json } => {
+            check_absent(&output)?;
+            print_manifest("Created", &create_backup(&NodeConfig::load(node.config)?, &output)?, is_json)
+        }
+        BackupCommand::Verify { backup, is_json } => {
+            let manifest =
+                verify_backup(&backup).with_context(|| format!("{} is NOT verified", backup.display()))?;
+            print_manifest("Verified", &manifest, is_json)
+        }
+        BackupCommand::Restore { backup, node, is_json } => print_manifest(
+            "Restored",
+            &restore_node(&NodeConfig::load(node.config)?, &backup, prepare_data)?,
+            is_json,
+        ),
+        BackupCommand::ExportKeys { node, output, wrapping_key_file } => {
+            check_absent(&output)?;
+            let config = NodeConfig::load(node.config)?;
+            let fields = export_keys(&config, &read_or_create_key(&wrapping_key_file)?, &output)?;
+            print_text(&format!(
+                "Encrypted the {} of {} into {}.",
+                fields.join(", "),
+                config.name,
+                output.display()
+            ))
+        }
+        BackupCommand::ImportKeys { backup, node, wrapping_key_file } => {
+            let config = NodeConfig::load(node.config)?;
+            let fields = import_keys(&config, &read_key_file(wrapping_key_file)?, &backup)?;
+            print_text(&format!("Imported the {} of {}.", fields.join(", "), config.name))
+        }
+    }
+}
+
+fn restore_node(config: &NodeConfig, backup_directory: &Path, prepare_data: PrepareData) -> Result<Manifest> {
+    let (staged, configuration) =
+        (StagedRestore::new(config, backup_directory)?, config.load_configuration()?);
+    match config.role {
+        Role::Settlement => {
+            Store::open(staged.get_directory().join("ledger"), configuration)
+                .context("the backup's ledger does not recover")?;
+        }
+        _ => prepare_data(config, staged.get_directory())?,
+    }
+    Ok(staged.commit()?)
+}
+
+/// Reads the key file at `path`, which it first creates with a random key if it is absent.
+pub fn read_or_create_key(path: &Path) -> Result<Secret> {
+    if path.symlink_metadata().is_err() {
+        vireo_runtime::write_key_file(path, &Secret::generate(&mut rand::rng()))?;
+        eprintln!("Created the key file {}.", path.display());
+    }
+    Ok(read_key_file(path)?)
+}
+
+fn print_manifest(action: &str, manifest: &Manifest, is_json: bool) -> Result<()> {
+    let Manifest { name, role, node_key, network_id, .. } = manifest;
+    let (time, file_count, byte_count) = (
+        format!("{:.3}", jiff::Timestamp::from_millisecond(manifest.started_at_ms.try_into()?)?),
+        manifest.files.len(),
+        manifest.count_bytes(),
+    );
+    let json = json!({
+        "name": name,
+        "role": role,
+        "node_key": node_key,
+        "network_id": network_id,
+        "time": time,
+        "file_count": file_count,
+        "byte_count": byte_count,
+    });
+    let text = format!(
+        "{action} the backup of {name} from {time}: {file_count} files, {byte_count} bytes, signed by {node_key}."
+    );
+    if is_json { print_json(&json) } else { print_text(&text) }
+}
