@@ -35,6 +35,7 @@ pub enum Channel {
     AnonymousLedgerRequest = 23,
     History = 24,
     Market = 25,
+    Lease = 26,
 }
 
 /// A type that travels on exactly one channel.

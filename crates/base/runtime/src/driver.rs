@@ -21,6 +21,7 @@ use vireo_transport::{Endpoint, EndpointConfig, TransportEvent, derive_anonymous
 use crate::{
     Core, Effects, Input, Log, MetricsSource, Monitor, NodeConfig, Probe, RecoveredEntries, Role, Status,
     StatusRequest,
+    lease::Lease,
     linger::Linger,
     log_thread::{CommandSender, start_log_thread},
     wait_for_termination,
@@ -76,6 +77,8 @@ pub fn run_node_with_services<C: Core + 'static>(
     };
     let configuration = config.load_configuration()?;
     let _data_lock = config.lock_data_directory()?;
+    let (lease, hold_lease) =
+        Lease::new(config.role, secret.clone(), endpoint_config.addresses.clone(), configuration.clone());
     let monitor = Monitor::start(config)?;
     let (log, entries) = Log::open(config.data_directory.join("log"))?;
     tracing::info!(name = config.name, address = %config.listen_address, entry_count = entries.len(), "starting");
@@ -117,12 +120,14 @@ pub fn run_node_with_services<C: Core + 'static>(
             workers,
             log_sender,
             linger,
+            lease,
             undialed_peers: list_trading_peers(&configuration, config.role, own_key),
         };
         // As a task, the driver queues behind the sockets that are already readable, which lengthens its bursts.
         let mut driver_task = spawn_local(driver.run());
         let result = tokio::select! {
             () = termination => Ok(()),
+            Err(error) = hold_lease => Err(error),
             Err(error) = run_services(endpoint) => Err(error),
             Err(error) = &mut driver_task => Err(anyhow!(error).context("the core has panicked")),
             log_result = &mut log_exit => {
@@ -171,6 +176,7 @@ struct Driver<C: Core> {
     workers: Workers<C::Completion>,
     log_sender: CommandSender<C::Completion>,
     linger: Arc<Mutex<Linger>>,
+    lease: Lease,
     /// Dialed once the core is ready, since by then the rest of the network is usually listening.
     undialed_peers: Vec<PublicKey>,
 }
@@ -179,6 +185,7 @@ impl<C: Core> Driver<C> {
     async fn run(mut self) {
         let mut timer = pin!(sleep_until(self.started_at));
         loop {
+            self.lease.wait_until_held().await;
             self.core.advance(self.get_time_ms(Instant::now()), &mut self.effects);
             self.dispatch_effects();
             if !self.undialed_peers.is_empty() && self.core.is_ready() {
@@ -256,11 +263,12 @@ impl<C: Core> Driver<C> {
             let _ = self.log_sender.send(std::mem::take(&mut self.effects.log_commands));
         }
         self.effects.jobs.drain(..).for_each(|job| self.workers.submit_job(job));
-        if let Some(configuration) = &self.effects.outbox.configuration
-            && let Err(error) = crate::write_changes(&self.changes_file, configuration)
-        {
-            // The settlement nodes supply the changes again after a restart.
-            tracing::warn!("cannot save the configuration changes: {:#}", anyhow!(error));
+        if let Some(configuration) = &self.effects.outbox.configuration {
+            self.lease.set_configuration(configuration.clone());
+            if let Err(error) = crate::write_changes(&self.changes_file, configuration) {
+                // The settlement nodes supply the changes again after a restart.
+                tracing::warn!("cannot save the configuration changes: {:#}", anyhow!(error));
+            }
         }
         self.endpoint.send_outbox(&mut self.effects.outbox);
     }

@@ -10,7 +10,7 @@ use vireo_protocol::{
     rpc::{LedgerRequest, LedgerResponse, ReadResult},
     wire::{Channel, DecodeError, Envelope},
 };
-use vireo_runtime::{Status, StatusRequest};
+use vireo_runtime::{LeaseTable, Status, StatusRequest};
 use vireo_transport::TransportEvent;
 
 use super::{
@@ -36,7 +36,11 @@ pub(super) struct Router {
 impl Router {
     /// Returns only on a failure.
     pub async fn run(self, mut events: mpsc::Receiver<TransportEvent>) -> anyhow::Result<()> {
+        let mut leases = LeaseTable::default();
         while let Some(event) = events.recv().await {
+            if let Some(response) = leases.handle_event(&event) {
+                self.shared.endpoint.send(response);
+            }
             match &event {
                 TransportEvent::Connected(peer) => self.shared.access.handle_connect(&self.shared, *peer),
                 TransportEvent::Disconnected(peer) => {
