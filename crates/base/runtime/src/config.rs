@@ -96,7 +96,7 @@ pub struct NodeConfig {
     pub key_share_file: Option<PathBuf>,
     /// For a gateway.
     pub members_file: Option<PathBuf>,
-    /// For a gateway: the disk space for the losing quotes of its clients' trades. The default is 16 GiB.
+    /// For a gateway: the disk space for the losing quotes of its clients' trades. By default none is deleted.
     pub auction_byte_budget: Option<u64>,
     /// For a gateway: where it serves REST and WebSocket. An address other than loopback requires TLS.
     pub rest_listen_address: Option<SocketAddr>,
