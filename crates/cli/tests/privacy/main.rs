@@ -25,6 +25,7 @@ use procfs::process::{MMPermissions, MemoryPageFlags, PageInfo, Process};
 use vireo_ceremony::LoadMarket;
 use vireo_harness::{
     challenger::{ChallengerCall, Flood, FloodTiming, call_challenger},
+    faults::NodeFaults,
     network::{Layout, Network, NetworkSpec, NodeEndpoint, Profile, create_network},
 };
 use vireo_history_checker::{Plaintext, Promise, Scanner, check_run};
@@ -51,7 +52,7 @@ fn dump_memory(network: &Network, name: &str) -> Result<Vec<u8>> {
     network.wait_until_paused(name)?;
     let usage = network.measure_usage().into_iter().find(|usage| usage.name == name);
     let process = Process::new(usage.and_then(|usage| usage.process_id).context("the node is not running")?)?;
-    let memory = process.mem().context("a node is not dumpable, so this test requires CAP_SYS_PTRACE")?;
+    let memory = process.mem()?;
     let (mut page_map, page_bytes) = (process.pagemap()?, procfs::page_size());
     let mut dump = Vec::new();
     for mapping in process.maps()?.into_iter().filter(|mapping| mapping.perms.contains(MMPermissions::WRITE))
@@ -217,8 +218,13 @@ async fn run_privacy_test(context: Context, directory: &Path) -> Result<()> {
     create_network(&network_directory, &NetworkSpec::from_workload(Profile::Small, &workload), executable)
         .await?;
     let taps = Taps::start(&context, &Layout::new(&network_directory)?).await?;
-    let (network, ()) =
-        Network::start_with(&network_directory, executable, |network| taps.route_network(network)).await?;
+    let (network, ()) = Network::start_with(&network_directory, executable, |network| {
+        for name in [OBSERVED_NODE, "decision-0-0", "decision-1-1"] {
+            NodeFaults::allow_dump(network, name)?;
+        }
+        taps.route_network(network)
+    })
+    .await?;
 
     let (mut settlement, mut decision) = (Exposure::default(), Exposure::default());
     let mut monitored = Exposure::default();

@@ -1,5 +1,7 @@
 //! A challenger for load tests: it floods its network's settlement nodes with challenges on its operator's command.
 //!
+//! Outside a test network it refuses floods, and only follows the ledger.
+//!
 //! Between floods it reads only a header now and then. During one it follows every block, starting one challenge
 //! window back so that it also knows the claims that were already pending.
 //!
@@ -19,6 +21,7 @@ use std::{
 };
 
 use anyhow::Context;
+use vireo_ceremony::check_test_network;
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_protocol::{
@@ -52,6 +55,7 @@ pub fn run_challenger_node(config: &NodeConfig) -> anyhow::Result<()> {
     };
     let (relay_key, configuration) =
         (relay_config.signing_key.get_public_key(), config.load_configuration()?);
+    let is_test_network = check_test_network(config, "a flood").is_ok();
     run_node_with_services(
         config,
         [operator_key, relay_key],
@@ -62,6 +66,7 @@ pub fn run_challenger_node(config: &NodeConfig) -> anyhow::Result<()> {
                 operator_key,
                 relay_key,
                 &context.seed,
+                is_test_network,
             ))
         },
         async |endpoint| run_relay(endpoint, relay_config, &configuration).await,
@@ -119,6 +124,7 @@ pub struct ChallengerCore {
     operator_key: PublicKey,
     /// The recipient of the invalid challenges.
     relay_key: PublicKey,
+    is_test_network: bool,
     ledger: LedgerClient,
     /// (ledger time, height) of headers that span the last challenge window, oldest first.
     recent_heights: VecDeque<(u64, u64)>,
@@ -147,6 +153,7 @@ impl ChallengerCore {
         operator_key: PublicKey,
         relay_key: PublicKey,
         seed: &Secret,
+        is_test_network: bool,
     ) -> Self {
         Self {
             ledger: LedgerClient::new(configuration.clone(), seed, ClientOptions::for_venue()),
@@ -156,6 +163,7 @@ impl ChallengerCore {
             operator_key,
             relay_key,
             recent_heights: VecDeque::new(),
+            is_test_network,
             floods: BTreeMap::new(),
             started_flood_ids: VecDeque::new(),
             reader: None,
@@ -178,6 +186,7 @@ impl ChallengerCore {
         let ChallengerRequest { request_id, call } = request;
         let result = match call {
             _ if sender != self.operator_key => Err(ChallengerError::Unauthorized),
+            ChallengerCall::StartFlood(_) if !self.is_test_network => Err(ChallengerError::NotTestNetwork),
             ChallengerCall::StartFlood(flood) => self.start_flood(now_ms, request_id, flood),
             ChallengerCall::GetReport => Ok(()),
         };

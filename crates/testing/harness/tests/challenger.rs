@@ -55,6 +55,7 @@ impl Fixture {
                 derive_test_key("operator"),
                 derive_test_key("relay"),
                 &startup.seed,
+                true,
             )
         });
         let requests = Rc::new(RefCell::new(Vec::new()));

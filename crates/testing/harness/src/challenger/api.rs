@@ -112,6 +112,8 @@ pub enum ChallengerError {
     TooManyFloods,
     #[error("invalid flood: {0}")]
     Invalid(String),
+    #[error("a flood runs only on a test network, and plan.toml does not set is_test_network")]
+    NotTestNetwork,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize};
 use vireo_runtime::{NodeConfig, SystemClock, WallClock, read_json, write_json};
 
@@ -24,6 +25,9 @@ pub struct NodeFaults {
     /// A [`CounterFile`] with the error of the node's wall clock in milliseconds.
     pub(crate) clock_offset_file: Option<PathBuf>,
     pub(crate) forger: Option<ForgerConfig>,
+    /// Lets a test without `CAP_SYS_PTRACE` read the node's memory.
+    #[serde(default)]
+    pub(crate) is_dumpable: bool,
 }
 
 struct SkewedClock(CounterFile);
@@ -35,6 +39,12 @@ impl WallClock for SkewedClock {
 }
 
 impl NodeFaults {
+    /// Makes every later start of node `name` dumpable.
+    pub fn allow_dump(network: &mut Network, name: &str) -> Result<()> {
+        let directory = network.get_layout().get_directory().to_owned();
+        Self { is_dumpable: true, ..Self::default() }.install(network, name, &directory)
+    }
+
     /// Writes these faults to `directory`, and applies them to every later start of node `name`.
     pub(crate) fn install(&self, network: &mut Network, name: &str, directory: &Path) -> Result<()> {
         let path = directory.join(format!("{name}.json"));
@@ -50,6 +60,9 @@ impl NodeFaults {
         run_production_node: impl FnOnce(&NodeConfig, Arc<dyn WallClock>) -> Result<()>,
     ) -> Result<()> {
         let faults: Self = read_json(faults_file)?;
+        if faults.is_dumpable {
+            set_dumpable_behavior(DumpableBehavior::Dumpable)?;
+        }
         config.addresses_file = faults.addresses_file.unwrap_or(config.addresses_file);
         match (faults.forger, faults.clock_offset_file) {
             (Some(forger), _) => run_forging_node(&config, &forger),
