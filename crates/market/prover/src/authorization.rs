@@ -89,6 +89,18 @@ pub fn create_order(
     draft: OrderDraft,
     rng: &mut impl CryptoRng,
 ) -> Result<(Order, Digest), DraftError> {
+    create_order_with_salt(keys, network_id, market, draft, rng.random(), rng)
+}
+
+/// Like [`create_order`]. The ledger shows `memo_salt`, which must be pseudorandom and new for each attempt.
+pub fn create_order_with_salt(
+    keys: &AccountKeys,
+    network_id: &NetworkId,
+    market: &Market,
+    draft: OrderDraft,
+    memo_salt: [u8; 16],
+    rng: &mut impl CryptoRng,
+) -> Result<(Order, Digest), DraftError> {
     let (mut line_assets, mut request_lines, mut limits) = (Vec::new(), Vec::new(), Vec::new());
     let mut currencies = Vec::new();
     for DraftLine { instrument: id, side, quantity, limit_price } in draft.lines {
@@ -111,7 +123,7 @@ pub fn create_order(
         currency_values: market.list_currency_values(&currencies, &draft.currency_values)?,
         funding: draft.funding.totals,
         client_secret: Secret::generate(rng),
-        memo_key: keys.viewing_key.derive_memo_key(rng.random()),
+        memo_key: keys.viewing_key.derive_memo_key(memo_salt),
     };
     let request_terms = RequestTerms {
         reference: draft.reference,

@@ -63,6 +63,7 @@ pub(crate) enum Completed {
         expiry_ms: u64,
         result: Result<Payment, PaymentError>,
     },
+    RevocationProved(Result<Payment, PaymentError>),
     /// A certified decision backs these claims.
     Verified(Vec<Nullifier>),
 }
@@ -182,7 +183,9 @@ pub(crate) fn create_argument_error(message: impl ToString) -> ApiError {
 }
 
 pub(crate) fn check_id(field: &str, id: &str) -> Result<(), ApiError> {
-    if (1..=MAX_ID_BYTES).contains(&id.len()) {
+    if let Some(character) = id.chars().find(|character| character.is_control()) {
+        Err(create_argument_error(format!("{field} must have no control character, got {character:?}")))
+    } else if (1..=MAX_ID_BYTES).contains(&id.len()) {
         Ok(())
     } else {
         Err(create_argument_error(format!("{field} must have 1 to {MAX_ID_BYTES} bytes, got {}", id.len())))

@@ -13,10 +13,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::hash;
 use vireo_protocol::Nullifier;
 
-use crate::api::{ApiError, ErrorCode, Failure};
+use crate::api::Failure;
 
-/// Past this count the oldest entry is dropped. Its id can then be used again if it had no trade, and otherwise ends
-/// in [`Failure::Duplicate`] when the ledger refuses it.
+/// Past this count the oldest entry is dropped. Its id can then be used again if it had no trade, and otherwise
+/// keeps only its sequences, in [`OldTrades`].
 const MAX_FINISHED_ENTRIES: usize = 1 << 20;
 
 /// A short hash of a call's arguments, which tells a repeated call from a reused id.
@@ -26,16 +26,15 @@ pub(crate) struct Fingerprint(NonZeroU64);
 impl Fingerprint {
     pub fn new(arguments: &impl BorshSerialize) -> Self {
         let digest = hash("vireo/call-fingerprint", arguments);
-        Self(NonZeroU64::MIN | u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])))
+        Self::from_bytes(std::array::from_fn(|index| digest.0[index]))
     }
 
-    /// Fails if `original` is known and differs. `field` and `id` name the call in the error.
-    pub fn check_duplicate(self, original: Option<Self>, field: &str, id: &str) -> Result<(), ApiError> {
-        if original.is_none_or(|original| original == self) {
-            Ok(())
-        } else {
-            Err(ApiError::new(ErrorCode::Conflict, format!("{field} {id:?} is in use with other arguments")))
-        }
+    pub fn from_bytes(bytes: [u8; 8]) -> Self {
+        Self(NonZeroU64::MIN | u64::from_le_bytes(bytes))
+    }
+
+    pub fn to_bytes(self) -> [u8; 8] {
+        self.0.get().to_le_bytes()
     }
 }
 
@@ -47,6 +46,15 @@ pub(crate) enum Outcome {
         first_sequence: u64,
         final_sequence: u64,
     },
+}
+
+impl Outcome {
+    pub fn get_sequences(self) -> Option<(u64, u64)> {
+        match self {
+            Self::Failed(_) => None,
+            Self::Recorded { first_sequence, final_sequence } => Some((first_sequence, final_sequence)),
+        }
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -64,6 +72,10 @@ type Entry = (Key, Finished, Option<Box<str>>);
 /// Oldest first. They are copied on write while a checkpoint shares them.
 pub(crate) type FinishedEntries = Arc<VecDeque<Entry>>;
 
+/// The sequences of each dropped entry that has any, at 32 bytes of a checkpoint each. They are kept for as long as
+/// the ledger keeps the receipts, because it finds no event by its nullifier.
+pub(crate) type OldTrades = Arc<BTreeMap<Key, (u64, u64)>>;
+
 fn create_key(nullifier: &Nullifier) -> Key {
     std::array::from_fn(|index| nullifier.0[index])
 }
@@ -74,6 +86,7 @@ pub(crate) struct FinishedIndex {
     /// The front has position `dropped_count`.
     entries: FinishedEntries,
     dropped_count: u64,
+    pub old_trades: OldTrades,
     pub max_entry_count: usize,
 }
 
@@ -89,7 +102,13 @@ impl FinishedIndex {
         let spare_count = MAX_FINISHED_ENTRIES.saturating_sub(entries.len());
         Arc::make_mut(&mut entries).reserve_exact(spare_count);
         let positions = entries.iter().map(|(key, ..)| *key).zip(0..).collect();
-        Self { positions, entries, dropped_count: 0, max_entry_count: MAX_FINISHED_ENTRIES }
+        Self {
+            positions,
+            entries,
+            dropped_count: 0,
+            old_trades: OldTrades::default(),
+            max_entry_count: MAX_FINISHED_ENTRIES,
+        }
     }
 
     pub fn share_entries(&self) -> FinishedEntries {
@@ -97,7 +116,13 @@ impl FinishedIndex {
     }
 
     pub fn get(&self, nullifier: &Nullifier) -> Option<Finished> {
-        let position = self.positions.get(&create_key(nullifier))?;
+        let Some(position) = self.positions.get(&create_key(nullifier)) else {
+            let &(first_sequence, final_sequence) = self.old_trades.get(&create_key(nullifier))?;
+            return Some(Finished {
+                fingerprint: None,
+                outcome: Outcome::Recorded { first_sequence, final_sequence },
+            });
+        };
         Some(self.entries[(position - self.dropped_count) as usize].1)
     }
 
@@ -116,15 +141,20 @@ impl FinishedIndex {
         let (key, entries) = (create_key(nullifier), Arc::make_mut(&mut self.entries));
         if let Some(position) = self.positions.get(&key) {
             let (_, entry, known_order_id) = &mut entries[(position - self.dropped_count) as usize];
-            *entry = Finished { fingerprint: finished.fingerprint.or(entry.fingerprint), ..finished };
+            // A trade that follows a failure comes from another disk, so its terms may be others.
+            let known_fingerprint = entry.fingerprint.filter(|_| entry.outcome.get_sequences().is_some());
+            *entry = Finished { fingerprint: finished.fingerprint.or(known_fingerprint), ..finished };
             *known_order_id = order_id.or(known_order_id.take());
             return;
         }
         while entries.len() >= self.max_entry_count
-            && let Some((oldest_key, ..)) = entries.pop_front()
+            && let Some((oldest_key, oldest, _)) = entries.pop_front()
         {
             self.positions.remove(&oldest_key);
             self.dropped_count += 1;
+            if let Some(sequences) = oldest.outcome.get_sequences() {
+                Arc::make_mut(&mut self.old_trades).insert(oldest_key, sequences);
+            }
         }
         self.positions.insert(key, self.dropped_count + entries.len() as u64);
         entries.push_back((key, finished, order_id));

@@ -14,9 +14,10 @@ use crate::{
     accounts::AccountIndex,
     api::{
         ApiError, AssetBalance, Balances, BondReport, Call, ErrorCode, LedgerPosition, MAX_RECEIPTS_PER_CALL,
-        OrderReport, OrderState, OrderStatus, Reply, StreamHead, TradeStatus, VenueReport,
+        NewOrder, OrderReport, OrderState, OrderStatus, Reply, StreamHead, TradeStatus, VenueReport,
     },
     context::{CallResult, Caller, Context, create_argument_error},
+    orders::compare_with_trade,
     payments::PaymentRequest,
     trades::{create_trade_status, create_trade_updates, update_trade_status},
 };
@@ -38,6 +39,11 @@ enum Purpose {
     TradeUpdates {
         account: AccountIndex,
         first_sequence: u64,
+    },
+    /// The first event of the trade of a repeated order.
+    Original {
+        account: AccountIndex,
+        order: NewOrder,
     },
     /// The first event of a finished trade, and then its final event if that is another.
     Trade {
@@ -186,6 +192,19 @@ impl Reads {
         self.start_read(context, caller, query, Purpose::TradeUpdates { account, first_sequence })
     }
 
+    /// Answers a repeated `order` once it is compared with the trade of its id, which starts at `sequence`.
+    pub fn read_original(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        account: AccountIndex,
+        order: NewOrder,
+        sequence: u64,
+    ) -> CallResult {
+        let query = create_records_query(context, account, sequence, 1);
+        self.start_read(context, caller, query, Purpose::Original { account, order })
+    }
+
     /// Rebuilds the report of a finished order from the events of its trade.
     pub fn read_trade(
         &mut self,
@@ -261,6 +280,9 @@ impl Reads {
         let (account, order_id, status, final_sequence) = match purpose {
             Purpose::Trade { account, order_id, status, final_sequence } => {
                 (account, order_id, status, final_sequence)
+            }
+            Purpose::Original { account, order } => {
+                return compare_with_trade(context, self, caller, account, order, &receipt);
             }
             Purpose::Receipts { max_count } => {
                 receipts.truncate(max_count);

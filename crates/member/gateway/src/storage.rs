@@ -18,10 +18,10 @@ use vireo_runtime::{Log, Priority};
 use vireo_wallet::{Funds, Wallet};
 
 use crate::{
-    api::{Controls, FailedOrder, Failure, NewOrder},
+    api::{Controls, Failure, NewOrder},
     context::{Completed, Completion, Context, SyncAction},
     failures::FailureLog,
-    finished::{Finished, FinishedEntries, FinishedIndex, Outcome},
+    finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
     orders::{Lifetime, Orders},
     payments::PaymentIndex,
     trades::PendingTrade,
@@ -58,6 +58,8 @@ pub(crate) enum Change {
     ControlsSet(PublicKey, Controls),
     /// The earlier entries come from a backup: see [`abandon_open_orders`].
     Restored,
+    /// The order gets no further attempt.
+    OrderFailed(Nullifier, Failure),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -93,6 +95,7 @@ struct Checkpoint {
     accounts: Vec<StoredAccount>,
     finished: FinishedEntries,
     payments: PaymentIndex,
+    old_trades: OldTrades,
     failures: FailureLog,
     orders: Vec<StoredOrder>,
     claims: Vec<(Nullifier, Claim)>,
@@ -188,6 +191,7 @@ fn start_checkpoint(context: &mut Context, orders: &Orders, watcher: &Watcher) {
             .collect(),
         finished: context.finished.share_entries(),
         payments: context.payments.clone(),
+        old_trades: context.finished.old_trades.clone(),
         failures: context.failures.clone(),
         orders: orders.list_stored_orders().into_iter().cloned().collect(),
         claims: watcher.list_claims(),
@@ -223,7 +227,7 @@ fn write_checkpoint_part(context: &mut Context) {
 
 /// Marks the log in `data_directory` as a backup's, so that its open orders get no further attempt.
 ///
-/// Each of them has since traded, which the ledger shows, or may have been reported as finally failed.
+/// Their leases keep them from trading after a final failure. This also covers a cancellation that was provisional.
 pub fn abandon_open_orders(data_directory: &Path, network_id: NetworkId) -> anyhow::Result<()> {
     let (mut log, mut entries) = Log::open(data_directory.join("log"))?;
     let Some(last_entry) = entries.next_back() else { return Ok(()) };
@@ -290,16 +294,15 @@ pub(crate) fn recover_state(
                 orders.restore_attempt(&nullifier, lease_end_ms)
             }
             Change::Finished(nullifier, finished) => {
-                if let Some((_, StoredOrder { client, order, .. })) = orders.remove_order(context, &nullifier)
+                if let Some((_, stored)) = orders.remove_order(context, &nullifier)
                     && let Outcome::Failed(failure) = finished.outcome
                 {
-                    context
-                        .failures
-                        .push_failure(client, FailedOrder { order_id: order.order_id, nullifier, failure });
+                    context.failures.push_failure(stored, nullifier, failure);
                     context.failures.confirm_failure();
                 }
                 context.finished.insert(&nullifier, finished);
             }
+            Change::OrderFailed(nullifier, failure) => orders.record_failure(nullifier, failure),
             Change::Restored => orders.exhaust_attempts(),
             Change::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             Change::ControlsSet(key, controls) => {
@@ -345,6 +348,7 @@ fn restore_checkpoint(
     }
     context.finished = FinishedIndex::from_entries(checkpoint.finished);
     context.payments = checkpoint.payments;
+    context.finished.old_trades = checkpoint.old_trades;
     context.failures = checkpoint.failures;
     checkpoint.orders.into_iter().for_each(|order| orders.restore_order(context, order));
     checkpoint.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));

@@ -28,6 +28,8 @@ struct Chain {
     history: History,
     stored_digests: BTreeSet<Digest>,
     mempool: Vec<Arc<VerifiedSubmission>>,
+    /// They follow the other submissions of a block, as on a real committee.
+    instructions: Vec<Arc<VerifiedSubmission>>,
     is_halted: bool,
 }
 
@@ -41,6 +43,9 @@ impl Chain {
                 results.remove(0).map_err(|error| error.to_string())
             });
             match verified {
+                Ok(verified) if matches!(encoded.decode(), Ok(Submission::Instructions(_))) => {
+                    self.instructions.push(Arc::new(verified))
+                }
                 Ok(verified) => self.mempool.push(Arc::new(verified)),
                 Err(reason) => return SubmitStatus::Invalid { reason },
             }
@@ -50,7 +55,7 @@ impl Chain {
     }
 
     fn execute_block(&mut self, wall_time_ms: u64) {
-        let submissions = std::mem::take(&mut self.mempool);
+        let submissions = [&mut self.mempool, &mut self.instructions].map(std::mem::take).concat();
         let block_digest = hash("vireo/testing", &self.history.get_height());
         let input = BlockInput { block_digest, wall_time_ms, submissions: &submissions };
         let executed = self.ledger.execute_block(input).expect("memory storage cannot fail");
@@ -78,6 +83,7 @@ impl MemoryCommittee {
             history: History::default(),
             stored_digests: BTreeSet::new(),
             mempool: Vec::new(),
+            instructions: Vec::new(),
             is_halted: false,
         };
         Self(Rc::new(RefCell::new(chain)))

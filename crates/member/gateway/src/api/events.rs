@@ -64,7 +64,7 @@ pub struct StreamHead {
     pub complete: LedgerPosition,
     /// The number of the account's ledger events.
     pub event_count: u64,
-    /// The [`super::FailedOrder::get_tag`] of the member's latest failure.
+    /// The [`super::FailedOrder::tag`] of the member's latest failure.
     pub last_failure_tag: Option<u64>,
     pub live_cursor: EventCursor,
 }

@@ -116,14 +116,14 @@ pub struct DealerPrices {
 #[strum(serialize_all = "snake_case")]
 #[serde(rename_all = "snake_case")]
 pub enum Failure {
-    /// No quote was within every limit.
+    /// Every dealer declined, or quoted outside a limit or beyond the client's funds.
     NoTrade,
-    /// The client's settled holdings do not cover the order.
+    /// The client's settled holdings do not cover the order at its reference prices, and it had no trade.
     Unfunded,
     /// The venues refused every attempt as invalid, the order used all its attempts, or a market change has made
     /// it invalid.
     Refused,
-    /// An order with this id traded so long ago that the gateway no longer indexes it.
+    /// An order with this id traded so long ago that the gateway had dropped it before log version 4.
     Duplicate,
     /// The order's lifetime ended before an auction had an outcome.
     Expired,
@@ -161,6 +161,9 @@ pub struct OrderStatus {
     /// No attempt is valid after it. `None` once the order has traded or has finally failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deadline_ledger_ms: Option<u64>,
+    /// The [`FailedOrder::tag`], in the event of a final failure.
+    #[serde(skip)]
+    pub failure_tag: Option<u64>,
 }
 
 /// An order whose failure is final.
@@ -169,29 +172,23 @@ pub struct FailedOrder {
     pub order_id: String,
     pub nullifier: Nullifier,
     pub failure: Failure,
-}
-
-/// Returns a short name of a failed order. Unlike an index, it cannot name another order after a loss of the disk.
-pub fn compute_failure_tag(nullifier: &Nullifier) -> u64 {
-    u64::from_be_bytes(std::array::from_fn(|index| nullifier.0[index]))
-}
-
-impl FailedOrder {
-    pub fn get_tag(&self) -> u64 {
-        compute_failure_tag(&self.nullifier)
-    }
+    /// Rises with each failure of a member. A disk that fails an order again gives it no higher tag than before.
+    pub tag: u64,
 }
 
 impl From<FailedOrder> for OrderStatus {
-    fn from(FailedOrder { order_id, nullifier, failure }: FailedOrder) -> Self {
-        Self::new(order_id, nullifier, OrderState::Failed { failure, is_final: true })
+    fn from(FailedOrder { order_id, nullifier, failure, tag }: FailedOrder) -> Self {
+        Self {
+            failure_tag: Some(tag),
+            ..Self::new(order_id, nullifier, OrderState::Failed { failure, is_final: true })
+        }
     }
 }
 
 impl OrderStatus {
     /// Returns a status without a deadline.
     pub fn new(order_id: String, nullifier: Nullifier, state: OrderState) -> Self {
-        Self { order_id, nullifier, state, deadline_ledger_ms: None }
+        Self { order_id, nullifier, state, deadline_ledger_ms: None, failure_tag: None }
     }
 
     pub fn is_final(&self) -> bool {

@@ -68,7 +68,12 @@ impl GatewayCore {
             // The controls do not depend on the ledger, so they also work while it is unreachable.
             Call::GetControls { .. } => get_controls(context, caller, account),
             Call::SetDealerLimits { limits, .. } => set_limits(context, caller, account, limits),
-            Call::SetKillSwitch { is_on, .. } => dealers.set_kill_switch(context, caller, account, is_on),
+            Call::SetKillSwitch { is_on, .. } => {
+                if is_on {
+                    orders.cancel_orders(context, account);
+                }
+                dealers.set_kill_switch(context, caller, account, is_on)
+            }
             _ if account >= context.complete_account_count => {
                 Err(ApiError::new(ErrorCode::Unavailable, "the gateway is catching up"))
             }

@@ -109,7 +109,7 @@ impl GatewayCore {
         context.accounts.update_funds(account).apply_event(opened);
         if let Some(status) = create_trade_status(&context.market, own_key, receipt, opened) {
             let order = match status.party {
-                Party::Client => orders.handle_trade(context, &status),
+                Party::Client => orders.handle_trade(context, &status, receipt),
                 Party::Dealer => {
                     dealers.handle_trade(context, &status.nullifier, account);
                     None

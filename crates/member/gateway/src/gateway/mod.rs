@@ -199,6 +199,12 @@ impl GatewayCore {
             Completed::Proved { nullifier, expiry_ms, result } => {
                 payments.handle_proof(context, &nullifier, expiry_ms, result)
             }
+            Completed::RevocationProved(Ok(payment)) => {
+                _ = context.submit(&vireo_protocol::Submission::Payment(payment))
+            }
+            Completed::RevocationProved(Err(error)) => {
+                tracing::error!(%error, "an attempt cannot be revoked")
+            }
             Completed::Verified(claims) => watcher.finish_check(context, claims),
         }
     }

@@ -102,7 +102,11 @@ impl Admission {
     }
 
     pub fn can_start_order(&self, now_ms: u64, attempt_count: usize) -> bool {
-        !self.queue.is_empty() && attempt_count < self.get_window() && now_ms < self.stall_time_ms
+        !self.queue.is_empty() && attempt_count < self.get_window() && !self.is_stalled(now_ms)
+    }
+
+    pub fn is_stalled(&self, now_ms: u64) -> bool {
+        now_ms >= self.stall_time_ms
     }
 
     pub fn pop_order(&mut self, now_ms: u64, attempt_count: usize) -> Option<Nullifier> {

@@ -49,8 +49,8 @@ pub(super) enum AttemptOutcome {
 impl AttemptOutcome {
     fn get_rank(&self) -> u8 {
         match self {
-            Self::Unmatched { verdict: Unmatched::Underfunded { .. }, .. } => 0,
-            Self::Unmatched { verdict: Unmatched::NoTrade | Unmatched::Timeout, .. } => 1,
+            Self::Unmatched { verdict: Unmatched::Timeout, .. } => 1,
+            Self::Unmatched { .. } => 0,
             Self::Unresponsive => 2,
             Self::Busy(_) => 3,
             Self::Invalid => 4,

@@ -1,11 +1,11 @@
 //! The API calls that submit and look up orders.
 
-use vireo_protocol::{Nullifier, check_count};
+use std::sync::Arc;
 
-use super::{
-    Orders, compute_nullifier,
-    terms::{compute_fingerprint, validate_order},
-};
+use vireo_protocol::{Nullifier, Receipt, check_count};
+use vireo_wallet::open_events;
+
+use super::{Lifetime, Orders, compute_nullifier, terms::validate_hosted_order};
 use crate::{
     accounts::AccountIndex,
     api::{
@@ -13,10 +13,11 @@ use crate::{
         OrderStatus, Reply,
     },
     context::{CallResult, Caller, Context, SyncAction, check_id, create_argument_error},
-    finished::Outcome,
+    finished::{Finished, Outcome},
+    identity::{check_repetition, compute_fingerprint, open_fingerprint},
     reads::Reads,
     storage::{Change, StoredOrder},
-    trades::OrderIdentity,
+    trades::{OrderIdentity, create_trade_status},
 };
 
 pub(crate) fn list_order_ids(
@@ -45,33 +46,41 @@ impl Orders {
         account: AccountIndex,
         order: NewOrder,
     ) -> CallResult {
-        check_id("order_id", &order.order_id)?;
-        let (order_id, fingerprint) = (order.order_id.clone(), compute_fingerprint(&order));
-        let nullifier = compute_nullifier(context, account, &order_id);
-        let original = if let Some(open) = self.orders.get(&nullifier) {
-            Some(compute_fingerprint(&open.stored.order))
+        let nullifier = compute_nullifier(context, account, &order.order_id);
+        let (fingerprint, first_sequence) = if let Some(open) = self.orders.get(&nullifier) {
+            (Some(compute_fingerprint(&open.stored.order)), None)
         } else if let Some(trade) = context.accounts[account].pending_trades.get(&nullifier) {
-            let original = trade.order.as_ref().map(|order| order.fingerprint);
-            if original.is_none() {
-                let identity = OrderIdentity { order_id: order_id.clone(), fingerprint };
-                let trades = context.accounts[account].update_pending_trades();
-                trades.entry(nullifier).and_modify(|trade| trade.order = Some(identity));
-            }
-            original
-        } else if let Some(finished) = context.finished.get(&nullifier) {
-            finished.fingerprint
+            (trade.order.as_ref().map(|order| order.fingerprint), Some(trade.first_sequence))
+        } else if let Some(Finished { fingerprint, outcome }) = context.finished.get(&nullifier) {
+            (fingerprint, outcome.get_sequences().map(|(first_sequence, _)| first_sequence))
         } else {
-            self.check_new_order(context, account, &order)?;
-            let client = context.accounts[account].keys.get_account();
-            let stored =
-                StoredOrder { client, order, attempt_count: 0, lifetime: Default::default(), failure: None };
-            context.log.append_change(Change::OrderAccepted(stored.clone()));
-            context.log.run_after_sync(SyncAction::ConfirmOrder(nullifier));
-            self.insert_order(context, account, nullifier, stored, false);
-            None
+            return self.accept_order(context, caller, account, nullifier, order);
         };
-        fingerprint.check_duplicate(original, "order_id", &order_id)?;
-        self.get_order(context, reads, caller, account, order_id)
+        if let (None, Some(sequence)) = (fingerprint, first_sequence) {
+            return reads.read_original(context, caller, account, order, sequence);
+        }
+        check_repetition(&order, fingerprint, None)?;
+        self.get_order(context, reads, caller, account, order.order_id)
+    }
+
+    fn accept_order(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        account: AccountIndex,
+        nullifier: Nullifier,
+        order: NewOrder,
+    ) -> CallResult {
+        self.check_new_order(context, account, &order)?;
+        let client = context.accounts[account].keys.get_account();
+        let (lifetime, bounds) =
+            Lifetime::start(context, self.wall_clock.estimate_time_ms(context.now_ms), &order);
+        let stored = StoredOrder { client, order, attempt_count: 0, lifetime, failure: None };
+        context.log.append_change(Change::OrderAccepted(stored.clone()));
+        context.log.run_after_sync(SyncAction::ConfirmOrder(nullifier));
+        self.insert_order(account, nullifier, stored);
+        self.queue_order(context, nullifier, bounds);
+        report_status(context, caller, self.orders[&nullifier].create_status(nullifier), false)
     }
 
     pub fn cancel_order(
@@ -88,7 +97,6 @@ impl Orders {
     }
 
     pub fn check_order(&self, context: &Context, account: AccountIndex, order: &NewOrder) -> CallResult {
-        check_id("order_id", &order.order_id)?;
         let nullifier = compute_nullifier(context, account, &order.order_id);
         let is_new = !self.orders.contains_key(&nullifier)
             && !context.accounts[account].pending_trades.contains_key(&nullifier)
@@ -108,7 +116,7 @@ impl Orders {
         if context.accounts[account].controls.is_kill_switch_on {
             return Err(ApiError::new(ErrorCode::Refused, "the member's kill switch is on"));
         }
-        validate_order(&context.market, context.accounts[account].member.as_ref(), order)?;
+        validate_hosted_order(context, account, order)?;
         self.admission.check_capacity(context.now_ms, self.orders.len())
     }
 
@@ -120,42 +128,83 @@ impl Orders {
         account: AccountIndex,
         order_id: String,
     ) -> CallResult {
-        check_id("order_id", &order_id)?;
         let nullifier = compute_nullifier(context, account, &order_id);
-        let (state, is_synced) = if let Some(order) = self.orders.get(&nullifier) {
-            (order.state.clone(), order.is_synced)
-        } else if let Some(trade) = context.accounts[account].pending_trades.get(&nullifier) {
-            (OrderState::Traded(trade.status.clone()), true)
-        } else {
-            match context.finished.get(&nullifier).map(|finished| finished.outcome) {
-                Some(Outcome::Failed(failure)) => (OrderState::Failed { failure, is_final: true }, false),
-                Some(Outcome::Recorded { first_sequence, final_sequence }) => {
-                    return reads.read_trade(
-                        context,
-                        caller,
-                        account,
-                        order_id,
-                        first_sequence,
-                        final_sequence,
-                    );
-                }
-                None => {
-                    return Err(ApiError::new(
-                        ErrorCode::NotFound,
-                        format!(
-                            "order_id {order_id:?} is unknown, or older than the gateway's last {} finished orders",
-                            context.finished.max_entry_count
-                        ),
-                    ));
-                }
-            }
+        let Some(order) = self.orders.get(&nullifier) else {
+            return get_closed_order(context, reads, caller, account, order_id);
         };
-        let reply =
-            Reply::Order(OrderReport { status: OrderStatus::new(order_id, nullifier, state), receipt: None });
-        if is_synced {
-            return Ok(Some(reply));
-        }
-        context.log.run_after_sync(SyncAction::Reply(caller, reply));
-        Ok(None)
+        // A crash must not undo a cancellation that a reply has shown.
+        let is_synced = order.is_synced && order.stored.failure != Some(Failure::Cancelled);
+        report_status(context, caller, order.create_status(nullifier), is_synced)
     }
+}
+
+/// Answers a repeated `order` of which the gateway knows only `receipt`, the first event of its id's trade.
+pub(crate) fn compare_with_trade(
+    context: &mut Context,
+    reads: &mut Reads,
+    caller: Caller,
+    account: AccountIndex,
+    order: NewOrder,
+    receipt: &Arc<Receipt>,
+) -> CallResult {
+    let (keys, nullifier) =
+        (&context.accounts[account].keys, compute_nullifier(context, account, &order.order_id));
+    let opened = open_events([(keys, receipt.get_event())], &mut context.rng);
+    let trade = create_trade_status(&context.market, keys.get_account(), receipt, &opened[0]);
+    let original = open_fingerprint(&keys.viewing_key, receipt);
+    check_repetition(&order, original, trade.as_ref())?;
+    // Later events of the trade name the order again.
+    let (order_id, fingerprint) = (order.order_id.clone(), compute_fingerprint(&order));
+    if let Some(trade) = context.accounts[account].update_pending_trades().get_mut(&nullifier) {
+        trade.order = Some(OrderIdentity { order_id, fingerprint });
+    } else if let Some(finished) = context.finished.get(&nullifier) {
+        context.finished.insert_trade(
+            &nullifier,
+            Finished { fingerprint: original, ..finished },
+            Some(order_id.into()),
+        );
+    }
+    get_closed_order(context, reads, caller, account, order.order_id)
+}
+
+/// Reports an order that has traded or has finally failed.
+fn get_closed_order(
+    context: &mut Context,
+    reads: &mut Reads,
+    caller: Caller,
+    account: AccountIndex,
+    order_id: String,
+) -> CallResult {
+    let nullifier = compute_nullifier(context, account, &order_id);
+    if let Some(trade) = context.accounts[account].pending_trades.get(&nullifier) {
+        let status = OrderStatus::new(order_id, nullifier, OrderState::Traded(trade.status.clone()));
+        return report_status(context, caller, status, true);
+    }
+    match context.finished.get(&nullifier).map(|finished| finished.outcome) {
+        Some(Outcome::Failed(failure)) => {
+            let status =
+                OrderStatus::new(order_id, nullifier, OrderState::Failed { failure, is_final: true });
+            report_status(context, caller, status, false)
+        }
+        Some(Outcome::Recorded { first_sequence, final_sequence }) => {
+            reads.read_trade(context, caller, account, order_id, first_sequence, final_sequence)
+        }
+        None => {
+            check_id("order_id", &order_id)?;
+            let count = context.finished.max_entry_count;
+            let message = format!(
+                "order_id {order_id:?} is unknown, or failed before the gateway's last {count} finished orders"
+            );
+            Err(ApiError::new(ErrorCode::NotFound, message))
+        }
+    }
+}
+
+fn report_status(context: &mut Context, caller: Caller, status: OrderStatus, is_synced: bool) -> CallResult {
+    let reply = Reply::Order(OrderReport { status, receipt: None });
+    if is_synced {
+        return Ok(Some(reply));
+    }
+    context.log.run_after_sync(SyncAction::Reply(caller, reply));
+    Ok(None)
 }

@@ -1,8 +1,29 @@
-//! When an order ends.
+//! When an order ends, and when its failure is final. See `journal/order-deadlines.md`.
+//!
+//! A gateway cannot tell its latest disk from an older copy, so it continues a stored order only within that order's
+//! stored lease. A running gateway extends the lease with each attempt, and reports a failure as final only after it.
+//! No earlier copy has a later lease, so none can trade a finally failed order.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_market::Market;
+use vireo_protocol::Header;
 
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+use crate::{
+    api::{DEFAULT_LIFETIME_MARGIN_MS, NewOrder},
+    context::Context,
+};
+
+/// How long beyond the quote timeout a lease lasts. It is both the time in which a gateway must restart to continue
+/// a long order, and the delay before such an order's failure is final.
+const LEASE_MARGIN_MS: u64 = 14_000;
+/// No attempt starts unless it can outlive the quote timeout by this much.
+const MIN_ATTEMPT_MARGIN_MS: u64 = 1_000;
+
+pub(super) fn get_lease_duration_ms(market: &Market) -> u64 {
+    market.quote_timeout_ms + LEASE_MARGIN_MS
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Lifetime {
     /// On ledger time, and fixed at acceptance. No attempt is valid after it.
     pub deadline_ms: u64,
@@ -10,4 +31,78 @@ pub(crate) struct Lifetime {
     pub wall_deadline_ms: u64,
     /// On ledger time. No attempt that this state can lead to after a restart is valid after it.
     pub lease_end_ms: u64,
+}
+
+/// The bounds on the attempts that this process signs for an order.
+#[derive(Clone, Copy, Default)]
+pub(super) struct AttemptBounds {
+    /// On ledger time.
+    max_expiry_ms: u64,
+    /// On the local clock.
+    pub stop_ms: u64,
+}
+
+impl Lifetime {
+    /// Starts the lifetime of a valid `order` that is accepted at the Unix time `wall_time_ms`.
+    pub(super) fn start(context: &Context, wall_time_ms: u64, order: &NewOrder) -> (Self, AttemptBounds) {
+        let lifetime_ms =
+            order.lifetime_ms.unwrap_or(context.market.quote_timeout_ms + DEFAULT_LIFETIME_MARGIN_MS);
+        let age_ms = order.received_unix_ms.map_or(0, |received_ms| wall_time_ms.saturating_sub(received_ms));
+        let lease_ms = lifetime_ms.min(get_lease_duration_ms(&context.market)).saturating_sub(age_ms);
+        // A front end's log is one more disk that may hold a finally failed order.
+        let remaining_ms = if lease_ms == 0 { 0 } else { lifetime_ms - age_ms };
+        let ledger_time_ms = context.estimate_ledger_time_ms();
+        let lifetime = Self {
+            deadline_ms: ledger_time_ms + remaining_ms,
+            wall_deadline_ms: wall_time_ms + remaining_ms,
+            lease_end_ms: ledger_time_ms + lease_ms,
+        };
+        (
+            lifetime,
+            AttemptBounds { max_expiry_ms: lifetime.deadline_ms, stop_ms: context.now_ms + remaining_ms },
+        )
+    }
+
+    /// Returns the bounds of an order that an earlier process stored. `header` is the current one.
+    pub(super) fn resume(&self, now_ms: u64, header: &Header) -> AttemptBounds {
+        let remaining_ms = (self.lease_end_ms.saturating_sub(header.ledger_time_ms))
+            .min(self.wall_deadline_ms.saturating_sub(header.wall_time_ms));
+        AttemptBounds { max_expiry_ms: self.lease_end_ms, stop_ms: now_ms + remaining_ms }
+    }
+}
+
+impl AttemptBounds {
+    /// Returns the expiry of an attempt that starts now, or `None` if too little time remains for an auction.
+    pub fn compute_expiry_ms(&self, context: &Context) -> Option<u64> {
+        let ledger_time_ms = context.estimate_ledger_time_ms();
+        let duration_ms = (context.get_order_lifetime_ms())
+            .min(self.stop_ms.saturating_sub(context.now_ms))
+            .min(self.max_expiry_ms.saturating_sub(ledger_time_ms));
+        (duration_ms >= context.market.quote_timeout_ms + MIN_ATTEMPT_MARGIN_MS)
+            .then_some(ledger_time_ms + duration_ms)
+    }
+
+    /// Returns the end of a lease that starts now, which is never before [`Self::compute_expiry_ms`].
+    pub fn compute_lease_end_ms(&self, context: &Context) -> u64 {
+        self.max_expiry_ms.min(context.estimate_ledger_time_ms() + get_lease_duration_ms(&context.market))
+    }
+}
+
+/// A lower bound on Unix time, from the certified headers.
+#[derive(Default)]
+pub(super) struct WallClock {
+    /// The wall time of the latest header, and the local time of its arrival.
+    sample: (u64, u64),
+}
+
+impl WallClock {
+    pub fn record_header(&mut self, now_ms: u64, header: &Header) {
+        if header.wall_time_ms != self.sample.0 {
+            self.sample = (header.wall_time_ms, now_ms);
+        }
+    }
+
+    pub fn estimate_time_ms(&self, now_ms: u64) -> u64 {
+        self.sample.0 + (now_ms - self.sample.1)
+    }
 }

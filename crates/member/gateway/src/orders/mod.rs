@@ -1,13 +1,17 @@
 //! Clients' orders, from the API call until the ledger has their trade or can no longer honour any attempt.
 //!
-//! An order is synced before it is acknowledged, an attempt's expiry before the attempt is sent, and a failure
-//! before it is reported as final. All attempts share the order's nullifier, so retrying is always safe.
+//! An order is synced before it is acknowledged, its lease before an attempt is sent, and a failure before it is
+//! reported as final. All attempts share the order's nullifier, so retrying is always safe.
 
 mod admission;
 mod attempt;
 mod calls;
+mod ending;
+mod funding;
 mod lifetime;
+mod limits;
 mod retry;
+mod revocation;
 mod signing;
 mod terms;
 
@@ -15,33 +19,36 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use admission::{Admission, TradeLatency};
 use attempt::Attempt;
-pub(crate) use calls::list_order_ids;
+pub(crate) use calls::{compare_with_trade, list_order_ids};
+use funding::compute_needs;
 pub(crate) use lifetime::Lifetime;
+use lifetime::{AttemptBounds, WallClock};
 use retry::RetryHistory;
 pub(crate) use signing::{AttemptId, SignedAttempt};
 use signing::{Signing, UnsignedAttempt};
-use terms::{LastPrices, compute_fingerprint, validate_order};
+use terms::validate_hosted_order;
+pub use terms::validate_order;
 use vireo_crypto::Digest;
 use vireo_market::{
     Unmatched,
     messages::{MatchNotice, OrderRefusal},
 };
-use vireo_protocol::{Nullifier, compute_order_nullifier};
+use vireo_protocol::{Header, Nullifier, Receipt, compute_order_nullifier};
+use vireo_wallet::GroupId;
 
 use crate::{
     accounts::{AccountIndex, Holder},
-    api::{DealerPrices, EventKind, FailedOrder, Failure, OrderState, OrderStatus, TradeStatus},
-    context::{Context, SyncAction},
-    finished::{Finished, Outcome},
-    storage::{Change, StoredOrder},
+    api::{DealerPrices, EventKind, Failure, OrderState, OrderStatus, TradeStatus},
+    context::Context,
+    identity::{compute_fingerprint, is_honoured, open_fingerprint},
+    storage::StoredOrder,
     trades::OrderIdentity,
     venues::DecisionNode,
 };
 
-/// How far an earlier run's estimate of ledger time can be ahead of the header at which this run caught up.
-const RESTART_MARGIN_MS: u64 = 3_000;
-
 enum Phase {
+    /// Comes from the log, and waits for a new block that shows how much of its lifetime remains.
+    Restored,
     Queued,
     /// Joins the queue at this time.
     Delayed(u64),
@@ -50,8 +57,8 @@ enum Phase {
     /// Waits for a worker's signature, and for the sync of the attempt's expiry.
     Signing(Box<Signing>),
     Attempting(Box<Attempt>),
-    /// Waits until every attempt has expired.
-    Failed(Failure),
+    /// Waits for the end of its lease.
+    Failed,
 }
 
 struct OpenOrder {
@@ -59,6 +66,10 @@ struct OpenOrder {
     stored: StoredOrder,
     is_synced: bool,
     phase: Phase,
+    bounds: AttemptBounds,
+    /// The limits and the notes of the current attempt.
+    limits: Vec<u64>,
+    inputs: Vec<GroupId>,
     /// What the member was last told.
     state: OrderState,
     history: RetryHistory,
@@ -70,7 +81,8 @@ impl OpenOrder {
             order_id: self.stored.order.order_id.clone(),
             nullifier,
             state: self.state.clone(),
-            deadline_ledger_ms: None,
+            deadline_ledger_ms: Some(self.stored.lifetime.deadline_ms),
+            failure_tag: None,
         }
     }
 
@@ -85,7 +97,7 @@ impl OpenOrder {
         match &self.phase {
             Phase::Delayed(due_ms) => Some(*due_ms),
             Phase::Attempting(attempt) => attempt.due_ms,
-            Phase::Queued | Phase::Reserving | Phase::Signing(_) | Phase::Failed(_) => None,
+            Phase::Queued | Phase::Reserving | Phase::Signing(_) | Phase::Failed | Phase::Restored => None,
         }
     }
 }
@@ -101,12 +113,21 @@ pub(crate) struct Orders {
     unsigned_attempts: Vec<UnsignedAttempt>,
     /// Exactly the [`OpenOrder::get_due_ms`] of each order.
     timers: BTreeSet<(u64, Nullifier)>,
-    /// Ledger times at which an order may have to be retried or finished.
+    /// Ledger times at which an order may have to be retried.
     expiries: BTreeSet<(u64, Nullifier)>,
-    /// No failure is final before this ledger time, since a lost log may have held an attempt at the order.
+    /// The [`AttemptBounds::stop_ms`] of each order.
+    stop_times: BTreeSet<(u64, Nullifier)>,
+    /// Local times at which the last attempt of a stopped order is revoked.
+    revocations: BTreeSet<(u64, Nullifier)>,
+    /// Exactly the orders in [`Phase::Failed`], by the ends of their leases.
+    failed_orders: BTreeSet<(u64, Nullifier)>,
+    /// The height at which the gateway caught up, and whether the restored orders have resumed since.
+    start_height: Option<u64>,
+    has_resumed: bool,
+    /// No failure is final before this ledger time, since another disk may hold a later lease of the order.
     min_failure_time_ms: Option<u64>,
     admission: Admission,
-    last_prices: LastPrices,
+    wall_clock: WallClock,
 }
 
 fn compute_nullifier(context: &Context, account: AccountIndex, order_id: &str) -> Nullifier {
@@ -134,13 +155,18 @@ impl Orders {
             return tracing::warn!(account = %stored.client, "dropping an order of an account that is not hosted");
         };
         let nullifier = compute_nullifier(context, account, &stored.order.order_id);
-        self.insert_order(context, account, nullifier, stored, true);
+        let failure = stored.failure;
+        self.insert_order(account, nullifier, stored);
+        self.confirm_order(&nullifier);
+        if let Some(failure) = failure {
+            self.record_failure(nullifier, failure);
+        }
     }
 
-    pub fn restore_attempt(&mut self, nullifier: &Nullifier, expiry_ms: u64) {
+    pub fn restore_attempt(&mut self, nullifier: &Nullifier, lease_end_ms: u64) {
         if let Some(OpenOrder { stored, .. }) = self.orders.get_mut(nullifier) {
             stored.attempt_count += 1;
-            stored.lifetime.lease_end_ms = stored.lifetime.lease_end_ms.max(expiry_ms);
+            stored.lifetime.lease_end_ms = stored.lifetime.lease_end_ms.max(lease_end_ms);
         }
     }
 
@@ -161,12 +187,17 @@ impl Orders {
         nullifier: &Nullifier,
     ) -> Option<(AccountIndex, StoredOrder)> {
         self.set_phase(context, *nullifier, Phase::Queued);
-        self.orders.remove(nullifier).map(|order| (order.account, order.stored))
+        let OpenOrder { account, stored, bounds, .. } = self.orders.remove(nullifier)?;
+        self.stop_times.remove(&(bounds.stop_ms, *nullifier));
+        self.failed_orders.remove(&(stored.lifetime.lease_end_ms, *nullifier));
+        Some((account, stored))
     }
 
     /// Runs the due timers, and asks for notes for the queued orders that the window admits.
     pub fn advance(&mut self, context: &mut Context) {
         let now_ms = context.now_ms;
+        self.expire_orders(context);
+        self.revoke_attempts(context);
         while let Some(&(_, nullifier)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms) {
             match &self.orders[&nullifier].phase {
                 Phase::Attempting(attempt) => {
@@ -178,6 +209,10 @@ impl Orders {
         }
         let Some(header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else { return };
         self.admission.record_height(now_ms, header.height);
+        self.wall_clock.record_header(now_ms, header);
+        if !self.has_resumed && header.height > *self.start_height.get_or_insert(header.height) {
+            self.resume_orders(context, header);
+        }
         let mut attempt_count = self.count_attempts();
         while let Some(nullifier) = self.admission.pop_order(now_ms, attempt_count) {
             attempt_count += 1;
@@ -189,14 +224,17 @@ impl Orders {
         if self.admission.can_start_order(now_ms, self.count_attempts()) {
             return Some(now_ms);
         }
-        self.timers.first().map(|(due_ms, _)| *due_ms)
+        [&self.timers, &self.stop_times, &self.revocations]
+            .into_iter()
+            .filter_map(BTreeSet::first)
+            .map(|(due_ms, _)| *due_ms)
+            .min()
     }
 
     /// Queues again each order that waits for notes, so that no attempt is signed without a check under the
     /// current market.
     pub fn handle_market_change(&mut self, context: &mut Context) {
-        let reserving = self.orders.iter().filter(|(_, order)| matches!(order.phase, Phase::Reserving));
-        for nullifier in reserving.map(|(nullifier, _)| *nullifier).collect::<Vec<_>>() {
+        for nullifier in self.list_nullifiers(|order| matches!(order.phase, Phase::Reserving)) {
             self.retry_order(context, nullifier, 0);
         }
     }
@@ -243,7 +281,6 @@ impl Orders {
         self.admission.record_match();
         context.venues.record_batch(context.now_ms, notice.decision.path.leaf_count);
         let order = self.orders.get_mut(&nullifier).expect("an attempt belongs to an open order");
-        self.last_prices.record_prices(&order.stored.order, &notice.quotes[0].prices);
         context.accounts.update_allocator(order.account).record_win(Holder::Order(nullifier));
         let quotes = notice.quotes.iter().filter_map(|quote| {
             let dealer = context.market.get_member_by_account(&quote.dealer)?.id.clone();
@@ -255,7 +292,12 @@ impl Orders {
     }
 
     /// Ends the order of `trade`, if it is open, and returns what identifies it from now on.
-    pub fn handle_trade(&mut self, context: &mut Context, trade: &TradeStatus) -> Option<OrderIdentity> {
+    pub fn handle_trade(
+        &mut self,
+        context: &mut Context,
+        trade: &TradeStatus,
+        receipt: &Receipt,
+    ) -> Option<OrderIdentity> {
         if let Phase::Attempting(attempt) = &self.orders.get(&trade.nullifier)?.phase {
             // A match notice can be later than the trade, or lost. The auction ended by the quote timeout.
             let closed_ms = attempt.sent_ms + context.market.quote_timeout_ms;
@@ -272,15 +314,17 @@ impl Orders {
             self.admission.record_trade(context.now_ms, latency, self.count_attempts());
         }
         context.venues.get_venue_health(trade.venue).record_success();
-        let (_, StoredOrder { order, .. }) = self.remove_order(context, &trade.nullifier)?;
-        Some(OrderIdentity { fingerprint: compute_fingerprint(&order), order_id: order.order_id })
+        let (account, StoredOrder { order, .. }) = self.remove_order(context, &trade.nullifier)?;
+        // Another disk may have traded the id on other terms.
+        let fingerprint =
+            open_fingerprint(&context.accounts[account].keys.viewing_key, receipt).or_else(|| {
+                (trade.lines.is_empty() || is_honoured(&order, trade)).then(|| compute_fingerprint(&order))
+            })?;
+        Some(OrderIdentity { fingerprint, order_id: order.order_id })
     }
 
-    /// Retries the attempts that have expired unused, and finishes the failed orders that have no live attempt.
+    /// Retries the attempts that have expired unused, and finishes the failed orders whose leases have ended.
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
-        self.min_failure_time_ms.get_or_insert(
-            context.estimate_ledger_time_ms() + context.get_order_lifetime_ms() + RESTART_MARGIN_MS,
-        );
         while let Some(&(_, nullifier)) =
             self.expiries.first().filter(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms)
         {
@@ -299,55 +343,43 @@ impl Orders {
                 Phase::Signing(signing) if signing.expiry_ms <= ledger_time_ms => {
                     self.retry_order(context, nullifier, 0)
                 }
-                Phase::Failed(failure) if self.get_failure_time_ms(order) <= ledger_time_ms => {
-                    self.finish_order(context, nullifier, *failure);
-                }
                 _ => {}
             }
         }
-    }
-
-    /// Reports a provisional failure, which becomes final once every attempt has expired.
-    pub fn fail_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
-        self.set_phase(context, nullifier, Phase::Failed(failure));
-        let Some(order) = self.orders.get_mut(&nullifier) else { return };
-        order.report_state(context, nullifier, OrderState::Failed { failure, is_final: false });
-        self.expiries.insert((self.get_failure_time_ms(&self.orders[&nullifier]), nullifier));
+        self.finish_failed_orders(context, ledger_time_ms);
     }
 
     fn count_attempts(&self) -> usize {
         self.signing_count + self.attempts.len()
     }
 
-    fn get_failure_time_ms(&self, order: &OpenOrder) -> u64 {
-        order.stored.lifetime.lease_end_ms.max(self.min_failure_time_ms.unwrap_or(0))
+    fn list_nullifiers(&self, is_listed: impl Fn(&OpenOrder) -> bool) -> Vec<Nullifier> {
+        self.orders.iter().filter(|(_, order)| is_listed(order)).map(|(nullifier, _)| *nullifier).collect()
     }
 
-    fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
-        let Some((account, StoredOrder { client, order, .. })) = self.remove_order(context, &nullifier)
-        else {
-            return;
-        };
-        let finished =
-            Finished { fingerprint: Some(compute_fingerprint(&order)), outcome: Outcome::Failed(failure) };
-        context.finished.insert(&nullifier, finished);
-        context.log.append_change(Change::Finished(nullifier, finished));
-        let order = FailedOrder { order_id: order.order_id, nullifier, failure };
-        context.failures.push_failure(client, order.clone());
-        context.log.run_after_sync(SyncAction::ReportFailure(account, order));
+    fn insert_order(&mut self, account: AccountIndex, nullifier: Nullifier, stored: StoredOrder) {
+        let (phase, state) = (Phase::Restored, OrderState::Open);
+        let (is_synced, bounds, limits, inputs, history) = Default::default();
+        self.orders.insert(
+            nullifier,
+            OpenOrder { account, stored, is_synced, phase, bounds, limits, inputs, state, history },
+        );
     }
 
-    fn insert_order(
-        &mut self,
-        context: &Context,
-        account: AccountIndex,
-        nullifier: Nullifier,
-        stored: StoredOrder,
-        is_synced: bool,
-    ) {
-        let (phase, state, history) = (Phase::Queued, OrderState::Open, RetryHistory::default());
-        self.orders.insert(nullifier, OpenOrder { account, stored, is_synced, phase, state, history });
+    fn queue_order(&mut self, context: &Context, nullifier: Nullifier, bounds: AttemptBounds) {
+        self.orders
+            .entry(nullifier)
+            .and_modify(|order| (order.phase, order.bounds) = (Phase::Queued, bounds));
+        self.stop_times.insert((bounds.stop_ms, nullifier));
         self.admission.push_order(context.now_ms, nullifier);
+    }
+
+    fn resume_orders(&mut self, context: &Context, header: &Header) {
+        self.has_resumed = true;
+        for nullifier in self.list_nullifiers(|order| matches!(order.phase, Phase::Restored)) {
+            let bounds = self.orders[&nullifier].stored.lifetime.resume(context.now_ms, header);
+            self.queue_order(context, nullifier, bounds);
+        }
     }
 
     fn reserve_notes(&mut self, context: &mut Context, nullifier: Nullifier) {
@@ -356,19 +388,13 @@ impl Orders {
         else {
             return;
         };
-        // A market change can make an accepted order invalid.
-        let client = context.accounts[order.account].member.as_ref();
-        if validate_order(&context.market, client, &order.stored.order).is_err()
-            || order.stored.attempt_count == u16::MAX
-        {
+        // A change of the market or of the member's controls can make an accepted order invalid.
+        let limits = validate_hosted_order(context, order.account, &order.stored.order);
+        let Some(limits) = limits.ok().filter(|_| order.stored.attempt_count < u16::MAX) else {
             return self.fail_order(context, nullifier, Failure::Refused);
-        }
-        order.phase = Phase::Reserving;
-        let needs = self.last_prices.estimate_needs(
-            &context.market,
-            &order.stored.order,
-            &order.history.required_amounts,
-        );
+        };
+        let needs = compute_needs(&context.market, &order.stored.order, &limits);
+        (order.phase, order.limits) = (Phase::Reserving, limits);
         let allocator = context.accounts.update_allocator(order.account);
         if allocator.request(context.now_ms, Holder::Order(nullifier), &needs).is_err() {
             self.fail_order(context, nullifier, Failure::Unfunded);
@@ -377,6 +403,13 @@ impl Orders {
 
     /// Ends the order's current phase, with its timer, its attempt and its reservation.
     fn set_phase(&mut self, context: &mut Context, nullifier: Nullifier, phase: Phase) {
+        let Some(order) = self.orders.get(&nullifier) else { return };
+        context.accounts.update_allocator(order.account).release(Holder::Order(nullifier));
+        self.replace_phase(nullifier, phase);
+    }
+
+    /// Like [`Self::set_phase`], but keeps the reservation.
+    fn replace_phase(&mut self, nullifier: Nullifier, phase: Phase) {
         let Some(order) = self.orders.get_mut(&nullifier) else { return };
         if let Some(due_ms) = order.get_due_ms() {
             self.timers.remove(&(due_ms, nullifier));
@@ -387,7 +420,6 @@ impl Orders {
             _ => {}
         }
         self.timers.extend(order.get_due_ms().map(|due_ms| (due_ms, nullifier)));
-        context.accounts.update_allocator(order.account).release(Holder::Order(nullifier));
     }
 
     /// Applies `update` to the attempt `digest` if it is in progress, and acts on its outcome.

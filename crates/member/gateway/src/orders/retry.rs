@@ -2,7 +2,7 @@
 
 use vireo_crypto::PublicKey;
 use vireo_market::{Market, Unmatched};
-use vireo_protocol::{AssetId, Nullifier, Refusal, TradeReference};
+use vireo_protocol::{Nullifier, Refusal, TradeReference};
 
 use super::{Orders, Phase, attempt::AttemptOutcome, terms::list_open_dealers};
 use crate::{
@@ -27,7 +27,8 @@ const MAX_BACKOFF_MS: u64 = 2_000;
 /// What an order's earlier attempts have shown. A restart forgets it, which only costs attempts.
 #[derive(Default)]
 pub(super) struct RetryHistory {
-    pub required_amounts: Vec<(AssetId, u64)>,
+    /// Whether the latest attempt lacked funds. That alone decides between [`Failure::Unfunded`] and the others.
+    pub is_unfunded: bool,
     /// The dealer of each quote that the ledger has refused.
     refused_dealers: Vec<PublicKey>,
     invalid_count: u32,
@@ -36,6 +37,14 @@ pub(super) struct RetryHistory {
 }
 
 impl RetryHistory {
+    fn select_failure(&self, is_timeout: bool) -> Failure {
+        match (self.is_unfunded, is_timeout) {
+            (true, _) => Failure::Unfunded,
+            (false, true) => Failure::QuoteTimeout,
+            (false, false) => Failure::NoTrade,
+        }
+    }
+
     /// Returns the accounts of the dealers that the next attempt asks.
     pub fn list_dealers(&self, market: &Market, stored: &StoredOrder) -> Vec<PublicKey> {
         let accounts = list_open_dealers(market, &stored.client, &stored.order);
@@ -68,7 +77,8 @@ impl Orders {
             order.history.refused_dealers.push(trade.dealer);
         }
         if order.history.list_dealers(&context.market, &order.stored).is_empty() {
-            self.fail_order(context, nullifier, Failure::NoTrade);
+            let failure = order.history.select_failure(false);
+            self.fail_order(context, nullifier, failure);
         } else {
             self.schedule_retry(context, nullifier, 0);
         }
@@ -82,13 +92,12 @@ impl Orders {
     ) {
         let Some(history) = self.orders.get_mut(&nullifier).map(|order| &mut order.history) else { return };
         match outcome {
-            AttemptOutcome::Unmatched { verdict: Unmatched::Underfunded { required_amounts }, .. } => {
-                history.required_amounts = required_amounts;
-            }
-            AttemptOutcome::Unmatched { verdict: Unmatched::NoTrade | Unmatched::Timeout, was_disrupted } => {
+            AttemptOutcome::Unmatched { verdict, was_disrupted } => {
+                let is_timeout = verdict == Unmatched::Timeout;
                 history.disrupted_count += 1;
-                if !was_disrupted || history.disrupted_count > MAX_DISRUPTED_RETRIES {
-                    return self.fail_order(context, nullifier, Failure::NoTrade);
+                if !(is_timeout && was_disrupted) || history.disrupted_count > MAX_DISRUPTED_RETRIES {
+                    let failure = history.select_failure(is_timeout);
+                    return self.fail_order(context, nullifier, failure);
                 }
             }
             AttemptOutcome::Invalid => {
@@ -108,6 +117,10 @@ impl Orders {
                 }
                 return self.schedule_retry(context, nullifier, delay_ms);
             }
+            // No other attempt could start, and this one can be revoked only while it holds its notes.
+            AttemptOutcome::Unresponsive if self.admission.is_stalled(context.now_ms) => {
+                return self.delay_outcome(nullifier, context.now_ms + BACKOFF_STEP_MS);
+            }
             AttemptOutcome::Unresponsive => {}
         }
         self.schedule_retry(context, nullifier, 0);
@@ -123,6 +136,15 @@ impl Orders {
         }
         if let Some(order) = self.orders.get_mut(&nullifier) {
             order.report_state(context, nullifier, OrderState::Open);
+        }
+    }
+
+    fn delay_outcome(&mut self, nullifier: Nullifier, due_ms: u64) {
+        if let Some(Phase::Attempting(attempt)) =
+            self.orders.get_mut(&nullifier).map(|order| &mut order.phase)
+        {
+            attempt.due_ms.replace(due_ms).map(|previous_ms| self.timers.remove(&(previous_ms, nullifier)));
+            self.timers.insert((due_ms, nullifier));
         }
     }
 

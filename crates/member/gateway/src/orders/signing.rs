@@ -3,16 +3,19 @@
 //! An attempt's commitments and signature are half of what an order costs a gateway, so they would saturate the
 //! core's thread at 2,500 orders a second. See `journal/member-interfaces.md`.
 
+use rand::RngExt;
 use vireo_crypto::Digest;
 use vireo_market::Order;
 use vireo_protocol::{Mode, Nullifier};
-use vireo_prover::{AccountKeys, DraftLine, OrderDraft, create_order};
+use vireo_prover::{AccountKeys, DraftLine, OrderDraft, create_order_with_salt};
 use vireo_wallet::GroupId;
 
-use super::{Attempt, OpenOrder, Orders, Phase};
+use super::{Attempt, OpenOrder, Orders, Phase, funding::is_funded};
 use crate::{
-    api::NewOrderLine,
+    api::{Failure, NewOrderLine},
     context::{Completed, Context, SyncAction},
+    finished::Fingerprint,
+    identity::{compute_fingerprint, seal_fingerprint},
     storage::Change,
     venues::DecisionNode,
 };
@@ -25,6 +28,7 @@ pub(crate) type AttemptId = (Nullifier, u16);
 
 pub(super) struct UnsignedAttempt {
     nullifier: Nullifier,
+    fingerprint: Fingerprint,
     keys: AccountKeys,
     draft: OrderDraft,
 }
@@ -44,35 +48,44 @@ pub(super) struct Signing {
 }
 
 impl Orders {
-    /// Starts an attempt that spends `inputs`. It is sent once it is signed and its expiry is synced.
+    /// Starts an attempt that spends `inputs`. It is sent once it is signed and its lease is synced.
     pub fn start_attempt(&mut self, context: &mut Context, nullifier: Nullifier, inputs: &[GroupId]) {
         let ledger_time_ms = context.estimate_ledger_time_ms();
-        let expiry_ms = ledger_time_ms + context.get_order_lifetime_ms();
-        let Some(OpenOrder { account, stored, history, phase, .. }) = self.orders.get_mut(&nullifier) else {
-            return;
+        let Some(open) = self.orders.get_mut(&nullifier) else { return };
+        let Some(expiry_ms) = open.bounds.compute_expiry_ms(context) else {
+            return self.fail_order(context, nullifier, Failure::Expired);
         };
+        let lease_end_ms = open.bounds.compute_lease_end_ms(context);
+        open.inputs = inputs.to_vec();
+        let OpenOrder { account, stored, history, phase, limits, .. } = open;
         let (account, order, number) = (&context.accounts[*account], &stored.order, stored.attempt_count);
         let coordinators =
             context.venues.select_coordinators(context.now_ms, ledger_time_ms, order.path_count.into());
-        let create_line = |line: &NewOrderLine| DraftLine {
+        let create_line = |(line, &limit): (&NewOrderLine, _)| DraftLine {
             instrument: line.instrument.clone(),
             side: line.side,
             quantity: line.quantity,
-            limit_price: line.limit_price,
+            limit_price: Some(limit),
         };
         let draft = OrderDraft {
             order_tag: account.keys.viewing_key.derive_order_tag(&order.order_id),
             attempt: number,
-            currency_values: Vec::new(),
+            currency_values: order.currency_values.clone(),
             reference: order.reference.clone(),
-            lines: order.lines.iter().map(create_line).collect(),
+            lines: order.lines.iter().zip(&*limits).map(create_line).collect(),
             dealers: history.list_dealers(&context.market, stored),
             venues: coordinators.iter().map(|node| node.venue).collect(),
             is_claim_allowed: order.mode == Mode::Optimistic,
             expiry_ms,
             funding: account.create_funding(inputs),
         };
-        self.unsigned_attempts.push(UnsignedAttempt { nullifier, keys: account.keys.clone(), draft });
+        history.is_unfunded = !is_funded(&context.market, order, limits, &draft.funding);
+        self.unsigned_attempts.push(UnsignedAttempt {
+            nullifier,
+            fingerprint: compute_fingerprint(order),
+            keys: account.keys.clone(),
+            draft,
+        });
         *phase = Phase::Signing(Box::new(Signing {
             expiry_ms,
             number,
@@ -82,8 +95,8 @@ impl Orders {
         }));
         self.signing_count += 1;
         self.expiries.insert((expiry_ms, nullifier));
-        self.restore_attempt(&nullifier, expiry_ms);
-        context.log.append_change(Change::AttemptSigned { nullifier, lease_end_ms: expiry_ms });
+        self.restore_attempt(&nullifier, lease_end_ms);
+        context.log.append_change(Change::AttemptSigned { nullifier, lease_end_ms });
         context.log.run_after_sync(SyncAction::ConfirmAttempt((nullifier, number)));
     }
 
@@ -91,10 +104,11 @@ impl Orders {
     pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
         let (network_id, market) = (*context.configuration.get_network_id(), context.market.clone());
         context.spawn_jobs(&mut self.unsigned_attempts, ATTEMPTS_PER_JOB, move |attempts, rng| {
-            let sign_attempt = |UnsignedAttempt { nullifier, keys, draft }| {
+            let sign_attempt = |UnsignedAttempt { nullifier, fingerprint, keys, draft }| {
                 let id = (nullifier, draft.attempt);
-                let (order, digest) =
-                    create_order(&keys, &network_id, &market, draft, rng).expect("the order is valid");
+                let salt = seal_fingerprint(&keys.viewing_key, &nullifier, rng.random(), fingerprint);
+                let (order, digest) = create_order_with_salt(&keys, &network_id, &market, draft, salt, rng)
+                    .expect("the order is valid");
                 SignedAttempt { id, order, digest }
             };
             Completed::Signed(attempts.into_iter().map(sign_attempt).collect())

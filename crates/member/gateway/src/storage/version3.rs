@@ -98,13 +98,14 @@ impl From<Checkpoint> for super::Checkpoint {
     fn from(checkpoint: Checkpoint) -> Self {
         let mut failures = FailureLog::default();
         for FailedOrder { client, order_id, nullifier, failure } in checkpoint.failures {
-            failures.push_failure(client, api::FailedOrder { order_id, nullifier, failure });
+            failures.push_order(client, api::FailedOrder { order_id, nullifier, failure, tag: 0 });
             failures.confirm_failure();
         }
         Self {
             accounts: checkpoint.accounts.into_iter().map(Into::into).collect(),
             finished: checkpoint.finished,
             payments: Default::default(),
+            old_trades: Default::default(),
             failures,
             orders: checkpoint.orders.into_iter().map(Into::into).collect(),
             claims: checkpoint.claims,

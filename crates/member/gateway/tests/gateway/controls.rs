@@ -213,6 +213,6 @@ fn list_failed_orders_after_a_restart() {
     let orders = list_failures(None);
 
     assert_eq!(orders.iter().map(|order| order.order_id.as_str()).collect::<Vec<_>>(), ["a", "b"]);
-    assert_eq!(list_failures(Some(orders[0].get_tag())), orders[1..]);
-    assert_eq!(list_failures(Some(orders[1].get_tag())), []);
+    assert_eq!(list_failures(Some(orders[0].tag)), orders[1..]);
+    assert_eq!(list_failures(Some(orders[1].tag)), []);
 }

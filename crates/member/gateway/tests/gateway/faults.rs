@@ -5,7 +5,7 @@ use vireo_protocol::{Event, Mode, Submission};
 use vireo_prover::testing::{BOND_ID, VENUE_COUNT};
 use vireo_runtime::simulation::Simulation;
 
-use crate::fixture::*;
+use crate::{deadlines::create_long_order, fixture::*};
 
 fn settle_orders(fixture: &mut Fixture, order_ids: &[&str]) {
     for order_id in order_ids {
@@ -75,7 +75,7 @@ fn settle_each_order_once_at_the_best_quote_after_a_long_halt() {
     fixture.committee.set_halted(true);
     let order_ids = ["a", "b", "c", "d"];
     for (order_id, gap_ms) in order_ids.into_iter().zip([100, 100, 10_000, 110_000]) {
-        fixture.submit_order(&create_order(order_id, MILLION, Mode::Proven)).unwrap();
+        fixture.submit_order(&create_long_order(order_id)).unwrap();
         fixture.run_for(gap_ms);
     }
     assert!(order_ids.iter().flat_map(|id| fixture.list_order_statuses(id)).all(|status| !status.is_final()));
@@ -193,6 +193,7 @@ fn check_recovery_from_checkpoint(mut fixture: Fixture) {
     fixture.simulation.restart_node(get_gateway(CLIENT));
 
     assert_eq!(fixture.get_balances(CLIENT).assets, expected_assets);
+    fixture.wait_for_failure("0");
     let state = fixture.submit_order(&create_unfunded_order(0)).unwrap().status.state;
     assert_eq!(state, OrderState::Failed { failure: Failure::Unfunded, is_final: true });
     assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);

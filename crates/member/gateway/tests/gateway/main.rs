@@ -3,9 +3,12 @@
 mod changes;
 mod client;
 mod controls;
+mod deadlines;
 mod dishonest_members;
 mod faults;
 mod fixture;
+mod order_ids;
+mod order_limits;
 mod orders;
 mod payments;
 mod watcher;

@@ -68,28 +68,6 @@ fn return_original_status_for_duplicate_and_refuse_conflict_at_every_stage() {
 }
 
 #[test]
-fn trade_once_if_a_duplicate_is_older_than_the_index_of_finished_orders() {
-    let mut fixture = Fixture::new_funded(2);
-    fixture
-        .simulation
-        .call_core(fixture.client_gateway, |core, _, _| core.get_core_mut().set_max_finished_count(1));
-    let orders = ["old", "new"].map(|order_id| create_order(order_id, MILLION, Mode::Proven));
-    for order in &orders {
-        fixture.submit_order(order).unwrap();
-        fixture.wait_for_settlement(&order.order_id, DEALERS[1]);
-    }
-    let balance = fixture.get_balance(CLIENT, "USD");
-    fixture.events.clear();
-
-    assert_eq!(fixture.submit_order(&orders[0]).unwrap().status.state, OrderState::Open);
-
-    let expected = create_failure(Failure::Duplicate, true);
-    assert_eq!(fixture.wait_for_state("old", OrderStatus::is_final), expected);
-    assert_eq!(fixture.submit_order(&orders[0]).unwrap().status.state, expected);
-    assert_eq!((fixture.count_trades(), fixture.get_balance(CLIENT, "USD")), (2, balance));
-}
-
-#[test]
 fn report_no_trade_as_final_only_after_the_attempt_expires() {
     let mut fixture = Fixture::new_funded(3);
     fixture.run_for(10_000);
@@ -106,19 +84,6 @@ fn report_no_trade_as_final_only_after_the_attempt_expires() {
     assert!(fixture.simulation.get_time_ms() >= sent_ms + 6_900);
     fixture.simulation.restart_node(get_gateway(CLIENT));
     assert_eq!(fixture.submit_order(&order).unwrap().status.state, create_failure(Failure::NoTrade, true));
-}
-
-#[test]
-fn retry_with_more_notes_if_the_estimate_is_too_low() {
-    let mut fixture = Fixture::new_funded(4);
-    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION / 10]);
-    fixture.prices = [(DEALERS[0], "140"), (DEALERS[1], "141")].into();
-
-    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
-
-    let trade = fixture.wait_for_settlement("a", DEALERS[0]);
-    assert_eq!((trade.mode, trade.lines[0].cash), (Mode::Proven, fixture.compute_cash(MILLION, "140")));
-    assert_eq!(fixture.auctions[0].1.order.get_authorization().attempt, 1);
 }
 
 #[test]

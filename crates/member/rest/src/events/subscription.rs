@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use vireo_gateway::{
-    api::{EventCursor, StreamHead, compute_failure_tag},
+    api::{EventCursor, StreamHead},
     front_end::Identity,
 };
 
@@ -33,7 +33,10 @@ impl Subscription {
         let cursor = cursor.map(|text| Cursor::parse(text, &identity.account)).transpose()?;
         let queue = service.hub.subscribe(&identity.member).await?;
         let cursor = match cursor {
-            Some(cursor) => cursor,
+            Some((cursor @ Cursor { failure_tag: Some(prefix), .. }, true)) => {
+                Cursor { failure_tag: find_failure_tag(caller, prefix).await?, ..cursor }
+            }
+            Some((cursor, _)) => cursor,
             None => service.client.get_stream_head(caller.get_member(), 0).await?.into(),
         };
         Ok(Self { service, identity, queue, cursor, replay_end: None })
@@ -65,7 +68,7 @@ impl Subscription {
                 Some(end) if self.cursor.ledger_sequence < end.event_count => {
                     self.replay_ledger(&end, max_count).await?
                 }
-                Some(end) if self.cursor.failure_tag != end.last_failure_tag => {
+                Some(end) if self.cursor.failure_tag < end.last_failure_tag => {
                     self.replay_failures(&end, max_count).await?
                 }
                 Some(end) => {
@@ -92,18 +95,20 @@ impl Subscription {
     fn pass_event(&mut self, body: Arc<EventBody>) -> Event {
         if let Some(sequence) = body.get_ledger_sequence() {
             self.cursor.ledger_sequence = sequence + 1;
-        } else if let Some(nullifier) = body.get_finished_order() {
-            self.cursor.failure_tag = Some(compute_failure_tag(&nullifier));
+        } else if let Some(tag) = get_failure_tag(&body) {
+            self.cursor.failure_tag = Some(tag);
         }
         Event { body, cursor: self.format_cursor() }
     }
 
     /// Returns `None` if the hub no longer has, or never had, every event from the cursor on.
     fn read_live_events(&mut self, max_count: usize) -> Option<Vec<Event>> {
-        let (live, ledger_sequence) = (self.cursor.live?, self.cursor.ledger_sequence);
-        // A cursor from a gateway that was further ahead has passed some ledger events of this one.
-        let is_new =
-            |body: &EventBody| body.get_ledger_sequence().is_none_or(|sequence| sequence >= ledger_sequence);
+        let (live, Cursor { ledger_sequence, failure_tag, .. }) = (self.cursor.live?, self.cursor);
+        // A cursor from a gateway that was further ahead has passed some ledger events and failures of this one.
+        let is_new = |body: &EventBody| {
+            body.get_ledger_sequence().is_none_or(|sequence| sequence >= ledger_sequence)
+                && get_failure_tag(body).is_none_or(|tag| Some(tag) > failure_tag)
+        };
         let events: Vec<_> = (self.queue.borrow_and_update().list_events(live)?)
             .filter(|(_, body)| is_new(body))
             .take(max_count)
@@ -137,18 +142,35 @@ impl Subscription {
     async fn replay_failures(&mut self, end: &StreamHead, max_count: usize) -> Result<Vec<Event>> {
         let orders =
             self.service.client.list_failures(self.identity.member.clone(), self.cursor.failure_tag).await?;
-        // Without a failure before the end, the cursor's tag is of a log that the gateway has lost.
-        if orders.is_empty() || end.last_failure_tag.is_none() {
+        // The gateway has dropped the failures since the replay started.
+        if orders.is_empty() {
             self.cursor.failure_tag = end.last_failure_tag;
         }
         let mut events = Vec::new();
         for order in orders.into_iter().take(max_count) {
-            if self.cursor.failure_tag == end.last_failure_tag {
+            if self.cursor.failure_tag >= end.last_failure_tag {
                 break;
             }
             let order = Order::new(&self.service.get_market(), order.into(), None);
             events.push(self.pass_event(Arc::new(EventBody::Order(order))));
         }
         Ok(events)
+    }
+}
+
+fn get_failure_tag(body: &EventBody) -> Option<u64> {
+    if let EventBody::Order(order) = body { order.failure_tag } else { None }
+}
+
+/// Returns the tag of the caller's retained failure whose nullifier starts with `prefix`.
+async fn find_failure_tag(caller: &Caller, prefix: u64) -> Result<Option<u64>> {
+    let mut after_tag = None;
+    loop {
+        let orders = caller.service.client.list_failures(caller.get_member(), after_tag).await?;
+        let found = orders.iter().find(|order| order.nullifier.0.starts_with(&prefix.to_be_bytes()));
+        after_tag = orders.last().map(|order| order.tag);
+        if found.is_some() || after_tag.is_none() {
+            return Ok(found.map(|order| order.tag));
+        }
     }
 }

@@ -270,6 +270,8 @@ pub(crate) struct Order {
     pub nullifier: Nullifier,
     #[serde(flatten)]
     pub progress: Progress,
+    #[serde(skip)]
+    pub failure_tag: Option<u64>,
     /// Present while the status is `matched`. The first has won.
     #[serde(skip_serializing_if = "Option::is_none")]
     quotes: Option<Vec<DealerQuote>>,
@@ -304,6 +306,14 @@ impl Order {
                 status.stage.into()
             }
         };
-        Self { order_id: status.order_id, nullifier: status.nullifier, progress, quotes, trade, receipt }
+        Self {
+            order_id: status.order_id,
+            failure_tag: status.failure_tag,
+            nullifier: status.nullifier,
+            progress,
+            quotes,
+            trade,
+            receipt,
+        }
     }
 }

@@ -12,8 +12,8 @@ use anyhow::{Context, bail};
 use futures_util::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use tokio::task::{JoinSet, unconstrained, yield_now};
 use vireo_gateway::api::{
-    ApiError, ErrorCode, EventKind, EventStream, Failure, MemberEvent, NewOrder, NewOrderLine, OrderReport,
-    OrderState, StreamItem, TradeStatus,
+    ApiError, ErrorCode, EventKind, EventStream, Failure, MAX_LIFETIME_MS, MemberEvent, NewOrder,
+    NewOrderLine, OrderReport, OrderState, StreamItem, TradeStatus,
 };
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
@@ -320,6 +320,8 @@ impl<'a> Trader<'a> {
 }
 
 /// The order's id is also its reference, by which a dealer's pricing engine finds its quote.
+///
+/// A workload states no lifetimes and expects its orders to outlast any fault, so each asks for the longest.
 pub(crate) fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
     let lines = order.lines.iter().map(|line| NewOrderLine {
         instrument: workload.get_instrument(line.instrument_index).id.clone(),
@@ -338,7 +340,7 @@ pub(crate) fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
         mode: order.mode,
         path_count: order.path_count,
         settlement_date: None,
-        lifetime_ms: None,
+        lifetime_ms: Some(MAX_LIFETIME_MS),
         received_unix_ms: None,
         currency_values: Vec::new(),
     }

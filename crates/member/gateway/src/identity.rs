@@ -1,0 +1,88 @@
+//! What an order id means. Each attempt carries the fingerprint of its order's terms to the ledger, so that a gateway
+//! with any disk can tell a repeated order from another one with the same id.
+//!
+//! The fingerprint is encrypted into the salt of the client's memo, as `nonce | tag | ciphertext`. That adds no byte
+//! to a trade, and the salt is still pseudorandom without the viewing key.
+
+use vireo_protocol::{Event, Mode, Nullifier, Receipt, compute_margin};
+use vireo_prover::ViewingKey;
+
+use crate::{
+    api::{ApiError, ErrorCode, NewOrder, NewOrderV1, TradeStatus},
+    finished::Fingerprint,
+};
+
+/// Covers every term of `order`. An order without currency values has the fingerprint that log version 3 gave it.
+pub(crate) fn compute_fingerprint(order: &NewOrder) -> Fingerprint {
+    let (terms, mut currency_values) = (NewOrderV1::from(order.clone()), order.currency_values.clone());
+    currency_values.sort();
+    if currency_values.is_empty() {
+        Fingerprint::new(&terms)
+    } else {
+        Fingerprint::new(&(terms, currency_values))
+    }
+}
+
+fn apply_keystream(key: &ViewingKey, nullifier: &Nullifier, prefix: &[u8], bytes: &[u8]) -> [u8; 8] {
+    let keystream = key.0.derive_digest("vireo/fingerprint-keystream", &(nullifier, prefix));
+    std::array::from_fn(|index| bytes[index] ^ keystream.0[index])
+}
+
+/// Returns the memo salt of an attempt. `nonce` is random, so that each attempt has its own memo key.
+pub(crate) fn seal_fingerprint(
+    key: &ViewingKey,
+    nullifier: &Nullifier,
+    nonce: [u8; 4],
+    fingerprint: Fingerprint,
+) -> [u8; 16] {
+    let tag = key.0.derive_digest("vireo/fingerprint-tag", &(nullifier, nonce, fingerprint));
+    let mut salt = [0; 16];
+    let (prefix, ciphertext) = salt.split_at_mut(8);
+    prefix[..4].copy_from_slice(&nonce);
+    prefix[4..].copy_from_slice(&tag.0[..4]);
+    ciphertext.copy_from_slice(&apply_keystream(key, nullifier, prefix, &fingerprint.to_bytes()));
+    salt
+}
+
+/// Returns the fingerprint in the first event of a client's trade. A trade that predates log version 4 has none.
+pub(crate) fn open_fingerprint(key: &ViewingKey, receipt: &Receipt) -> Option<Fingerprint> {
+    let (Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. }) = receipt.get_event() else {
+        return None;
+    };
+    let (nullifier, salt) = (&effects.reference.nullifier, effects.client.memo.0.first_chunk::<16>()?);
+    let fingerprint = Fingerprint::from_bytes(apply_keystream(key, nullifier, &salt[..8], &salt[8..]));
+    (seal_fingerprint(key, nullifier, *salt.first_chunk()?, fingerprint) == *salt).then_some(fingerprint)
+}
+
+/// Returns whether `trade` honours each term of `order` that its event opens to.
+pub(crate) fn is_honoured(order: &NewOrder, trade: &TradeStatus) -> bool {
+    let is_dealer_named = trade.counterparty.as_ref().is_some_and(|dealer| order.dealers.contains(dealer));
+    (is_dealer_named || order.dealers.is_empty())
+        && (trade.mode == Mode::Proven || order.mode == Mode::Optimistic)
+        && trade.lines.len() == order.lines.len()
+        && order.lines.iter().zip(&trade.lines).all(|(line, traded)| {
+            (&line.instrument, line.side, line.quantity) == (&traded.instrument, traded.side, traded.quantity)
+                && line.limit_price.is_none_or(|limit| {
+                    compute_margin(line.side, i128::from(traded.price), limit.into()) >= 0
+                })
+                && order.settlement_date.is_none_or(|date| date == traded.settlement_date)
+        })
+}
+
+/// Fails unless `order` repeats the one that has `fingerprint` or, if that is unknown, the one that made `trade`.
+pub(crate) fn check_repetition(
+    order: &NewOrder,
+    fingerprint: Option<Fingerprint>,
+    trade: Option<&TradeStatus>,
+) -> Result<(), ApiError> {
+    let is_equal = match fingerprint {
+        Some(fingerprint) => fingerprint == compute_fingerprint(order),
+        None => trade.is_some_and(|trade| is_honoured(order, trade)),
+    };
+    is_equal.then_some(()).ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::Conflict,
+            format!("order_id {:?} is in use with other arguments", order.order_id),
+        )
+    })
+}

@@ -1,0 +1,84 @@
+//! Ends orders without a trade: provisionally at first, and finally once no disk can trade them.
+
+use vireo_protocol::Nullifier;
+
+use super::{Orders, Phase, lifetime::get_lease_duration_ms};
+use crate::{
+    accounts::AccountIndex,
+    api::{Failure, OrderState},
+    context::{Context, SyncAction},
+    finished::{Finished, Outcome},
+    identity::compute_fingerprint,
+    storage::Change,
+};
+
+/// How far an earlier run's estimate of ledger time can be ahead of the header at which this run caught up.
+const RESTART_MARGIN_MS: u64 = 3_000;
+
+impl Orders {
+    /// Stops an open order's attempts and reports a provisional failure, unless it has failed already.
+    pub fn fail_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
+        let Some(order) = self.orders.get_mut(&nullifier).filter(|order| order.stored.failure.is_none())
+        else {
+            return;
+        };
+        order.report_state(context, nullifier, OrderState::Failed { failure, is_final: false });
+        context.log.append_change(Change::OrderFailed(nullifier, failure));
+        let is_revoked = matches!(failure, Failure::Cancelled | Failure::Expired)
+            && self.schedule_revocation(context, nullifier);
+        if !is_revoked {
+            self.set_phase(context, nullifier, Phase::Failed);
+        }
+        self.record_failure(nullifier, failure);
+    }
+
+    /// Applies a [`Change::OrderFailed`].
+    pub fn record_failure(&mut self, nullifier: Nullifier, failure: Failure) {
+        self.replace_phase(nullifier, Phase::Failed);
+        let Some(order) = self.orders.get_mut(&nullifier) else { return };
+        (order.stored.failure, order.state) =
+            (Some(failure), OrderState::Failed { failure, is_final: false });
+        self.failed_orders.insert((order.stored.lifetime.lease_end_ms, nullifier));
+    }
+
+    pub fn cancel_orders(&mut self, context: &mut Context, account: AccountIndex) {
+        for nullifier in self.list_nullifiers(|order| order.account == account) {
+            self.fail_order(context, nullifier, Failure::Cancelled);
+        }
+    }
+
+    /// Fails the orders whose lifetimes have ended on the local clock, which also runs while the ledger is halted.
+    pub(super) fn expire_orders(&mut self, context: &mut Context) {
+        while let Some(&(_, nullifier)) =
+            self.stop_times.first().filter(|(stop_ms, _)| *stop_ms <= context.now_ms)
+        {
+            self.stop_times.pop_first();
+            self.fail_order(context, nullifier, Failure::Expired);
+        }
+    }
+
+    /// Finishes the failed orders whose leases have ended by `ledger_time_ms`, in the order of those ends.
+    pub(super) fn finish_failed_orders(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        let min_time_ms = *self.min_failure_time_ms.get_or_insert(
+            context.estimate_ledger_time_ms() + get_lease_duration_ms(&context.market) + RESTART_MARGIN_MS,
+        );
+        while let Some(&(lease_end_ms, nullifier)) = self.failed_orders.first()
+            && lease_end_ms.max(min_time_ms) <= ledger_time_ms
+        {
+            let failure = self.orders[&nullifier].stored.failure.expect("the order has failed");
+            self.finish_order(context, nullifier, failure);
+        }
+    }
+
+    pub(super) fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
+        let Some((account, stored)) = self.remove_order(context, &nullifier) else { return };
+        let finished = Finished {
+            fingerprint: Some(compute_fingerprint(&stored.order)),
+            outcome: Outcome::Failed(failure),
+        };
+        context.finished.insert(&nullifier, finished);
+        context.log.append_change(Change::Finished(nullifier, finished));
+        let order = context.failures.push_failure(stored, nullifier, failure);
+        context.log.run_after_sync(SyncAction::ReportFailure(account, order));
+    }
+}

@@ -1,0 +1,45 @@
+//! What an order is funded with. It depends on no quote, so a dealer can neither raise it nor show through it.
+
+use vireo_market::{MAX_AMOUNT, Market};
+use vireo_protocol::{Party, list_input_assets};
+use vireo_prover::Funding;
+use vireo_wallet::Need;
+
+use crate::api::NewOrder;
+
+/// Returns what a valid `order` needs in order to trade at `prices`.
+///
+/// A buy's cash is no minimum: a client that holds less signs all that it holds, and trades if that covers the best quote.
+pub(super) fn compute_needs(market: &Market, order: &NewOrder, prices: &[u64]) -> Vec<Need> {
+    let mut needs: Vec<Need> = Vec::new();
+    for (line, &price) in order.lines.iter().zip(prices) {
+        let instrument = market.get_instrument(&line.instrument).expect("the order is valid");
+        let assets = market.get_line_assets(&line.instrument, line.side).expect("the order is valid");
+        let cash =
+            instrument.compute_cash(line.quantity, price, market.settlement_date).unwrap_or(MAX_AMOUNT);
+        let (asset, (minimum, amount)) =
+            assets.select_leg(Party::Client, (line.quantity, line.quantity), (0, cash));
+        match needs.iter_mut().find(|need| need.asset == asset) {
+            Some(need) => {
+                need.minimum = need.minimum.saturating_add(minimum);
+                need.amount = need.amount.saturating_add(amount).min(MAX_AMOUNT);
+            }
+            None => needs.push(Need { asset, minimum, amount }),
+        }
+    }
+    needs
+}
+
+/// Returns whether `funding` pays for a valid `order` at its reference prices, or at `limits` where those are lower.
+pub(super) fn is_funded(market: &Market, order: &NewOrder, limits: &[u64], funding: &Funding) -> bool {
+    let prices = order.lines.iter().zip(limits).map(|(line, &limit)| {
+        market
+            .get_reference_price(&line.instrument)
+            .map_or(limit, |reference| limit.min(reference.encoded_price))
+    });
+    let totals: Vec<_> =
+        list_input_assets(funding.get_inputs()).into_iter().zip(funding.get_totals()).collect();
+    compute_needs(market, order, &prices.collect::<Vec<_>>()).iter().all(|need| {
+        totals.iter().any(|(asset, total)| *asset == need.asset && total.value >= need.amount.into())
+    })
+}

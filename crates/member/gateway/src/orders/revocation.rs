@@ -1,0 +1,60 @@
+//! Revokes the attempt of a stopped order by paying its notes to their own account.
+//!
+//! A halt stops ledger time, so an attempt that was signed just before or during it is still valid afterwards. The
+//! ledger executes a block's payments before its instructions, and then refuses the attempt for its spent notes.
+
+use rand::RngExt;
+use vireo_crypto::Digest;
+use vireo_protocol::{Nullifier, PaymentKind, list_input_assets};
+use vireo_prover::{PaymentDraft, PayoutDraft, create_payment};
+use vireo_runtime::Priority;
+
+use super::{Orders, Phase};
+use crate::context::{Completed, Completion, Context};
+
+/// A match has this long to reach the ledger before it is revoked, so that a cancellation is no last look at it.
+const MATCH_GRACE_MS: u64 = 1_500;
+/// A running ledger would execute no payment before an attempt that expires within this time.
+const MIN_REMAINING_MS: u64 = 500;
+
+impl Orders {
+    /// Returns whether the order has an attempt to revoke. Its notes must then stay reserved.
+    pub(super) fn schedule_revocation(&mut self, context: &Context, nullifier: Nullifier) -> bool {
+        let Phase::Attempting(attempt) = &self.orders[&nullifier].phase else { return false };
+        let is_live = self.admission.is_stalled(context.now_ms)
+            || attempt.order.get_authorization().expiry_ms
+                > context.estimate_ledger_time_ms() + MIN_REMAINING_MS;
+        let due_ms = attempt.matched.map_or(context.now_ms, |(matched_ms, _)| matched_ms + MATCH_GRACE_MS);
+        is_live && self.revocations.insert((due_ms, nullifier))
+    }
+
+    pub(super) fn revoke_attempts(&mut self, context: &mut Context) {
+        while let Some(&(_, nullifier)) =
+            self.revocations.first().filter(|(due_ms, _)| *due_ms <= context.now_ms)
+        {
+            self.revocations.pop_first();
+            let Some(order) = self.orders.get(&nullifier) else { continue };
+            let account = &context.accounts[order.account];
+            let Some(funding) = account.get_funds().create_funding(&order.inputs) else { continue };
+            let totals = funding.get_totals().iter().map(|total| total.get_amount().unwrap_or(0));
+            let amounts = list_input_assets(funding.get_inputs()).into_iter().zip(totals).collect();
+            let draft = PaymentDraft {
+                kind: PaymentKind::Transfer,
+                payment_tag: Digest(context.rng.random()),
+                funding,
+                payouts: vec![PayoutDraft { payee: account.keys.address, amounts }],
+                expiry_ms: order.stored.lifetime.lease_end_ms,
+            };
+            let (keys, configuration, mut rng) =
+                (account.keys.clone(), context.configuration.clone(), context.fork_rng());
+            context.effects.spawn_job(Priority::Urgent, move || {
+                Completion(Completed::RevocationProved(create_payment(
+                    &keys,
+                    &configuration,
+                    draft,
+                    &mut rng,
+                )))
+            });
+        }
+    }
+}

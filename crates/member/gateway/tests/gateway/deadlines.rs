@@ -1,0 +1,169 @@
+//! Orders end: at their deadlines, on cancellation and under the kill switch, whatever disk the gateway returns with.
+
+use vireo_gateway::api::*;
+use vireo_protocol::Mode;
+
+use crate::fixture::*;
+
+pub fn create_long_order(order_id: &str) -> NewOrder {
+    NewOrder { lifetime_ms: Some(MAX_LIFETIME_MS), ..create_order(order_id, MILLION, Mode::Proven) }
+}
+
+impl Fixture {
+    #[track_caller]
+    pub fn wait_for_failure(&mut self, order_id: &str) -> Failure {
+        match self.wait_for_state(order_id, OrderStatus::is_final) {
+            OrderState::Failed { failure, .. } => failure,
+            state => panic!("order {order_id} ended as {state:?}"),
+        }
+    }
+
+    fn cancel_order(&mut self, order_id: &str) -> Result<OrderState, ErrorCode> {
+        let call = Call::CancelOrder { member: parse_member(CLIENT), order_id: order_id.to_owned() };
+        match self.send_call(CLIENT, call).map_err(|error| error.code)? {
+            Reply::Order(report) => Ok(report.status.state),
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    }
+
+    fn set_venues_paused(&mut self, is_paused: bool) {
+        for node in self.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes) {
+            if is_paused { self.simulation.pause_node(node) } else { self.simulation.resume_node(node) }
+        }
+    }
+}
+
+#[test]
+fn expire_an_order_at_its_deadline_and_continue_one_that_asked_for_longer() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.set_venues_paused(true);
+    let accepted_ms = fixture.get_balances(CLIENT).complete.ledger_time_ms;
+
+    let status = fixture.submit_order(&create_order("default", MILLION, Mode::Proven)).unwrap().status;
+    fixture.submit_order(&create_long_order("long")).unwrap();
+    fixture.run_for(40_000);
+    fixture.set_venues_paused(false);
+
+    assert!((10_000..10_500).contains(&(status.deadline_ledger_ms.unwrap() - accepted_ms)), "{status:?}");
+    assert_eq!(fixture.wait_for_failure("default"), Failure::Expired);
+    fixture.wait_for_settlement("long", DEALERS[1]);
+    assert_eq!(fixture.count_trades(), 1);
+}
+
+#[test]
+fn revoke_an_attempt_that_was_signed_during_a_halt() {
+    let member = parse_member(CLIENT);
+    for (lifetime_ms, call, expected) in [
+        (None, None, Failure::Expired),
+        (
+            Some(MAX_LIFETIME_MS),
+            Some(Call::SetKillSwitch { member: member.clone(), is_on: true }),
+            Failure::Cancelled,
+        ),
+        (
+            Some(MAX_LIFETIME_MS),
+            Some(Call::CancelOrder { member, order_id: "a".to_owned() }),
+            Failure::Cancelled,
+        ),
+    ] {
+        let mut fixture = Fixture::with_instruction_nodes(2).fund_members();
+        fixture.run_for(1_000);
+        fixture.committee.set_halted(true);
+        fixture.submit_order(&NewOrder { lifetime_ms, ..create_long_order("a") }).unwrap();
+        fixture.run_for(1_000);
+        assert!(fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
+
+        call.into_iter().for_each(|call| drop(fixture.send_call(CLIENT, call).unwrap()));
+        fixture.run_for(30_000);
+        fixture.committee.set_halted(false);
+
+        assert_eq!(fixture.wait_for_failure("a"), expected);
+        assert_eq!(
+            (fixture.count_trades(), fixture.get_balance(CLIENT, "USD")),
+            (0, [11 * MILLION, 0, 0, 0])
+        );
+    }
+}
+
+#[test]
+fn count_a_halt_against_an_order_whose_gateway_was_down() {
+    let mut fixture = Fixture::new_funded(3);
+    fixture.committee.set_halted(true);
+    fixture.run_for(5_000);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_for(30_000);
+
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.run_for(1_000);
+    fixture.committee.set_halted(false);
+
+    assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Expired, 0));
+}
+
+#[test]
+fn keep_a_cancellation_across_a_crash_and_leave_a_trade_alone() {
+    let mut fixture = Fixture::new_funded(4);
+    fixture.submit_order(&create_long_order("traded")).unwrap();
+    let trade = fixture.wait_for_settlement("traded", DEALERS[1]);
+    fixture.set_venues_paused(true);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    fixture.run_for(100);
+
+    let state = fixture.cancel_order("a");
+    fixture.run_for(100);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.set_venues_paused(false);
+
+    assert_eq!(state, Ok(OrderState::Failed { failure: Failure::Cancelled, is_final: false }));
+    assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Cancelled, 1));
+    assert_eq!(fixture.cancel_order("traded"), Ok(OrderState::Traded(trade)));
+    assert_eq!(fixture.cancel_order("unknown"), Err(ErrorCode::NotFound));
+}
+
+#[test]
+fn trade_no_finally_failed_order_from_any_copy_of_the_disk() {
+    for (lifetime_ms, is_cancelled) in
+        [(None, false), (Some(MAX_LIFETIME_MS), false), (Some(MAX_LIFETIME_MS), true)]
+    {
+        for copy_index in 0..3 {
+            let mut fixture = Fixture::new_funded(5);
+            fixture.run_for(20_000);
+            let (gateway, prices) = (get_gateway(CLIENT), std::mem::take(&mut fixture.prices));
+            fixture.set_venues_paused(is_cancelled);
+            let order = NewOrder { lifetime_ms, ..create_long_order("a") };
+            fixture.submit_order(&order).unwrap();
+            let copies = [0, 500, 8_000].map(|delay_ms| {
+                fixture.run_for(delay_ms);
+                fixture.simulation.copy_disk(gateway)
+            });
+            fixture.cancel_order("a").unwrap();
+            fixture.wait_for_failure("a");
+
+            fixture.simulation.restore_disk(gateway, copies.into_iter().nth(copy_index).unwrap());
+            fixture.simulation.restart_node(gateway);
+            fixture.set_venues_paused(false);
+            (fixture.prices, fixture.events) = (prices, Vec::new());
+            fixture.submit_order(&order).unwrap();
+
+            fixture.wait_for_failure("a");
+            assert_eq!(fixture.count_trades(), 0);
+        }
+    }
+}
+
+#[test]
+fn count_the_lifetime_from_the_time_at_which_a_front_end_received_the_order() {
+    let mut fixture = Fixture::new_funded(6);
+    fixture.run_for(30_000);
+    let now_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().wall_time_ms);
+
+    for (order_id, age_ms) in [("stale", 20_000), ("recent", 2_000)] {
+        let order = NewOrder { received_unix_ms: Some(now_ms - age_ms), ..create_long_order(order_id) };
+        fixture.submit_order(&order).unwrap();
+    }
+
+    assert_eq!(fixture.wait_for_failure("stale"), Failure::Expired);
+    fixture.wait_for_settlement("recent", DEALERS[1]);
+    assert_eq!(fixture.auctions.len(), 1);
+}
