@@ -197,6 +197,11 @@ fn replace_a_settlement_node_under_load() {
     receipt.as_object_mut().unwrap().remove("changes").unwrap();
     fs::write(test.get_path("bare.json"), receipt.to_string()).unwrap();
     test.check_error("receipt verify bare.json --genesis genesis.json", 1, "epoch 1 begins with");
+    test.check_error(
+        "receipt verify bare.json --genesis genesis.json",
+        1,
+        "cannot verify bare.json without the network's later changes; run `vireo change list`",
+    );
     test.run_vireo("change list");
     test.run_vireo("receipt verify bare.json --genesis net/genesis.json");
 

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
 use vireo_audit::{
-    CertifiedAuction, DisclosedTrade, Disclosure, read_disclosure_file, write_disclosure_file,
+    CertifiedAuction, DisclosedTrade, Disclosure, DisclosureError, read_disclosure_file,
+    write_disclosure_file,
 };
 use vireo_gateway::{AUCTION_DIRECTORY, find_match_notices};
 use vireo_market::Market;
@@ -18,7 +19,7 @@ use vireo_reports::{
     },
 };
 
-use super::{GenesisArgument, receipt::Subject};
+use super::{GenesisArgument, describe_missing_changes, receipt::Subject};
 use crate::{
     connection::{NetworkFiles, ViewerArguments},
     output::{OutputFormat, check_absent, print_json, print_text},
@@ -108,8 +109,20 @@ fn add_auction(
 pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: VerifyArguments) -> Result<()> {
     let (mut configuration, market) =
         (genesis.load_configuration()?, vireo_market_sync::read_market(&market)?);
-    let trade = (read_disclosure_file(&file, &mut configuration)?.verify(&configuration, &market))
-        .with_context(|| format!("{} is NOT a valid disclosure", file.display()))?;
+    let disclosure = read_disclosure_file(&file, &mut configuration)?;
+    let trade = disclosure.verify(&configuration, &market).map_err(|error| {
+        let advice = match &error {
+            DisclosureError::Receipt(error) => describe_missing_changes(&file, error),
+            DisclosureError::WrongPricing { .. } if market.is_behind(&configuration) => Some(format!(
+                "cannot verify {} without the market's later updates; run `vireo market fetch` in a member's \
+                 directory, and copy its market-updates.json beside the market file",
+                file.display()
+            )),
+            _ => None,
+        };
+        anyhow!(error)
+            .context(advice.unwrap_or_else(|| format!("{} is NOT a valid disclosure", file.display())))
+    })?;
     let (trades, order_ids) = ([create_client_trade(&trade)], OrderIds::new());
     let lines = create_blotter_table(&trade.reference.client, &trades, &market, &order_ids)
         .remove_columns(&["order_id", "reference"]);

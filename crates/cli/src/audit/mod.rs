@@ -6,10 +6,13 @@ pub mod history;
 pub mod receipt;
 mod source;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::Result;
-use vireo_protocol::Configuration;
+use vireo_protocol::{Configuration, QuorumError, ReceiptError};
 use vireo_runtime::read_configuration;
 
 #[derive(clap::Args)]
@@ -23,4 +26,15 @@ impl GenesisArgument {
     pub fn load_configuration(&self) -> Result<Arc<Configuration>> {
         Ok(read_configuration(&self.genesis)?)
     }
+}
+
+/// Returns what to do if `error` shows only that the verifier lacks a change, and not that `file` is invalid.
+fn describe_missing_changes(file: &Path, error: &ReceiptError) -> Option<String> {
+    matches!(error, ReceiptError::Uncertified { source: QuorumError::UnknownEpoch(_), .. }).then(|| {
+        format!(
+            "cannot verify {} without the network's later changes; run `vireo change list` in a network directory, \
+             and copy its changes.json beside the genesis file",
+            file.display()
+        )
+    })
 }

@@ -2,14 +2,14 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use vireo_audit::{read_receipt_file, write_receipt_file};
 use vireo_crypto::PublicKey;
 use vireo_protocol::{Event, Nullifier, Receipt, TradeReference, limits::SETTLEMENT_NODE_COUNT};
 use vireo_reports::{Viewer, format_time};
 
-use super::GenesisArgument;
+use super::{GenesisArgument, describe_missing_changes};
 use crate::{
     connection::{NetworkFiles, ViewerArguments},
     output::{OutputFormat, check_absent, print_text},
@@ -173,8 +173,11 @@ fn verify_receipt(VerifyArguments { file, genesis, format }: VerifyArguments) ->
     let mut configuration = genesis.load_configuration()?;
     let receipt = read_receipt_file(&file, &mut configuration)?;
     let network_id = configuration.get_network_id();
-    (receipt.verify(&configuration, &mut rand::rng()))
-        .with_context(|| format!("{} is NOT a valid receipt of network {network_id}", file.display()))?;
+    receipt.verify(&configuration, &mut rand::rng()).map_err(|error| {
+        let summary = describe_missing_changes(&file, &error)
+            .unwrap_or_else(|| format!("{} is NOT a valid receipt of network {network_id}", file.display()));
+        anyhow!(error).context(summary)
+    })?;
     let EventSummary { name, is_final, nullifier, accounts } = summarize_event(receipt.get_event());
     let (height, time) = (receipt.get_header().height, format_time(receipt.get_header().wall_time_ms));
     let signers: Vec<_> = receipt.certificate.signatures.iter().map(|(index, _)| index).collect();

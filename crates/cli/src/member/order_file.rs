@@ -2,13 +2,11 @@
 
 use std::{collections::HashMap, path::Path};
 
-use vireo_gateway::api::{NewOrder, NewOrderLine};
-use vireo_market::{Market, MemberId};
+use anyhow::Context;
+use vireo_gateway::api::{MAX_LIFETIME_MS, MIN_LIFETIME_MARGIN_MS, NewOrder, NewOrderLine};
+use vireo_market::{CurrencyValue, Market, MemberId};
 use vireo_protocol::{Mode, limits::MAX_LINES_PER_ORDER};
-use vireo_workload::{
-    InputError,
-    table::{Column, ColumnKind, Row, RowPosition, Table},
-};
+use vireo_tables::{Column, ColumnKind, InputError, Row, RowPosition, Table, TableOptions};
 
 use super::terms::{find_member, find_tradable_instrument, parse_id, select_dealers};
 
@@ -26,8 +24,23 @@ const LINE: Column = Column::optional("line", ColumnKind::Amount);
 const MODE: Column = Column::optional("mode", ColumnKind::Text);
 const CLIENT_ID: Column = Column::optional("client_id", ColumnKind::Text);
 const SETTLEMENT_DATE: Column = Column::optional("settlement_date", ColumnKind::Date);
-const COLUMNS: [Column; 10] =
-    [ORDER_ID, INSTRUMENT_ID, SIDE, QUANTITY, LIMIT_PRICE, DEALERS, LINE, MODE, CLIENT_ID, SETTLEMENT_DATE];
+const LIFETIME_MS: Column = Column::optional("lifetime_ms", ColumnKind::Amount);
+/// Such as `USD=1 EUR=1.08`.
+const CURRENCY_VALUES: Column = Column::optional("currency_values", ColumnKind::Text);
+const COLUMNS: [Column; 12] = [
+    ORDER_ID,
+    INSTRUMENT_ID,
+    SIDE,
+    QUANTITY,
+    LIMIT_PRICE,
+    DEALERS,
+    LINE,
+    MODE,
+    CLIENT_ID,
+    SETTLEMENT_DATE,
+    LIFETIME_MS,
+    CURRENCY_VALUES,
+];
 
 struct NumberedLine {
     line_number: usize,
@@ -56,8 +69,14 @@ pub fn create_order(
 }
 
 /// Returns the orders of `client` in order of first appearance. The rows of a package share its `order_id`.
-pub fn read_orders(path: &Path, market: &Market, client: &MemberId) -> Result<Vec<NewOrder>, InputError> {
-    let table = Table::open(path, &COLUMNS)?;
+pub fn read_orders(
+    path: &Path,
+    options: &TableOptions,
+    market: &Market,
+    client: &MemberId,
+) -> Result<Vec<NewOrder>, InputError> {
+    let table = Table::open_with_options(path, &COLUMNS, options)?;
+    table.check_unaltered_ids(ORDER_ID)?;
     let mut orders: Vec<(NewOrder, Vec<NumberedLine>)> = Vec::new();
     let mut order_indexes = HashMap::new();
     table.visit_rows(|row| {
@@ -85,6 +104,8 @@ pub fn read_orders(path: &Path, market: &Market, client: &MemberId) -> Result<Ve
             (DEALERS, order.dealers == first_row.dealers),
             (MODE, order.mode == first_row.mode),
             (SETTLEMENT_DATE, order.settlement_date == first_row.settlement_date),
+            (LIFETIME_MS, order.lifetime_ms == first_row.lifetime_ms),
+            (CURRENCY_VALUES, order.currency_values == first_row.currency_values),
         ] {
             if !is_equal {
                 let reason = format!("it differs from {} of the same order", describe_row(&lines[0]));
@@ -106,11 +127,17 @@ pub fn read_orders(path: &Path, market: &Market, client: &MemberId) -> Result<Ve
     orders.into_iter().map(complete_order).collect()
 }
 
-/// Reads the `order_id` column of any table.
+/// Returns each id that a cell in the `order_id` column of any table may stand for. A blotter writes `-5` as `'-5`.
 pub fn read_order_ids(path: &Path) -> Result<Vec<String>, InputError> {
     let mut order_ids = Vec::new();
-    Table::open(path, &COLUMNS.map(|column| Column { is_required: column == ORDER_ID, ..column }))?
-        .visit_rows(|row| row.parse_text(ORDER_ID).map(|order_id| order_ids.push(order_id.to_owned())))?;
+    let schema = COLUMNS.map(|column| Column { is_required: column == ORDER_ID, ..column });
+    Table::open_with_options(path, &schema, &TableOptions::ignore_unknown_columns())?.visit_rows(|row| {
+        for cell in [row.get_cell(ORDER_ID), row.get_untrimmed_cell(ORDER_ID)] {
+            order_ids.extend(cell.strip_prefix('\'').into_iter().chain([cell]).map(str::to_owned));
+        }
+        Ok(())
+    })?;
+    order_ids.dedup();
     Ok(order_ids)
 }
 
@@ -134,15 +161,42 @@ fn parse_row(row: &Row, market: &Market, client: &MemberId) -> Result<(NewOrder,
     };
     let dealers = select_dealers(market, client, &split_names(market, row.get_cell(DEALERS)))
         .map_err(|reason| row.create_error(DEALERS, reason))?;
-    let mode = row.parse_optional(MODE, |column| row.parse_keyword(column))?.unwrap_or(Mode::Optimistic);
+    let mode = row.parse_optional(MODE, |column| row.parse_keyword(column))?.unwrap_or(Mode::Proven);
     let line_number =
         row.parse_optional(LINE, |column| row.parse_integer(column, 1..=MAX_LINES_PER_ORDER as u64))?;
     let line_number = line_number.unwrap_or(1) as usize;
     let settlement_date = row.parse_optional(SETTLEMENT_DATE, |column| row.parse_date(column))?;
+    if settlement_date.is_some_and(|date| date != market.settlement_date) {
+        return Err(row.create_value_error(
+            SETTLEMENT_DATE,
+            format!("the market settles on {}", market.settlement_date),
+        ));
+    }
+    let lifetimes_ms = market.quote_timeout_ms + MIN_LIFETIME_MARGIN_MS..=MAX_LIFETIME_MS;
+    let lifetime_ms = row.parse_optional(LIFETIME_MS, |column| row.parse_integer(column, lifetimes_ms))?;
+    let currency_values = parse_currency_values(row.get_cell(CURRENCY_VALUES))
+        .map_err(|reason| row.create_value_error(CURRENCY_VALUES, reason))?;
     Ok((
-        NewOrder { settlement_date, ..create_order(order_id, Vec::new(), dealers, mode) },
+        NewOrder {
+            settlement_date,
+            lifetime_ms,
+            currency_values,
+            ..create_order(order_id, Vec::new(), dealers, mode)
+        },
         NumberedLine { line_number, position: row.get_position(), line },
     ))
+}
+
+fn parse_currency_values(cell: &str) -> anyhow::Result<Vec<CurrencyValue>> {
+    let parse_entry = |entry: &str| {
+        let (currency, value) = entry.split_once('=').context("expected entries such as USD=1 EUR=1.08")?;
+        Ok((currency.parse()?, value.parse()?))
+    };
+    cell.split([' ', ';', '|'])
+        .map(|entry| entry.trim_end_matches(','))
+        .filter(|entry| !entry.is_empty())
+        .map(parse_entry)
+        .collect()
 }
 
 /// Splits at commas, semicolons and bars, and also at spaces unless they are part of a member's id.
@@ -172,7 +226,12 @@ mod tests {
     fn read_text(text: &str, market: MarketSpec) -> Result<Vec<NewOrder>, InputError> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
-        read_orders(file.path(), &market.try_into().unwrap(), &"client-0".parse().unwrap())
+        read_orders(
+            file.path(),
+            &TableOptions::default(),
+            &market.try_into().unwrap(),
+            &"client-0".parse().unwrap(),
+        )
     }
 
     #[test]
@@ -202,7 +261,12 @@ mod tests {
             ("US91282CLF67,buy", "US91282CLF68,buy", 2, Some(3), "not a valid ISIN"),
             ("US91282CLF67,buy", "US0378331005,buy", 2, Some(3), "not listed"),
             ("99-16+", "99-32", 2, Some(6), "expected 32nds"),
-            ("1000000", "\"1,000\"", 2, Some(5), "ambiguous"),
+            ("1.0825", "\"1,082\"", 3, Some(6), "ambiguous"),
+            ("5000,,,proven\n", "50", 4, Some(6), "truncated"),
+            ("1000000,99-16+,dealer-0 dealer-1,", "1,050,,,", 2, Some(9), "past the 8 columns"),
+            ("mode", "value_date", 1, Some(8), "\"value_date\" is unknown"),
+            ("order_id", "A0,,EURUSD,buy,1,,,\norder_id", 1, Some(1), "above the header"),
+            ("A1", "2.02701E+15", 2, Some(1), "a spreadsheet has rounded"),
             ("dealer-1", "client-1", 2, Some(7), "not a dealer"),
             ("P1,2", "P1,", 4, Some(1), "repeats the row on line 3"),
             ("P1,2", "P1,3", 3, Some(2), "no line 2"),
@@ -218,10 +282,45 @@ mod tests {
 
     #[test]
     fn bind_an_order_to_the_settlement_date_of_its_row() {
-        let text = "order_id,instrument_id,side,quantity,limit_price,dealers,Settlement Date\nA1,EURUSD,buy,1,,,30.01.2027\n";
+        let text = "order_id,instrument_id,side,quantity,limit_price,dealers,Settlement Date\nA1,EURUSD,buy,1,,,29.01.2027\n";
         assert_eq!(
             read_text(text, create_market_spec()).unwrap()[0].settlement_date,
-            "2027-01-30".parse().ok()
+            "2027-01-29".parse().ok()
+        );
+        let error =
+            read_text(&format!("{text}A2,EURUSD,buy,1,,,2027-02-01\n"), create_market_spec()).unwrap_err();
+        assert_eq!((error.line, error.field), (Some(3), Some("settlement_date")));
+    }
+
+    #[test]
+    fn read_grouped_amounts_abbreviated_sides_and_pairs_with_a_slash() {
+        let read_rows = |rows: [&str; 2]| {
+            read_text(&[HEADER, rows[0], "\n", rows[1]].concat(), create_market_spec()).unwrap()
+        };
+        assert_eq!(
+            read_rows(["A,,US91282CLF67,B,\"1,000,000\",99.75,,", "B,,EUR/USD,s,\"250,000\",,,"]),
+            read_rows(["A,,US91282CLF67,buy,1000000,99.75,,proven", "B,,EURUSD,sell,250000,,,proven"])
+        );
+    }
+
+    #[test]
+    fn read_a_lifetime_and_currency_values() {
+        let text =
+            HEADER.replace("mode", "lifetime_ms,currency_values") + "A,,EURUSD,buy,1,,,60000,USD=1 eur=1.08";
+        let order = read_text(&text, create_market_spec()).unwrap().remove(0);
+        let values: Vec<_> =
+            order.currency_values.iter().map(|(code, value)| format!("{code}={value}")).collect();
+        assert_eq!((order.lifetime_ms, &*values.join(" ")), (Some(60_000), "USD=1 EUR=1.08"));
+    }
+
+    #[test]
+    fn read_order_ids_as_a_blotter_writes_them() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "order_id,net\n'-5,1\n,2\n padded,3\n-6,4\n").unwrap();
+        let order_ids = read_order_ids(file.path()).unwrap();
+        assert!(
+            ["-5", " padded", "-6"].iter().all(|id| order_ids.contains(&id.to_string())),
+            "{order_ids:?}"
         );
     }
 

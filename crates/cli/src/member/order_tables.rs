@@ -11,7 +11,7 @@ use vireo_reports::{
         Table,
     },
 };
-use vireo_workload::table::Keyword;
+use vireo_tables::Keyword;
 
 pub fn describe_state(state: &OrderState) -> (&'static str, String) {
     match state {

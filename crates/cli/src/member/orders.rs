@@ -10,7 +10,7 @@ use vireo_gateway::api::{
 };
 use vireo_market::{Market, MemberId};
 use vireo_protocol::{Mode, Side};
-use vireo_workload::table::Keyword;
+use vireo_tables::{Keyword, TableOptions};
 
 use super::{
     order_file::{create_order, read_orders},
@@ -41,7 +41,7 @@ pub struct SubmitArguments {
     #[arg(long, value_parser = parse_id)]
     id: String,
     /// buy or sell
-    #[arg(long, value_parser = parse_keyword::<Side>)]
+    #[arg(long, value_parser = Side::parse_keyword)]
     side: Side,
     /// A bond's ISIN or instrument id, or a currency pair
     #[arg(long, value_name = "ID")]
@@ -56,7 +56,7 @@ pub struct SubmitArguments {
     #[arg(long = "dealer", value_name = "ID")]
     dealers: Vec<String>,
     /// optimistic settles after the challenge window, and proven at once
-    #[arg(long, default_value = "optimistic", value_parser = parse_keyword::<Mode>)]
+    #[arg(long, default_value = "optimistic", value_parser = Mode::parse_keyword)]
     mode: Mode,
     #[command(flatten)]
     options: SubmitOptions,
@@ -64,9 +64,11 @@ pub struct SubmitArguments {
 
 #[derive(clap::Args)]
 pub struct SubmitFileArguments {
-    /// Has the columns order_id, instrument_id, side, quantity, limit_price and dealers, and optionally line, mode and
-    /// settlement_date
+    /// Has the columns order_id, instrument_id, side, quantity, limit_price and dealers, and optionally line, mode,
+    /// settlement_date, lifetime_ms and currency_values
     file: PathBuf,
+    #[command(flatten)]
+    table_options: TableOptions,
     #[command(flatten)]
     options: SubmitOptions,
 }
@@ -98,15 +100,6 @@ pub struct StatusArguments {
     format: OutputFormat,
 }
 
-fn parse_keyword<T: Keyword>(text: &str) -> Result<T, String> {
-    T::ALL.iter().copied().find(|value| value.get_keyword().eq_ignore_ascii_case(text)).ok_or_else(|| {
-        format!(
-            "expected {}",
-            T::ALL.iter().map(|value| value.get_keyword()).collect::<Vec<_>>().join(" or ")
-        )
-    })
-}
-
 /// The exit status is 1 if any order has failed, or its claim was rejected.
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
@@ -119,7 +112,7 @@ pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
         }
         OrderCommand::SubmitFile(arguments) => {
             submit_orders(&arguments.options, |market, member| {
-                Ok(read_orders(&arguments.file, market, member)?)
+                Ok(read_orders(&arguments.file, &arguments.table_options, market, member)?)
             })
             .await
         }

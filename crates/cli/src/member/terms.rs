@@ -3,14 +3,16 @@
 use vireo_gateway::api::MAX_ID_BYTES;
 use vireo_market::{Asset, Instrument, Market, Member, MemberId, MemberRole, parse_amount};
 use vireo_protocol::limits::MAX_QUOTES_PER_ORDER;
+use vireo_tables::normalize_id;
 
 use crate::output::InvalidArgument;
 
 const ISIN_LENGTH: usize = 12;
 
-/// Returns the only one of `items` whose name differs from `text` at most in letter case.
+/// Returns the only one of `items` whose name differs from `text` at most in letter case, or in the slash of a currency pair.
 fn find_ignoring_case<'a, T>(items: &'a [T], text: &str, get_name: impl Fn(&T) -> &str) -> Option<&'a T> {
-    let mut matches = items.iter().filter(|item| get_name(item).eq_ignore_ascii_case(text));
+    let normalized_text = normalize_id(text);
+    let mut matches = items.iter().filter(|item| normalize_id(get_name(item)) == normalized_text);
     matches.next().filter(|_| matches.next().is_none())
 }
 
@@ -26,10 +28,10 @@ fn find_instrument<'a>(market: &'a Market, text: &str) -> Result<&'a Instrument,
     })
 }
 
-/// Refuses an unlisted instrument, an invalid ISIN and a matured bond.
+/// Refuses an unlisted or suspended instrument, an invalid ISIN and a matured bond.
 pub fn find_tradable_instrument<'a>(market: &'a Market, text: &str) -> Result<&'a Instrument, String> {
     let instrument = find_instrument(market, text)?;
-    instrument.check_tradable(market.settlement_date).map_err(|error| error.to_string())?;
+    market.check_tradable(instrument, market.settlement_date).map_err(|error| error.to_string())?;
     Ok(instrument)
 }
 

@@ -72,7 +72,7 @@ pub fn check_request(market: &Market, request: &Request, venue: VenueId) -> Resu
     ensure(market.is_open_date(date, authorization.expiry_ms), VerificationError::WrongDate)?;
     for (index, (signed, line)) in authorization.lines.iter().zip(&terms.lines).enumerate() {
         let instrument = (market.get_instrument(&line.instrument))
-            .filter(|instrument| instrument.check_tradable(date).is_ok())
+            .filter(|instrument| market.check_tradable(instrument, date).is_ok())
             .filter(|_| market.get_line_assets(&line.instrument, signed.assets.side) == Some(signed.assets))
             .ok_or(VerificationError::InvalidInstrument(index))?;
         let is_accrued_exact = instrument.compute_accrued(line.quantity, date) == Ok(line.accrued);
@@ -144,18 +144,27 @@ impl<'a> Verifier<'a> {
     /// Adds what a dealer checks, and returns the order's digest.
     pub fn add_request(&mut self, request: &Request, venue: VenueId) -> Result<Digest, VerificationError> {
         check_request(self.market, request, venue)?;
+        self.check_rules(request)?;
         Ok(self.add_checked_request(request))
     }
 
     /// Adds what a venue checks, and returns the order's digest.
     pub fn add_order(&mut self, order: &Order, venue: VenueId) -> Result<Digest, VerificationError> {
         check_order(self.market, order, venue)?;
+        self.check_rules(&order.request)?;
         let authorization = order.get_authorization();
         self.add_funding(&authorization.inputs, &order.terms.funding)?;
         for (signed, limit) in authorization.lines.iter().zip(order.terms.list_limit_openings()) {
             self.openings.add(&signed.limit, &limit);
         }
         Ok(self.add_checked_request(&order.request))
+    }
+
+    /// Refuses accrued interest that the ledger's rules cannot settle.
+    fn check_rules(&self, request: &Request) -> Result<(), VerificationError> {
+        let index = request.terms.lines.iter().position(|line| line.accrued < 0);
+        let index = index.filter(|_| !self.configuration.get_rules().allows_negative_accrued());
+        index.map_or(Ok(()), |index| Err(VerificationError::InvalidAmounts(index)))
     }
 
     /// Adds a response to `order`, which must itself be verified.

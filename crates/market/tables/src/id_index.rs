@@ -83,7 +83,7 @@ impl IdIndex {
 }
 
 /// Returns the form in which two spellings of an id are equal: in lower case, and `EUR/USD` without its slash.
-fn normalize_id(id: &str) -> String {
+pub fn normalize_id(id: &str) -> String {
     match id.split_once('/') {
         Some((base, quote)) if base.len() == 3 && quote.len() == 3 => [base, quote].concat().to_lowercase(),
         _ => id.to_lowercase(),

@@ -16,7 +16,7 @@ mod table;
 
 pub use date::{DateError, DateOrder, parse_date};
 pub use error::InputError;
-pub use id_index::IdIndex;
+pub use id_index::{IdIndex, normalize_id};
 pub use row::{Keyword, Row, RowPosition};
 pub use source::Source;
 pub use table::{Column, ColumnKind, FORMULA_PREFIXES, MAX_TABLE_BYTES, Table, TableOptions};

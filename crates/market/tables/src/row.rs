@@ -100,8 +100,12 @@ impl<'a> Row<'a> {
 
     /// Returns the cell without surrounding whitespace. It is empty if the table lacks the column.
     pub fn get_cell(&self, column: Column) -> &'a str {
+        trim_cell(self.get_untrimmed_cell(column))
+    }
+
+    pub fn get_untrimmed_cell(&self, column: Column) -> &'a str {
         let field_index = self.table.header.find_field_index(column);
-        field_index.and_then(|index| self.record.get(index)).map_or("", trim_cell)
+        field_index.and_then(|index| self.record.get(index)).unwrap_or_default()
     }
 
     pub fn create_error(&self, column: Column, message: impl Display) -> InputError {

@@ -55,18 +55,9 @@ fn create_trade_line(market: &Market, legs: &LineLegs, amounts: &LineAmounts) ->
     let instrument = market.get_instrument_by_assets(&legs.assets)?;
     let LineAmounts { quantity, price, cash, settlement_date } = *amounts;
     let principal = compute_principal(quantity, price).ok()?;
-    let accrued = instrument.compute_accrued(quantity, settlement_date).ok()?;
+    let accrued = market.find_traded_accrued(instrument, quantity, settlement_date, principal, cash)?;
     let (instrument, side) = (instrument.id.clone(), legs.assets.side);
-    (principal.checked_add_signed(accrued) == Some(cash)).then_some(TradeLine {
-        instrument,
-        side,
-        quantity,
-        price,
-        principal,
-        accrued,
-        cash,
-        settlement_date,
-    })
+    Some(TradeLine { instrument, side, quantity, price, principal, accrued, cash, settlement_date })
 }
 
 /// Returns the status that `account` sees after `receipt`, if that is the first event of a trade.

@@ -313,13 +313,14 @@ impl<'a> StatementBuilder<'a> {
 
     fn record_settlement(&mut self, claim: &PendingClaim, block: BlockTime) {
         let Trade { nullifier, party, counterparty, .. } = claim.trade;
-        let mut add_movement = |kind, line_number, asset, amount| {
+        let mut add_movement = |kind, line_number, settlement_date, asset, amount| {
             if amount != 0 {
                 self.movements.push(Movement {
                     kind,
                     block,
                     nullifier,
                     line_number,
+                    settlement_date,
                     counterparty,
                     asset,
                     amount,
@@ -333,11 +334,17 @@ impl<'a> StatementBuilder<'a> {
             };
             for (payer, sign) in [(party, -1), (party.get_counterparty(), 1)] {
                 let (asset, amount) = line.assets.select_leg(payer, line.quantity, line.cash);
-                add_movement(kind, Some(line_number), asset, sign * i128::from(amount));
+                add_movement(
+                    kind,
+                    Some(line_number),
+                    Some(line.settlement_date),
+                    asset,
+                    sign * i128::from(amount),
+                );
             }
         }
         for (&asset, &amount) in &claim.funding_deltas {
-            add_movement(MovementKind::Unreadable, None, asset, amount);
+            add_movement(MovementKind::Unreadable, None, None, asset, amount);
         }
     }
 
@@ -358,6 +365,7 @@ impl<'a> StatementBuilder<'a> {
             block,
             nullifier,
             line_number: None,
+            settlement_date: None,
             counterparty,
             asset,
             amount,

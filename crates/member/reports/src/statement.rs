@@ -142,6 +142,8 @@ pub struct Movement {
     pub nullifier: Nullifier,
     /// Counted from 1. `None` for a payment.
     pub line_number: Option<u16>,
+    /// Of a trade's line. A payment has value from its block on.
+    pub settlement_date: Option<Date>,
     pub counterparty: PublicKey,
     pub asset: AssetId,
     /// Positive for a credit to the account, and never zero.

@@ -54,19 +54,18 @@ impl<'a> Table<'a> {
 
     /// Writes RFC 4180 with a header row. Text that a spreadsheet would run as a formula gets a leading apostrophe.
     pub fn write_csv(self, output: impl Write) -> io::Result<()> {
-        let mut writer = csv::Writer::from_writer(output);
-        writer.write_record(self.columns.iter().map(|column| column.get_name()))?;
+        let mut output = io::BufWriter::new(output);
+        let names: Vec<_> = self.columns.iter().map(|column| column.get_name()).collect();
+        writeln!(output, "{}", names.join(","))?;
         for mut row in self.rows {
             for (column, cell) in self.columns.iter().zip(&mut row) {
-                if matches!(column, Column::Text(_))
-                    && cell.trim_start_matches(' ').starts_with(FORMULA_PREFIXES)
-                {
-                    cell.insert(0, '\'');
+                if matches!(column, Column::Text(_)) {
+                    escape_csv_text(cell);
                 }
             }
-            writer.write_record(&row)?;
+            writeln!(output, "{}", row.join(","))?;
         }
-        writer.flush()
+        output.flush()
     }
 
     /// Returns an object for each row, as the elements of a JSON array.
@@ -96,9 +95,25 @@ impl<'a> Table<'a> {
     }
 }
 
+/// Also quotes a semicolon, at which many spreadsheets split cells. The `csv` crate has no option for that.
+fn escape_csv_text(cell: &mut String) {
+    if cell.contains(char::is_control) {
+        *cell = escape_controls(cell).into_owned();
+    }
+    if cell.trim_start().starts_with(FORMULA_PREFIXES) {
+        cell.insert(0, '\'');
+    }
+    if cell.contains([',', ';', '"']) {
+        *cell = format!("\"{}\"", cell.replace('"', "\"\""));
+    }
+}
+
 /// Returns `text` with its control characters escaped.
 pub fn escape_controls(text: &str) -> Cow<'_, str> {
-    if text.contains(char::is_control) { text.escape_debug().to_string().into() } else { text.into() }
+    let escape_character = |character: char| {
+        if character.is_control() { character.escape_debug().to_string() } else { character.to_string() }
+    };
+    if text.contains(char::is_control) { text.chars().map(escape_character).collect() } else { text.into() }
 }
 
 struct JsonRow {
@@ -139,8 +154,14 @@ mod tests {
     fn keep_text_from_acting_as_a_formula() {
         assert_eq!(
             write_string(|output| create_table().remove_columns(&["note"]).write_csv(output)),
-            "id,amount,height\n'=1+1,1.50,7\n' @A1,,12\n\"a,\"\"b\"\"\u{1b}\",-2,\n"
+            "id,amount,height\n'=1+1,1.50,7\n' @A1,,12\n\"a,\"\"b\"\"\\u{1b}\",-2,\n"
         );
+    }
+
+    #[test]
+    fn quote_semicolons_and_escape_control_characters_in_csv() {
+        let table = Table::new([Text("id")], ["a;=1+1", "a\u{1}b\nc"].map(|id| [id.to_owned()]));
+        assert_eq!(write_string(|output| table.write_csv(output)), "id\n\"a;=1+1\"\na\\u{1}b\\nc\n");
     }
 
     #[test]

@@ -15,5 +15,5 @@ mod writer;
 pub use generator::{GeneratorError, GeneratorOptions, generate_workload};
 pub use model::{Holding, Member, Order, OrderLine, Quote, Workload};
 pub use scenario::{ChallengeFlood, ChallengeTiming, Committee, FalseClaims, Fault, FaultAction, Scenario};
-pub use vireo_tables::{self as table, InputError, TableOptions};
+pub use vireo_tables::{InputError, TableOptions};
 pub use writer::WriteError;

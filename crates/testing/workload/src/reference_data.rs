@@ -6,7 +6,7 @@ use vireo_market::{
     Collar, Currency, Instrument, InstrumentKind, PRICE_SCALE, ReferenceData, ReferencePrice, ReferenceValue,
 };
 
-use crate::Workload;
+use crate::{OrderLine, Workload};
 
 /// One unit of `base_currency` is worth `numerator / denominator` units of `quote_currency`.
 struct ExchangeRate {
@@ -65,6 +65,38 @@ impl Workload {
             prices.insert(instrument.id.clone(), ReferencePrice { encoded_price, collar_percent });
         }
         ReferenceData { prices, currency_values: self.derive_currency_values(&rates) }
+    }
+
+    /// Returns the line's limit, or else that of a stated collar. A derived collar excludes no quote.
+    pub fn find_limit(&self, line: &OrderLine) -> Option<u64> {
+        line.limit_price.or_else(|| {
+            let stated = self.stated_prices.get(&self.get_instrument(line.instrument_index).id)?;
+            let price = ReferencePrice {
+                encoded_price: stated.encoded_price?,
+                collar_percent: stated.collar_percent?,
+            };
+            Some(price.compute_limit(line.side))
+        })
+    }
+
+    /// States all that [`Self::derive_reference_data`] derives.
+    pub fn complete_reference_data(&mut self) {
+        let ReferenceData { prices, currency_values } = self.derive_reference_data();
+        self.currency_values = currency_values;
+        for (id, price) in prices {
+            let stated = self.stated_prices.entry(id).or_default();
+            (stated.encoded_price, stated.collar_percent) =
+                (Some(price.encoded_price), Some(price.collar_percent));
+        }
+    }
+
+    /// Gives each line the result of [`Self::find_limit`], so that a market's own collars do not apply to it.
+    pub fn state_limits(&mut self) {
+        let mut orders = std::mem::take(&mut self.orders);
+        for line in orders.iter_mut().flat_map(|order| &mut order.lines) {
+            line.limit_price = self.find_limit(line);
+        }
+        self.orders = orders;
     }
 
     /// Returns the quoted prices of each instrument, in ascending order.

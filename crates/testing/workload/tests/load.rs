@@ -232,3 +232,27 @@ fn survive_every_truncation_and_corrupt_byte() {
         }
     }
 }
+
+#[test]
+fn derive_collars_that_admit_every_quote_and_values_from_fx_prices() {
+    let mut workload = load_edited("quotes.csv", "99.5", "1007.5").unwrap();
+    workload.complete_reference_data();
+    let values = workload.currency_values.iter().map(|(currency, value)| format!("{currency}={value}"));
+    assert_eq!(values.collect::<Vec<_>>(), ["JPY=0.006661115737", "USD=1"]);
+    let find_limit = |index: usize| workload.find_limit(&workload.orders[1].lines[index]).unwrap();
+    assert!((10_075_000_000_000..10_075_000_001_000).contains(&find_limit(0)));
+    assert_eq!(find_limit(1), 1_501_250_000_000 / 100 * 95);
+}
+
+#[test]
+fn keep_stated_reference_data() {
+    let directory = tempfile::tempdir().unwrap();
+    load_clean().write(directory.path()).unwrap();
+    let path = directory.path().join("instruments.csv");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("USD,,,,,,,,,,", "USD,,,,,,,,,160,1%"))
+        .unwrap();
+    fs::write(directory.path().join("currencies.csv"), "currency,reference_value\nJPY,2\n").unwrap();
+    let workload = Workload::load(directory.path()).unwrap();
+    assert_eq!(workload.find_limit(&workload.orders[1].lines[1]), Some(1_584_000_000_000));
+    assert_eq!(workload.derive_reference_data().currency_values[&"USD".parse().unwrap()].to_string(), "320");
+}

@@ -49,7 +49,8 @@ fn match_quantlib_on_irregular_and_ex_dividend_bonds() {
         let bond = Instrument { id: "BOND".parse().unwrap(), currency: "GBP".parse().unwrap(), kind };
         assert_eq!(bond.check_listing(), Ok(()), "{terms:?}");
         for (date, accrued_per_100) in accrued {
-            let (actual, expected) = (bond.compute_accrued(QUANTITY, date).unwrap(), accrued_per_100 * QUANTITY as f64 / 100.0);
+            let (actual, expected) =
+                (bond.compute_accrued(QUANTITY, date).unwrap(), accrued_per_100 * QUANTITY as f64 / 100.0);
             if (actual as f64 - expected).abs() > TOLERANCE {
                 mismatches.push(format!("{terms:?} on {date}: {actual}, expected {expected}"));
             }

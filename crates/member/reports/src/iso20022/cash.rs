@@ -173,7 +173,10 @@ fn write_entry(
         writer.write_text("CdtDbtInd", get_direction_code(is_credit))?;
         writer.write_text("Sts/Cd", "BOOK")?;
         writer.write_text("BookgDt/DtTm", &time)?;
-        writer.write_text("ValDt/DtTm", &time)?;
+        match movement.settlement_date {
+            Some(date) => writer.write_text("ValDt/Dt", &date.to_string())?,
+            None => writer.write_text("ValDt/DtTm", &time)?,
+        }
         writer.write_text("AcctSvcrRef", &format_reference(&movement.nullifier, movement.line_number))?;
         writer.write_group("BkTxCd/Domn", |writer| {
             writer.write_text("Cd", domain)?;

@@ -126,6 +126,7 @@ pub fn write_settlement_confirmation(
         })?;
         writer.write_group("TradDtls", |writer| {
             writer.write_text("TradDt/Dt/DtTm", &format_time(trade.accepted.wall_time_ms))?;
+            writer.write_text("SttlmDt/Dt/Dt", &line.settlement_date.to_string())?;
             writer.write_text("FctvSttlmDt/Dt/DtTm", &format_time(settled.wall_time_ms))?;
             let Some(price) = &price else { return Ok(()) };
             writer.write_group("DealPric", |writer| {
@@ -149,7 +150,8 @@ pub fn write_settlement_confirmation(
         }
         writer.write_group("SttldAmt", |writer| {
             writer.write_amount(&currency, line.cash.into())?;
-            writer.write_text("CdtDbtInd", get_direction_code(!is_buyer))
+            writer.write_text("CdtDbtInd", get_direction_code(!is_buyer))?;
+            writer.write_text("ValDt/Dt", &line.settlement_date.to_string())
         })?;
         let Some(pricing) = line.pricing else { return Ok(()) };
         writer.write_group("OthrAmts", |writer| {

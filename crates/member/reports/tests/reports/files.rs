@@ -109,6 +109,16 @@ fn keep_hostile_and_long_names_as_valid_text() {
 }
 
 #[test]
+fn give_each_trade_its_settlement_date_as_value_date() {
+    let files = create_files(&Fixture::with_trading_day(), "client-0", 0);
+    assert_eq!(select_texts(&files["camt.053.xml"], "Ntry/ValDt/Dt"), ["2027-01-29"; 4]);
+    let (_, confirmation) = files.iter().find(|(name, _)| name.starts_with("sese.025")).unwrap();
+    for path in ["SttldAmt/ValDt/Dt", "TradDtls/SttlmDt/Dt/Dt"] {
+        assert_eq!(select_texts(confirmation, path), ["2027-01-29"], "{path}");
+    }
+}
+
+#[test]
 fn show_principal_accrued_and_net_apart() {
     let fixture = Fixture::with_trading_day();
     let columns = [

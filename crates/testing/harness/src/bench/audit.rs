@@ -122,7 +122,7 @@ impl<'a> Audit<'a> {
         let has_order_terms = order.lines.iter().zip(&trade.lines).all(|(expected, actual)| {
             actual.instrument == self.workload.get_instrument(expected.instrument_index).id
                 && (actual.side, actual.quantity) == (expected.side, expected.quantity)
-                && is_within_limit(expected, actual.price)
+                && is_within_limit(self.workload, expected, actual.price)
         });
         (has_order_terms && quote.iter_prices().eq(trade.lines.iter().map(|line| line.price)))
             .then_some(quote)

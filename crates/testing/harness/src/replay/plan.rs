@@ -108,7 +108,7 @@ impl ReplayPlan {
 
     /// `workload` must name only venues of `profile`, which is the size of `options.network`.
     pub(crate) fn new(
-        workload: Workload,
+        mut workload: Workload,
         profile: Profile,
         options: ReplayOptions,
     ) -> Result<Self, InvalidReplay> {
@@ -117,6 +117,11 @@ impl ReplayPlan {
         }
         check_gateway_indexes(&workload.scenario.faults, profile).map_err(InvalidReplay::Scenario)?;
         check_output_unused(&options)?;
+        workload.complete_reference_data();
+        // A running network has reference prices of its own, or none.
+        if matches!(options.network, NetworkChoice::Running(_)) {
+            workload.state_limits();
+        }
         Ok(Self { workload: Arc::new(workload), options })
     }
 

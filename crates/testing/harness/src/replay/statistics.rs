@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use vireo_gateway::api::{Failure, TradeStage, TradeStatus};
+use vireo_market::compute_principal;
 use vireo_protocol::{Mode, Side};
 use vireo_workload::{Order, OrderLine, Workload};
 
@@ -183,8 +184,10 @@ pub(crate) fn compute_auction_ms(workload: &Workload, order: &Order) -> f64 {
     max_delay_ms.min(workload.scenario.quote_timeout_ms) as f64
 }
 
-pub(crate) fn is_within_limit(line: &OrderLine, price: u64) -> bool {
-    line.limit_price.is_none_or(|limit| compute_cost(line.side, price) <= compute_cost(line.side, limit))
+pub(crate) fn is_within_limit(workload: &Workload, line: &OrderLine, price: u64) -> bool {
+    workload
+        .find_limit(line)
+        .is_none_or(|limit| compute_cost(line.side, price) <= compute_cost(line.side, limit))
 }
 
 /// Returns the rank of the best quote that is within every limit and faster than the timeout.
@@ -193,22 +196,27 @@ fn find_best_rank(workload: &Workload, order: &Order) -> Option<Vec<i128>> {
         .iter_quotes()
         .filter(|quote| quote.get_delay_ms() < workload.scenario.quote_timeout_ms)
         .filter(|quote| {
-            order.lines.iter().zip(quote.iter_prices()).all(|(line, price)| is_within_limit(line, price))
+            order
+                .lines
+                .iter()
+                .zip(quote.iter_prices())
+                .all(|(line, price)| is_within_limit(workload, line, price))
         })
         .map(|quote| compute_rank(workload, order, quote.iter_prices()))
         .min()
 }
 
-/// Returns a key that is lowest for the best prices: the client's net cost in the currency of line 1, then each
-/// price. Accrued interest is the same for every quote, so the principal decides.
+/// Returns a key that is lowest for the best prices: the client's net cost over all currencies, then each price.
+/// Accrued interest is the same for every quote, so the principal decides.
 fn compute_rank(workload: &Workload, order: &Order, prices: impl Iterator<Item = u64>) -> Vec<i128> {
-    let get_currency = |line: &OrderLine| workload.get_instrument(line.instrument_index).currency;
-    let mut rank = vec![0];
+    const MAX_MINOR_DIGITS: u32 = 4;
+    let mut rank = vec![0i128];
     for (line, price) in order.lines.iter().zip(prices) {
-        if get_currency(line) == get_currency(&order.lines[0]) {
-            let principal = vireo_market::compute_principal(line.quantity, price).unwrap_or(u64::MAX);
-            rank[0] += compute_cost(line.side, principal);
-        }
+        let currency = workload.get_instrument(line.instrument_index).currency;
+        let minor_unit_value = i128::from(workload.currency_values[&currency].get_scaled())
+            * 10i128.pow(MAX_MINOR_DIGITS - currency.get_minor_digits());
+        let cost = compute_cost(line.side, compute_principal(line.quantity, price).unwrap_or(u64::MAX));
+        rank[0] = rank[0].saturating_add(cost.saturating_mul(minor_unit_value));
         rank.push(compute_cost(line.side, price));
     }
     rank

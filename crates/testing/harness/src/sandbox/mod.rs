@@ -127,8 +127,8 @@ pub async fn fund_sandbox(network: &Network) -> Result<()> {
 
 fn list_opening_notes(market: &Market, role: MemberRole) -> Vec<(Asset, u64)> {
     let holding = if role == MemberRole::Dealer { DEALER_HOLDING } else { CLIENT_HOLDING };
-    let mut assets: Vec<_> = (market.instruments.iter())
-        .flat_map(|instrument| [instrument.get_traded_asset(), instrument.get_cash_asset()])
+    let mut assets: Vec<_> = (list_instruments().iter())
+        .flat_map(|(instrument, _)| [instrument.get_traded_asset(), instrument.get_cash_asset()])
         .collect();
     assets.sort();
     assets.dedup();

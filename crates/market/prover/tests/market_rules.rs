@@ -1,0 +1,180 @@
+//! Calendars, corrections, implausible changes and price publications.
+
+use std::{fmt::Debug, str::FromStr, sync::Arc};
+
+use vireo_crypto::{Digest, SigningKey};
+use vireo_market::{
+    BondInstrument, CommittedUpdate, Instrument, InstrumentError, InstrumentKind, Market, MarketChange,
+    MarketError, MarketUpdate, MissingReferenceData, ReferenceData, UpdateError,
+};
+use vireo_protocol::{Side, wire::encode};
+use vireo_prover::testing::{BOND_ID, create_market_spec, derive_test_key, derive_test_secret};
+
+const MILLION: u64 = 100_000_000;
+
+fn parse_text<T: FromStr<Err: Debug>>(text: &str) -> T {
+    text.parse().unwrap()
+}
+
+fn create_market() -> Market {
+    create_market_spec().try_into().unwrap()
+}
+
+fn create_update(change: MarketChange) -> MarketUpdate {
+    MarketUpdate { salt: Digest([7; 32]), changes: vec![change] }
+}
+
+fn apply_change(market: &Market, change: MarketChange) -> Market {
+    market.apply_update(&CommittedUpdate { ledger_time_ms: 0, update: create_update(change) })
+}
+
+/// Returns the test market's bond with other terms.
+fn create_bond(id: &str, edit_terms: impl FnOnce(&mut BondInstrument)) -> Instrument {
+    let mut instrument = create_market_spec().instruments.remove(0);
+    let InstrumentKind::Bond(bond) = &mut instrument.kind else { unreachable!() };
+    edit_terms(bond);
+    Instrument { id: parse_text(id), ..instrument }
+}
+
+fn create_roll(date: &str) -> MarketChange {
+    MarketChange::RollDate { previous_date: parse_text("2027-01-29"), settlement_date: parse_text(date) }
+}
+
+fn create_listing(instrument: Instrument) -> MarketChange {
+    MarketChange::ListInstrument { issuer_indexes: [(instrument.get_traded_asset(), 0)].into(), instrument }
+}
+
+#[test]
+fn accrue_in_a_long_first_period_and_in_an_ex_dividend_period() {
+    let long_first = create_bond("A", |bond| {
+        (bond.issue_date, bond.maturity_date) = (parse_text("2008-11-14"), parse_text("2011-12-07"));
+        (bond.coupon_percent, bond.first_coupon_date) = (parse_text("3.25"), Some(parse_text("2009-06-07")));
+    });
+    let gilt = create_bond("B", |bond| {
+        (bond.issue_date, bond.maturity_date) = (parse_text("2003-02-27"), parse_text("2036-03-07"));
+        (bond.coupon_percent, bond.ex_dividend_days) = (parse_text("4.25"), 7);
+    });
+    assert_eq!(long_first.compute_accrued(MILLION, parse_text("2009-01-15")), Ok(552_449));
+    assert_eq!(gilt.compute_accrued(MILLION, parse_text("2013-03-01")), Ok(-70_442));
+    for bond in [long_first, gilt] {
+        assert_eq!(borsh::from_slice::<Instrument>(&encode(&bond)).unwrap(), bond);
+    }
+}
+
+#[test]
+fn keep_the_encoding_of_a_listing_without_optional_terms() {
+    let bond_terms = (0u8, 38_750_000_000u64, 2u8, 0u8, (2024i16, 8i8, 15i8), (2034i16, 8i8, 15i8));
+    let expected = (2u32, (BOND_ID, "USD", bond_terms), ("EURUSD", "USD", 1u8, "EUR"));
+    assert_eq!(encode(&create_market_spec().instruments), encode(&expected));
+}
+
+#[test]
+fn refuse_to_propose_an_implausible_update_but_apply_a_committed_one() {
+    let market = apply_change(&create_market(), MarketChange::AddHoliday(parse_text("2027-02-15")));
+    let (previous_date, settlement_date) = (market.settlement_date, parse_text("2072-01-18"));
+    let convert_error = |error: InstrumentError| UpdateError::from(MarketError::from(error));
+    for (change, expected) in [
+        (create_roll("2072-01-18"), UpdateError::RollTooLong { previous_date, settlement_date }),
+        (create_roll("2027-01-30"), UpdateError::NotBusinessDay(parse_text("2027-01-30"))),
+        (create_roll("2027-02-15"), UpdateError::NotBusinessDay(parse_text("2027-02-15"))),
+        (
+            create_listing(create_bond("9.13E+08", |_| {})),
+            convert_error(InstrumentError::IdIsRoundedNumber { id: parse_text("9.13E+08") }),
+        ),
+        (
+            create_listing(create_bond("US91282CLF68", |_| {})),
+            convert_error(InstrumentError::WrongCheckDigit { id: parse_text("US91282CLF68") }),
+        ),
+        (
+            create_listing(create_bond("A", |bond| bond.coupon_frequency = parse_text("0"))),
+            convert_error(InstrumentError::NeedsCoupons { field: "coupon_percent" }),
+        ),
+        (
+            create_listing(Instrument { currency: parse_text("CHF"), ..create_bond("A", |_| {}) }),
+            UpdateError::UnnamedIssuer(parse_text("CHF")),
+        ),
+    ] {
+        let next = apply_change(&market, change.clone());
+        assert!(next.settlement_date != previous_date || next.instruments.len() == 3, "{expected}");
+        assert_eq!(market.check_update(&create_update(change)), Err(expected));
+    }
+    assert_eq!(market.check_update(&create_update(create_roll("2027-02-16"))), Ok(()));
+}
+
+#[test]
+fn explain_past_trades_after_a_correction_and_a_new_holiday() {
+    // The next coupon is on 15 February, and ten business days lie between the settlement date and that.
+    let (listed, instrument) = (create_market(), create_bond(BOND_ID, |bond| bond.ex_dividend_days = 10));
+    let (date, previous) = (listed.settlement_date, listed.instruments[0].clone());
+    let corrected =
+        apply_change(&listed, MarketChange::CorrectInstrument { previous, instrument: instrument.clone() });
+    let with_holiday = apply_change(&corrected, MarketChange::AddHoliday(parse_text("2027-02-12")));
+    let (previous, instrument) =
+        (instrument, create_bond(BOND_ID, |bond| bond.coupon_percent = parse_text("4")));
+    let latest = apply_change(&with_holiday, MarketChange::CorrectInstrument { previous, instrument });
+    let find_accrued = |date, accrued| {
+        latest.find_traded_accrued(
+            &latest.instruments[0],
+            MILLION,
+            date,
+            MILLION,
+            MILLION.strict_add_signed(accrued),
+        )
+    };
+    for (market, expected) in [(&corrected, 1_758_492), (&with_holiday, -179_008), (&latest, 1_815_217)] {
+        assert_eq!(market.instruments[0].compute_accrued(MILLION, date), Ok(expected));
+        assert_eq!(find_accrued(date, expected), Some(expected));
+    }
+    let later_date = parse_text("2027-02-01");
+    assert_eq!(
+        find_accrued(later_date, listed.instruments[0].compute_accrued(MILLION, later_date).unwrap()),
+        None
+    );
+}
+
+#[test]
+fn refuse_a_correction_that_changes_a_currency() {
+    let previous = create_bond(BOND_ID, |_| {});
+    let instrument = Instrument { currency: parse_text("EUR"), ..previous.clone() };
+    let update = create_update(MarketChange::CorrectInstrument { previous, instrument });
+    assert_eq!(create_market().check_update(&update), Err(UpdateError::ChangedAssets(parse_text(BOND_ID))));
+}
+
+#[test]
+fn take_the_trade_date_in_the_time_zone_of_the_market() {
+    // 2027-01-15T02:00:00Z.
+    let (market, unix_ms) = (create_market(), 1_799_978_400_000);
+    assert_eq!(market.get_trade_date(unix_ms), parse_text("2027-01-15"));
+    let market = apply_change(&market, MarketChange::SetTimeZone(parse_text("America/New_York")));
+    assert_eq!(market.get_trade_date(unix_ms), parse_text("2027-01-14"));
+}
+
+#[test]
+fn accept_only_later_publications_of_the_appointed_publisher() {
+    let sign_value = |market: &Market, signer, code, value| {
+        let changes = ReferenceData {
+            currency_values: [(parse_text(code), parse_text(value))].into(),
+            prices: [].into(),
+        };
+        Arc::new(market.sign_publication(
+            changes,
+            1_000,
+            &SigningKey::from_secret(&derive_test_secret(signer)),
+        ))
+    };
+    let market =
+        apply_change(&create_market(), MarketChange::SetPricePublisher(derive_test_key("publisher")));
+    assert!(market.apply_publication(sign_value(&market, "operator-0", "EUR", "9")).is_none());
+    let first = sign_value(&market, "publisher", "EUR", "1.2");
+    let market = market.apply_publication(first.clone()).unwrap();
+    let market = market.apply_publication(sign_value(&market, "publisher", "GBP", "1.3")).unwrap();
+    assert!(market.apply_publication(first.clone()).is_none());
+    let values =
+        ["USD", "EUR", "GBP"].map(|code| market.get_currency_value(parse_text(code)).unwrap().to_string());
+    assert_eq!(values, ["1", "1.2", "1.3"]);
+
+    let market = apply_change(&market, MarketChange::SetPricePublisher(derive_test_key("successor")));
+    assert!(market.apply_publication(first).is_none());
+    let expected = Err(MissingReferenceData::Price(parse_text(BOND_ID)));
+    assert_eq!(market.compute_collar_limit(&parse_text(BOND_ID), Side::Buy), expected);
+}

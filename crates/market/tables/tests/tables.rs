@@ -1,0 +1,86 @@
+//! Tables in which a row, a cell or a column could be lost, and files that a market must not accept.
+
+use vireo_tables::{Column, ColumnKind, InputError, Table, TableOptions, instruments::InstrumentFile};
+
+const ID: Column = Column::required("id", ColumnKind::Text);
+const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
+const SCHEMA: [Column; 3] = [ID, AMOUNT, Column::optional("price", ColumnKind::Rate)];
+
+fn write_file(text: &str) -> tempfile::NamedTempFile {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    file
+}
+
+fn read_ids(text: &str, ignored_columns: &[&str]) -> Result<Vec<String>, InputError> {
+    let options =
+        TableOptions { ignored_columns: ignored_columns.iter().map(|name| name.to_string()).collect() };
+    let (table, mut ids) =
+        (Table::open_with_options(write_file(text).path(), &SCHEMA, &options)?, Vec::new());
+    table.check_unaltered_ids(ID)?;
+    table.visit_rows(|row| row.parse_text(ID).map(|id| ids.push(id.to_owned())))?;
+    Ok(ids)
+}
+
+#[test]
+fn refuse_every_lost_or_shifted_row_cell_and_column() {
+    for (text, line, column, cause) in [
+        ("id,amount,comment\nA,1,\"urgent\nB,2,\nC,3,\n", 2, 3, "quote is not closed"),
+        ("id,comment,amount\nA,\"urgent,1\nB,5\",2\nC,,3\n", 2, 2, "quote is not closed"),
+        ("id,amount,price\nA,1,99\nB,2", 3, 3, "truncated"),
+        ("id,amount,price\nA,1,050,\n", 2, 4, "past the 3 columns"),
+        ("id,amount,,price\nA,1,050,\n", 2, 3, "without a name"),
+        ("id,amount,value_date\nA,1,2027-02-01\n", 1, 3, "--ignore-column"),
+        ("A,1\nid,amount\nZ,2\n", 1, 1, "above the header"),
+    ] {
+        let error = read_ids(text, &[]).expect_err(text);
+        assert_eq!((error.line, error.column), (Some(line), Some(column)), "{error}");
+        assert!(error.message.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn ignore_comments_and_the_columns_that_the_user_names() {
+    let text = "id,Notes,amount,# desk,Trader Name\nA,\"first, and\nsecond line\",1,rates,x\nB,,2,,\n";
+    assert_eq!(read_ids(text, &["trader_name"]).unwrap(), ["A", "B"]);
+}
+
+#[test]
+fn refuse_ids_that_do_not_survive_a_spreadsheet() {
+    let read_list = |ids: &str| read_ids(&format!("id;amount\n{};1\n", ids.replace('|', ";1\n")), &[]);
+    for ids in "2.02701E+15 2,03E+15 1E+15 2027011500000120 000123 1.10 +5 1,234,567 2-Jan Mar-27 1/15/2027"
+        .split(' ')
+    {
+        assert!(read_list(ids).expect_err(ids).message.contains("spreadsheet"), "{ids}");
+    }
+    for ids in
+        ["2027011500000123", "2027011500000119|2027011500000120", "0|123|-5|20270115-001|912828E12|MAR-1001"]
+    {
+        assert_eq!(read_list(ids).unwrap().join("|"), ids);
+    }
+}
+
+#[test]
+fn refuse_listings_that_must_be_mistakes() {
+    let header = "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,issue_date,\
+                  maturity_date,first_coupon_date,collar_percent\n";
+    let row = "US91282CLF67,bond,USD,,3.875,2,Actual/360,2024-08-15,2034-08-15,2025-02-15,\n";
+    let load_row = |row: &str| {
+        InstrumentFile::load_listings(write_file(&[header, row].concat()).path(), &Default::default())
+    };
+    assert_eq!(load_row(row).unwrap().instruments.len(), 1);
+    for (old, new, field) in [
+        ("US91282CLF67", "9.13E+08", "instrument_id"),
+        ("CLF67", "CLF68", "instrument_id"),
+        ("2,Actual/360,2024-08-15,2034-08-15,2025-02-15", "0,,2024-08-15,2034-08-15,", "coupon_frequency"),
+        ("2025-02-15", "2035-02-15", "first_coupon_date"),
+        ("bond,USD,", "fx,USD,EUR", "coupon_percent"),
+        (",\n", ",5\n", "collar_percent"),
+    ] {
+        assert_eq!(
+            load_row(&row.replace(old, new)).err().and_then(|error| error.field),
+            Some(field),
+            "{new}"
+        );
+    }
+}
