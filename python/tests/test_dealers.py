@@ -80,3 +80,15 @@ def test_keep_the_controls_across_a_restart(sandbox, connect, client, order_id):
     attempts = (f"{order_id}-{index}" for index in range(10))
     orders = (client.submit_order(name, [create_line()], dealers=dealers, mode="proven") for name in attempts)
     assert any(client.wait_for_order(order.order_id).status == "settled" for order in orders)
+
+
+def test_give_each_answer_of_a_batch_its_own_result(client, dealer, order_id):
+    quoted, declined, invalid = (
+        request_quote(client, dealer, f"{order_id}-{index}").request_id for index in range(3)
+    )
+
+    results = dealer.submit_answers({quoted: [99], declined: None, invalid: ["99-32"], "00" * 32: [99]})
+
+    assert (results[declined].status, results[declined].reason) == ("declined", "dealer")
+    assert (results[invalid].code, results["00" * 32].code) == ("invalid_argument", "not_found")
+    assert client.wait_for_order(f"{order_id}-0").trade.counterparty == "dealer-2"

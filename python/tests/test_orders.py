@@ -112,7 +112,9 @@ def test_accept_any_text_as_an_order_id(client, order_id):
 
 def test_challenge_the_claim_of_another_member(connect, client, order_id):
     with client.stream_events() as events:
-        nullifier = client.submit_order(order_id, [create_line()], dealers=AUTOMATIC_DEALERS).nullifier
+        nullifier = client.submit_order(
+            order_id, [create_line()], dealers=AUTOMATIC_DEALERS, mode="optimistic"
+        ).nullifier
         pending = read_until(events, lambda event: event.type == "trade")[-1]
         connect("dealer-2").challenge_claims([nullifier])
         balances = client.get_balances()

@@ -14,7 +14,15 @@ CHECKS = "not_a_server_error,status_code_conformance,content_type_conformance,re
 MODELS = [
     *(models.Balance, models.Balances, models.Block, models.BondTerms, models.Controls, models.DealerQuote),
     *(models.Instrument, models.InstrumentLimits, models.Limits, models.Member, models.Order, models.Price),
-    *(models.Quote, models.Receipt, models.RequestLine, models.Status, models.Trade, models.TradeLine),
+    *(
+        models.CurrencyValue,
+        models.Quote,
+        models.Receipt,
+        models.RequestLine,
+        models.Status,
+        models.Trade,
+        models.TradeLine,
+    ),
 ]
 
 
@@ -57,4 +65,4 @@ def test_find_no_server_error(sandbox, connect, tmp_path):
         member.set_limits(Limits())
 
     assert result.returncode == 0, result.stdout + result.stderr
-    assert "Tested: 18" in result.stdout
+    assert "Tested: 20" in result.stdout

@@ -233,6 +233,25 @@ async fn trade_with_quickfix_through_gateway_restarts() {
     dealer.wait_for_messages("35=AK", 4);
     client.wait_for_messages("150=4|11=declined|58=no_trade", 1);
 
+    // The paused dealer keeps the auction open until the cancellation has arrived.
+    let format_time = |offset_s| {
+        (jiff::Timestamp::now() + jiff::SignedDuration::from_secs(offset_s)).strftime("%Y%m%d-%H:%M:%S")
+    };
+    let declined_order = format!("35=D|55=USD/JPY|54=1|38=1000|40=1|{ONE_DEALER}");
+    dealer.send_signal(Signal::STOP);
+    client.send_message(&format!("{declined_order}|11=cancelled|59=6|126={}", format_time(600)));
+    client.wait_for_messages("150=0|11=cancelled", 1);
+    client.send_message("35=F|11=cancel|41=cancelled|55=USD/JPY|54=1");
+    client.wait_for_messages("150=6|11=cancel|41=cancelled", 1);
+    dealer.send_signal(Signal::CONT);
+    client.send_message("35=F|11=late|41=bond|55=[N/A]|54=1");
+    client.send_message(&format!(
+        "35=D|11=stale|55=EUR/USD|54=1|38=1000|40=1|60={}|{ONE_DEALER}",
+        format_time(-21_600)
+    ));
+    client.wait_for_messages("35=9|11=late|39=2|102=0", 1);
+    client.wait_for_messages("150=8|11=stale|103=8", 1);
+    client.wait_for_messages("150=4|11=cancel|41=cancelled|58=cancelled", 1);
     client.send_message("35=AU|664=any|75=20270115|60=20270115-12:00:00|940=3");
 
     // A full resend must be valid, and must reach neither application.

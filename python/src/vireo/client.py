@@ -4,7 +4,7 @@ import json
 import ssl
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import date
 from os import PathLike
 from pathlib import Path
@@ -36,6 +36,7 @@ from vireo.stream import EVENT_ADAPTER, EventStream
 _MAX_WAIT_MS = 30_000
 _HTTP_TIMEOUT = httpx.Timeout(60, connect=5)
 _PAGE_LIMIT = 1000
+_MAX_ANSWERS = 256
 
 
 def _omit_none(fields: dict[str, Any]) -> dict[str, Any]:
@@ -44,6 +45,10 @@ def _omit_none(fields: dict[str, Any]) -> dict[str, Any]:
 
 def _escape_segment(text: str) -> str:
     return quote(text, safe="").replace(".", "%2E")
+
+
+def _format_quote(prices: Sequence[Exact], lifetime_ms: int | None) -> dict[str, Any]:
+    return {"prices": [format_exact(price) for price in prices], "lifetime_ms": lifetime_ms}
 
 
 class Client:
@@ -106,10 +111,12 @@ class Client:
         lines: Sequence[OrderLine],
         *,
         dealers: Sequence[str] | None = None,
-        mode: Mode = "optimistic",
+        mode: Mode = "proven",
         path_count: int = 1,
         reference: str = "",
         settlement_date: date | None = None,
+        lifetime_ms: int | None = None,
+        currency_values: Mapping[str, Exact] | None = None,
     ) -> Order:
         """Returns once the order is durable. Repeating `order_id` returns the status of the original."""
         body = {
@@ -120,11 +127,20 @@ class Client:
             "path_count": path_count,
             "reference": reference,
             "settlement_date": settlement_date and settlement_date.isoformat(),
+            "lifetime_ms": lifetime_ms,
+            "currency_values": [
+                {"currency": currency, "value": format_exact(value)}
+                for currency, value in (currency_values or {}).items()
+            ],
         }
         return self._parse_order(self._send_request("POST", "/v1/orders", body))
 
     def get_order(self, order_id: str) -> Order:
         return self._parse_order(self._read(f"/v1/orders/{_escape_segment(order_id)}"))
+
+    def cancel_order(self, order_id: str) -> Order:
+        """An auction that has already started can still end in a trade, so wait for the final status."""
+        return self._parse_order(self._send_request("POST", f"/v1/orders/{_escape_segment(order_id)}/cancel"))
 
     def wait_for_order(self, order_id: str, timeout_s: float = 120) -> Order:
         """Returns the order's final status, or raises `TimeoutError`."""
@@ -141,13 +157,38 @@ class Client:
         self, request_id: str, prices: Sequence[Exact], *, lifetime_ms: int | None = None
     ) -> Quote:
         """Answers a request with a price for each line. The code `not_found` means that it has expired."""
-        body = {"prices": [format_exact(price) for price in prices], "lifetime_ms": lifetime_ms}
+        body = _format_quote(prices, lifetime_ms)
         path = f"/v1/requests/{_escape_segment(request_id)}/quote"
         return Quote.model_validate(self._send_request("POST", path, body))
 
     def decline_request(self, request_id: str) -> Quote:
         path = f"/v1/requests/{_escape_segment(request_id)}/decline"
         return Quote.model_validate(self._send_request("POST", path))
+
+    def submit_answers(
+        self, answers: Mapping[str, Sequence[Exact] | None], *, lifetime_ms: int | None = None
+    ) -> dict[str, Quote | ApiError]:
+        """Answers many requests. `answers` maps each `request_id` to its prices, or to None to decline.
+
+        Returns each request's status, or the error that `submit_quote` or `decline_request` would raise.
+        """
+        items = [
+            {
+                "request_id": request_id,
+                "quote": None if prices is None else _format_quote(prices, lifetime_ms),
+            }
+            for request_id, prices in answers.items()
+        ]
+        bodies = (
+            {"answers": items[index : index + _MAX_ANSWERS]} for index in range(0, len(items), _MAX_ANSWERS)
+        )
+        return {
+            result["request_id"]: ApiError(**result["error"])
+            if "error" in result
+            else Quote.model_validate(result["quote"])
+            for body in bodies
+            for result in self._send_request("POST", "/v1/answers", body)["results"]
+        }
 
     def get_controls(self) -> Controls:
         return Controls.model_validate(self._send_request("GET", "/v1/controls"))

@@ -10,7 +10,26 @@ Side = Literal["buy", "sell"]
 Mode = Literal["optimistic", "proven"]
 Role = Literal["client", "dealer"]
 OrderStatus = Literal["open", "matched", "pending", "challenged", "defended", "settled", "rejected", "failed"]
-Reason = Literal["no_trade", "unfunded", "refused", "duplicate", "challenge_upheld"]
+Reason = Literal[
+    "no_trade",
+    "unfunded",
+    "refused",
+    "duplicate",
+    "expired",
+    "cancelled",
+    "quote_timeout",
+    "challenge_upheld",
+]
+DeclineReason = Literal[
+    "dealer",
+    "insufficient",
+    "reserved",
+    "kill_switch",
+    "size_limit",
+    "price_band",
+    "suspended",
+    "client_limit",
+]
 Exact = Decimal | int | str
 """An amount or a price. A string may give a bond's price in 32nds, such as "99-16+"."""
 
@@ -72,10 +91,17 @@ class Member(_Output):
     is_suspended: bool
 
 
+class CurrencyValue(_Output):
+    currency: str
+    value: Decimal
+
+
 class Status(Member):
     network_id: str
     complete: Block
     settlement_date: date
+    time_zone: str
+    currency_values: list[CurrencyValue]
     quote_timeout_ms: int
     challenge_window_ms: int
     response_window_ms: int
@@ -87,6 +113,9 @@ class BondTerms(_Output):
     day_count: str
     issue_date: date
     maturity_date: date
+    first_coupon_date: date | None
+    penultimate_coupon_date: date | None
+    ex_dividend_days: int
 
 
 class Instrument(_Output):
@@ -94,6 +123,8 @@ class Instrument(_Output):
     currency: str
     quantity_digits: int
     price_digits: int
+    reference_price: Decimal | None
+    collar_percent: Decimal | None
     bond: BondTerms | None = None
     base_currency: str | None = None
 
@@ -179,17 +210,15 @@ class _Progress(_Output):
 
 class Order(_Progress):
     order_id: str
+    deadline_ledger_ms: int | None = None
     quotes: list[DealerQuote] | None = None
     receipt: Receipt | None = None
 
 
 class Quote(_Output):
     request_id: str
-    status: Literal["waiting", "sent", "declined", "matched", "lost", "expired"]
-    reason: (
-        Literal["dealer", "insufficient", "reserved", "kill_switch", "size_limit", "price_band", "suspended"]
-        | None
-    ) = None
+    status: Literal["waiting", "sent", "declined", "matched", "lost", "late", "expired"]
+    reason: DeclineReason | None = None
 
 
 class _Event(_Output):

@@ -2,7 +2,8 @@
 
 import ssl
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from itertools import islice
 from typing import Self
 from urllib.parse import urlencode
 
@@ -17,6 +18,7 @@ from vireo.retry import RECONNECT_DELAY_MS, retry_operation
 EVENT_ADAPTER: TypeAdapter[Event] = TypeAdapter(Event)
 _SILENCE_TIMEOUT_S = 30
 """Three times the gateway's heartbeat interval."""
+_MAX_QUEUED_EVENTS = 1024
 
 
 class EventStream:
@@ -63,6 +65,14 @@ class EventStream:
                     retry_operation(self._connect, self._retry_timeout_s)
         raise StopIteration
 
+    def receive_events(self, max_count: int = 256) -> list[Event]:
+        """Waits for one event, and returns it with those that have arrived. Empty once it is closed."""
+        events = list(islice(self, 1))
+        with suppress(ConnectionClosed, TimeoutError):
+            while 0 < len(events) < max_count:
+                events.append(self._receive_event(timeout_s=0))
+        return events
+
     def close(self) -> None:
         self._is_closed = True
         self._resources.close()
@@ -72,7 +82,9 @@ class EventStream:
         self._is_closed = False
         url = self._url if self.cursor is None else f"{self._url}?{urlencode({'cursor': self.cursor})}"
         try:
-            connection = connect(url, additional_headers=self._headers, ssl=self._ssl_context)
+            connection = connect(
+                url, additional_headers=self._headers, ssl=self._ssl_context, max_queue=_MAX_QUEUED_EVENTS
+            )
             self._connection = self._resources.enter_context(connection)
             # The first message is a heartbeat, whose cursor is where a stream without one has started.
             self._receive_event()
@@ -83,8 +95,8 @@ class EventStream:
         except (OSError, InvalidHandshake, ConnectionClosed) as error:
             raise ApiError("unavailable", f"cannot reach {self._url}: {error}", RECONNECT_DELAY_MS) from error
 
-    def _receive_event(self) -> Event:
-        event = EVENT_ADAPTER.validate_json(self._connection.recv(_SILENCE_TIMEOUT_S))
+    def _receive_event(self, timeout_s: float = _SILENCE_TIMEOUT_S) -> Event:
+        event = EVENT_ADAPTER.validate_json(self._connection.recv(timeout_s))
         if isinstance(event, LedgerEvent):
             self._record_height(event.height)
         self.cursor = event.cursor

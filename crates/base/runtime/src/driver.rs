@@ -94,7 +94,7 @@ pub fn run_node_with_services<C: Core + 'static>(
     let linger = Arc::new(Mutex::new(Linger::new(std::time::Instant::now())));
     let sleep_if_busy = {
         let linger = linger.clone();
-        move || std::thread::sleep(linger.lock().take_delay(std::time::Instant::now()))
+        move || std::thread::park_timeout(linger.lock().take_delay(std::time::Instant::now()))
     };
     let runtime = (Builder::new_current_thread().enable_all())
         .on_thread_park(sleep_if_busy)

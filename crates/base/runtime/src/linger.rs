@@ -3,6 +3,8 @@
 //! A thread that waits on its sockets is woken for every message, at a cost to the sender and to itself, and runs
 //! with cold caches. A thread that sleeps for a fixed time instead finds a burst of inputs, which share system
 //! calls, syncs and signature batches. See `journal/system-cpu.md`.
+//!
+//! Another thread that has an urgent input ends the sleep with [`std::thread::Thread::unpark`].
 
 use std::time::{Duration, Instant};
 

@@ -3,11 +3,11 @@
 use std::{ops::Deref, sync::Arc};
 
 use axum::{
-    body::Bytes,
+    body::{Bytes, HttpBody},
     extract::{self, FromRequest, FromRequestParts, Request},
     http::{HeaderMap, header, request::Parts},
 };
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
 use vireo_gateway::front_end::{Directory, Identity};
 use vireo_market::{Market, MemberId};
 
@@ -76,6 +76,25 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
             .map_err(|error| Error::for_field("body", error))?;
         deserializer.end().map_err(|error| Error::for_field("body", error))?;
         Ok(Self(value))
+    }
+}
+
+/// The query or the body of a request that takes none. Like every other input type, it refuses unknown fields.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NoFields {}
+
+/// No body, or a JSON object without fields.
+pub(crate) struct EmptyBody;
+
+impl<S: Send + Sync> FromRequest<S> for EmptyBody {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        if !request.body().is_end_stream() {
+            Body::<NoFields>::from_request(request, state).await?;
+        }
+        Ok(Self)
     }
 }
 

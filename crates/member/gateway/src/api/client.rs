@@ -76,9 +76,9 @@ impl GatewayClient {
         Ok(Self::start_on_link(link).with_call_timeout(config.call_timeout))
     }
 
-    /// Starts a client inside the gateway's own process, on the current Tokio runtime.
+    /// Starts a client inside the gateway's own process, on the current Tokio runtime. The core's thread calls it.
     pub(crate) fn start_local(peer: LocalPeer) -> Self {
-        Self::start_on_link(Link::Local(peer))
+        Self::start_on_link(Link::Local { peer, core_thread: std::thread::current() })
     }
 
     fn start_on_link(link: Link) -> Self {

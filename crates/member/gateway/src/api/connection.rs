@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
+    thread::Thread,
     time::Duration,
 };
 
@@ -25,16 +26,27 @@ pub(super) struct Command {
     pub reply_sender: oneshot::Sender<Result<Reply, ApiError>>,
 }
 
+struct OpenCall {
+    command: Command,
+    /// The copies that were sent under the call's current id.
+    copy_count: u32,
+}
+
 pub(super) enum Link {
     Remote { endpoint: Endpoint, events: mpsc::Receiver<TransportEvent>, gateway: PublicKey },
-    Local(LocalPeer),
+    Local { peer: LocalPeer, core_thread: Thread },
 }
 
 impl Link {
     async fn send_request(&self, request: &GatewayRequest) {
         match self {
             Self::Remote { endpoint, gateway, .. } => endpoint.send(Envelope::new(*gateway, request)),
-            Self::Local(peer) => peer.send(request).await,
+            Self::Local { peer, core_thread } => {
+                peer.send(request).await;
+                if request.0.iter().any(|(_, call)| is_dealer_answer(call)) {
+                    core_thread.unpark();
+                }
+            }
         }
     }
 
@@ -45,18 +57,24 @@ impl Link {
                 TransportEvent::Message(envelope) if envelope.peer != *gateway => Some(Vec::new()),
                 event => Some(vec![event]),
             },
-            Self::Local(peer) => {
+            Self::Local { peer, .. } => {
                 Some(peer.receive().await.into_iter().map(TransportEvent::Message).collect())
             }
         }
     }
 }
 
+/// A busy core sleeps between bursts. These calls wake it, since a dealer may make hundreds of them in sequence within
+/// one quote timeout.
+fn is_dealer_answer(call: &Call) -> bool {
+    matches!(call, Call::ListRequestInstruments { .. } | Call::Quote { .. } | Call::Decline { .. })
+}
+
 pub(super) struct Connection {
     link: Link,
     next_call_id: u64,
     /// Each unanswered call with the time at which it is next sent.
-    calls: HashMap<u64, (Command, Instant)>,
+    calls: HashMap<u64, (OpenCall, Instant)>,
     send_times: BTreeSet<(Instant, u64)>,
 }
 
@@ -73,32 +91,34 @@ impl Connection {
         loop {
             let send_time = self.send_times.first().map(|(time, _)| *time);
             tokio::select! {
-                command_count = commands.recv_many(&mut new_commands, MAX_CALLS_PER_MESSAGE) => {
-                    if command_count == 0 {
-                        return;
-                    }
-                    let now = Instant::now();
-                    for command in new_commands.drain(..) {
-                        self.next_call_id += 1;
-                        self.schedule_call(self.next_call_id, command, now);
-                    }
-                }
-                Some(events) = self.link.receive_events() => events.into_iter().for_each(|event| self.handle_event(event)),
-                () = sleep_until(send_time.unwrap_or_else(Instant::now)), if send_time.is_some() => {}
-            }
+                            command_count = commands.recv_many(&mut new_commands, MAX_CALLS_PER_MESSAGE) => {
+                                if command_count == 0 {
+                                    return;
+                                }
+                                let now = Instant::now();
+            new_commands.drain(..).for_each(|command| self.start_call(command, now));
+                            }
+                            Some(events) = self.link.receive_events() => events.into_iter().for_each(|event| self.handle_event(event)),
+                            () = sleep_until(send_time.unwrap_or_else(Instant::now)), if send_time.is_some() => {}
+                        }
             self.send_due_calls().await;
         }
     }
 
-    fn schedule_call(&mut self, call_id: u64, command: Command, send_time: Instant) {
-        self.send_times.insert((send_time, call_id));
-        self.calls.insert(call_id, (command, send_time));
+    fn start_call(&mut self, command: Command, send_time: Instant) {
+        self.next_call_id += 1;
+        self.schedule_call(self.next_call_id, OpenCall { command, copy_count: 0 }, send_time);
     }
 
-    fn remove_call(&mut self, call_id: u64) -> Option<Command> {
-        let (command, send_time) = self.calls.remove(&call_id)?;
+    fn schedule_call(&mut self, call_id: u64, call: OpenCall, send_time: Instant) {
+        self.send_times.insert((send_time, call_id));
+        self.calls.insert(call_id, (call, send_time));
+    }
+
+    fn remove_call(&mut self, call_id: u64) -> Option<OpenCall> {
+        let (call, send_time) = self.calls.remove(&call_id)?;
         self.send_times.remove(&(send_time, call_id));
-        Some(command)
+        Some(call)
     }
 
     fn handle_event(&mut self, event: TransportEvent) {
@@ -119,10 +139,17 @@ impl Connection {
     }
 
     fn handle_reply(&mut self, call_id: u64, reply: Result<Reply, ApiError>) {
-        let Some(command) = self.remove_call(call_id) else { return };
+        let Some(OpenCall { command, copy_count }) = self.remove_call(call_id) else { return };
         match reply {
             Err(ApiError { code: ErrorCode::Unavailable, retry_after_ms: Some(delay_ms), .. }) => {
-                self.schedule_call(call_id, command, Instant::now() + Duration::from_millis(delay_ms.into()));
+                self.start_call(command, Instant::now() + Duration::from_millis(delay_ms.into()));
+            }
+            // A refusal means that the call had no effect, but the gateway may have accepted a later copy.
+            Err(_)
+                if copy_count > 1
+                    && matches!(command.call, Call::SubmitOrder { .. } | Call::SubmitPayment { .. }) =>
+            {
+                self.start_call(command, Instant::now());
             }
             // The send fails only if the caller no longer waits.
             reply => drop(command.reply_sender.send(reply)),
@@ -133,11 +160,12 @@ impl Connection {
         let now = Instant::now();
         let mut due_calls = Vec::new();
         while let Some(&(_, call_id)) = self.send_times.first().filter(|(time, _)| *time <= now) {
-            if let Some(command) =
-                self.remove_call(call_id).filter(|command| !command.reply_sender.is_closed())
+            if let Some(mut call) =
+                self.remove_call(call_id).filter(|call| !call.command.reply_sender.is_closed())
             {
-                due_calls.push((call_id, command.call.clone()));
-                self.schedule_call(call_id, command, now + RESEND_INTERVAL);
+                call.copy_count += 1;
+                due_calls.push((call_id, call.command.call.clone()));
+                self.schedule_call(call_id, call, now + RESEND_INTERVAL);
             }
         }
         let mut due_calls = due_calls.into_iter().peekable();

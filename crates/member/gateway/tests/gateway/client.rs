@@ -29,17 +29,20 @@ impl ScriptedGateway {
         (Self { endpoint, events, calls: Vec::new() }, GatewayClient::start(config).await.unwrap())
     }
 
+    async fn receive_calls(&mut self) {
+        let event = tokio::time::timeout(Duration::from_secs(60), self.events.recv()).await.unwrap().unwrap();
+        if let TransportEvent::Message(envelope) = event {
+            self.calls.extend(envelope.decode::<GatewayRequest>().unwrap().0);
+        }
+    }
+
     /// Answers the next call that `is_expected` selects with `reply`.
     async fn answer_call(&mut self, is_expected: fn(&Call) -> bool, reply: Result<Reply, ApiError>) {
         let index = loop {
             if let Some(index) = self.calls.iter().position(|(_, call)| is_expected(call)) {
                 break index;
             }
-            let event =
-                tokio::time::timeout(Duration::from_secs(60), self.events.recv()).await.unwrap().unwrap();
-            if let TransportEvent::Message(envelope) = event {
-                self.calls.extend(envelope.decode::<GatewayRequest>().unwrap().0);
-            }
+            self.receive_calls().await;
         };
         let response = GatewayResponse(vec![(self.calls.remove(index).0, reply)]);
         self.endpoint.send(Envelope::new(derive_test_key("api"), &response));
@@ -111,5 +114,27 @@ async fn drop_the_events_that_the_reply_to_a_resubmitted_order_has_overtaken() {
     assert_eq!(stream.receive_item().await, Ok(StreamItem::Reset));
     for _ in 0..2 {
         assert_eq!(stream.receive_item().await, Ok(StreamItem::Event(create_event(create_failure(true)))));
+    }
+}
+
+#[tokio::test]
+async fn report_no_refusal_of_an_order_whose_later_copy_was_accepted() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let report = OrderReport { status: create_status(OrderState::Open), receipt: None };
+    let serve_copies = async {
+        // The gateway stalls until the client has repeated its call.
+        while gateway.calls.len() < 2 {
+            gateway.receive_calls().await;
+        }
+        gateway.answer_call(|_| true, Err(ApiError::new(ErrorCode::Overloaded, "backlog"))).await;
+        loop {
+            gateway.answer_call(|_| true, Ok(Reply::Order(report.clone()))).await;
+        }
+    };
+    tokio::select! {
+        result = client.submit_order(parse_member(CLIENT), create_order("a", MILLION, Mode::Proven)) => {
+            assert_eq!(result.as_ref(), Ok(&report));
+        }
+        () = serve_copies => {}
     }
 }

@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use vireo_market::{InstrumentKind, MemberRole};
+use vireo_market::{InstrumentKind, Market, MemberRole};
 
-use super::{Block, mirror_enum};
+use super::{Block, CurrencyValue, mirror_enum};
 
 mirror_enum!(Role = MemberRole { Dealer, Client });
 
@@ -35,6 +35,10 @@ pub(crate) struct Status {
     /// Accrued interest runs to this date.
     #[schema(format = Date)]
     pub settlement_date: String,
+    /// The IANA time zone of trade dates.
+    pub time_zone: String,
+    /// They rank the quotes for a package that states no values of its own.
+    pub currency_values: Vec<CurrencyValue>,
     pub quote_timeout_ms: u64,
     pub challenge_window_ms: u64,
     pub response_window_ms: u64,
@@ -49,6 +53,14 @@ pub(crate) struct BondTerms {
     pub issue_date: String,
     #[schema(format = Date)]
     pub maturity_date: String,
+    /// The end of an irregular first coupon period.
+    #[schema(format = Date, required)]
+    pub first_coupon_date: Option<String>,
+    /// The start of an irregular last coupon period.
+    #[schema(format = Date, required)]
+    pub penultimate_coupon_date: Option<String>,
+    /// From this many business days before a coupon, the seller keeps it and accrued interest is negative.
+    pub ex_dividend_days: u8,
 }
 
 /// A bond has `bond`, and a currency pair has `base_currency`.
@@ -61,14 +73,21 @@ pub(crate) struct Instrument {
     pub quantity_digits: u32,
     /// The number of decimals that a price may have.
     pub price_digits: u32,
+    /// Without one, an order for the instrument needs a `limit_price`.
+    #[schema(required)]
+    pub reference_price: Option<String>,
+    /// An order without a `limit_price` trades at most this far from `reference_price`, to its disadvantage.
+    #[schema(required)]
+    pub collar_percent: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bond: Option<BondTerms>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub base_currency: Option<String>,
 }
 
-impl From<&vireo_market::Instrument> for Instrument {
-    fn from(instrument: &vireo_market::Instrument) -> Self {
+impl Instrument {
+    pub fn new(market: &Market, instrument: &vireo_market::Instrument) -> Self {
+        let reference = market.get_reference_price(&instrument.id);
         let (bond, base_currency) = match &instrument.kind {
             InstrumentKind::Bond(bond) => {
                 let terms = BondTerms {
@@ -77,6 +96,9 @@ impl From<&vireo_market::Instrument> for Instrument {
                     day_count: bond.day_count.to_string(),
                     issue_date: bond.issue_date.to_string(),
                     maturity_date: bond.maturity_date.to_string(),
+                    first_coupon_date: bond.first_coupon_date.map(|date| date.to_string()),
+                    penultimate_coupon_date: bond.penultimate_coupon_date.map(|date| date.to_string()),
+                    ex_dividend_days: bond.ex_dividend_days,
                 };
                 (Some(terms), None)
             }
@@ -87,6 +109,8 @@ impl From<&vireo_market::Instrument> for Instrument {
             currency: instrument.currency.to_string(),
             quantity_digits: instrument.get_quantity_digits(),
             price_digits: instrument.get_price_digits(),
+            reference_price: reference.map(|reference| instrument.format_price(reference.encoded_price)),
+            collar_percent: reference.map(|reference| reference.collar_percent.to_string()),
             bond,
             base_currency,
         }

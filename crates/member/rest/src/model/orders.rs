@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vireo_gateway::api::{self, Failure, OrderState, TradeStage};
-use vireo_market::{Date, InstrumentId, Market, MemberId};
+use vireo_market::{Currency, Date, InstrumentId, Market, MemberId, ReferenceValue};
 use vireo_protocol::Nullifier;
 
 use super::{Block, Price, Receipt, find_instrument, mirror_enum, parse_price};
@@ -28,7 +28,8 @@ pub(crate) struct NewOrderLine {
     /// The face amount of a bond, or the amount of a pair's base currency.
     #[schema(example = "1000000")]
     quantity: String,
-    /// The worst acceptable price, as a decimal or, for a bond, in 32nds.
+    /// The worst acceptable price, as a decimal or, for a bond, in 32nds. The default is the edge of the
+    /// instrument's collar around its `reference_price`.
     #[schema(example = "101-16+")]
     limit_price: Option<String>,
 }
@@ -45,7 +46,7 @@ pub(crate) struct NewOrder {
     /// The dealers that are asked to quote. The default is every dealer.
     #[schema(value_type = Option<Vec<String>>, min_items = 1, max_items = 64)]
     dealers: Option<Vec<MemberId>>,
-    /// The default is `optimistic`.
+    /// The default is `proven`.
     mode: Option<Mode>,
     /// 2 sends the order to two venues at once. The default is 1.
     #[schema(minimum = 1, maximum = 2)]
@@ -55,6 +56,22 @@ pub(crate) struct NewOrder {
     /// With a date, the order is refused or fails rather than trade for another. The default is the market's.
     #[schema(value_type = Option<String>, format = Date)]
     settlement_date: Option<Date>,
+    /// How long after its acceptance the order may trade. The default is `quote_timeout_ms` plus 9000, and the minimum
+    /// is `quote_timeout_ms` plus 2000. A repeated order keeps its first deadline.
+    #[schema(maximum = 3600000)]
+    lifetime_ms: Option<u64>,
+    /// One value for each cash currency of a package, by which its quotes are ranked. The default is the market's.
+    currency_values: Option<Vec<CurrencyValue>>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct CurrencyValue {
+    #[schema(value_type = String, example = "EUR")]
+    pub currency: Currency,
+    /// The value of one unit of the currency, in any unit that all currencies share.
+    #[schema(value_type = String, example = "1.1")]
+    pub value: ReferenceValue,
 }
 
 impl NewOrderLine {
@@ -89,12 +106,17 @@ impl NewOrder {
             reference: self.reference.unwrap_or_default(),
             lines: lines.collect::<Result<_>>()?,
             dealers: self.dealers.unwrap_or_default(),
-            mode: self.mode.unwrap_or(Mode::Optimistic).into(),
+            mode: self.mode.unwrap_or(Mode::Proven).into(),
             path_count: self.path_count.unwrap_or(1),
             settlement_date: self.settlement_date,
-            lifetime_ms: None,
+            lifetime_ms: self.lifetime_ms,
             received_unix_ms: None,
-            currency_values: Vec::new(),
+            currency_values: self
+                .currency_values
+                .iter()
+                .flatten()
+                .map(|item| (item.currency, item.value))
+                .collect(),
         })
     }
 }
@@ -272,6 +294,9 @@ pub(crate) struct Order {
     pub progress: Progress,
     #[serde(skip)]
     pub failure_tag: Option<u64>,
+    /// The order cannot trade after this ledger time. Present until it has traded or has finally failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    deadline_ledger_ms: Option<u64>,
     /// Present while the status is `matched`. The first has won.
     #[serde(skip_serializing_if = "Option::is_none")]
     quotes: Option<Vec<DealerQuote>>,
@@ -309,6 +334,7 @@ impl Order {
         Self {
             order_id: status.order_id,
             failure_tag: status.failure_tag,
+            deadline_ledger_ms: status.deadline_ledger_ms,
             nullifier: status.nullifier,
             progress,
             quotes,

@@ -135,3 +135,36 @@ impl Quote {
         Self { request_id, status, reason }
     }
 }
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Answer {
+    #[schema(value_type = String, pattern = "^[0-9a-f]{64}$")]
+    pub request_id: Digest,
+    /// Without a quote, the answer is a decline.
+    pub quote: Option<NewQuote>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Answers {
+    #[schema(max_items = 256)]
+    pub answers: Vec<Answer>,
+}
+
+/// It has either `quote` or `error`.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct AnswerResult {
+    #[schema(value_type = String)]
+    pub request_id: Digest,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quote: Option<Quote>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<Error>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct AnswerResults {
+    /// In the order of the answers.
+    pub results: Vec<AnswerResult>,
+}

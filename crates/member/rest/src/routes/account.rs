@@ -8,7 +8,7 @@ use vireo_gateway::api::NewPayment;
 use super::parameters::{PageParameters, ReadParameters};
 use crate::{
     error::{Error, ErrorCode, ErrorResponse, Result},
-    extract::{Body, Caller, Path, Query},
+    extract::{Body, Caller, NoFields, Path, Query},
     model::{Balances, Challenges, NewTransfer, NewWithdrawal, Page, Receipt},
 };
 
@@ -43,6 +43,7 @@ async fn submit_payment(caller: &Caller, payment: NewPayment) -> Result<Json<Rec
     ))]
 pub(super) async fn submit_transfer(
     caller: Caller,
+    _: Query<NoFields>,
     Body(transfer): Body<NewTransfer>,
 ) -> Result<Json<Receipt>> {
     submit_payment(&caller, transfer.parse(&caller.market)?).await
@@ -57,6 +58,7 @@ pub(super) async fn submit_transfer(
     ))]
 pub(super) async fn submit_withdrawal(
     caller: Caller,
+    _: Query<NoFields>,
     Body(withdrawal): Body<NewWithdrawal>,
 ) -> Result<Json<Receipt>> {
     submit_payment(&caller, withdrawal.parse(&caller.market)?).await
@@ -113,6 +115,7 @@ pub(super) async fn get_receipt(
     ))]
 pub(super) async fn challenge_claims(
     caller: Caller,
+    _: Query<NoFields>,
     Body(challenges): Body<Challenges>,
 ) -> Result<(StatusCode, Json<Challenges>)> {
     if !caller.identity.may_challenge {

@@ -1,13 +1,16 @@
 //! A dealer's answers, and the controls that guard them.
 
 use axum::Json;
+use futures_util::{FutureExt, future::join_all};
 use vireo_crypto::Digest;
 
 use crate::{
-    error::{ErrorResponse, Result},
-    extract::{Body, Caller, Path},
-    model::{Controls, KillSwitch, Limits, NewQuote, Quote},
+    error::{Error, ErrorResponse, Result},
+    extract::{Body, Caller, EmptyBody, NoFields, Path, Query},
+    model::{Answer, AnswerResult, AnswerResults, Answers, Controls, KillSwitch, Limits, NewQuote, Quote},
 };
+
+const MAX_ANSWERS: usize = 256;
 
 /// Answer a request with a quote
 ///
@@ -23,15 +26,10 @@ use crate::{
 pub(super) async fn submit_quote(
     caller: Caller,
     Path(request_id): Path<Digest>,
+    _: Query<NoFields>,
     Body(quote): Body<NewQuote>,
 ) -> Result<Json<Quote>> {
-    let instruments = caller.client.list_request_instruments(caller.get_member(), request_id).await?;
-    let prices = quote.parse_prices(&caller.market, &instruments)?;
-    let state = caller
-        .client
-        .submit_expiring_quote(caller.get_member(), request_id, prices, quote.lifetime_ms)
-        .await?;
-    Ok(Json(Quote::new(request_id, state)))
+    send_answer(&caller, request_id, Some(quote)).await.map(Json)
 }
 
 /// Decline a request
@@ -44,8 +42,55 @@ pub(super) async fn submit_quote(
         (status = 404, description = "`not_found`: the request has expired.", body = ErrorResponse),
         (status = 409, description = "`conflict`: the request has a quote.", body = ErrorResponse),
     ))]
-pub(super) async fn decline_request(caller: Caller, Path(request_id): Path<Digest>) -> Result<Json<Quote>> {
-    Ok(Json(Quote::new(request_id, caller.client.decline_request(caller.get_member(), request_id).await?)))
+pub(super) async fn decline_request(
+    caller: Caller,
+    Path(request_id): Path<Digest>,
+    _: Query<NoFields>,
+    _: EmptyBody,
+) -> Result<Json<Quote>> {
+    send_answer(&caller, request_id, None).await.map(Json)
+}
+
+/// Answer several requests at once
+///
+/// A list of orders reaches a dealer as a burst of requests, which share one quote timeout. Each answer succeeds or
+/// fails by itself, as a request to `/quote` or `/decline` would.
+#[utoipa::path(post, path = "/v1/answers", tag = "dealers", request_body = Answers,
+    responses((status = 200, description = "The result of each answer.", body = AnswerResults)))]
+pub(super) async fn submit_answers(
+    caller: Caller,
+    _: Query<NoFields>,
+    Body(Answers { answers }): Body<Answers>,
+) -> Result<Json<AnswerResults>> {
+    if answers.len() > MAX_ANSWERS {
+        return Err(Error::for_field(
+            "answers",
+            format!("expected at most {MAX_ANSWERS}, got {}", answers.len()),
+        ));
+    }
+    let acquire_permit = |_| caller.acquire_request_permit(&caller.identity.member);
+    let _permits: Vec<_> = answers.iter().map(acquire_permit).collect::<Result<_>>()?;
+    let calls = answers.into_iter().map(|Answer { request_id, quote }| {
+        send_answer(&caller, request_id, quote).map(move |result| match result {
+            Ok(quote) => AnswerResult { request_id, quote: Some(quote), error: None },
+            Err(error) => AnswerResult { request_id, quote: None, error: Some(error) },
+        })
+    });
+    Ok(Json(AnswerResults { results: join_all(calls).await }))
+}
+
+/// Declines the request if `quote` is `None`.
+async fn send_answer(caller: &Caller, request_id: Digest, quote: Option<NewQuote>) -> Result<Quote> {
+    let (client, member) = (&caller.client, caller.get_member());
+    let state = match quote {
+        Some(quote) => {
+            let instruments = client.list_request_instruments(member.clone(), request_id).await?;
+            let prices = quote.parse_prices(&caller.market, &instruments)?;
+            client.submit_expiring_quote(member, request_id, prices, quote.lifetime_ms).await?
+        }
+        None => client.decline_request(member, request_id).await?,
+    };
+    Ok(Quote::new(request_id, state))
 }
 
 /// Get the member's limits and kill switch
@@ -58,7 +103,11 @@ pub(super) async fn get_controls(caller: Caller) -> Result<Json<Controls>> {
 /// Replace all the dealer's limits
 #[utoipa::path(put, path = "/v1/controls/limits", tag = "dealers", request_body = Limits,
     responses((status = 200, description = "The controls in force, which are durable.", body = Controls)))]
-pub(super) async fn set_limits(caller: Caller, Body(limits): Body<Limits>) -> Result<Json<Controls>> {
+pub(super) async fn set_limits(
+    caller: Caller,
+    _: Query<NoFields>,
+    Body(limits): Body<Limits>,
+) -> Result<Json<Controls>> {
     let controls =
         caller.client.set_dealer_limits(caller.get_member(), limits.parse(&caller.market)?).await?;
     Ok(Json(Controls::new(&caller.market, controls)))
@@ -66,12 +115,13 @@ pub(super) async fn set_limits(caller: Caller, Body(limits): Body<Limits>) -> Re
 
 /// Turn the kill switch on or off
 ///
-/// While it is on, the gateway declines every request to the member and refuses its new orders. A quote or an
-/// order that was accepted earlier can still trade.
+/// While it is on, the gateway declines every request to the member, refuses its new orders and cancels its open
+/// ones. A quote that is already signed, or an auction that has already started, can still end in a trade.
 #[utoipa::path(put, path = "/v1/controls/kill-switch", tag = "dealers", request_body = KillSwitch,
     responses((status = 200, description = "The controls in force, which are durable.", body = Controls)))]
 pub(super) async fn set_kill_switch(
     caller: Caller,
+    _: Query<NoFields>,
     Body(switch): Body<KillSwitch>,
 ) -> Result<Json<Controls>> {
     let controls = caller.client.set_kill_switch(caller.get_member(), switch.is_on).await?;

@@ -6,7 +6,7 @@ use super::parameters::{PageParameters, ReadParameters};
 use crate::{
     error::Result,
     extract::{Caller, Query},
-    model::{Instrument, Member, Page, Status},
+    model::{CurrencyValue, Instrument, Member, Page, Status},
 };
 
 /// Get the token's member and the state of the network
@@ -28,6 +28,10 @@ pub(super) async fn get_status(
         network_id: caller.configuration.get_network_id().to_string(),
         complete: head.complete.into(),
         settlement_date: caller.market.settlement_date.to_string(),
+        time_zone: caller.market.calendar.time_zone.as_str().to_owned(),
+        currency_values: (caller.market.reference_data.currency_values.iter())
+            .map(|(&currency, &value)| CurrencyValue { currency, value })
+            .collect(),
         quote_timeout_ms: caller.market.quote_timeout_ms,
         challenge_window_ms: caller.configuration.parameters.challenge_window_ms,
         response_window_ms: caller.configuration.parameters.response_window_ms,
@@ -42,7 +46,8 @@ pub(super) async fn list_instruments(
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Page<Instrument>>> {
     caller.wait_for_height(&caller.identity.member, page.min_height).await?;
-    page.select_page(&caller.market.instruments).map(Json)
+    page.select_page(&caller.market.instruments, |instrument| Instrument::new(&caller.market, instrument))
+        .map(Json)
 }
 
 /// List the dealers and clients
@@ -53,5 +58,5 @@ pub(super) async fn list_members(
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Page<Member>>> {
     caller.wait_for_height(&caller.identity.member, page.min_height).await?;
-    page.select_page(&caller.market.members).map(Json)
+    page.select_page(&caller.market.members, Member::from).map(Json)
 }

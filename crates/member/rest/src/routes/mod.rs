@@ -77,6 +77,8 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
         .routes(routes!(market::list_members))
         .routes(routes!(orders::submit_order))
         .routes(routes!(orders::get_order))
+        .routes(routes!(orders::cancel_order))
+        .routes(routes!(dealers::submit_answers))
         .routes(routes!(dealers::submit_quote))
         .routes(routes!(dealers::decline_request))
         .routes(routes!(dealers::get_controls))

@@ -12,7 +12,7 @@ use super::parameters::{MAX_PAGE_ITEMS, parse_wait};
 use crate::{
     error::{ErrorResponse, Result},
     events::Subscription,
-    extract::{Body, Caller, Path, Query},
+    extract::{Body, Caller, EmptyBody, Path, Query},
     model::{NewOrder, Order, Receipt},
 };
 
@@ -63,6 +63,28 @@ pub(super) async fn get_order(
 ) -> Result<Json<Order>> {
     report_order(&caller, parameters, async {
         Ok(caller.client.get_order(caller.get_member(), order_id).await?)
+    })
+    .await
+}
+
+/// Cancel an order
+///
+/// Answers once the cancellation is durable. An auction that has already started can still end in a trade, so the
+/// status `failed` is provisional until `is_final`. An order that has traded or failed keeps its status.
+#[utoipa::path(post, path = "/v1/orders/{order_id}/cancel", tag = "orders",
+    params(("order_id" = String, Path), OrderParameters),
+    responses(
+        (status = 200, description = "The order's status.", body = Order),
+        (status = 404, description = "`not_found`: the member has no such order.", body = ErrorResponse),
+    ))]
+pub(super) async fn cancel_order(
+    caller: Caller,
+    Path(order_id): Path<String>,
+    Query(parameters): Query<OrderParameters>,
+    _: EmptyBody,
+) -> Result<Json<Order>> {
+    report_order(&caller, parameters, async {
+        Ok(caller.client.cancel_order(caller.get_member(), order_id).await?)
     })
     .await
 }

@@ -61,12 +61,16 @@ impl PageParameters {
         Ok((first_index, parse_limit(self.limit)?))
     }
 
-    pub fn select_page<'a, S, T: ToSchema + From<&'a S>>(&self, items: &'a [S]) -> Result<Page<T>> {
+    pub fn select_page<'a, S, T: ToSchema>(
+        &self,
+        items: &'a [S],
+        convert_item: impl Fn(&'a S) -> T,
+    ) -> Result<Page<T>> {
         let (first_index, limit) = self.parse()?;
         let first_index = first_index.min(items.len() as u64) as usize;
         let end_index = items.len().min(first_index + limit);
         Ok(Page {
-            items: items[first_index..end_index].iter().map(T::from).collect(),
+            items: items[first_index..end_index].iter().map(convert_item).collect(),
             next_cursor: (end_index < items.len()).then(|| end_index.to_string()),
         })
     }
