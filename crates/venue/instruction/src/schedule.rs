@@ -3,7 +3,7 @@
 //! The root selects a [`Rotation`], so members agree without a message while they agree on who is absent. A turn
 //! passes on at once if its owner is absent. An owner that is present but achieves nothing loses it only when the
 //! delay is evidently its own: ledger time has advanced by twice what turns usually take, and this member's
-//! batches of the same age have executed.
+//! batches of the same age have executed. A member without recent batches compares with those of three others.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -152,17 +152,21 @@ impl Schedule {
     /// that is later than `certified_ledger_ms`.
     pub fn list_overdue_batches(&mut self, now_ms: u64, certified_ledger_ms: u64) -> (Vec<BatchId>, bool) {
         let (mut overdue, mut needs_header) = (Vec::new(), false);
+        let mut oldest_correct_ms = None;
         while let Some(&(timer_ms, id)) = self.timers.first()
             && timer_ms <= now_ms
         {
             let timeout_ms = self.compute_timeout_ms(now_ms);
+            let oldest_correct_ms =
+                *oldest_correct_ms.get_or_insert_with(|| self.find_oldest_correct_turn_ms(now_ms));
             let turn = self.turns.get_mut(&id).expect("every timer has a turn");
             self.timers.pop_first();
             turn.timer_ms = now_ms + RECHECK_INTERVAL_MS;
             self.timers.insert((turn.timer_ms, id));
             let elapsed_ms = certified_ledger_ms.saturating_sub(turn.started.ledger_ms);
             let oldest_own_ms = self.own_turns.first().map_or(u64::MAX, |(started_ms, _)| *started_ms);
-            let is_equally_slow = oldest_own_ms <= turn.started.now_ms + COMPARISON_MARGIN_MS;
+            let is_equally_slow =
+                oldest_own_ms.min(oldest_correct_ms) <= turn.started.now_ms + COMPARISON_MARGIN_MS;
             let is_overloaded = now_ms.saturating_sub(oldest_own_ms) > TURN_MS;
             if (turn.is_short && !is_overloaded)
                 || elapsed_ms >= if is_equally_slow { MAX_TURN_MS } else { timeout_ms }
@@ -173,6 +177,22 @@ impl Schedule {
             }
         }
         (overdue, needs_header)
+    }
+
+    /// Returns the earliest time since which three members have had a turn open. One of them is correct.
+    ///
+    /// It is `u64::MAX` if this member has recently completed a turn, which is the better comparison.
+    fn find_oldest_correct_turn_ms(&self, now_ms: u64) -> u64 {
+        let Conduct { turn_end_ms, .. } = self.conduct[self.member_index];
+        if turn_end_ms > 0 && now_ms < turn_end_ms + MAX_TURN_MS {
+            return u64::MAX;
+        }
+        let mut starts_ms = [u64::MAX; VENUE_COMMITTEE_SIZE];
+        for turn in self.turns.values().filter(|turn| turn.has_proposal) {
+            starts_ms[turn.owner] = starts_ms[turn.owner].min(turn.started.now_ms);
+        }
+        starts_ms.sort_unstable();
+        starts_ms[INSTRUCTION_THRESHOLD - 1]
     }
 
     /// Penalizes the owner, and passes its turn on.

@@ -97,9 +97,19 @@ fn prove_nothing_twice_while_the_ledger_is_halted() {
 
 #[test]
 fn merge_queued_batches_and_prove_nothing_twice_while_every_prover_is_slow() {
+    check_slow_provers(None);
+}
+
+#[test]
+fn take_no_turn_from_equally_slow_provers_as_a_member_without_a_batch() {
+    check_slow_provers(Some(3));
+}
+
+fn check_slow_provers(idle_index: Option<usize>) {
     let mut quorum = Quorum::start(Parameters::default());
     quorum.simulation.conditions.job_delay_ms = 3_000..=3_200;
-    let batches: Vec<_> = (0..28).map(|_| quorum.create_batch(1)).collect();
+    let batches = std::iter::repeat_with(|| quorum.create_batch(1));
+    let batches: Vec<_> = batches.filter(|batch| Some(list_turns(batch)[0]) != idle_index).take(28).collect();
     for batch in &batches {
         quorum.send_batch(batch);
         quorum.simulation.run_for(10);
