@@ -329,6 +329,12 @@ pub(crate) fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
         quantity: line.quantity,
         limit_price: line.limit_price,
     });
+    // A package states its currency values, since those of a running network may differ from the workload's.
+    let is_cash_currency = |currency| {
+        order.lines.iter().any(|line| workload.get_instrument(line.instrument_index).currency == currency)
+    };
+    let currency_values = (workload.currency_values.iter().take_while(|_| order.lines.len() > 1))
+        .filter_map(|(&currency, &value)| is_cash_currency(currency).then_some((currency, value)));
     NewOrder {
         order_id: order.id.to_string(),
         reference: order.id.to_string(),
@@ -342,6 +348,6 @@ pub(crate) fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
         settlement_date: None,
         lifetime_ms: Some(MAX_LIFETIME_MS),
         received_unix_ms: None,
-        currency_values: Vec::new(),
+        currency_values: currency_values.collect(),
     }
 }
