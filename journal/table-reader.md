@@ -35,3 +35,21 @@ rows, loaded as empty.
 
 The two changes were not timed apart. The first version's profile was flat: the CSV parser took 10%, and no other function
 more than 7%. The loaded workload keeps 400 MiB. Loading happens once, before the clock starts, so it stays on one thread.
+
+## Second version: nothing is dropped silently
+
+A review on real processes showed that the reader's tolerance lost data. An unclosed quote swallowed two of three orders, a
+truncated row lost its limit, `1,050` became a quantity of 1, and an id saved as `2.02701E+15` traded again.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Row width | Exactly the header's | Allowing empty extra cells: that is what an unquoted `1,050` looks like before an empty last column |
+| An unclosed quote | Refuse a cell with a line break and a whole row's delimiters | Refusing every line break: comments have them. Checking only at the end of the file: a second stray quote closes the first. |
+| `457,000` beside `99.75` | Now read as thousands, in amount columns only | Refusing it, as before: it is the ordinary format of a quantity |
+| Ids | Refuse the altered forms, and leading zeros, whose loss leaves no evidence | Refusing all numeric ids: most order systems use them. Asking the gateway for each zero-padded form: up to 19 lookups an order. |
+
+**What failed.** The first rule for data above the header refused the title `Month end; final, v2` over a two-column table.
+A narrow row now counts as data only directly above the header.
+
+The generator of variants wrote 230 versions of an order file, an instrument file, `currencies.csv` and `market.toml`. None crashed,
+and no amount was misread. Exponents are still refused, and an id in another Unicode normal form is another id.
