@@ -1,6 +1,10 @@
 //! Independent firms create and run one network at the command line. Each has its own directory and loopback
 //! address, and they exchange only published files.
 
+#[path = "ceremony/operation.rs"]
+mod operation;
+mod support;
+
 use std::{
     collections::BTreeSet,
     fs,
@@ -17,15 +21,18 @@ use vireo_harness::network::Endpoints;
 use vireo_runtime::read_key_file;
 use walkdir::WalkDir;
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vireo");
+use self::support::EXECUTABLE;
+
 const INSTRUMENTS: &str = "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,\
                            issue_date,maturity_date\nEURUSD,fx,USD,EUR,,,,,\n";
+const BUILD_MARKET: &str = "ceremony build-market --instruments instruments.csv";
 /// EURUSD at 1.09.
 const QUOTED_PRICE: u64 = 1_090_000_000_000;
 
 /// Its nodes are stopped on drop.
 struct Firm {
     directory: PathBuf,
+    executable: PathBuf,
     host: String,
     next_port: u16,
 }
@@ -33,11 +40,11 @@ struct Firm {
 impl Firm {
     fn new(directory: PathBuf) -> Self {
         fs::create_dir_all(&directory).unwrap();
-        Self { directory, host: generate_loopback_host(), next_port: 7000 }
+        Self { directory, executable: EXECUTABLE.into(), host: generate_loopback_host(), next_port: 7000 }
     }
 
     fn spawn_command(&self, arguments: &str) -> Child {
-        let mut command = Command::new(EXECUTABLE);
+        let mut command = Command::new(&self.executable);
         command.args(arguments.split(' ')).env("VIREO_NETWORK", ".").current_dir(&self.directory);
         command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     }
@@ -118,11 +125,10 @@ fn exchange_files(firms: &[Firm], relative_path: &str) {
     }
 }
 
-#[test]
-fn create_a_network_among_separate_firms_and_trade_on_it() {
-    let root = TempDir::new().unwrap();
-    let mut firms: Vec<_> =
-        (0..12).map(|index| Firm::new(root.path().join(format!("firm-{index}")))).collect();
+/// Returns seven venue firms, a client, a dealer, a custodian, and two settlement firms that use `settlement_executable`.
+fn run_ceremony(root: &Path, settlement_executable: &Path) -> Vec<Firm> {
+    let mut firms: Vec<_> = (0..12).map(|index| Firm::new(root.join(format!("firm-{index}")))).collect();
+    firms[10..].iter_mut().for_each(|firm| firm.executable = settlement_executable.to_owned());
     let [venue_firms @ .., client, dealer, custodian, _, _] = &mut firms[..] else { unreachable!() };
     venue_firms[0].run_command("ceremony create-plan --profile 1x1x1 --settlement-date 2027-01-29");
     venue_firms[0].run_command("ceremony create-key --name venue-0-bond --purpose bond");
@@ -159,13 +165,19 @@ fn create_a_network_among_separate_firms_and_trade_on_it() {
     ["market.toml", "instruments.csv", "members"]
         .into_iter()
         .for_each(|path| exchange_files(market_firms, path));
-    let build_market = "ceremony build-market --instruments instruments.csv";
-    assert_eq!(run_concurrently(market_firms, |_| build_market.into()).len(), 1);
+    assert_eq!(run_concurrently(market_firms, |_| BUILD_MARKET.into()).len(), 1);
+    firms
+}
 
+#[test]
+fn create_a_network_among_separate_firms_and_trade_on_it() {
+    let root = TempDir::new().unwrap();
+    let firms = run_ceremony(root.path(), Path::new(EXECUTABLE));
+    let settlement_firm = &firms[10];
     check_each_key_has_one_copy(root.path());
     refuse_inconsistent_files(settlement_firm);
     let edit = [r#""role": "client""#, r#""role": "dealer""#];
-    firms[0].check_edit("members/gateway-client-0.json", edit, build_market, &["member C1: signature"]);
+    firms[0].check_edit("members/gateway-client-0.json", edit, BUILD_MARKET, &["member C1: signature"]);
     refuse_invalid_configurations(settlement_firm);
 
     run_concurrently(&firms, |_| "network up --directory .".into());
