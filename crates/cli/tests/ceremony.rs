@@ -190,7 +190,11 @@ fn create_a_network_among_separate_firms_and_trade_on_it() {
 fn check_each_key_has_one_copy(root: &Path) {
     let contents: Vec<_> = list_files(root).map(|path| (fs::read_to_string(&path).unwrap(), path)).collect();
     let keys: Vec<_> = contents.iter().filter(|(_, path)| path.extension().unwrap() == "key").collect();
-    assert_eq!(keys.len(), 34 + 5 + 1 + 4 + 2, "nodes, operators, the bond, command keys and API keys");
+    assert_eq!(
+        keys.len(),
+        34 + 5 + 2 + 4 + 2,
+        "nodes, operators, the bond and the price publisher, command keys and API keys"
+    );
     for (key, path) in keys {
         let copy_count = contents.iter().filter(|(content, _)| content.contains(key.trim())).count();
         assert_eq!(copy_count, 1, "{}", path.display());

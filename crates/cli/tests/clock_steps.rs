@@ -22,8 +22,6 @@ use vireo_settlement::MAX_CLOCK_SKEW_MS;
 use self::support::{EXECUTABLE, TestDirectory, wait_until};
 
 const HOUR_SECONDS: i64 = 3_600;
-/// Two rounds of leaders.
-const OBSERVED_BLOCK_COUNT: u64 = 32;
 
 struct SteppedNetwork {
     runtime: Runtime,
@@ -148,7 +146,7 @@ fn report_a_node_that_started_on_a_wrong_clock_as_not_ready_until_it_is_correcte
     let network = SteppedNetwork::start();
     network.set_offsets([0], -600);
     network.network.restart_node("settlement-0").unwrap();
-    network.wait_for_blocks(OBSERVED_BLOCK_COUNT);
+    network.wait_for_blocks(16);
     wait_until(|| network.request_readiness(0) == Some(false));
     network.unlink_shared_memory();
     network.set_offsets([0], 0);
@@ -156,6 +154,7 @@ fn report_a_node_that_started_on_a_wrong_clock_as_not_ready_until_it_is_correcte
     network.kill_spare_nodes();
     network.wait_for_blocks(8);
 
-    network.network.kill_node("settlement-10").unwrap();
+    // The node cannot tell this from a partition, behind which the other 11 would go on.
+    (5..11).for_each(|index| network.network.kill_node(&format!("settlement-{index}")).unwrap());
     wait_until(|| network.request_readiness(0) == Some(false));
 }

@@ -25,7 +25,11 @@ impl UserDirectory {
         // The user may have no access to the build directory.
         fs::copy(EXECUTABLE, directory.0.get_path("vireo")).unwrap();
         chown(directory.0.get_root(), getuid().is_root().then_some(UNPRIVILEGED_ID), None).unwrap();
-        assert!(directory.read_output("./vireo network up --directory net --profile 1x1x1").starts_with("Created"));
+        assert!(
+            directory
+                .read_output("./vireo network up --directory net --profile 1x1x1")
+                .starts_with("Created")
+        );
         directory
     }
 
@@ -45,7 +49,13 @@ impl UserDirectory {
     /// Returns the name, state, process id, address, height, CPU time and peak memory of [`NODE_NAME`].
     fn read_status_row(&self) -> Vec<String> {
         let status = self.read_output("./vireo network status --directory net");
-        status.lines().find(|line| line.starts_with(NODE_NAME)).unwrap().split_whitespace().map(str::to_owned).collect()
+        status
+            .lines()
+            .find(|line| line.starts_with(NODE_NAME))
+            .unwrap()
+            .split_whitespace()
+            .map(str::to_owned)
+            .collect()
     }
 
     fn send_signal(&self, signal: Signal) {
@@ -64,7 +74,8 @@ fn hide_a_node_from_its_own_user_and_still_account_for_it() {
     let directory = UserDirectory::start_network();
     directory.send_signal(Signal::KILL);
     wait_until(|| directory.read_status_row()[1] == "stopped");
-    let mut command = directory.create_command(&format!("./vireo node --config net/nodes/{NODE_NAME}/config.toml"));
+    let mut command =
+        directory.create_command(&format!("./vireo node --config net/nodes/{NODE_NAME}/config.toml"));
     let node = KillOnDrop(command.spawn().unwrap());
     wait_until(|| directory.read_status_row()[1] == "ready");
     let row = directory.read_status_row();
@@ -72,7 +83,8 @@ fn hide_a_node_from_its_own_user_and_still_account_for_it() {
     assert!(row[5].parse::<f64>().is_ok() && row[6].parse::<u64>().unwrap() > 0, "{row:?}");
 
     let ordinary_process = KillOnDrop(directory.create_command("sleep 600").spawn().unwrap());
-    let read_root = |process: &KillOnDrop| directory.read_output(&format!("readlink /proc/{}/root", process.0.id()));
+    let read_root =
+        |process: &KillOnDrop| directory.read_output(&format!("readlink /proc/{}/root", process.0.id()));
     wait_until(|| read_root(&ordinary_process) == "/\n");
     assert_eq!(read_root(&node), "");
     assert_eq!(directory.read_output("./vireo network down --directory net"), "Stopped 34 processes\n");

@@ -16,7 +16,11 @@ use crate::{EXECUTABLE, Firm, run_ceremony, run_concurrently, settle_a_trade, su
 
 fn find_settlement_executable() -> PathBuf {
     let path = Path::new(EXECUTABLE).with_file_name("vireo-settlement");
-    assert!(path.exists(), "{} is missing; test with --workspace, or build vireo-settlement-cli", path.display());
+    assert!(
+        path.exists(),
+        "{} is missing; test with --workspace, or build vireo-settlement-cli",
+        path.display()
+    );
     path
 }
 
@@ -28,12 +32,20 @@ fn copy_files(sender: &Firm, recipient: &Firm, relative_paths: &[&str]) {
 
 /// Returns the body of a successful response.
 fn fetch_text(url: &str, token: &str) -> Option<String> {
-    let output = Command::new("curl").args(["--silent", "--fail", "--noproxy", "*", "--oauth2-bearer", token, url]).output().unwrap();
+    let output = Command::new("curl")
+        .args(["--silent", "--fail", "--noproxy", "*", "--oauth2-bearer", token, url])
+        .output()
+        .unwrap();
     output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
 }
 
 fn list_process_ids(firm: &Firm) -> Vec<i32> {
-    Network::attach(&firm.directory).unwrap().measure_usage().iter().filter_map(|usage| usage.process_id).collect()
+    Network::attach(&firm.directory)
+        .unwrap()
+        .measure_usage()
+        .iter()
+        .filter_map(|usage| usage.process_id)
+        .collect()
 }
 
 fn format_sign_command(operator_index: usize) -> String {
@@ -59,8 +71,14 @@ fn trade_on_settlement_nodes_that_only_the_settlement_executable_operates() {
     firm.run_command(&format!(
         "{configure_node} --metrics-address {host}:7100 --console-address {host}:7101 --set log_format=json --set worker_thread_count=2"
     ));
-    firm.check_error(&format!("{configure_node} --set worker_threads=2"), &["unknown field `worker_threads`"]);
-    firm.check_error(&format!("{configure_node} --set market_file=market.json"), &["must not have a market_file"]);
+    firm.check_error(
+        &format!("{configure_node} --set worker_threads=2"),
+        &["unknown field `worker_threads`"],
+    );
+    firm.check_error(
+        &format!("{configure_node} --set market_file=market.json"),
+        &["must not have a market_file"],
+    );
     for arguments in [
         &format!("ceremony create-node --name gateway --role gateway --address {host}:7102"),
         "node --config ../firm-0/nodes/decision-0-0/config.toml",
@@ -69,7 +87,9 @@ fn trade_on_settlement_nodes_that_only_the_settlement_executable_operates() {
     }
 
     run_concurrently(&firms, |_| "network up --directory .".into());
-    assert!(fetch_text(&format!("http://{host}:7100/metrics"), "none").unwrap().contains("vireo_consensus_view"));
+    assert!(
+        fetch_text(&format!("http://{host}:7100/metrics"), "none").unwrap().contains("vireo_consensus_view")
+    );
     let console_url = Endpoints::load(&firm.directory).unwrap().console_url.unwrap();
     fetch_text(&format!("{console_url}api/overview"), "none").unwrap();
     assert!(fs::read_to_string(firm.directory.join("nodes/settlement-0/node.log")).unwrap().starts_with('{'));
@@ -81,7 +101,10 @@ fn trade_on_settlement_nodes_that_only_the_settlement_executable_operates() {
     assert_eq!(list_process_ids(firm).iter().filter(|id| !old_ids.contains(id)).count(), 8);
 
     copy_files(&firms[2], firm, &["keys/operator-2.key"]);
-    apply_change([&firms[0], &firms[1], firm], "replace-operators --threshold 2 --operators operator-0 operator-1 operator-2");
+    apply_change(
+        [&firms[0], &firms[1], firm],
+        "replace-operators --threshold 2 --operators operator-0 operator-1 operator-2",
+    );
     settle_a_trade(&firms[7], &firms[8], &firms[9]);
 }
 
@@ -93,11 +116,23 @@ fn refuse_lying_nodes_and_floods_outside_a_test_network() {
     let custodian = &firms[9];
     fs::write(custodian.directory.join("faults.json"), "{}").unwrap();
     let expected = "runs only on a test network";
-    custodian.check_error("faulty-node --config nodes/issuer-0/config.toml --faults faults.json", &[expected]);
+    custodian
+        .check_error("faulty-node --config nodes/issuer-0/config.toml --faults faults.json", &[expected]);
 
     let node = Endpoints::load(&custodian.directory).unwrap().get_node("challenger-0").unwrap().clone();
-    let flood = Flood { duration_ms: 1, fraction: 0.0, timing: FloodTiming::Immediate, invalid_per_second: 0, invalid_batch_size: 1 };
-    let call = call_challenger(node.read_operator_key().unwrap(), node.key, node.address, ChallengerCall::StartFlood(flood));
+    let flood = Flood {
+        duration_ms: 1,
+        fraction: 0.0,
+        timing: FloodTiming::Immediate,
+        invalid_per_second: 0,
+        invalid_batch_size: 1,
+    };
+    let call = call_challenger(
+        node.read_operator_key().unwrap(),
+        node.key,
+        node.address,
+        ChallengerCall::StartFlood(flood),
+    );
     assert!(Runtime::new().unwrap().block_on(call).unwrap_err().to_string().contains(expected));
 }
 
@@ -108,7 +143,9 @@ fn serve_the_commands_of_a_firm_that_joined_after_genesis() {
     run_concurrently(&firms, |_| "network up --directory .".into());
     let (operator, custodian, joiner) = (&firms[0], &firms[9], Firm::new(root.path().join("joiner")));
     let host = &joiner.host;
-    joiner.run_command(&format!("ceremony create-node --name late --role gateway --address {host}:7000 --rest-address {host}:7001"));
+    joiner.run_command(&format!(
+        "ceremony create-node --name late --role gateway --address {host}:7000 --rest-address {host}:7001"
+    ));
     joiner.run_command("ceremony add-member --gateway late --id C2 --role client");
     copy_files(operator, &joiner, &["genesis.json", "addresses.json", "market.json"]);
     joiner.run_command("network up --directory .");
@@ -138,8 +175,12 @@ fn serve_the_commands_of_a_firm_that_joined_after_genesis() {
     }
 
     // Python's `Client.from_network` reads these fields.
-    let endpoints: Value = serde_json::from_slice(&fs::read(joiner.directory.join("endpoints.json")).unwrap()).unwrap();
-    let [id, url, token] = ["member_id", "rest_url", "token"].map(|key| endpoints["gateways"][0][key].as_str().unwrap());
+    let endpoints: Value =
+        serde_json::from_slice(&fs::read(joiner.directory.join("endpoints.json")).unwrap()).unwrap();
+    let [id, url, token] =
+        ["member_id", "rest_url", "token"].map(|key| endpoints["gateways"][0][key].as_str().unwrap());
     assert_eq!(id, "C2");
-    wait_until(|| fetch_text(&format!("{url}/v1/balances"), token).is_some_and(|body| body.contains("4000.00")));
+    wait_until(|| {
+        fetch_text(&format!("{url}/v1/balances"), token).is_some_and(|body| body.contains("4000.00"))
+    });
 }

@@ -88,9 +88,7 @@ impl Driver {
                     Event::Failed(error) => return Err(error),
                 };
                 metrics.record_input(now, &input);
-                if let Input::Finalized { digest, .. } = &input {
-                    self.shared.participation.record_finalization(digest);
-                }
+                self.shared.participation.record_input(&input, self.shared.is_voting());
                 if let Input::StoreSynced { certified, .. } = &input
                     && let Some(header) = certified.last()
                     && header.change_count > self.shared.latest.get_configuration().get_change_count()

@@ -100,7 +100,7 @@ impl Shared {
 
     /// Until the node has backfilled, removing another could lose history.
     fn is_ready(&self) -> bool {
-        self.participation.is_active() && self.history.has_backfilled()
+        self.is_voting() && self.participation.is_active() && self.history.has_backfilled()
     }
 
     fn is_voting(&self) -> bool {

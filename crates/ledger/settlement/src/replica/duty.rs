@@ -334,7 +334,13 @@ mod tests {
     fn keep_ledger_time_at_real_speed_across_a_step_of_all_clocks_with_five_lying_leaders() {
         let (elapsed_ms, lead_ms) = (VIEW_COUNT * BLOCK_INTERVAL_MS, MAX_CLOCK_SKEW_MS + CLOCK_ERROR_MS);
         for step_ms in [0, -400, -900, -1_500, -15_000, -39_600_000, 39_600_000] {
-            let max_ms = elapsed_ms + lead_ms + if step_ms == 0 { 0 } else { 1_000 };
+            // Each real step lets liars backdate the block that crosses it once. A forward one adds `max_time_step_ms` too.
+            let gain_ms = match step_ms {
+                ..0 => 2 * MAX_CLOCK_SKEW_MS,
+                0 => 0,
+                1.. => 1_000 + MAX_TIMESTAMP_AGE_MS + MAX_CLOCK_SKEW_MS,
+            };
+            let max_ms = elapsed_ms + lead_ms + gain_ms;
             for seed in 0..SETTLEMENT_NODE_COUNT as u64 {
                 let actual_ms = measure_ledger_time_ms(seed, step_ms);
                 assert!(
