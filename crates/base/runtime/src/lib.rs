@@ -1,5 +1,6 @@
 //! The driver that runs a synchronous core behind sockets, timers, worker threads and a durable log.
 
+mod budgets;
 mod changes_file;
 mod clock;
 mod config;
@@ -20,6 +21,7 @@ pub mod simulation;
 mod status;
 mod workers;
 
+pub use budgets::{Budget, Budgets};
 pub use changes_file::{CHANGES_FILE, ChangeReceipt, read_changes, read_configuration, write_changes};
 pub use clock::{SystemClock, WallClock};
 pub use config::{Addresses, NodeConfig, Role};

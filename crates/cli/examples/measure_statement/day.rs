@@ -113,6 +113,7 @@ fn create_claim(
         lines: vec![network.create_line(BOND_ID, Side::Buy, &quantity, None)],
         dealers: vec![dealer.keys.get_account()],
         venues: vec![venue],
+        min_quote_expiry_ms: 0,
         is_claim_allowed: true,
         expiry_ms,
         funding: client_funding,

@@ -95,7 +95,12 @@ fn add_auction(
         None => network.load_gateway_config(&client.id)?.data_directory.join(AUCTION_DIRECTORY),
     };
     let mut result = Err(anyhow!("{} has no notice of this auction", directory.display()));
-    for (certificate, notice) in find_match_notices(&directory, &trade.reference.trade_digest)? {
+    let (Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. }) =
+        disclosure.first_receipt.get_event()
+    else {
+        return result;
+    };
+    for (certificate, notice) in find_match_notices(&directory, effects)? {
         let auction = Some(CertifiedAuction::new(certificate, notice.decision, notice.quotes));
         let candidate = Disclosure { auction, ..disclosure.clone() };
         match candidate.verify(&network.configuration, market) {

@@ -88,6 +88,7 @@ impl Signer {
                 lines: vec![line.clone()],
                 dealers: vec![dealer.get_account()],
                 venues: vec![venue],
+                min_quote_expiry_ms: 0,
                 is_claim_allowed: true,
                 expiry_ms: *expiry_ms,
                 funding: cash,

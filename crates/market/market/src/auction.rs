@@ -2,12 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Opening, Secret, impl_redacted_debug};
-use vireo_protocol::{
-    AssetId, LineValues, Party, compute_change, compute_margin, compute_score, list_input_assets,
-};
+use vireo_protocol::{AssetId, LineValues, Party, compute_margin, compute_score, list_input_assets};
 
 use crate::{
-    CurrencyValue, Order, Quote, RankedLine, Request, Response,
+    Order, Quote, RankedLine, Request, Response,
     messages::QuotedPrices,
     ranking::{NetCost, compute_cash},
 };
@@ -20,13 +18,11 @@ pub struct Auction {
     pub responses: Vec<Response>,
 }
 
-/// Why an auction has no trade.
+/// Why an auction has no trade. It tells the client nothing about a dealer's holdings or prices.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Unmatched {
-    /// No quote is within every limit.
+    /// Every dealer has declined, or quoted outside a limit, beyond the input notes or for too short a time.
     NoTrade,
-    /// The client's input notes do not cover the best quote, which requires these amounts.
-    Underfunded { required_amounts: Vec<(AssetId, u64)> },
     /// No quote can trade, and a named dealer did not answer before the quote timeout.
     Timeout,
 }
@@ -43,7 +39,7 @@ pub struct Candidate<'a> {
 
 pub struct Match<'a> {
     pub winner: Candidate<'a>,
-    /// The other quotes that the evidence compares with the winner.
+    /// The other quotes that the client could have traded on, best first.
     pub rivals: Vec<Candidate<'a>>,
 }
 
@@ -51,29 +47,12 @@ impl Match<'_> {
     /// Returns the winning quote, then its rivals best first.
     pub fn list_ranked_prices(&self) -> Vec<QuotedPrices> {
         ([&self.winner].into_iter().chain(&self.rivals))
-            .map(|candidate| {
-                describe_quote(candidate.quote, Some(compute_score(&candidate.lines).1.blinding))
+            .map(|candidate| QuotedPrices {
+                dealer: candidate.quote.authorization.body.dealer,
+                prices: candidate.quote.terms.prices.clone(),
+                score_blinding: Some(compute_score(&candidate.lines).1.blinding),
             })
             .collect()
-    }
-
-    /// Returns [`Self::list_ranked_prices`], then the quotes of `auction` that are not ranked.
-    pub fn list_quoted_prices(&self, auction: &Auction) -> Vec<QuotedPrices> {
-        let mut quotes = self.list_ranked_prices();
-        for quote in auction.responses.iter().filter_map(Response::as_quote) {
-            if quotes.iter().all(|listed| listed.dealer != quote.authorization.body.dealer) {
-                quotes.push(describe_quote(quote, None));
-            }
-        }
-        quotes
-    }
-}
-
-fn describe_quote(quote: &Quote, score_blinding: Option<vireo_crypto::Blinding>) -> QuotedPrices {
-    QuotedPrices {
-        dealer: quote.authorization.body.dealer,
-        prices: quote.terms.prices.clone(),
-        score_blinding,
     }
 }
 
@@ -113,11 +92,45 @@ impl Request {
     }
 }
 
-impl<'a> Candidate<'a> {
-    fn new(order: &Order, quote: &'a Quote, order_values: &[LineValues<Opening>]) -> Option<Self> {
+/// A quote within every limit of an order, with the cash of each line.
+struct PricedQuote<'a> {
+    quote: &'a Quote,
+    cash: Vec<u64>,
+}
+
+impl<'a> PricedQuote<'a> {
+    fn new(order: &Order, quote: &'a Quote) -> Option<Self> {
+        let (authorization, terms, prices) = (order.get_authorization(), &order.terms, &quote.terms.prices);
+        let cash = order.request.compute_cash(prices)?;
+        let is_complete = [authorization.lines.len(), terms.limits.len(), prices.len()] == [cash.len(); 3];
+        let is_firm =
+            quote.authorization.body.expiry_ms >= terms.min_quote_expiry_ms.min(authorization.expiry_ms);
+        let is_within_limits =
+            (authorization.lines.iter().zip(prices).zip(&terms.limits)).all(|((line, &price), &limit)| {
+                compute_margin(line.assets.side, i128::from(price), limit.into()) >= 0
+            });
+        (is_complete && !cash.is_empty() && is_firm && is_within_limits).then_some(Self { quote, cash })
+    }
+
+    /// Returns a key that is lowest for the best quote: a package's net cost, then the price line by line.
+    fn compute_rank(&self, order: &Order) -> (NetCost, Vec<i128>) {
+        let sides = order.get_authorization().lines.iter().map(|line| line.assets.side);
+        let legs = sides.clone().zip(self.cash.iter().map(|&cash| cash.into()));
+        let prices = sides
+            .zip(&self.quote.terms.prices)
+            .map(|(side, &price)| -compute_margin(side, i128::from(price), 0));
+        (NetCost::new(legs, &order.terms.currency_values), prices.collect())
+    }
+
+    fn is_affordable(&self, order: &Order) -> bool {
+        let legs = order.request.sum_legs(Party::Client, &self.cash);
+        is_funded(&order.get_authorization().inputs, &order.terms.funding, &legs)
+    }
+
+    fn into_candidate(self, order: &Order, order_values: &[LineValues<Opening>]) -> Candidate<'a> {
+        let Self { quote, cash } = self;
         let trade_secret =
             order.terms.client_secret.derive_secret("vireo/trade-secret", &quote.terms.dealer_secret);
-        let cash = order.request.compute_cash(&quote.terms.prices)?;
         let priced_lines = order_values.iter().zip(quote.terms.list_price_openings()).zip(cash).enumerate();
         let lines = priced_lines
             .map(|(index, ((line, price), cash))| LineValues {
@@ -125,23 +138,8 @@ impl<'a> Candidate<'a> {
                 cash: derive_cash_opening(&trade_secret, index, cash),
                 ..*line
             })
-            .collect::<Vec<_>>();
-        let is_complete =
-            [order.get_authorization().lines.len(), quote.terms.prices.len()] == [lines.len(); 2];
-        (is_complete && !lines.is_empty()).then_some(Self { quote, trade_secret, lines })
-    }
-
-    fn is_within_limits(&self) -> bool {
-        self.lines
-            .iter()
-            .all(|line| compute_margin(line.assets.side, line.price.value, line.limit.value) >= 0)
-    }
-
-    /// Returns a key that is lowest for the best quote: a package's net cost, then the price line by line.
-    fn compute_rank(&self, currency_values: &[CurrencyValue]) -> (NetCost, Vec<i128>) {
-        let legs = self.lines.iter().map(|line| (line.assets.side, line.cash.value));
-        let prices = self.lines.iter().map(|line| -compute_margin(line.assets.side, line.price.value, 0));
-        (NetCost::new(legs, currency_values), prices.collect())
+            .collect();
+        Candidate { quote, trade_secret, lines }
     }
 }
 
@@ -151,9 +149,28 @@ impl Auction {
         self.responses.len() == self.order.terms.dealers.len()
     }
 
+    /// Returns whether [`Self::select_winner`] finds a winner, without deriving any opening.
+    pub fn has_winner(&self) -> bool {
+        !self.rank_quotes().is_empty()
+    }
+
+    /// Returns the winner and then its rivals, or nothing if there is no winner.
+    fn rank_quotes(&self) -> Vec<PricedQuote<'_>> {
+        let (order, quotes) = (&self.order, self.responses.iter().filter_map(Response::as_quote));
+        let mut quotes: Vec<_> = quotes.filter_map(|quote| PricedQuote::new(order, quote)).collect();
+        quotes.sort_by_cached_key(|quote| quote.compute_rank(order));
+        if !quotes.first().is_some_and(|best| best.is_affordable(order)) {
+            return Vec::new();
+        }
+        quotes.retain(|quote| quote.is_affordable(order));
+        quotes
+    }
+
     /// Applies the auction rule to an auction that a [`crate::Verifier`] has accepted.
     ///
-    /// The best quote within every limit wins, and an exact tie goes to the lowest dealer key.
+    /// Of the quotes that are within every limit and last until `min_quote_expiry_ms`, the best one wins if the
+    /// client's input notes cover it. An exact tie goes to the lowest dealer key. A quote that does not win an auction
+    /// wins none that has the same responses and more.
     pub fn select_winner(&self) -> Result<Match<'_>, Unmatched> {
         let order = &self.order;
         let authorization = order.get_authorization();
@@ -169,27 +186,10 @@ impl Auction {
                 cash: Opening::default(),
             })
             .collect();
-        let quotes = self.responses.iter().filter_map(Response::as_quote);
-        let mut candidates: Vec<_> =
-            quotes.filter_map(|quote| Candidate::new(order, quote, &order_values)).collect();
-        // A single line keeps its quotes beyond the limit, so that the evidence does not count those within it.
-        if order_values.len() > 1 {
-            candidates.retain(Candidate::is_within_limits);
-        }
-        candidates.sort_by_cached_key(|candidate| candidate.compute_rank(&order.terms.currency_values));
-        if !candidates.first().is_some_and(Candidate::is_within_limits) {
-            return Err(if self.is_complete() { Unmatched::NoTrade } else { Unmatched::Timeout });
-        }
-        let winner = candidates.remove(0);
-        let change =
-            compute_change(Party::Client, &authorization.inputs, &order.terms.funding, &winner.lines);
-        if !change.is_ok_and(|change| change.iter().all(|(_, opening)| opening.value >= 0)) {
-            let cash: Vec<u64> = winner.lines.iter().filter_map(|line| line.cash.get_amount()).collect();
-            return Err(Unmatched::Underfunded {
-                required_amounts: order.request.sum_legs(Party::Client, &cash),
-            });
-        }
-        Ok(Match { winner, rivals: candidates })
+        let mut candidates =
+            self.rank_quotes().into_iter().map(|quote| quote.into_candidate(order, &order_values));
+        let verdict = if self.is_complete() { Unmatched::NoTrade } else { Unmatched::Timeout };
+        Ok(Match { winner: candidates.next().ok_or(verdict)?, rivals: candidates.collect() })
     }
 }
 

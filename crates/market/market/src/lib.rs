@@ -36,7 +36,7 @@ pub use order::*;
 pub use proposal::MAX_ROLL_DAYS;
 pub use publication::PricePublication;
 pub use quote::*;
-pub use ranking::{CurrencyValue, RankedLine, open_scores};
+pub use ranking::{CurrencyValue, RankedLine, open_scores, pad_scores};
 pub use reference::*;
 pub use text_encoding::ParseError;
 pub use verifier::*;

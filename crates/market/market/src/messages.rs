@@ -6,15 +6,22 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Blinding, Commitment, Digest, PublicKey, impl_redacted_debug};
 use vireo_protocol::{
-    Decision, DecisionCertificate, Nullifier, ProvedDecision, VenueId,
+    Decision, DecisionCertificate, Memo, Nullifier, ProvedDecision, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
     wire::{Channel, Message},
 };
 
-use crate::{Auction, Order, Request, Response, Unmatched};
+use crate::{Auction, CurrencyValue, Order, Request, Response, Unmatched};
 
 /// How far beyond the quote timeout an order may expire. It bounds how long a venue keeps the order's witness.
 pub const MAX_ORDER_LIFETIME_MS: u64 = 120_000;
+/// How far beyond the quote timeout a client's gateway requires a quote to last.
+pub const REQUIRED_QUOTE_MARGIN_MS: u64 = 500;
+/// The share of the quote timeout, from the arrival of its request, for which a quote may wait for notes of its own.
+pub const MAX_NOTE_WAIT_PERCENT: u64 = 40;
+/// The share of the quote timeout after which a complete auction without a winner closes. A decline is faster than a
+/// quote that waits for notes, so an earlier verdict would show the client whether a dealer holds enough.
+pub const VERDICT_DELAY_PERCENT: u64 = MAX_NOTE_WAIT_PERCENT + 20;
 pub const MAX_FETCHED_DECISIONS: usize = 1_024;
 
 /// Returns the decision member to which gateways send a venue's orders unless they suspect it.
@@ -65,12 +72,27 @@ pub struct QuotedPrices {
 
 impl_redacted_debug!(QuotedPrices);
 
+/// A match as a gateway receives it. Neither its content nor its size depends on the losing dealers' answers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedNotice {
+    pub order_digest: Digest,
+    pub decision: ProvedDecision,
+    /// Present only for the winner's gateway.
+    pub winner: Option<PublicKey>,
+    /// Empty except for the client's gateway. Its key is in the ledger's event of the accepted trade, so a client whose
+    /// notes the ledger refuses sees no quote.
+    pub sealed_quotes: Memo,
+}
+
+/// An opened [`SealedNotice`].
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MatchNotice {
     pub order_digest: Digest,
     pub decision: ProvedDecision,
-    /// Best first. The client's gateway gets every quote, and the winner's gateway only its own.
+    /// The quotes that the client could have traded on, best first.
     pub quotes: Vec<QuotedPrices>,
+    /// See [`crate::AuctionTerms::currency_values`].
+    pub currency_values: Vec<CurrencyValue>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -89,11 +111,14 @@ pub enum ToMember {
     /// To a dealer, which sends the same response to every node that asks.
     Request { dealer: PublicKey, request: Request },
     /// To the clients and the winning dealers of a certified batch.
-    Matched { certificate: DecisionCertificate, notices: Vec<MatchNotice> },
+    Matched { certificate: DecisionCertificate, notices: Vec<SealedNotice> },
     /// To the client, from each member that has checked the auction. Five equal verdicts are the outcome.
     Unmatched { order_digest: Digest, verdict: Unmatched },
-    /// To dealers whose quotes did not win, as (order digest, dealer).
+    /// To dealers, as (order digest, dealer), from each signer of an auction: it has signed no decision in which the
+    /// quote wins, and will sign none. After five such reports the venue cannot certify the quote.
     Lost { quotes: Vec<(Digest, PublicKey)> },
+    /// To dealers, as (order digest, dealer), from each signer of an auction that closed without their responses.
+    Late { quotes: Vec<(Digest, PublicKey)> },
     /// The claims of a [`ToVenue::FetchDecisions`] for whose trades the sender has signed no decision.
     Unsigned { claims: Vec<Nullifier> },
 }

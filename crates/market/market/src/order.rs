@@ -87,6 +87,9 @@ pub struct AuctionTerms {
     pub dealers: Vec<PublicKey>,
     /// The committed limit of each line.
     pub limits: Vec<u64>,
+    /// A quote that expires before this ledger time, and before the order, cannot win. Its trade might reach the ledger
+    /// too late, which would let the dealer win without having to trade.
+    pub min_quote_expiry_ms: u64,
     /// The currency of each line of a package, with the value at which it is ranked. Empty for a single line.
     pub currency_values: Vec<crate::CurrencyValue>,
     /// The total of the input notes, in the order of [`vireo_protocol::list_input_assets`].

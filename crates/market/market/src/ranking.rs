@@ -140,6 +140,17 @@ pub fn open_scores(
     Some((side, scores.collect::<Option<_>>()?))
 }
 
+/// Extends `scores`, of which the first is the winner's, to `rival_count` rivals with copies of the winner's value.
+///
+/// A decision thus has one rival for each other named dealer, whether it declined, was late or quoted out of range.
+pub fn pad_scores(scores: &mut Vec<Opening>, rival_count: usize) {
+    let Some(&winner) = scores.first() else { return };
+    for index in scores.len()..=rival_count {
+        let salt = Secret::from_bytes(hash("vireo/padding-salt", &winner.blinding).0);
+        scores.push(Opening { blinding: salt.derive_blinding("vireo/padding-blinding", &index), ..winner });
+    }
+}
+
 /// The blinding is a hash of the prices and values, so the certified commitment fixes every one of them.
 fn derive_rival_blinding(salt: &Blinding, prices: &[u64], currency_values: &[CurrencyValue]) -> Blinding {
     Secret::from_bytes(hash("vireo/rival-salt", salt).0)

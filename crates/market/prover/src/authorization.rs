@@ -68,6 +68,8 @@ pub struct OrderDraft {
     pub venues: Vec<VenueId>,
     pub is_claim_allowed: bool,
     pub expiry_ms: u64,
+    /// See [`AuctionTerms::min_quote_expiry_ms`].
+    pub min_quote_expiry_ms: u64,
     pub funding: Funding,
 }
 
@@ -120,6 +122,7 @@ pub fn create_order_with_salt(
     let auction_terms = AuctionTerms {
         dealers,
         limits,
+        min_quote_expiry_ms: draft.min_quote_expiry_ms,
         currency_values: market.list_currency_values(&currencies, &draft.currency_values)?,
         funding: draft.funding.totals,
         client_secret: Secret::generate(rng),

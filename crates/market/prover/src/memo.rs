@@ -19,7 +19,7 @@ fn create_cipher(key: &Secret) -> Aes256GcmSiv {
 }
 
 /// Encrypts the concatenation of `head` and `items`, and returns it after the public `prefix`.
-fn seal_memo<T: BorshSerialize>(
+pub(crate) fn seal_memo<T: BorshSerialize>(
     prefix: &[u8],
     key: &Secret,
     head: &impl BorshSerialize,
@@ -38,7 +38,7 @@ fn decrypt_memo(key: &Secret, ciphertext: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
     create_cipher(key).decrypt(&Nonce::default(), ciphertext).ok().map(Zeroizing::new)
 }
 
-fn open_memo<H: BorshDeserialize, T: BorshDeserialize>(
+pub(crate) fn open_memo<H: BorshDeserialize, T: BorshDeserialize>(
     key: &Secret,
     ciphertext: &[u8],
 ) -> Option<(H, Vec<T>)> {

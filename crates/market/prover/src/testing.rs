@@ -230,6 +230,7 @@ impl TestNetwork {
             reference: order_id.to_owned(),
             dealers: (0..dealer_count).map(|index| derive_test_key(&format!("dealer-{index}"))).collect(),
             venues: (0..VENUE_COUNT).collect(),
+            min_quote_expiry_ms: 0,
             is_claim_allowed: true,
             expiry_ms: self.expiry_ms,
             funding: self.fund_lines("client-0", vireo_protocol::Party::Client, &lines),

@@ -2,8 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Opening, Relation};
-use vireo_market::{Auction, Candidate, Match, Order, Unmatched, open_scores};
-use vireo_protocol::{Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change};
+use vireo_market::{Auction, Match, Order, Unmatched, open_scores, pad_scores};
+use vireo_protocol::{
+    Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change,
+    limits::MAX_QUOTES_PER_ORDER,
+};
 
 use crate::{LineAmounts, TradeMemo};
 
@@ -34,15 +37,18 @@ pub struct DerivedTrade {
 /// Returns the ranking, the rivals' commitments and their witness, without deriving the trade.
 pub fn derive_ranking(order: &Order, matched: &Match) -> (Ranking, Vec<Commitment>, RankingWitness) {
     let (lines, quotes) = (order.request.list_ranked_lines(), matched.list_ranked_prices());
-    let (side, openings) = open_scores(&lines, &order.terms.currency_values, &quotes)
+    let (side, mut openings) = open_scores(&lines, &order.terms.currency_values, &quotes)
         .expect("the auction rule ranks only quotes that price every line");
-    let commit_score =
-        |(candidate, score): (&Candidate, Opening)| match candidate.quote.authorization.body.prices[..] {
-            [price] => (price, score),
-            _ => (score.commit(), score),
-        };
-    let mut scores: Vec<_> =
-        [&matched.winner].into_iter().chain(&matched.rivals).zip(openings).map(commit_score).collect();
+    pad_scores(&mut openings, order.terms.dealers.len().saturating_sub(1).min(MAX_QUOTES_PER_ORDER));
+    let mut candidates = [&matched.winner].into_iter().chain(&matched.rivals);
+    let commit_score = |score: Opening| match candidates
+        .next()
+        .map(|candidate| &candidate.quote.authorization.body.prices[..])
+    {
+        Some(&[price]) => (price, score),
+        _ => (score.commit(), score),
+    };
+    let mut scores: Vec<_> = openings.into_iter().map(commit_score).collect();
     let (winner_commitment, winner) = scores.remove(0);
     scores.sort_by_key(|(commitment, _)| *commitment);
     let (rival_commitments, rivals) = scores.into_iter().unzip();

@@ -55,20 +55,18 @@ fn award_package_to_best_net_cash_within_every_limit() {
     let draft = network.create_order_draft("order", lines, 3);
     let auction = network.create_auction(draft, &[&["99", "1.08"], &["99.5", "1.09"], &["100.5", "1.2"]]);
     verify_auction(&mut network, &auction).unwrap();
-    assert_winner(&auction, "dealer-1", 1);
+    assert_winner(&auction, "dealer-1", 2);
+    assert_eq!(auction.select_winner().unwrap().rivals.len(), 1);
 }
 
 #[test]
-fn report_required_amount_when_inputs_fall_short() {
+fn report_no_trade_when_inputs_fall_short() {
     let mut network = TestNetwork::default();
     let (usd, line) = (network.get_asset_id("USD"), network.create_line(FX_ID, Side::Buy, "100", None));
     let mut draft = network.create_order_draft("order", vec![line], 1);
     draft.funding = network.create_funding("client-0", vec![(usd, 10_799)]);
     let auction = network.create_auction(draft, &[&["1.08"]]);
-    assert_eq!(
-        derive_trade(&auction).err(),
-        Some(Unmatched::Underfunded { required_amounts: vec![(usd, 10_800)] })
-    );
+    assert_eq!(derive_trade(&auction).err(), Some(Unmatched::NoTrade));
 }
 
 #[test]

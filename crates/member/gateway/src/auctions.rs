@@ -14,12 +14,11 @@ use std::{
 };
 
 use vireo_crypto::Digest;
-use vireo_market::messages::MatchNotice;
+use vireo_market::messages::{MatchNotice, QuotedPrices, SealedNotice};
 use vireo_protocol::{
-    DecisionCertificate, VenueId,
-    limits::{DECISION_QUORUM, MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER},
-    wire::encode,
+    DecisionCertificate, ProvedDecision, TradeEffects, VenueId, limits::DECISION_QUORUM, wire::encode,
 };
+use vireo_prover::{NoticeKey, is_notice_within_limits, open_notice};
 use vireo_runtime::{Log, LogError, LogOptions, LogPosition, LogReader};
 
 use crate::venues::DecisionNode;
@@ -31,12 +30,11 @@ const DEFAULT_SEGMENT_BYTES: u64 = 256 << 20;
 /// The budget is divided into this many segments, if their size allows it. Each holds a file descriptor.
 const SEGMENT_COUNT: u64 = 64;
 const SEGMENT_BYTES: RangeInclusive<u64> = 4 << 10..=1 << 30;
-const ARCHIVE_VERSION: u32 = 1;
+const ARCHIVE_VERSION: u32 = 2;
 /// A notice is accepted until this many later attempts have been signed.
 const MAX_EXPECTED_ATTEMPTS: usize = 1 << 16;
 /// The core blocks while this many entries wait for the disk.
 const MAX_QUEUED_ENTRIES: usize = 4_096;
-const MAX_PATH_LENGTH: usize = 32;
 /// Each entry reaches the operating system at once, and the disk within this time.
 const SYNC_DELAY: Duration = Duration::from_secs(1);
 
@@ -76,34 +74,30 @@ impl AuctionRecorder {
         &mut self,
         sender: DecisionNode,
         certificate: &DecisionCertificate,
-        notices: &[MatchNotice],
+        notices: &[SealedNotice],
     ) {
         let Some(entries) = self.entries.as_ref().filter(|_| certificate.signatures.len() == DECISION_QUORUM)
         else {
             return;
         };
-        let is_first_from_sender = |notice: &&MatchNotice| {
+        let is_first_from_sender = |notice: &&SealedNotice| {
             let mut venues = self.senders.get_mut(&notice.order_digest).into_iter().flatten();
             venues.find(|(venue, _)| *venue == sender.venue).is_some_and(|(_, members)| {
                 let previous_members = std::mem::replace(members, *members | 1 << sender.index);
                 previous_members != *members
             })
         };
-        let notices: Vec<_> =
-            notices.iter().filter(|notice| is_within_limits(notice)).filter(is_first_from_sender).collect();
+        let notices: Vec<_> = notices
+            .iter()
+            .filter(|notice| is_notice_within_limits(notice))
+            .filter(is_first_from_sender)
+            .collect();
         if !notices.is_empty() {
             entries
                 .send(encode(&(ARCHIVE_VERSION, certificate, &notices)))
                 .expect("the auction archive has failed");
         }
     }
-}
-
-fn is_within_limits(notice: &MatchNotice) -> bool {
-    notice.quotes.len() <= MAX_QUOTES_PER_ORDER
-        && notice.quotes.iter().all(|quote| quote.prices.len() <= MAX_LINES_PER_ORDER)
-        && notice.decision.decision.rivals.len() < MAX_QUOTES_PER_ORDER
-        && notice.decision.path.siblings.len() <= MAX_PATH_LENGTH
 }
 
 struct Archive {
@@ -147,18 +141,42 @@ impl Archive {
 /// Returns the unverified notices of one trade from the archive of a running or stopped gateway, or from a copy.
 pub fn find_match_notices(
     directory: &Path,
+    trade: &TradeEffects,
+) -> anyhow::Result<Vec<(DecisionCertificate, MatchNotice)>> {
+    open_notices(directory, &trade.reference.trade_digest, &NoticeKey::from_effects(trade))
+}
+
+/// A notice in an entry of version 1: the order digest, the decision and the quotes in plaintext.
+type NoticeV1 = (Digest, ProvedDecision, Vec<QuotedPrices>);
+
+fn open_notices(
+    directory: &Path,
     trade_digest: &Digest,
+    key: &NoticeKey,
 ) -> anyhow::Result<Vec<(DecisionCertificate, MatchNotice)>> {
     let mut found = Vec::new();
+    let is_selected = |proved: &ProvedDecision| proved.decision.trade_digest == *trade_digest;
     LogReader::default().scan_directory(directory, |entry| {
-        let Ok((ARCHIVE_VERSION, certificate, notices)) =
-            borsh::from_slice::<(u32, DecisionCertificate, Vec<MatchNotice>)>(&entry.bytes)
-        else {
-            anyhow::bail!("{} has an entry that is not of version {ARCHIVE_VERSION}", directory.display());
-        };
-        let notices =
-            notices.into_iter().filter(|notice| notice.decision.decision.trade_digest == *trade_digest);
-        found.extend(notices.map(|notice| (certificate.clone(), notice)));
+        if let Ok((ARCHIVE_VERSION, certificate, notices)) =
+            borsh::from_slice::<(u32, DecisionCertificate, Vec<SealedNotice>)>(&entry.bytes)
+        {
+            let notices = notices.iter().filter(|notice| is_selected(&notice.decision));
+            found.extend(notices.filter_map(|notice| Some((certificate.clone(), open_notice(notice, key)?))));
+        } else if let Ok((1, certificate, notices)) =
+            borsh::from_slice::<(u32, DecisionCertificate, Vec<NoticeV1>)>(&entry.bytes)
+        {
+            for (order_digest, decision, quotes) in
+                notices.into_iter().filter(|notice| is_selected(&notice.1))
+            {
+                let notice = MatchNotice { order_digest, decision, quotes, currency_values: Vec::new() };
+                found.push((certificate.clone(), notice));
+            }
+        } else {
+            anyhow::bail!(
+                "{} has an entry that is not of version 1 or {ARCHIVE_VERSION}",
+                directory.display()
+            );
+        }
         Ok(())
     })?;
     Ok(found)
@@ -175,11 +193,14 @@ mod tests {
     fn keep_one_notice_from_each_node_that_the_attempt_names() {
         let mut network = TestNetwork::default();
         let auction = network.create_bond_auction("A1");
+        let quotes = auction.select_winner().unwrap().list_ranked_prices();
         let decision = network.create_batch_draft(0, &[auction], Mode::Proven).1.remove(0).decision;
-        let create_notice = |byte| MatchNotice {
+        let key = NoticeKey::from_cash(&[]);
+        let create_notice = |byte| SealedNotice {
             order_digest: Digest([byte; 32]),
             decision: decision.proved.clone(),
-            quotes: Vec::new(),
+            winner: None,
+            sealed_quotes: vireo_prover::seal_quotes(&key, &decision.proved.decision, &quotes, &[]),
         };
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
         let mut recorder = AuctionRecorder { entries: Some(sender), ..AuctionRecorder::default() };
@@ -192,9 +213,15 @@ mod tests {
 
         let directory = tempfile::tempdir().unwrap();
         Archive::open(directory.path(), None).unwrap().append_entries(&receiver).unwrap();
-        let found = find_match_notices(directory.path(), &decision.proved.decision.trade_digest).unwrap();
-        assert_eq!(found, vec![((*decision.certificate).clone(), create_notice(1)); 2]);
-        assert_eq!(find_match_notices(directory.path(), &Digest::default()).unwrap(), []);
+        let found = open_notices(directory.path(), &decision.proved.decision.trade_digest, &key).unwrap();
+        let expected = MatchNotice {
+            order_digest: Digest([1; 32]),
+            decision: decision.proved,
+            quotes,
+            currency_values: Vec::new(),
+        };
+        assert_eq!(found, vec![((*decision.certificate).clone(), expected); 2]);
+        assert_eq!(open_notices(directory.path(), &Digest::default(), &key).unwrap(), []);
     }
 
     #[test]

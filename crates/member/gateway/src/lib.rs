@@ -20,6 +20,7 @@ mod node;
 mod orders;
 mod payments;
 mod reads;
+mod refusals;
 mod rotation;
 mod storage;
 mod trades;

@@ -50,6 +50,7 @@ struct Reservation {
     ticket: u64,
     /// Each need with its inputs, which are empty while it waits.
     parts: Vec<(Need, Vec<GroupId>)>,
+    is_matched: bool,
     has_won: bool,
 }
 
@@ -125,7 +126,7 @@ impl<H: Copy + Ord> Allocator<H> {
             self.update_pool(asset, |pool| pool.add_waiter(ticket, waiter));
         }
         let parts = needs.map(|need| (need, Vec::new())).collect();
-        self.reservations.insert(holder, Reservation { ticket, parts, has_won: false });
+        self.reservations.insert(holder, Reservation { ticket, parts, is_matched: false, has_won: false });
         Ok(())
     }
 
@@ -168,27 +169,41 @@ impl<H: Copy + Ord> Allocator<H> {
         inputs
     }
 
-    /// Records that `holder` is about to spend its notes, so that others avoid sharing them.
+    /// Records that `holder` may be about to spend its notes, so that others prefer to share different ones.
+    ///
+    /// Its amount stays available to them, since a match with a counterparty that cannot pay spends nothing.
+    pub fn record_match(&mut self, holder: H) {
+        let Some(reservation) = self.reservations.get_mut(&holder) else { return };
+        if !std::mem::replace(&mut reservation.is_matched, true) {
+            for (need, inputs) in &reservation.parts {
+                self.pools.entry(need.asset).or_default().notes.hold(inputs, SPENDING_WEIGHT);
+            }
+        }
+    }
+
+    /// Like [`Self::record_match`], but others can share only what remains without the amount of `holder`.
     pub fn record_win(&mut self, holder: H) {
+        self.record_match(holder);
         let Some(reservation) = self.reservations.get_mut(&holder).filter(|reservation| !reservation.has_won)
         else {
             return;
         };
         reservation.has_won = true;
-        for (need, inputs) in &reservation.parts {
-            let pool = self.pools.entry(need.asset).or_default();
-            pool.won_total += u128::from(need.amount);
-            pool.notes.hold(inputs, SPENDING_WEIGHT);
+        for (need, _) in &reservation.parts {
+            self.pools.entry(need.asset).or_default().won_total += u128::from(need.amount);
         }
     }
 
     /// Ends the request or the reservation of `holder`, if it has one.
     pub fn release(&mut self, holder: H) {
-        let Some(Reservation { ticket, parts, has_won }) = self.reservations.remove(&holder) else { return };
+        let Some(Reservation { ticket, parts, is_matched, has_won }) = self.reservations.remove(&holder)
+        else {
+            return;
+        };
         for (need, inputs) in parts {
             self.update_pool(need.asset, |pool| {
                 pool.remove_waiter(ticket);
-                pool.notes.release(&inputs, HELD_WEIGHT + if has_won { SPENDING_WEIGHT } else { 0 });
+                pool.notes.release(&inputs, HELD_WEIGHT + if is_matched { SPENDING_WEIGHT } else { 0 });
                 pool.won_total -= if has_won { need.amount.into() } else { 0 };
             });
         }

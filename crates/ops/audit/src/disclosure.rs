@@ -186,11 +186,13 @@ impl CertifiedAuction {
         let open_quote = |quote: &QuotedPrices| {
             let (_, score) = compute_quote_score(lines, &quote.prices)
                 .filter(|(side, _)| *side == decision.ranking.side)?;
-            let commitment = Opening { value: score, blinding: quote.score_blinding? }.commit();
-            Some((DisclosedQuote { reported_dealer: quote.dealer, score }, commitment))
+            let opening = Opening { value: score, blinding: quote.score_blinding? };
+            Some((DisclosedQuote { reported_dealer: quote.dealer, score }, opening))
         };
         let opened: Option<(Vec<DisclosedQuote>, Vec<_>)> = self.quotes.iter().map(open_quote).collect();
-        let (quotes, mut commitments) = opened.ok_or(DisclosureError::WrongQuotes)?;
+        let (quotes, mut scores) = opened.ok_or(DisclosureError::WrongQuotes)?;
+        vireo_market::pad_scores(&mut scores, decision.rivals.len());
+        let mut commitments: Vec<_> = scores.iter().map(Opening::commit).collect();
         let (winner, rivals) = commitments.split_first_mut().ok_or(DisclosureError::WrongQuotes)?;
         rivals.sort_unstable();
         let traded_prices = lines.iter().filter_map(|line| line.pricing).map(|pricing| pricing.price);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{Commitment, Digest, MerkleTree, Opening, OpeningBatch, PublicKey};
 use vireo_market::{
-    Auction, Match, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
+    Auction, CurrencyValue, Match, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
 };
 use vireo_protocol::Decision;
 use vireo_prover::{RankingWitness, derive_matched_trade};
@@ -75,9 +75,15 @@ pub(crate) struct TradeRecord {
     pub cash: Vec<Commitment>,
     /// Absent if the order allows no claim.
     pub witness: Option<RankingWitness>,
-    pub winner: QuotedPrices,
-    /// The other quotes, best first.
-    pub losers: Vec<QuotedPrices>,
+    /// The winning quote, then its rivals best first.
+    pub quotes: Vec<QuotedPrices>,
+    pub currency_values: Vec<CurrencyValue>,
+}
+
+impl TradeRecord {
+    pub fn get_winner(&self) -> Option<PublicKey> {
+        self.quotes.first().map(|quote| quote.dealer)
+    }
 }
 
 pub(crate) fn build_decision_tree(trades: &[TradeRecord]) -> MerkleTree {
@@ -88,8 +94,8 @@ pub(crate) fn build_decision_tree(trades: &[TradeRecord]) -> MerkleTree {
 pub(crate) struct VerifiedAuction {
     pub order_digest: Digest,
     pub auction: Arc<Auction>,
-    /// `None` for a match.
-    pub verdict: Option<Unmatched>,
+    /// The winning dealer, or why there is none.
+    pub outcome: Result<PublicKey, Unmatched>,
 }
 
 pub(crate) struct InvalidPart {
@@ -136,14 +142,15 @@ pub(crate) fn verify_batch(
 
     let (mut auctions, mut trades) = (Vec::with_capacity(entries.len()), Vec::with_capacity(entries.len()));
     for (entry, outcome) in outcomes {
-        let record = outcome.and_then(|matched| {
-            derive_record(entry, &matched, cash.by_ref().take(matched.winner.lines.len()).collect())
+        let outcome = outcome.and_then(|matched| {
+            let cash = cash.by_ref().take(matched.winner.lines.len()).collect();
+            trades.push(derive_record(entry, &matched, cash)?);
+            Ok(matched.winner.quote.authorization.body.dealer)
         });
-        let verdict = record.map(|trade| trades.push(trade)).err();
         auctions.push(VerifiedAuction {
             order_digest: entry.order_digest,
             auction: entry.auction.clone(),
-            verdict,
+            outcome,
         });
     }
     VerifiedBatch { auctions, root: build_decision_tree(&trades).get_root(), trades, invalid_parts }
@@ -243,7 +250,6 @@ fn derive_record(
     let auction = &entry.auction;
     let derived = derive_matched_trade(&auction.order, matched, cash)?;
     let (order, winner) = (auction.order.get_authorization(), matched.winner.quote);
-    let mut quotes = matched.list_quoted_prices(auction);
     Ok(TradeRecord {
         order_digest: entry.order_digest,
         client: order.client,
@@ -251,7 +257,7 @@ fn derive_record(
         decision: derived.decision,
         cash: derived.trade.cash,
         witness: order.is_claim_allowed.then_some(derived.witness),
-        winner: quotes.remove(0),
-        losers: quotes,
+        quotes: matched.list_ranked_prices(),
+        currency_values: auction.order.terms.currency_values.clone(),
     })
 }

@@ -7,19 +7,18 @@ use std::{
 
 use borsh::BorshSerialize;
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::{Auction, Response, Unmatched};
+use vireo_market::{Auction, Response, Unmatched, messages::VERDICT_DELAY_PERCENT};
 
 use crate::{
     batch::{BatchEntry, Part},
+    quotas::MemoryShares,
     takeover::Watch,
 };
 
 /// How long after the quote timeout an auction is kept. A member that has forgotten one asks its dealers again.
 const RETENTION_MS: u64 = 7_000;
-/// Past this many encoded bytes the oldest auctions are forgotten early.
-const MAX_BOOK_BYTES: usize = 48 << 20;
-/// The bound on the auctions that a member coordinates or watches at once.
-const MAX_ACTIVE_AUCTIONS: usize = 16_384;
+/// Past this many encoded bytes the oldest auctions are forgotten early, idle ones first.
+const MAX_BOOK_BYTES: usize = 56 << 20;
 
 /// What this member still has to do for an auction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +39,8 @@ pub(crate) struct TrackedAuction {
     /// The order with the responses that arrived before `deadline_ms` or that another member has shown.
     pub entry: BatchEntry,
     pub deadline_ms: u64,
+    /// The earliest time at which the auction closes without a winner. No message moves it.
+    verdict_ms: u64,
     /// When this member last sent the request to the dealers.
     pub asked_ms: Option<u64>,
     /// The verdict that this member has sent to the client.
@@ -52,6 +53,8 @@ pub(crate) struct TrackedAuction {
     duty: Duty,
     timer_ms: Option<u64>,
     byte_count: usize,
+    /// What the auction adds to [`Book::get_shares`] until it is idle, by gateway.
+    charges: Vec<(PublicKey, usize)>,
 }
 
 impl TrackedAuction {
@@ -74,6 +77,25 @@ impl TrackedAuction {
     pub fn is_complete(&self) -> bool {
         self.entry.auction.is_complete()
     }
+
+    /// Returns the time from which a response is late. A client can bring `deadline_ms` forward, but must not thereby
+    /// tell a quote that waits for notes from a decline.
+    pub fn get_response_deadline_ms(&self) -> u64 {
+        let is_extended = self.deadline_ms < self.verdict_ms && !self.entry.auction.has_winner();
+        if is_extended { self.verdict_ms } else { self.deadline_ms }
+    }
+
+    /// Returns when the auction closes, if that is before its response deadline. Without a winner the time does not
+    /// depend on when the responses arrived.
+    pub fn find_early_close_ms(&self, now_ms: u64) -> Option<u64> {
+        if !self.is_complete() {
+            None
+        } else if self.entry.auction.has_winner() {
+            Some(now_ms)
+        } else {
+            (now_ms <= self.verdict_ms).then_some(self.verdict_ms)
+        }
+    }
 }
 
 pub(crate) struct Book {
@@ -82,8 +104,9 @@ pub(crate) struct Book {
     expiries: VecDeque<(u64, Digest)>,
     timers: BTreeSet<(u64, Digest)>,
     retention_ms: u64,
+    verdict_delay_ms: u64,
     byte_count: usize,
-    active_count: usize,
+    shares: MemoryShares,
 }
 
 pub(crate) fn count_bytes(value: &impl BorshSerialize) -> usize {
@@ -98,7 +121,8 @@ impl Book {
             timers: BTreeSet::new(),
             retention_ms: quote_timeout_ms.saturating_add(RETENTION_MS),
             byte_count: 0,
-            active_count: 0,
+            verdict_delay_ms: quote_timeout_ms * VERDICT_DELAY_PERCENT / 100,
+            shares: MemoryShares::default(),
         }
     }
 
@@ -122,11 +146,16 @@ impl Book {
         self.get(order_digest).map_or(Duty::Idle, TrackedAuction::get_duty)
     }
 
-    /// Returns whether one more active auction would exceed a bound, or displace another active one.
-    pub fn is_full(&self) -> bool {
-        self.active_count >= MAX_ACTIVE_AUCTIONS
-            || (self.byte_count >= MAX_BOOK_BYTES / 8 * 7
-                && self.expiries.front().is_some_and(|(_, oldest)| self.get_duty(oldest) != Duty::Idle))
+    pub fn get_shares(&self) -> &MemoryShares {
+        &self.shares
+    }
+
+    /// Counts `byte_count` against `gateway` until the auction becomes idle or is forgotten.
+    pub fn charge_gateway(&mut self, order_digest: &Digest, gateway: PublicKey, byte_count: usize) {
+        if let Some(tracked) = self.auctions.get_mut(order_digest) {
+            tracked.charges.push((gateway, byte_count));
+            self.shares.add_bytes(gateway, byte_count);
+        }
     }
 
     /// Adds an auction that is not in the book.
@@ -135,6 +164,8 @@ impl Book {
         let tracked = TrackedAuction {
             entry,
             deadline_ms,
+            verdict_ms: now_ms.saturating_add(self.verdict_delay_ms),
+            charges: Vec::new(),
             asked_ms: None,
             verdict: None,
             watch: Watch::default(),
@@ -207,8 +238,13 @@ impl Book {
     /// Replaces the auction's duty and its one timer.
     pub fn set_duty(&mut self, order_digest: &Digest, duty: Duty, timer_ms: Option<u64>) {
         let Some(tracked) = self.auctions.get_mut(order_digest) else { return };
-        self.active_count += usize::from(duty != Duty::Idle);
-        self.active_count -= usize::from(std::mem::replace(&mut tracked.duty, duty) != Duty::Idle);
+        tracked.duty = duty;
+        if duty == Duty::Idle {
+            tracked
+                .charges
+                .drain(..)
+                .for_each(|(gateway, byte_count)| self.shares.remove_bytes(gateway, byte_count));
+        }
         if let Some(previous_ms) = std::mem::replace(&mut tracked.timer_ms, timer_ms) {
             self.timers.remove(&(previous_ms, *order_digest));
         }
@@ -228,10 +264,16 @@ impl Book {
     }
 
     pub fn remove_expired(&mut self, now_ms: u64) {
+        let mut unvisited_count = self.expiries.len();
         while let Some(&(expiry_ms, order_digest)) = self.expiries.front()
             && (expiry_ms <= now_ms || self.byte_count > MAX_BOOK_BYTES)
         {
             self.expiries.pop_front();
+            unvisited_count = unvisited_count.saturating_sub(1);
+            if expiry_ms > now_ms && unvisited_count > 0 && self.get_duty(&order_digest) != Duty::Idle {
+                self.expiries.push_back((expiry_ms, order_digest));
+                continue;
+            }
             self.set_duty(&order_digest, Duty::Idle, None);
             self.byte_count -= self.auctions.remove(&order_digest).map_or(0, |tracked| tracked.byte_count);
         }

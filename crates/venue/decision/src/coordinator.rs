@@ -170,7 +170,7 @@ fn count_proved_values(auction: &Auction) -> usize {
     let quotes = auction.responses.iter().filter_map(Response::as_quote);
     let dealer_change_count = quotes.map(|quote| quote.terms.funding.len()).max().unwrap_or(0);
     let terms = &auction.order.terms;
-    5 * terms.limits.len() + terms.funding.len() + dealer_change_count + auction.responses.len()
+    5 * terms.limits.len() + terms.funding.len() + dealer_change_count + terms.dealers.len()
 }
 
 impl DecisionCore {
@@ -182,6 +182,9 @@ impl DecisionCore {
             self.handle_batch_timer(now_ms, batch_id, effects);
         }
         while self.coordinator.get_next_batch_ms().is_some_and(|batch_ms| batch_ms <= now_ms) {
+            if self.coordinator.is_overloaded(now_ms) {
+                self.interleave_queue();
+            }
             let entries = self.dequeue_entries();
             if !entries.is_empty() && self.coordinator.queue.is_empty() {
                 let was_idle =
@@ -197,13 +200,41 @@ impl DecisionCore {
     pub(crate) fn restart_proposals(&mut self, now_ms: u64, effects: &mut Effects) {
         let proposed = self.coordinator.batches.extract_if(.., |_, batch| batch.proposal.is_some());
         for (_, Batch { is_contested, proposal, .. }) in proposed.collect::<Vec<_>>() {
-            let entries = (proposal.iter().flat_map(|proposal| &proposal.auctions))
-                .filter_map(|verified| self.book.get(&verified.order_digest))
-                .filter(|tracked| tracked.get_duty() == Duty::Proposing)
-                .map(|tracked| tracked.entry.clone())
-                .collect();
-            self.start_batch(now_ms, entries, is_contested, effects);
+            let auctions = proposal.map(|proposal| proposal.auctions).unwrap_or_default();
+            self.restart_batch(now_ms, &auctions, is_contested, effects);
         }
+    }
+
+    /// Starts a batch of those of `auctions` that this member is still proposing.
+    fn restart_batch(
+        &mut self,
+        now_ms: u64,
+        auctions: &[VerifiedAuction],
+        is_contested: bool,
+        effects: &mut Effects,
+    ) {
+        let entries = (auctions.iter().filter_map(|verified| self.book.get(&verified.order_digest)))
+            .filter(|tracked| tracked.get_duty() == Duty::Proposing)
+            .map(|tracked| tracked.entry.clone())
+            .collect();
+        self.start_batch(now_ms, entries, is_contested, effects);
+    }
+
+    /// Reorders the queue so that gateways take turns, and one gateway's backlog does not delay the others.
+    fn interleave_queue(&mut self) {
+        let mut auction_counts = BTreeMap::<_, usize>::new();
+        let mut turns: Vec<_> = (self.coordinator.queue.drain(..))
+            .map(|(closed_ms, order_digest)| {
+                let order = self.book.get(&order_digest).map(|tracked| &tracked.entry.auction.order);
+                let gateway =
+                    order.and_then(|order| self.committee.find_gateway(&order.get_authorization().client));
+                let count = auction_counts.entry(gateway).or_default();
+                *count += 1;
+                (*count, (closed_ms, order_digest))
+            })
+            .collect();
+        turns.sort_unstable();
+        self.coordinator.queue.extend(turns.into_iter().map(|(_, queued)| queued));
     }
 
     /// Takes as many auctions from the queue as one batch can hold.
@@ -257,6 +288,12 @@ impl DecisionCore {
         else {
             return;
         };
+        if batch.auctions.iter().any(|verified| self.losses.has_winner_lost(verified)) {
+            for verified in batch.auctions.iter().filter(|verified| self.losses.has_winner_lost(verified)) {
+                self.book.set_duty(&verified.order_digest, Duty::Idle, None);
+            }
+            return self.restart_batch(now_ms, &batch.auctions, pending.is_contested, effects);
+        }
         // In a takeover some members are likely to be faulty, so all are asked at once.
         let mut is_takeover = false;
         for VerifiedAuction { order_digest, auction, .. } in &batch.auctions {
@@ -388,8 +425,10 @@ impl DecisionCore {
                 }
             }
         }
-        let is_honest = (omitted_responses.into_iter())
-            .all(|(order_digest, response)| self.handle_relayed_response(now_ms, order_digest, response));
+        let sender_key = self.committee.get_key(sender);
+        let is_honest = (omitted_responses.into_iter()).all(|(order_digest, response)| {
+            self.handle_relayed_response(now_ms, sender_key, order_digest, response)
+        });
         let Some(proposal) = self.coordinator.get_proposal_mut(batch_id) else { return };
         if !is_honest {
             tracing::warn!(sender, "a member returned an invalid response");

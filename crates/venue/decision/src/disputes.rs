@@ -27,9 +27,9 @@ use crate::{
     batch::build_decision_tree,
     book::Duty,
     committee::{Committee, MemberIndex},
+    log_entry::LogEntry,
     machine::{Completion, CompletionKind, Effects},
     peer::PeerMessage,
-    store::LogEntry,
 };
 
 const FIRST_FETCH_DELAY_MS: u64 = 500;
@@ -156,7 +156,7 @@ impl DecisionCore {
         entries: impl IntoIterator<Item = Vec<u8>>,
     ) -> Result<(), StartError> {
         for (entry_index, entry) in entries.into_iter().enumerate() {
-            match borsh::from_slice(&entry) {
+            match LogEntry::decode(&entry) {
                 Ok(LogEntry::Batch { coordinator, trades })
                     if usize::from(coordinator) < VENUE_COMMITTEE_SIZE =>
                 {
@@ -317,6 +317,7 @@ impl DecisionCore {
                     self.disputes.is_complete = true;
                     let response_window_ms = self.committee.configuration.parameters.response_window_ms;
                     self.store.remove_expired(header.ledger_time_ms);
+                    self.losses.remove_expired(header.ledger_time_ms);
                     self.disputes.defender.prune_witnesses(header.ledger_time_ms);
                     self.disputes.prune_log(header.ledger_time_ms, response_window_ms, effects);
                 }

@@ -11,8 +11,9 @@ use vireo_market::{
 use crate::{
     DecisionCore,
     batch::{BatchEntry, is_valid_response},
-    book::Duty,
+    book::{Duty, count_bytes},
     machine::Effects,
+    quotas::{MAX_UNCOUNTED_RESPONSE_BYTES, VERIFICATION_COST, estimate_auction_bytes},
 };
 
 /// The least time that dealers get to answer a member, however old the order is when it reaches that member.
@@ -48,9 +49,9 @@ impl DecisionCore {
             }
             ToVenue::Response { order_digest, response } => {
                 if self.committee.find_gateway(response.get_dealer()) == Some(sender) {
-                    self.handle_response(now_ms, sender, order_digest, response, effects);
+                    self.handle_response(now_ms, sender, order_digest, response);
                 } else if self.committee.find_peer(&sender).is_some() {
-                    self.handle_relayed_response(now_ms, order_digest, response);
+                    self.handle_relayed_response(now_ms, sender, order_digest, response);
                 }
             }
             ToVenue::FetchDecisions { claims } => {
@@ -106,12 +107,12 @@ impl DecisionCore {
         if self.repeat_certified_outcome(now_ms, gateway, order_digest, effects) {
             return;
         }
-        if self.book.get_duty(&order_digest) == Duty::Idle
-            && let Err(refusal) = self.check_admission(now_ms, &order, is_escalated)
-        {
+        let was_idle = self.book.get_duty(&order_digest) == Duty::Idle;
+        if was_idle && let Err(refusal) = self.check_admission(now_ms, &gateway, &order, is_escalated) {
             self.metrics.count_refusal(&refusal);
             return effects.outbox.send(gateway, &ToMember::Refused { order_digest, refusal });
         }
+        let byte_count = estimate_auction_bytes(count_bytes(&order), order.terms.dealers.len());
         self.track_order(now_ms, order_digest, order, age_ms);
         self.ask_dealers(now_ms, &order_digest, effects);
         if is_escalated {
@@ -122,15 +123,33 @@ impl DecisionCore {
                 self.collect_responses(now_ms, order_digest);
             }
         }
+        if was_idle && self.book.get_duty(&order_digest) != Duty::Idle {
+            self.book.charge_gateway(&order_digest, gateway, byte_count);
+        }
     }
 
     /// An escalated order is admitted under overload too, since watching it costs no verification.
-    fn check_admission(&self, now_ms: u64, order: &Order, is_escalated: bool) -> Result<(), OrderRefusal> {
-        let is_overloaded = !is_escalated && self.coordinator.is_overloaded(now_ms);
+    fn check_admission(
+        &self,
+        now_ms: u64,
+        gateway: &PublicKey,
+        order: &Order,
+        is_escalated: bool,
+    ) -> Result<(), OrderRefusal> {
+        let shares = self.book.get_shares();
+        let is_overloaded =
+            !is_escalated && self.coordinator.is_overloaded(now_ms) && !shares.has_minor_share(gateway);
         // A retired venue completes the auctions that it has opened, also by a takeover.
         let is_closed = !self.committee.has_slot()
             || !(is_escalated || self.committee.configuration.is_venue_active(self.committee.venue));
-        if is_overloaded || is_closed || self.book.is_full() || !self.has_caught_up {
+        let is_witness_store_full =
+            order.get_authorization().is_claim_allowed && !self.disputes.get_defender().can_admit_claims();
+        if is_overloaded
+            || is_closed
+            || is_witness_store_full
+            || !shares.can_add_order(gateway)
+            || !self.has_caught_up
+        {
             return Err(OrderRefusal::Busy { retry_after_ms: BUSY_RETRY_MS });
         }
         let market = &self.committee.market;
@@ -181,28 +200,20 @@ impl DecisionCore {
     }
 
     /// Stores a response from its dealer's own gateway. It is verified with the batch.
-    fn handle_response(
-        &mut self,
-        now_ms: u64,
-        gateway: PublicKey,
-        order_digest: Digest,
-        response: Response,
-        effects: &mut Effects,
-    ) {
+    fn handle_response(&mut self, now_ms: u64, gateway: PublicKey, order_digest: Digest, response: Response) {
         let Some(tracked) = self.book.get(&order_digest) else { return };
-        let dealer = *response.get_dealer();
-        if !tracked.is_awaiting(&dealer) {
-            return;
-        }
-        if now_ms >= tracked.deadline_ms {
-            // Only the coordinator knows that the quote is in no proposal.
-            if tracked.is_coordinated && response.as_quote().is_some() {
-                effects.outbox.send(gateway, &ToMember::Lost { quotes: vec![(order_digest, dealer)] });
-            }
+        if !tracked.is_awaiting(response.get_dealer()) || now_ms >= tracked.get_response_deadline_ms() {
             return;
         }
         if let Err(error) = check_response(&tracked.entry.auction.order, &response) {
             return tracing::debug!(%order_digest, %error, "ignoring an invalid response");
+        }
+        let byte_count = count_bytes(&response);
+        if byte_count > MAX_UNCOUNTED_RESPONSE_BYTES {
+            if !self.book.get_shares().can_add_response(&gateway) {
+                return tracing::debug!(%gateway, byte_count, "ignoring a response past its gateway's share");
+            }
+            self.book.charge_gateway(&order_digest, gateway, byte_count);
         }
         self.book.insert_response(&order_digest, response, false);
         self.handle_new_response(now_ms, order_digest);
@@ -214,6 +225,7 @@ impl DecisionCore {
     pub(crate) fn handle_relayed_response(
         &mut self,
         now_ms: u64,
+        sender: PublicKey,
         order_digest: Digest,
         response: Response,
     ) -> bool {
@@ -221,6 +233,7 @@ impl DecisionCore {
         if tracked.entry.get_response(response.get_dealer()).is_some() {
             return true;
         }
+        self.quotas.add_cost(now_ms, sender, VERIFICATION_COST);
         let is_valid = is_valid_response(&self.committee, &tracked.entry, &response, &mut self.rng);
         if is_valid {
             self.book.insert_response(&order_digest, response, true);
@@ -230,24 +243,21 @@ impl DecisionCore {
     }
 
     pub(crate) fn handle_new_response(&mut self, now_ms: u64, order_digest: Digest) {
-        match self
-            .book
-            .get(&order_digest)
-            .filter(|tracked| tracked.is_complete())
-            .map(|tracked| tracked.get_duty())
-        {
-            Some(Duty::Collecting) => self.close_auction(now_ms, order_digest),
-            Some(Duty::Watching) => self.schedule_inquiry(now_ms, order_digest),
+        let Some(tracked) = self.book.get(&order_digest) else { return };
+        match tracked.get_duty() {
+            Duty::Collecting if tracked.is_complete() => self.collect_responses(now_ms, order_digest),
+            Duty::Watching => self.schedule_inquiry(now_ms, order_digest),
             _ => {}
         }
     }
 
-    /// Makes this member the auction's coordinator, and closes the auction if it is complete or timed out.
+    /// Makes this member the auction's coordinator, and closes the auction if that is due.
     pub(crate) fn collect_responses(&mut self, now_ms: u64, order_digest: Digest) {
         let Some(tracked) = self.book.get_mut(&order_digest) else { return };
         tracked.is_coordinated = true;
-        let close_ms = tracked.deadline_ms.saturating_add(CLOSE_DELAY_MS);
-        if tracked.is_complete() || now_ms >= close_ms {
+        let close_ms = (tracked.find_early_close_ms(now_ms))
+            .unwrap_or_else(|| tracked.get_response_deadline_ms().saturating_add(CLOSE_DELAY_MS));
+        if now_ms >= close_ms {
             self.close_auction(now_ms, order_digest);
         } else {
             self.book.set_duty(&order_digest, Duty::Collecting, Some(close_ms));

@@ -8,8 +8,8 @@
 //! - As a **watcher** it collects the responses of an escalated order, and takes over if nobody certifies it.
 //!
 //! A signer accepts an auction only if every named dealer has responded, or if its own timer has run out and the
-//! auction omits no response that it received in time. It asks the dealers itself when that timer starts. Nothing
-//! else is remembered between proposals, so a member with an empty or old disk is as safe as any other.
+//! auction omits no response that it received in time. It asks the dealers itself when that timer starts. Between
+//! proposals it remembers only which quotes it has reported as lost, so no trade depends on what its disk holds.
 
 mod batch;
 mod book;
@@ -19,11 +19,14 @@ mod committee;
 mod coordinator;
 mod disputes;
 mod intake;
+mod log_entry;
+mod losses;
 mod machine;
 mod metrics;
 mod node;
 mod notices;
 pub mod peer;
+mod quotas;
 mod signer;
 mod store;
 mod takeover;

@@ -20,8 +20,10 @@ use crate::{
     committee::{Committee, MemberIndex},
     coordinator::Coordinator,
     disputes::Disputes,
+    losses::Losses,
     metrics::{self, Metrics},
     peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage},
+    quotas::{WorkQuotas, estimate_gateway_cost, estimate_peer_cost},
     signer::Signer,
     store::Store,
 };
@@ -46,6 +48,8 @@ pub struct DecisionCore {
     pub(crate) store: Store,
     pub(crate) coordinator: Coordinator,
     pub(crate) signer: Signer,
+    pub(crate) losses: Losses,
+    pub(crate) quotas: WorkQuotas,
     pub(crate) disputes: Disputes,
     pub(crate) metrics: Metrics,
     /// No certified batch is sent again before this time.
@@ -70,6 +74,8 @@ impl DecisionCore {
             store: Store::new(committee.configuration.parameters.clone()),
             coordinator: Coordinator::new(&committee, &mut rng),
             signer: Signer::default(),
+            losses: Losses::default(),
+            quotas: WorkQuotas::default(),
             disputes: Disputes::new(&committee, seed),
             metrics: Metrics::new(),
             next_resend_ms: 0,
@@ -109,8 +115,11 @@ impl DecisionCore {
 
     fn handle_envelope(&mut self, now_ms: u64, envelope: &Envelope, effects: &mut Effects) {
         match envelope.channel {
+            Channel::ToVenue | Channel::DecisionPeer
+                if !self.quotas.admit_message(now_ms, envelope.peer, envelope.payload.len()) => {}
             Channel::ToVenue => {
                 if let Ok(message) = envelope.decode() {
+                    self.quotas.add_cost(now_ms, envelope.peer, estimate_gateway_cost(&message));
                     self.handle_gateway_message(now_ms, envelope.peer, message, effects);
                 }
             }
@@ -118,6 +127,7 @@ impl DecisionCore {
                 if let Some(sender) = self.committee.find_peer(&envelope.peer)
                     && let Ok(message) = envelope.decode()
                 {
+                    self.quotas.add_cost(now_ms, envelope.peer, estimate_peer_cost(&message));
                     self.handle_peer_message(now_ms, sender, message, envelope.payload.len(), effects);
                 }
             }

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
-    Auction, Response,
-    messages::{CertifiedBatch, MatchNotice, ToMember},
+    Auction,
+    messages::{CertifiedBatch, SealedNotice, ToMember},
 };
-use vireo_protocol::{DecisionCertificate, ProvedDecision, wire::Outbox};
+use vireo_protocol::{DecisionCertificate, Memo, ProvedDecision, wire::Outbox};
+use vireo_prover::{NoticeKey, seal_quotes};
 
 use crate::{
     DecisionCore,
@@ -21,56 +22,45 @@ use crate::{
 /// The least time between two batches that one member sends again. Gateways repeat their escalations.
 const RESEND_INTERVAL_MS: u64 = 200;
 
-/// Collects what each gateway is told of one batch, so that it gets one message of each kind.
-#[derive(Default)]
-struct Notices {
-    matches: BTreeMap<PublicKey, Vec<MatchNotice>>,
-    losses: BTreeMap<PublicKey, Vec<(Digest, PublicKey)>>,
+/// Returns the notices of the trades that `is_selected` accepts, by gateway.
+fn create_notices(
+    committee: &Committee,
+    batch: &SignedBatch,
+    is_selected: impl Fn(&TradeRecord) -> bool,
+) -> BTreeMap<PublicKey, Vec<SealedNotice>> {
+    let mut notices = BTreeMap::<_, Vec<_>>::new();
+    for (index, trade) in batch.trades.iter().enumerate().filter(|(_, trade)| is_selected(trade)) {
+        let path = batch.get_tree().create_path(index);
+        let decision = ProvedDecision { decision: trade.decision.clone(), path };
+        let client_gateway = committee.find_gateway(&trade.client);
+        let winner_gateway = trade.get_winner().and_then(|winner| committee.find_gateway(&winner));
+        let other_gateway = winner_gateway.filter(|_| winner_gateway != client_gateway);
+        for gateway in client_gateway.into_iter().chain(other_gateway) {
+            let sealed_quotes = if Some(gateway) == client_gateway {
+                let key = NoticeKey::from_cash(&trade.cash);
+                seal_quotes(&key, &trade.decision, &trade.quotes, &trade.currency_values)
+            } else {
+                Memo(Vec::new())
+            };
+            notices.entry(gateway).or_default().push(SealedNotice {
+                order_digest: trade.order_digest,
+                decision: decision.clone(),
+                winner: trade.get_winner().filter(|_| Some(gateway) == winner_gateway),
+                sealed_quotes,
+            });
+        }
+    }
+    notices
 }
 
-impl Notices {
-    /// Adds the notices of the trades that `is_selected` accepts.
-    fn new(committee: &Committee, batch: &SignedBatch, is_selected: impl Fn(&TradeRecord) -> bool) -> Self {
-        let mut notices = Self::default();
-        for (index, trade) in batch.trades.iter().enumerate().filter(|(_, trade)| is_selected(trade)) {
-            let path = batch.get_tree().create_path(index);
-            let decision = ProvedDecision { decision: trade.decision.clone(), path };
-            let mut notice = MatchNotice {
-                order_digest: trade.order_digest,
-                decision,
-                quotes: vec![trade.winner.clone()],
-            };
-            let client_gateway = committee.find_gateway(&trade.client);
-            if let Some(gateway) = committee.find_gateway(&trade.winner.dealer)
-                && Some(gateway) != client_gateway
-            {
-                notices.matches.entry(gateway).or_default().push(notice.clone());
-            }
-            if let Some(gateway) = client_gateway {
-                notice.quotes.extend_from_slice(&trade.losers);
-                notices.matches.entry(gateway).or_default().push(notice);
-            }
-            trade
-                .losers
-                .iter()
-                .for_each(|loser| notices.add_loss(committee, trade.order_digest, loser.dealer));
-        }
-        notices
-    }
-
-    fn add_loss(&mut self, committee: &Committee, order_digest: Digest, dealer: PublicKey) {
-        if let Some(gateway) = committee.find_gateway(&dealer) {
-            self.losses.entry(gateway).or_default().push((order_digest, dealer));
-        }
-    }
-
-    fn send(self, certificate: &DecisionCertificate, outbox: &mut Outbox) {
-        for (gateway, notices) in self.matches {
-            outbox.send(gateway, &ToMember::Matched { certificate: certificate.clone(), notices });
-        }
-        for (gateway, quotes) in self.losses {
-            outbox.send(gateway, &ToMember::Lost { quotes });
-        }
+fn send_notices(
+    committee: &Committee,
+    batch: &SignedBatch,
+    certificate: &DecisionCertificate,
+    outbox: &mut Outbox,
+) {
+    for (gateway, notices) in create_notices(committee, batch, |_| true) {
+        outbox.send(gateway, &ToMember::Matched { certificate: certificate.clone(), notices });
     }
 }
 
@@ -91,19 +81,12 @@ impl DecisionCore {
         auctions: &[VerifiedAuction],
         effects: &mut Effects,
     ) {
-        let mut notices = Notices::default();
         if let Some(batch) = self.store.get(&certificate.root) {
-            let matched = auctions.iter().filter(|verified| verified.verdict.is_none());
+            let matched = auctions.iter().filter(|verified| verified.outcome.is_ok());
             let matched = matched.map(|verified| &*verified.auction);
             self.send_certified_batch(certificate, &batch.trades, matched, effects);
-            notices = Notices::new(&self.committee, batch, |_| true);
+            send_notices(&self.committee, batch, certificate, &mut effects.outbox);
         }
-        for unmatched in auctions.iter().filter(|verified| verified.verdict.is_some()) {
-            for quote in unmatched.auction.responses.iter().filter_map(Response::as_quote) {
-                notices.add_loss(&self.committee, unmatched.order_digest, quote.authorization.body.dealer);
-            }
-        }
-        notices.send(certificate, &mut effects.outbox);
     }
 
     /// Answers an order that is already certified, whose gateway lacks the notice or sees nothing on the ledger.
@@ -136,7 +119,7 @@ impl DecisionCore {
             batch.auctions.iter().map(|auction| &**auction),
             effects,
         );
-        Notices::new(&self.committee, batch, |_| true).send(certificate, &mut effects.outbox);
+        send_notices(&self.committee, batch, certificate, &mut effects.outbox);
         self.next_resend_ms = now_ms + RESEND_INTERVAL_MS;
         self.store.get_mut(&root).expect("the root was just found").announced_ms = now_ms;
         true
@@ -152,8 +135,7 @@ impl DecisionCore {
             keys.contains(&trade.order_digest) || keys.contains(&trade.decision.trade_digest)
         };
         for (batch, certificate) in batches.into_values() {
-            if let Some(notices) = Notices::new(&self.committee, batch, is_selected).matches.remove(&gateway)
-            {
+            if let Some(notices) = create_notices(&self.committee, batch, is_selected).remove(&gateway) {
                 effects
                     .outbox
                     .send(gateway, &ToMember::Matched { certificate: certificate.clone(), notices });

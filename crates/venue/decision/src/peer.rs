@@ -20,7 +20,7 @@ pub enum Objection {
     Early,
     /// The auction omits these valid responses, which the member received in time.
     Omitted(Vec<Response>),
-    /// The member holds a certificate for the order.
+    /// The member holds a certificate for the order, or has reported the winning quote as lost.
     Decided,
     /// The auction fails verification, or its order has expired or expires too late.
     Invalid,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use vireo_crypto::{Commitment, Digest};
-use vireo_market::{Auction, messages::ToMember};
+use vireo_market::{Auction, VerificationError, messages::ToMember};
 use vireo_protocol::{
     limits::{MAX_MESSAGE_BYTES, VENUE_COMMITTEE_SIZE},
     wire::encode,
@@ -16,9 +16,10 @@ use crate::{
     DecisionCore,
     batch::{BatchEntry, VerifiedAuction, VerifiedBatch, is_valid_response},
     committee::MemberIndex,
+    log_entry::LogEntry,
     machine::{Completion, CompletionKind, Effects},
     peer::{Objection, PeerMessage},
-    store::LogEntry,
+    quotas::FORGERY_COST,
 };
 
 /// The bound on the encoded proposals of one coordinator that are under review.
@@ -103,6 +104,8 @@ impl DecisionCore {
         let total_byte_count = &mut self.signer.review_byte_counts[usize::from(coordinator)];
         if !self.has_caught_up
             || !self.store.has_capacity(coordinator)
+            || (!self.disputes.get_defender().can_sign_claims()
+                && auctions.iter().any(|auction| auction.order.get_authorization().is_claim_allowed))
             || *total_byte_count + byte_count > MAX_REVIEW_BYTES
             || self.signer.reviews.contains_key(&(coordinator, batch_id))
             || auctions.iter().any(|auction| auction.check_response_order().is_err())
@@ -137,6 +140,11 @@ impl DecisionCore {
     ) {
         let Some(review) = self.signer.reviews.get(&(coordinator, batch_id)) else { return };
         update_average(&mut self.signer.verify_latency, now_ms - review.received_ms);
+        // Other errors can follow from a market update that only one of the two members has.
+        let forgeries = batch.invalid_parts.iter().filter(|invalid| {
+            matches!(invalid.error, VerificationError::InvalidSignature | VerificationError::InvalidOpening)
+        });
+        self.quotas.add_cost(now_ms, self.committee.get_key(coordinator), FORGERY_COST * forgeries.count());
         // A coordinator's word on an auction's age counts for nothing, so an unknown one starts now.
         let deadline_ms = now_ms.saturating_add(self.committee.market.quote_timeout_ms);
         for VerifiedAuction { order_digest, auction, .. } in &batch.auctions {
@@ -206,9 +214,13 @@ impl DecisionCore {
         {
             return Err(Objection::Decided);
         }
-        if auction.is_complete() {
-            return Ok(0);
-        }
+        let deadline_ms = if auction.is_complete() { 0 } else { self.review_omissions(verified)? };
+        if self.losses.has_winner_lost(verified) { Err(Objection::Decided) } else { Ok(deadline_ms) }
+    }
+
+    /// Returns this member's deadline of an incomplete auction, unless it holds a valid response that the auction lacks.
+    fn review_omissions(&mut self, verified: &VerifiedAuction) -> Result<u64, Objection> {
+        let VerifiedAuction { order_digest, auction, .. } = verified;
         let tracked = self.book.get(order_digest).ok_or(Objection::Invalid)?;
         let (entry, deadline_ms) = (tracked.entry.clone(), tracked.deadline_ms);
         let mut omitted_responses = Vec::new();
@@ -242,18 +254,18 @@ impl DecisionCore {
     ) {
         let VerifiedBatch { auctions, trades, root, .. } = batch;
         let mut matched_auctions = Vec::with_capacity(trades.len());
-        for VerifiedAuction { order_digest, auction, verdict } in auctions {
+        for &VerifiedAuction { order_digest, ref auction, ref outcome } in &auctions {
             self.postpone_takeover(&order_digest);
-            match verdict.clone() {
-                Some(verdict) => self.send_to_client(
+            match outcome.clone() {
+                Err(verdict) => self.send_to_client(
                     &order_digest,
                     &ToMember::Unmatched { order_digest, verdict },
                     effects,
                 ),
-                None => matched_auctions.push(auction),
+                Ok(_) => matched_auctions.push(auction.clone()),
             }
             if let Some(tracked) = self.book.get_mut(&order_digest) {
-                tracked.verdict = verdict;
+                tracked.verdict = outcome.clone().err();
             }
         }
         if !trades.is_empty() && self.store.get(&root).is_none() {
@@ -271,6 +283,7 @@ impl DecisionCore {
             self.disputes.schedule_certificate_fetch(now_ms, root);
             self.signer.append_times_ms.insert(root, now_ms);
         }
+        self.report_losses(&auctions, effects);
         self.store.keep_auctions(root, matched_auctions, now_ms.saturating_add(self.book.get_retention_ms()));
         match self.store.get_mut(&root).and_then(|signed| signed.sync_waiters.as_mut()) {
             Some(waiters) => drop(waiters.insert((coordinator, batch_id))),

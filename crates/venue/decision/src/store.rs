@@ -1,13 +1,11 @@
 //! The batches that a member has signed, in memory and as log entries.
 
 use std::{
-    borrow::Cow,
     collections::{BTreeSet, HashMap, VecDeque},
     sync::{Arc, OnceLock},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Digest, MerkleTree};
+use vireo_crypto::{Digest, MerkleTree, PublicKey};
 use vireo_market::Auction;
 use vireo_protocol::{DecisionCertificate, Parameters, limits::VENUE_COMMITTEE_SIZE};
 
@@ -21,20 +19,6 @@ use crate::{
 const MAX_UNCERTIFIED_TRADES_PER_COORDINATOR: usize = 32_768;
 /// Bounds the encoded auctions that are kept for sending a certified batch again.
 const MAX_RESENDABLE_BYTES: usize = 32 << 20;
-
-/// The discriminant is the format version: a changed layout takes a new one.
-#[derive(BorshSerialize, BorshDeserialize)]
-#[borsh(use_discriminant = true)]
-#[repr(u8)]
-pub(crate) enum LogEntry<'a> {
-    Batch {
-        coordinator: MemberIndex,
-        trades: Arc<[TradeRecord]>,
-    } = 4,
-    Certificate(Cow<'a, DecisionCertificate>) = 2,
-    /// No challenge before this sequence of the dispute stream is still open.
-    DisputeCursor(u64) = 3,
-}
 
 pub(crate) struct SignedBatch {
     pub coordinator: MemberIndex,
@@ -70,15 +54,17 @@ impl SignedBatch {
     }
 }
 
-fn list_keys(trades: &[TradeRecord]) -> impl Iterator<Item = Digest> {
-    trades.iter().flat_map(|trade| [trade.order_digest, trade.decision.trade_digest])
+/// Returns each key of `trades` with the index of its trade.
+fn list_keys(trades: &[TradeRecord]) -> impl Iterator<Item = (Digest, u16)> {
+    (trades.iter().zip(0..))
+        .flat_map(|(trade, index)| [(trade.order_digest, index), (trade.decision.trade_digest, index)])
 }
 
 pub(crate) struct Store {
     parameters: Parameters,
     batches: HashMap<Digest, SignedBatch>,
-    /// (key, root), where each trade has two keys: its order digest and its trade digest.
-    index: BTreeSet<(Digest, Digest)>,
+    /// (key, root, index of the trade), where each trade has two keys: its order digest and its trade digest.
+    index: BTreeSet<(Digest, Digest, u16)>,
     /// (ledger time after which the batch leaves memory, root)
     expiries: BTreeSet<(u64, Digest)>,
     /// (local time at which the auctions are dropped, root, encoded bytes), oldest first.
@@ -118,7 +104,19 @@ impl Store {
 
     /// Returns the roots of the batches that hold a trade with the order digest or trade digest `key`.
     pub fn list_roots(&self, key: Digest) -> impl Iterator<Item = &Digest> {
-        self.index.range((key, Digest([0; 32]))..=(key, Digest([u8::MAX; 32]))).map(|(_, root)| root)
+        self.list_positions(key).map(|(_, root, _)| root)
+    }
+
+    /// Returns the winner of each decision that this member has signed for the order.
+    pub fn list_winners(&self, order_digest: Digest) -> Vec<PublicKey> {
+        let positions = self.list_positions(order_digest);
+        positions
+            .filter_map(|(_, root, index)| self.batches[root].trades[usize::from(*index)].get_winner())
+            .collect()
+    }
+
+    fn list_positions(&self, key: Digest) -> impl Iterator<Item = &(Digest, Digest, u16)> {
+        self.index.range((key, Digest([0; 32]), 0)..=(key, Digest([u8::MAX; 32]), u16::MAX))
     }
 
     /// Returns the certified batches that hold a trade with the order digest or trade digest `key`, each with its certificate.
@@ -140,7 +138,7 @@ impl Store {
         coordinator: MemberIndex,
         trades: Arc<[TradeRecord]>,
     ) -> &mut SignedBatch {
-        self.index.extend(list_keys(&trades).map(|key| (key, root)));
+        self.index.extend(list_keys(&trades).map(|(key, index)| (key, root, index)));
         self.uncertified_counts[usize::from(coordinator)] += trades.len();
         let batch = SignedBatch {
             coordinator,
@@ -211,8 +209,8 @@ impl Store {
             if batch.certificate.is_none() {
                 self.uncertified_counts[usize::from(batch.coordinator)] -= batch.trades.len();
             }
-            for key in list_keys(&batch.trades) {
-                self.index.remove(&(key, root));
+            for (key, index) in list_keys(&batch.trades) {
+                self.index.remove(&(key, root, index));
             }
         }
     }

@@ -76,7 +76,9 @@ impl DecisionCore {
     /// Starts watching the auction, or brings its inquiry forward once it is complete.
     pub(crate) fn schedule_inquiry(&mut self, now_ms: u64, order_digest: Digest) {
         let Some(tracked) = self.book.get_mut(&order_digest) else { return };
-        let closable_ms = if tracked.is_complete() { now_ms } else { tracked.deadline_ms.max(now_ms) };
+        let closable_ms = tracked
+            .find_early_close_ms(now_ms)
+            .unwrap_or_else(|| tracked.get_response_deadline_ms().max(now_ms));
         if tracked.watch.closable_ms.is_none_or(|previous_ms| closable_ms < previous_ms) {
             tracked.watch.closable_ms = Some(closable_ms);
             let rank = self.committee.get_rank(self.committee.own_index);

@@ -11,7 +11,7 @@ use vireo_market::messages::CertifiedBatch;
 use vireo_protocol::{Configuration, InstructionSummary, Revision, VenueId};
 use vireo_prover::DefenceBatch;
 
-use crate::{VerifiedBatch, capacity::ClaimLoad, verification::get_expiry_ms};
+use crate::{VerifiedBatch, capacity::ClaimLoad, executed::ExecutedTrades, verification::get_expiry_ms};
 
 /// The bound on the encoded size of all batches: about 10,000 auctions of three quotes.
 const MAX_BACKLOG_BYTES: usize = 24 << 20;
@@ -19,8 +19,6 @@ const MAX_BACKLOG_BYTES: usize = 24 << 20;
 const MIN_BATCH_BYTES: usize = 4 << 10;
 /// How long a closed batch stays, so that this member can still sign for one that has merged it with open ones.
 const CLOSED_RETENTION_MS: u64 = 1_000;
-/// How many executed trades are remembered, in order to recognize a batch that arrives late or again.
-const MAX_FINISHED_TRADES: usize = 16_384;
 
 /// Increases in order of arrival.
 pub type BatchId = u64;
@@ -69,8 +67,7 @@ pub struct Backlog {
     sender_byte_counts: BTreeMap<PublicKey, usize>,
     /// Closed batches with the time of their removal.
     closed: VecDeque<(u64, BatchId)>,
-    finished_trades: BTreeSet<Digest>,
-    finished_order: VecDeque<Digest>,
+    finished_trades: ExecutedTrades,
     claims_in_flight: ClaimLoad,
     next_id: BatchId,
     events: Vec<BacklogEvent>,
@@ -87,8 +84,7 @@ impl Backlog {
             trades: BTreeSet::new(),
             sender_byte_counts: BTreeMap::new(),
             closed: VecDeque::new(),
-            finished_trades: BTreeSet::new(),
-            finished_order: VecDeque::new(),
+            finished_trades: ExecutedTrades::default(),
             claims_in_flight: ClaimLoad::default(),
             next_id: 0,
             events: Vec::new(),
@@ -206,15 +202,8 @@ impl Backlog {
     }
 
     /// Records that the ledger has applied the trade, or refused it for good.
-    pub fn finish_trade(&mut self, now_ms: u64, trade_digest: Digest) {
-        if self.finished_trades.insert(trade_digest) {
-            self.finished_order.push_back(trade_digest);
-        }
-        if self.finished_order.len() > MAX_FINISHED_TRADES
-            && let Some(oldest) = self.finished_order.pop_front()
-        {
-            self.finished_trades.remove(&oldest);
-        }
+    pub fn finish_trade(&mut self, now_ms: u64, trade_digest: Digest, is_refused: bool) {
+        self.finished_trades.insert(trade_digest, is_refused);
         for (id, index) in self.list_open_leaves(trade_digest) {
             self.finish_leaf(now_ms, id, index);
         }

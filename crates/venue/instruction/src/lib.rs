@@ -7,6 +7,7 @@
 mod backlog;
 mod capacity;
 mod core;
+mod executed;
 mod key_generation;
 mod key_share;
 mod liveness;

@@ -28,6 +28,9 @@ pub struct DealerLimits {
     /// The share of the dealer's holding of an asset that one client's requests may hold reserved. Past it the
     /// client still gets quotes, but they reserve nothing.
     pub max_client_reserved_percent: u8,
+    /// How many of one client's requests a minute may end without a trade, since the dealer last won one of them.
+    /// Past it the gateway declines that client's requests, and does not show them to the dealer.
+    pub max_client_unfilled_requests: u32,
     /// Whether the dealer quotes only the instruments in `instruments`.
     pub is_restricted_to_instruments: bool,
     pub instruments: BTreeMap<InstrumentId, InstrumentLimits>,
@@ -38,6 +41,7 @@ impl Default for DealerLimits {
         Self {
             quote_lifetime_ms: None,
             max_client_reserved_percent: 100,
+            max_client_unfilled_requests: 2_000,
             is_restricted_to_instruments: false,
             instruments: BTreeMap::new(),
         }

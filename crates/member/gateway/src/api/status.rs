@@ -250,9 +250,9 @@ pub enum QuoteState {
     Sent,
     /// Final: no quote was signed.
     Declined(DeclineReason),
-    /// Provisional: one decision node reports this quote as the winner.
+    /// Final: the ledger has accepted the quote's trade.
     Matched,
-    /// Provisional: the ledger honours the quote until it expires.
+    /// A quorum of each venue has undertaken never to certify the quote. `Expired` follows.
     Lost,
     /// Final: the ledger can no longer honour the quote.
     Expired,

@@ -31,6 +31,9 @@ fn validate_limits(market: &Market, limits: &DealerLimits) -> Result<(), ApiErro
             "max_client_reserved_percent must be from 0 to 100, got {percent}"
         )));
     }
+    if limits.max_client_unfilled_requests == 0 {
+        return Err(create_argument_error("max_client_unfilled_requests must be at least 1, got 0"));
+    }
     for (id, InstrumentLimits { min_price, max_price, .. }) in &limits.instruments {
         if market.get_instrument(id).is_none() {
             return Err(create_argument_error(format!("instrument {id} is not listed")));

@@ -3,15 +3,19 @@
 //! Nothing here is logged. A dealer's signature is harmless without the gateway: the ledger spends its notes once,
 //! and the watcher finds any claim on it in the account's stream.
 
+mod client_limits;
 mod controls;
 mod exposure;
+mod outcomes;
 mod quotes;
 mod requests;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
+use client_limits::ClientLimits;
 pub(crate) use controls::{get_controls, set_limits};
 use exposure::Exposures;
+use outcomes::VenueReports;
 use quotes::UnsignedQuote;
 pub(crate) use quotes::{QuoteCall, SignedQuote};
 pub(crate) use requests::VerifiedAsks;
@@ -26,16 +30,15 @@ use crate::{
     context::{Caller, Context},
 };
 
-/// How long after the quote timeout a quote without an outcome stops holding its notes.
-const OUTCOME_GRACE_MS: u64 = 1_500;
-
 /// One hosted dealer's part in one request.
 struct Answer {
     dealer: AccountIndex,
     /// The decision nodes that have asked, each of which gets the same response.
     requesters: Vec<PublicKey>,
-    /// The venues that have asked, and have not reported the quote as lost.
-    open_venues: Vec<VenueId>,
+    /// When the latest of `requesters` first asked. Its timer is the last to run out.
+    asked_ms: u64,
+    /// One for each venue that the order names.
+    reports: Vec<VenueReports>,
     /// `None` until the dealer answers.
     state: Option<QuoteState>,
     /// Whether the dealer takes the request as unanswered or its quote as waiting, so that an event must follow.
@@ -50,6 +53,10 @@ struct Answer {
     response: Option<Response>,
     /// Whether the ledger has this dealer's trade of the order, whose events supersede those of the quote.
     has_traded: bool,
+    /// Whether a decision node has reported the quote as the winner.
+    is_matched: bool,
+    /// Whether the quote has lost or the ledger has refused it, so that it is sent nowhere again.
+    is_withdrawn: bool,
 }
 
 /// A verified attempt at an order.
@@ -59,6 +66,8 @@ struct OpenRequest {
     received_ms: u64,
     /// The expiry of its quotes, which is no later than that of the attempt.
     expiry_ms: u64,
+    /// Whether the client has left so little time that an expired match counts against it.
+    has_short_lifetime: bool,
     answers: Vec<Answer>,
 }
 
@@ -95,6 +104,7 @@ pub(crate) struct Dealers {
     /// When each waiting quote stops waiting and shares notes.
     share_times: BTreeSet<(u64, Digest, AccountIndex)>,
     exposures: Exposures,
+    client_limits: ClientLimits,
 }
 
 impl Answer {
@@ -113,111 +123,12 @@ impl Dealers {
         self.share_times.first().map(|(due_ms, ..)| *due_ms)
     }
 
-    pub fn handle_match(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
-        if matches!(self.get_state(digest, dealer), Some(QuoteState::Sent | QuoteState::Lost)) {
-            context.accounts.update_allocator(dealer).record_win(Holder::Quote(*digest));
-            self.report_state(context, digest, dealer, QuoteState::Matched);
-        }
-    }
-
-    pub fn handle_loss(
-        &mut self,
-        context: &mut Context,
-        venue: VenueId,
-        digest: &Digest,
-        dealer: AccountIndex,
-    ) {
-        let Some(answer) = self.find_answer(digest, dealer) else { return };
-        answer.open_venues.retain(|open_venue| *open_venue != venue);
-        if answer.open_venues.is_empty() && answer.state == Some(QuoteState::Sent) {
-            self.release_notes(context, digest, dealer);
-            self.report_state(context, digest, dealer, QuoteState::Lost);
-        }
-    }
-
-    /// Ends the quotes of `winner` for the order `nullifier`, which it has traded.
-    pub fn handle_trade(&mut self, context: &mut Context, nullifier: &Nullifier, winner: AccountIndex) {
-        for digest in self.digests.get(nullifier).cloned().unwrap_or_default() {
-            if let Some(answer) = self.find_answer(&digest, winner).filter(|answer| answer.response.is_some())
-            {
-                answer.has_traded = true;
-                self.release_notes(context, &digest, winner);
-            }
-        }
-    }
-
-    /// Handles the ledger's refusal of the dealer's winning quote for attempt number `attempt`.
-    pub fn handle_ledger_refusal(
-        &mut self,
-        context: &mut Context,
-        nullifier: &Nullifier,
-        attempt: u16,
-        dealer: AccountIndex,
-    ) {
-        for digest in self.digests.get(nullifier).cloned().unwrap_or_default() {
-            if self.requests[&digest].request.authorization.body.attempt == attempt
-                && matches!(self.get_state(&digest, dealer), Some(QuoteState::Sent | QuoteState::Matched))
-            {
-                self.release_notes(context, &digest, dealer);
-                self.report_state(context, &digest, dealer, QuoteState::Lost);
-            }
-        }
-    }
-
-    /// Frees the notes of quotes that have no outcome, and forgets the requests that have expired.
-    pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
-        let (now_ms, max_age_ms) = (context.now_ms, context.market.quote_timeout_ms + OUTCOME_GRACE_MS);
-        while let Some((_, digest)) =
-            self.arrivals.pop_front_if(|(time_ms, _)| *time_ms + max_age_ms <= now_ms)
-        {
-            for (dealer, _) in
-                self.list_states(&digest).into_iter().filter(|(_, state)| *state == QuoteState::Sent)
-            {
-                self.release_notes(context, &digest, dealer);
-            }
-        }
-        while let Some(&(_, digest, dealer)) =
-            self.quote_expiries.first().filter(|(expiry_ms, ..)| *expiry_ms <= ledger_time_ms)
-        {
-            self.quote_expiries.pop_first();
-            self.expire_quote(context, &digest, dealer);
-        }
-        while let Some(&(_, digest)) =
-            self.expiries.first().filter(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms)
-        {
-            self.expiries.pop_first();
-            for (dealer, _) in self.list_states(&digest) {
-                self.expire_quote(context, &digest, dealer);
-            }
-            let nullifier =
-                self.requests.remove(&digest).expect("an expiry belongs to an open request").nullifier;
-            let digests = self.digests.entry(nullifier).or_default();
-            digests.retain(|other| *other != digest);
-            if digests.is_empty() {
-                self.digests.remove(&nullifier);
-            }
-        }
-    }
-
-    fn expire_quote(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
-        self.release_notes(context, digest, dealer);
-        if !matches!(self.get_state(digest, dealer), Some(QuoteState::Declined(_) | QuoteState::Expired)) {
-            self.report_state(context, digest, dealer, QuoteState::Expired);
-        }
-    }
-
     fn find_answer(&mut self, digest: &Digest, dealer: AccountIndex) -> Option<&mut Answer> {
         self.requests.get_mut(digest)?.answers.iter_mut().find(|answer| answer.dealer == dealer)
     }
 
     fn get_state(&mut self, digest: &Digest, dealer: AccountIndex) -> Option<QuoteState> {
         self.find_answer(digest, dealer)?.state
-    }
-
-    /// Returns each dealer that has answered the request, with the state of its answer.
-    fn list_states(&self, digest: &Digest) -> Vec<(AccountIndex, QuoteState)> {
-        let answers = self.requests.get(digest).into_iter().flat_map(|request| &request.answers);
-        answers.filter_map(|answer| Some((answer.dealer, answer.state?))).collect()
     }
 
     fn report_state(

@@ -1,7 +1,7 @@
 //! Funds and signs a dealer's answer to a request.
 
 use vireo_crypto::Digest;
-use vireo_market::Response;
+use vireo_market::{Response, messages::MAX_NOTE_WAIT_PERCENT};
 use vireo_protocol::Party;
 use vireo_prover::{AccountKeys, Funding, create_decline, create_quote};
 use vireo_wallet::{GroupId, Need, Shortfall};
@@ -16,8 +16,6 @@ use crate::{
     context::{CallResult, Caller, Completed, Context, create_argument_error},
 };
 
-/// The share of the quote timeout, from the arrival of its request, for which a quote waits for notes of its own.
-const MAX_WAIT_PERCENT: u64 = 40;
 const MAX_QUOTES_PER_JOB: usize = 32;
 
 pub(super) struct UnsignedQuote {
@@ -79,6 +77,8 @@ impl Dealers {
                     ApiError::new(ErrorCode::Conflict, format!("request_id {digest} has another answer"))
                 });
         }
+        let is_late =
+            answer.is_closed() || context.now_ms >= answer.asked_ms + context.market.quote_timeout_ms;
         let Some(QuoteCall { prices, lifetime_ms }) = quote else {
             self.decline_request(context, &digest, dealer, DeclineReason::Dealer);
             return Ok(());
@@ -89,6 +89,11 @@ impl Dealers {
             return Err(create_argument_error(format!("prices must be {line_count} positive values")));
         }
         check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
+        if is_late {
+            let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
+            (answer.state, answer.prices) = (Some(QuoteState::Late), prices);
+            return Ok(());
+        }
         let limits = &context.accounts[dealer].controls.limits;
         let suspension = context.is_suspended(dealer).then_some(DeclineReason::Suspended);
         if let Some(reason) =
@@ -108,6 +113,20 @@ impl Dealers {
         let needs: Vec<_> = legs.into_iter().map(|(asset, amount)| Need::new(asset, amount)).collect();
         let (client, share_ms) =
             (open.request.authorization.body.client, get_share_time_ms(context, open.received_ms));
+        let (allocator, lines) = (context.accounts.update_allocator(dealer), &open.request.terms.lines);
+        if !needs.iter().all(|need| {
+            self.client_limits.admit_need(
+                context.now_ms,
+                (dealer, client),
+                lines,
+                need,
+                allocator.get_total(&need.asset),
+            )
+        }) {
+            self.find_answer(&digest, dealer).expect("the answer was just found").prices = prices;
+            self.decline_request(context, &digest, dealer, DeclineReason::ClientLimit);
+            return Ok(());
+        }
         if expiry_ms < open.expiry_ms {
             self.quote_expiries.insert((expiry_ms, digest, dealer));
         }
@@ -224,6 +243,11 @@ impl Dealers {
         dealer: AccountIndex,
         reason: DeclineReason,
     ) {
+        if !matches!(reason, DeclineReason::KillSwitch | DeclineReason::Suspended)
+            && self.requests.contains_key(digest)
+        {
+            self.client_limits.record_unfilled_request(context, self.get_pair(digest, dealer));
+        }
         let response = create_decline(&context.accounts[dealer].keys, digest);
         self.publish_response(context, digest, dealer, response);
         self.finish_waiting(context, digest, dealer, QuoteState::Declined(reason));
@@ -241,7 +265,7 @@ impl Dealers {
         answer.send_response(context, *digest, &answer.requesters);
     }
 
-    fn finish_waiting(
+    pub(super) fn finish_waiting(
         &mut self,
         context: &mut Context,
         digest: &Digest,
@@ -260,9 +284,12 @@ impl Dealers {
 }
 
 fn create_closed_error(digest: &Digest) -> ApiError {
-    ApiError::new(ErrorCode::NotFound, format!("request_id {digest} is not open"))
+    ApiError::new(
+        ErrorCode::NotFound,
+        format!("request_id {digest} is not open: it is unknown or has expired"),
+    )
 }
 
 fn get_share_time_ms(context: &Context, received_ms: u64) -> u64 {
-    received_ms + context.market.quote_timeout_ms * MAX_WAIT_PERCENT / 100
+    received_ms + context.market.quote_timeout_ms * MAX_NOTE_WAIT_PERCENT / 100
 }

@@ -1,11 +1,12 @@
 //! Verifies incoming requests in batches, and passes each to its dealer once.
 
 use rand::rngs::ChaCha12Rng;
-use vireo_crypto::PublicKey;
-use vireo_market::{Market, Request, VerificationError, Verifier, check_request};
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{Market, Request, VerificationError, Verifier, check_request, messages::ToVenue};
 use vireo_protocol::{Configuration, VenueId};
+use vireo_prover::create_decline;
 
-use super::{Answer, Ask, Dealers, OpenRequest};
+use super::{Answer, Ask, Dealers, OpenRequest, VenueReports};
 use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, EventKind, QuoteRequest, RequestedLine},
@@ -18,6 +19,8 @@ const MAX_OPEN_REQUESTS: usize = 1 << 17;
 const MAX_DEFERRED_ASKS: usize = 1_024;
 /// How much longer than this gateway's own orders a quote may live, since estimates of ledger time differ.
 const EXPIRY_TOLERANCE_MS: u64 = 3_000;
+/// An order that lasts less than this beyond the quote timeout has a short lifetime.
+const MIN_EXPIRY_MARGIN_MS: u64 = 2_000;
 /// The requests of one job, which share a batch of signatures and openings.
 const MAX_ASKS_PER_JOB: usize = 64;
 
@@ -62,8 +65,14 @@ fn select_valid_asks(inputs: &mut VerificationInputs, mut asks: Vec<Ask>) -> Vec
     }
 }
 
+/// Declines to one decision node, and stores nothing.
+fn send_decline(context: &mut Context, node: PublicKey, order_digest: Digest, dealer: AccountIndex) {
+    let response = create_decline(&context.accounts[dealer].keys, &order_digest);
+    context.effects.outbox.send(node, &ToVenue::Response { order_digest, response });
+}
+
 impl OpenRequest {
-    fn create_event(&self, context: &Context, request_id: vireo_crypto::Digest) -> EventKind {
+    fn create_event(&self, context: &Context, request_id: Digest) -> EventKind {
         let (authorization, terms) = (&self.request.authorization.body, &self.request.terms);
         let client =
             context.market.get_member_by_account(&authorization.client).expect("the request is verified");
@@ -101,6 +110,11 @@ impl Dealers {
             return;
         }
         let digest = authorization.compute_digest(context.configuration.get_network_id());
+        if self.find_answer(&digest, dealer).is_none()
+            && !self.client_limits.is_admitted(context, (dealer, authorization.client))
+        {
+            return send_decline(context, sender, digest, dealer);
+        }
         let ask = Ask { sender, venue, dealer, digest, request };
         if self.requests.contains_key(&digest) {
             self.add_ask(context, ask);
@@ -151,6 +165,8 @@ impl Dealers {
             let max_expiry_ms =
                 context.estimate_ledger_time_ms() + context.get_order_lifetime_ms() + EXPIRY_TOLERANCE_MS;
             let expiry_ms = authorization.expiry_ms.min(max_expiry_ms);
+            let has_short_lifetime = expiry_ms
+                < context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_EXPIRY_MARGIN_MS;
             let nullifier = authorization.compute_nullifier(context.configuration.get_network_id());
             self.digests.entry(nullifier).or_default().push(digest);
             self.arrivals.push_back((context.now_ms, digest));
@@ -160,14 +176,17 @@ impl Dealers {
                 nullifier,
                 received_ms: context.now_ms,
                 expiry_ms,
+                has_short_lifetime,
                 answers: Vec::new(),
             })
         });
         let Some(answer) = open.answers.iter_mut().find(|answer| answer.dealer == dealer) else {
+            let venues = open.request.authorization.body.venues.iter();
             open.answers.push(Answer {
                 dealer,
                 requesters: vec![sender],
-                open_venues: vec![venue],
+                asked_ms: context.now_ms,
+                reports: venues.map(|&named| VenueReports::new(named, named == venue)).collect(),
                 state: None,
                 is_wait_reported: false,
                 prices: Vec::new(),
@@ -175,6 +194,8 @@ impl Dealers {
                 needs: Vec::new(),
                 response: None,
                 has_traded: false,
+                is_matched: false,
+                is_withdrawn: false,
             });
             if context.is_suspended(dealer) {
                 return self.decline_request(context, &digest, dealer, DeclineReason::Suspended);
@@ -184,11 +205,18 @@ impl Dealers {
             }
             return context.emit_event(dealer, open.create_event(context, digest), None);
         };
+        // A client that holds an order back from its second venue must not get a later look at the same quote.
+        let is_closed_to_new_venues = context.now_ms >= open.received_ms + context.market.quote_timeout_ms
+            || context.accounts[dealer].controls.is_kill_switch_on;
+        let is_withdrawn = answer.is_withdrawn;
+        let Some(reports) = answer.find_reports(venue) else { return };
+        if is_withdrawn || (is_closed_to_new_venues && !reports.has_asked) {
+            return send_decline(context, sender, digest, dealer);
+        }
+        reports.has_asked = true;
         if !answer.requesters.contains(&sender) {
             answer.requesters.push(sender);
-        }
-        if !answer.open_venues.contains(&venue) {
-            answer.open_venues.push(venue);
+            answer.asked_ms = context.now_ms;
         }
         answer.send_response(context, digest, &[sender]);
     }

@@ -107,13 +107,17 @@ impl GatewayCore {
         context.log.count_event();
         let debit = context.accounts[account].get_wallet().compute_debit(opened);
         context.accounts.update_funds(account).apply_event(opened);
+        if let Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } = receipt.get_event() {
+            if effects.reference.client == own_key {
+                orders.reveal_quotes(context, effects);
+            } else {
+                dealers.handle_trade(context, effects, account);
+            }
+        }
         if let Some(status) = create_trade_status(&context.market, own_key, receipt, opened) {
             let order = match status.party {
                 Party::Client => orders.handle_trade(context, &status, receipt),
-                Party::Dealer => {
-                    dealers.handle_trade(context, &status.nullifier, account);
-                    None
-                }
+                Party::Dealer => None,
             };
             record_trade(
                 context,
@@ -146,8 +150,8 @@ impl GatewayCore {
             Event::InstructionRefused { reference, attempt, refusal } if reference.client == own_key => {
                 orders.handle_ledger_refusal(context, &reference, attempt, refusal);
             }
-            Event::InstructionRefused { reference, attempt, .. } => {
-                dealers.handle_ledger_refusal(context, &reference.nullifier, attempt, account);
+            Event::InstructionRefused { reference, attempt, refusal } => {
+                dealers.handle_ledger_refusal(context, &reference.nullifier, attempt, refusal, account);
             }
             Event::PaymentApplied(ref effects) => {
                 let update = create_payment_update(context, account, receipt).map(Box::new);

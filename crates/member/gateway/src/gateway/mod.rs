@@ -156,18 +156,25 @@ impl GatewayCore {
                 for notice in notices {
                     orders.handle_match(context, sender, &notice);
                     if let Some(winner) =
-                        notice.quotes.first().and_then(|quote| context.accounts.find_account(&quote.dealer))
+                        notice.winner.and_then(|winner| context.accounts.find_account(&winner))
                     {
-                        dealers.handle_match(context, &notice.order_digest, winner);
+                        dealers.handle_match(context, sender, &notice.order_digest, winner);
                     }
                     watcher.add_notice(context.now_ms, sender, &certificate, notice.decision);
                 }
             }
             ToMember::Unsigned { claims } => watcher.add_denials(sender, &claims),
+            ToMember::Late { quotes } => {
+                for (order_digest, dealer) in quotes {
+                    if let Some(dealer) = context.accounts.find_account(&dealer) {
+                        dealers.handle_closure(context, sender, &order_digest, dealer);
+                    }
+                }
+            }
             ToMember::Lost { quotes } => {
                 for (order_digest, dealer) in quotes {
                     if let Some(dealer) = context.accounts.find_account(&dealer) {
-                        dealers.handle_loss(context, sender.venue, &order_digest, dealer);
+                        dealers.handle_loss(context, sender, &order_digest, dealer);
                     }
                 }
             }

@@ -3,9 +3,10 @@
 use vireo_crypto::Digest;
 use vireo_market::{
     Order, Unmatched,
-    messages::{OrderRefusal, ToVenue},
+    messages::{OrderRefusal, SealedNotice, ToVenue},
 };
 use vireo_protocol::limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE};
+use vireo_prover::is_notice_within_limits;
 
 use crate::{context::Context, venues::DecisionNode};
 
@@ -77,6 +78,8 @@ pub(super) struct Attempt {
     pub sent_ms: u64,
     /// When a member first reported a match, and which member.
     pub matched: Option<(u64, DecisionNode)>,
+    /// The first notice of each member, which the event of the trade opens.
+    pub notices: Vec<(DecisionNode, SealedNotice)>,
     /// Whether a member that runs the auction reported the match. Any other report postpones no escalation.
     is_match_credible: bool,
     /// When [`Attempt::handle_timer`] is due.
@@ -94,7 +97,16 @@ impl Attempt {
             outcome: None,
         };
         let paths = coordinators.into_iter().map(create_path).collect();
-        Self { digest, order, paths, sent_ms: now_ms, matched: None, is_match_credible: false, due_ms: None }
+        Self {
+            digest,
+            order,
+            paths,
+            sent_ms: now_ms,
+            matched: None,
+            notices: Vec::new(),
+            is_match_credible: false,
+            due_ms: None,
+        }
     }
 
     pub fn send_order(&mut self, context: &mut Context) {
@@ -165,7 +177,19 @@ impl Attempt {
     }
 
     /// Returns whether this is the first report of a match.
-    pub fn handle_match(&mut self, context: &mut Context, sender: DecisionNode) -> bool {
+    pub fn handle_match(
+        &mut self,
+        context: &mut Context,
+        sender: DecisionNode,
+        notice: &SealedNotice,
+    ) -> bool {
+        if !self.order.get_authorization().venues.contains(&sender.venue) || !is_notice_within_limits(notice)
+        {
+            return false;
+        }
+        if self.notices.iter().all(|(member, _)| *member != sender) {
+            self.notices.push((sender, notice.clone()));
+        }
         let Some(path) = find_open_path(&mut self.paths, sender).filter(|_| self.matched.is_none()) else {
             return false;
         };

@@ -28,12 +28,13 @@ pub(crate) use signing::{AttemptId, SignedAttempt};
 use signing::{Signing, UnsignedAttempt};
 use terms::validate_hosted_order;
 pub use terms::validate_order;
-use vireo_crypto::Digest;
+use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Unmatched,
-    messages::{MatchNotice, OrderRefusal},
+    messages::{OrderRefusal, SealedNotice},
 };
-use vireo_protocol::{Header, Nullifier, Receipt, compute_order_nullifier};
+use vireo_protocol::{Header, Nullifier, Receipt, TradeEffects, TradeReference, compute_order_nullifier};
+use vireo_prover::{NoticeKey, open_notice};
 use vireo_wallet::GroupId;
 
 use crate::{
@@ -41,6 +42,7 @@ use crate::{
     api::{DealerPrices, EventKind, Failure, OrderState, OrderStatus, TradeStatus},
     context::Context,
     identity::{compute_fingerprint, is_honoured, open_fingerprint},
+    refusals::RefusalHistory,
     storage::StoredOrder,
     trades::OrderIdentity,
     venues::DecisionNode,
@@ -127,6 +129,7 @@ pub(crate) struct Orders {
     /// No failure is final before this ledger time, since another disk may hold a later lease of the order.
     min_failure_time_ms: Option<u64>,
     admission: Admission,
+    dealer_refusals: RefusalHistory<PublicKey>,
     wall_clock: WallClock,
 }
 
@@ -267,13 +270,10 @@ impl Orders {
         });
     }
 
-    pub fn handle_match(&mut self, context: &mut Context, sender: DecisionNode, notice: &MatchNotice) {
+    pub fn handle_match(&mut self, context: &mut Context, sender: DecisionNode, notice: &SealedNotice) {
         let mut is_first_report = false;
         self.update_attempt(context, &notice.order_digest, |attempt, context| {
-            let authorization = attempt.order.get_authorization();
-            let is_plausible = (1..=attempt.order.terms.dealers.len()).contains(&notice.quotes.len())
-                && notice.quotes.iter().all(|quote| quote.prices.len() == authorization.lines.len());
-            is_first_report = is_plausible && attempt.handle_match(context, sender);
+            is_first_report = attempt.handle_match(context, sender, notice);
         });
         let Some(&nullifier) = self.attempts.get(&notice.order_digest).filter(|_| is_first_report) else {
             return;
@@ -282,12 +282,29 @@ impl Orders {
         context.venues.record_batch(context.now_ms, notice.decision.path.leaf_count);
         let order = self.orders.get_mut(&nullifier).expect("an attempt belongs to an open order");
         context.accounts.update_allocator(order.account).record_win(Holder::Order(nullifier));
+    }
+
+    /// Reports the quotes behind a hosted client's trade, which only its event on the ledger opens.
+    pub fn reveal_quotes(&mut self, context: &mut Context, effects: &TradeEffects) {
+        let TradeReference { nullifier, dealer, venue, .. } = effects.reference;
+        self.dealer_refusals.record_trade(dealer);
+        let Some(order) = self.orders.get_mut(&nullifier) else { return };
+        let Phase::Attempting(attempt) = &order.phase else { return };
+        let key = NoticeKey::from_effects(effects);
+        let Some(notice) =
+            (attempt.notices.iter().filter_map(|(_, notice)| open_notice(notice, &key))).find(|notice| {
+                notice.quotes.first().is_some_and(|quote| quote.dealer == dealer)
+                    && notice.quotes.iter().all(|quote| quote.prices.len() == effects.lines.len())
+            })
+        else {
+            return;
+        };
         let quotes = notice.quotes.iter().filter_map(|quote| {
             let dealer = context.market.get_member_by_account(&quote.dealer)?.id.clone();
             Some(DealerPrices { dealer, prices: quote.prices.clone() })
         });
         let instruments = order.stored.order.lines.iter().map(|line| line.instrument.clone()).collect();
-        let state = OrderState::Matched { venue: sender.venue, instruments, quotes: quotes.collect() };
+        let state = OrderState::Matched { venue, instruments, quotes: quotes.collect() };
         order.report_state(context, nullifier, state);
     }
 

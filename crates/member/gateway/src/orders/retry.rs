@@ -1,18 +1,20 @@
 //! Decides whether an order gets another attempt, after a venue or the ledger has ended one.
 
 use vireo_crypto::PublicKey;
-use vireo_market::{Market, Unmatched};
+use vireo_market::Unmatched;
 use vireo_protocol::{Nullifier, Refusal, TradeReference};
 
 use super::{Orders, Phase, attempt::AttemptOutcome, terms::list_open_dealers};
 use crate::{
     api::{Failure, OrderState},
     context::Context,
+    refusals::RefusalHistory,
     storage::StoredOrder,
 };
 
 /// A dealer is left out after the ledger has refused this many of its winning quotes. A correct dealer's quote is
-/// refused when it shared its notes, and then deserves to win the next attempt.
+/// refused when it shared its notes, and then deserves to win the next attempt. Sharing takes a trade, so one that has
+/// not traded through this gateway is left out after the first refusal.
 const MAX_DEALER_REFUSALS: usize = 6;
 const MAX_INVALID_OUTCOMES: u32 = 3;
 /// How often an auction without a trade is repeated because its venue was disrupted.
@@ -45,12 +47,22 @@ impl RetryHistory {
         }
     }
 
-    /// Returns the accounts of the dealers that the next attempt asks.
-    pub fn list_dealers(&self, market: &Market, stored: &StoredOrder) -> Vec<PublicKey> {
-        let accounts = list_open_dealers(market, &stored.client, &stored.order);
-        let count_refusals =
-            |account: &PublicKey| self.refused_dealers.iter().filter(|other| *other == account).count();
-        accounts.filter(|account| count_refusals(account) < MAX_DEALER_REFUSALS).collect()
+    /// Returns the accounts of the dealers that the next attempt asks. It asks excluded ones only if no other remains.
+    pub fn list_dealers(
+        &self,
+        context: &Context,
+        refusals: &RefusalHistory<PublicKey>,
+        stored: &StoredOrder,
+    ) -> Vec<PublicKey> {
+        let has_attempts_left = |account: &PublicKey| {
+            let refusal_count = self.refused_dealers.iter().filter(|other| *other == account).count();
+            refusal_count == 0 || (refusal_count < MAX_DEALER_REFUSALS && refusals.has_traded(account))
+        };
+        let (excluded, admitted): (Vec<_>, Vec<_>) =
+            list_open_dealers(&context.market, &stored.client, &stored.order)
+                .filter(has_attempts_left)
+                .partition(|account| refusals.is_excluded(context.now_ms, account));
+        if admitted.is_empty() { excluded } else { admitted }
     }
 }
 
@@ -75,8 +87,11 @@ impl Orders {
         }
         if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
             order.history.refused_dealers.push(trade.dealer);
+            if let Some(exclusion_ms) = self.dealer_refusals.record_refusal(context.now_ms, trade.dealer) {
+                tracing::warn!(dealer = %trade.dealer, exclusion_ms, "leaving out a dealer whose quotes the ledger refuses");
+            }
         }
-        if order.history.list_dealers(&context.market, &order.stored).is_empty() {
+        if order.history.list_dealers(context, &self.dealer_refusals, &order.stored).is_empty() {
             let failure = order.history.select_failure(false);
             self.fail_order(context, nullifier, failure);
         } else {

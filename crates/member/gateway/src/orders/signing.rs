@@ -5,7 +5,7 @@
 
 use rand::RngExt;
 use vireo_crypto::Digest;
-use vireo_market::Order;
+use vireo_market::{Order, messages::REQUIRED_QUOTE_MARGIN_MS};
 use vireo_protocol::{Mode, Nullifier};
 use vireo_prover::{AccountKeys, DraftLine, OrderDraft, create_order_with_salt};
 use vireo_wallet::GroupId;
@@ -73,8 +73,9 @@ impl Orders {
             currency_values: order.currency_values.clone(),
             reference: order.reference.clone(),
             lines: order.lines.iter().zip(&*limits).map(create_line).collect(),
-            dealers: history.list_dealers(&context.market, stored),
+            dealers: history.list_dealers(context, &self.dealer_refusals, stored),
             venues: coordinators.iter().map(|node| node.venue).collect(),
+            min_quote_expiry_ms: ledger_time_ms + context.market.quote_timeout_ms + REQUIRED_QUOTE_MARGIN_MS,
             is_claim_allowed: order.mode == Mode::Optimistic,
             expiry_ms,
             funding: account.create_funding(inputs),

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::BorshDeserialize;
 use vireo_crypto::PublicKey;
+use vireo_market::InstrumentId;
 use vireo_protocol::Nullifier;
 use vireo_wallet::Wallet;
 
@@ -44,7 +45,7 @@ pub(super) enum Change {
     AttemptSigned { nullifier: Nullifier, expiry_ms: u64 },
     Finished(Nullifier, Finished),
     ClaimsBacked(Vec<Nullifier>),
-    ControlsSet(PublicKey, api::Controls),
+    ControlsSet(PublicKey, Controls),
     Restored,
 }
 
@@ -57,7 +58,7 @@ impl From<Change> for super::Change {
             }
             Change::Finished(nullifier, finished) => Self::Finished(nullifier, finished),
             Change::ClaimsBacked(claims) => Self::ClaimsBacked(claims),
-            Change::ControlsSet(key, controls) => Self::ControlsSet(key, controls),
+            Change::ControlsSet(key, controls) => Self::ControlsSet(key, controls.into()),
             Change::Restored => Self::Restored,
         }
     }
@@ -68,12 +69,12 @@ struct StoredAccount {
     key: PublicKey,
     wallet: Arc<Wallet>,
     pending_trades: Arc<BTreeMap<Nullifier, PendingTrade>>,
-    controls: api::Controls,
+    controls: Controls,
 }
 
 impl From<StoredAccount> for super::StoredAccount {
     fn from(StoredAccount { key, wallet, pending_trades, controls }: StoredAccount) -> Self {
-        Self { key, wallet, pending_trades, controls }
+        Self { key, wallet, pending_trades, controls: controls.into() }
     }
 }
 
@@ -110,5 +111,27 @@ impl From<Checkpoint> for super::Checkpoint {
             orders: checkpoint.orders.into_iter().map(Into::into).collect(),
             claims: checkpoint.claims,
         }
+    }
+}
+
+#[derive(BorshDeserialize)]
+pub(super) struct Controls {
+    is_kill_switch_on: bool,
+    quote_lifetime_ms: Option<u64>,
+    max_client_reserved_percent: u8,
+    is_restricted_to_instruments: bool,
+    instruments: BTreeMap<InstrumentId, api::InstrumentLimits>,
+}
+
+impl From<Controls> for api::Controls {
+    fn from(controls: Controls) -> Self {
+        let limits = api::DealerLimits {
+            quote_lifetime_ms: controls.quote_lifetime_ms,
+            max_client_reserved_percent: controls.max_client_reserved_percent,
+            is_restricted_to_instruments: controls.is_restricted_to_instruments,
+            instruments: controls.instruments,
+            ..Default::default()
+        };
+        Self { is_kill_switch_on: controls.is_kill_switch_on, limits }
     }
 }

@@ -187,7 +187,7 @@ fn reserve_nothing_for_a_client_past_its_cap() {
             .unwrap();
 
         fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
-        fixture.run_until(|fixture| fixture.list_quote_states(BEST_DEALER) == [QuoteState::Matched]);
+        fixture.run_until(|fixture| fixture.auctions.len() == 1);
 
         assert_eq!(fixture.get_balance(BEST_DEALER, BOND_ID)[1], expected_reserved, "{percent}%");
     }

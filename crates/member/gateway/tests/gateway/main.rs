@@ -7,6 +7,8 @@ mod deadlines;
 mod dishonest_members;
 mod faults;
 mod fixture;
+mod modified_gateway;
+mod oracles;
 mod order_ids;
 mod order_limits;
 mod orders;

@@ -33,6 +33,10 @@ pub(crate) struct Limits {
     /// client still gets quotes, but they reserve nothing. The default is 100.
     #[schema(maximum = 100)]
     max_client_reserved_percent: Option<u8>,
+    /// How many of one client's requests a minute may end without a trade, since the dealer last won one of them.
+    /// Past it the gateway declines that client's requests. The default is 2000.
+    #[schema(minimum = 1)]
+    max_client_unfilled_requests: Option<u32>,
     /// Whether the dealer quotes only the instruments in `instruments`.
     #[serde(default)]
     is_restricted_to_instruments: bool,
@@ -48,6 +52,9 @@ impl Limits {
             max_client_reserved_percent: self
                 .max_client_reserved_percent
                 .unwrap_or(defaults.max_client_reserved_percent),
+            max_client_unfilled_requests: self
+                .max_client_unfilled_requests
+                .unwrap_or(defaults.max_client_unfilled_requests),
             is_restricted_to_instruments: self.is_restricted_to_instruments,
             ..defaults
         };
@@ -102,6 +109,7 @@ impl Controls {
         let limits = Limits {
             quote_lifetime_ms: limits.quote_lifetime_ms,
             max_client_reserved_percent: Some(limits.max_client_reserved_percent),
+            max_client_unfilled_requests: Some(limits.max_client_unfilled_requests),
             is_restricted_to_instruments: limits.is_restricted_to_instruments,
             instruments: instruments.collect(),
         };

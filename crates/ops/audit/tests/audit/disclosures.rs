@@ -17,7 +17,7 @@ fn create_viewer(member: &str) -> Viewer {
 
 /// Settles `auction`, and returns its client's disclosure.
 fn disclose_auction(chain: &mut TestChain, auction: Auction, mode: Mode) -> Disclosure {
-    let quotes = auction.select_winner().unwrap().list_quoted_prices(&auction);
+    let quotes = auction.select_winner().unwrap().list_ranked_prices();
     let (draft, mut defences) = chain.network.create_batch_draft(0, &[auction], mode);
     let batch = Submission::Instructions(chain.network.complete_batch(draft));
     let submissions = chain.prepend_deposits(vec![batch]);
@@ -32,7 +32,9 @@ fn disclose_auction(chain: &mut TestChain, auction: Auction, mode: Mode) -> Disc
 }
 
 fn disclose_bond_trade(chain: &mut TestChain, order_id: &str, mode: Mode) -> Disclosure {
-    let auction = chain.network.create_bond_auction(order_id);
+    let line = chain.network.create_line(BOND_ID, Side::Buy, "1000000", Some("100"));
+    let draft = chain.network.create_order_draft(order_id, vec![line], 3);
+    let auction = chain.network.create_auction(draft, &[&["99.625"], &["99.515625"], &["99.875"]]);
     disclose_auction(chain, auction, mode)
 }
 

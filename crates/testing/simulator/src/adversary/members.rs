@@ -95,6 +95,7 @@ impl Adversary {
                 lines: lines.collect(),
                 dealers: DEALERS.map(get_key).into(),
                 venues: vec![venue],
+                min_quote_expiry_ms: 0,
                 is_claim_allowed: order.mode == Mode::Optimistic,
                 expiry_ms: self.get_expiry_ms(),
                 funding: self.create_funding(LYING_CLIENT),

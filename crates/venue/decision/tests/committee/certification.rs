@@ -28,11 +28,17 @@ fn certify_the_best_quote_and_tell_each_party_only_its_part() {
 
     fixture.assert_best_quote_won(order_digest);
     let order = &fixture.orders[&order_digest];
-    let list_dealers = |notice: &Option<vireo_market::messages::MatchNotice>| {
-        notice.as_ref().unwrap().quotes.iter().map(|quote| quote.dealer).collect::<Vec<_>>()
-    };
-    assert_eq!(list_dealers(&order.notice), derive_dealer_keys([1, 0, 2]));
-    assert_eq!(list_dealers(&order.winner_notice), derive_dealer_keys([1]));
+    let key = vireo_prover::NoticeKey::from_cash(&fixture.certified_batches[0].cash[0]);
+    let [notice, winner_notice] =
+        [&order.notice, &order.winner_notice].map(|notice| notice.as_ref().unwrap());
+    let quotes = vireo_prover::open_notice(notice, &key).unwrap().quotes;
+    assert_eq!(
+        quotes.iter().map(|quote| quote.dealer).collect::<Vec<_>>(),
+        derive_dealer_keys([1, 0]),
+        "dealer-2 is beyond the limit"
+    );
+    assert_eq!((notice.winner, winner_notice.winner), (None, Some(derive_test_key("dealer-1"))));
+    assert!(winner_notice.sealed_quotes.0.is_empty());
     assert_eq!(BTreeSet::from_iter(order.lost_dealers.clone()), derive_dealer_keys([0, 2]).into());
     assert_eq!(fixture.count_peer_messages(|message| matches!(message, PeerMessage::Proposal { .. })), 4);
 }
@@ -90,11 +96,12 @@ fn send_five_verdicts_when_no_quote_is_within_the_limit() {
     let draft = fixture.network.create_order_draft(&order_id, vec![line], 1);
     let auction = fixture.network.create_auction(draft, &[&["99.5"]]);
     let order_digest = fixture.submit_order(&auction, &[10]);
-    fixture.wait_for_outcomes(100);
+    fixture.wait_for_outcomes(700);
 
     let order = &fixture.orders[&order_digest];
+    assert!(order.latency_ms >= Some(600));
     assert_eq!(order.verdicts.values().cloned().collect::<Vec<_>>(), vec![Unmatched::NoTrade; 5]);
-    assert_eq!(order.lost_dealers, derive_dealer_keys([0]));
+    assert_eq!(order.lost_dealers, derive_dealer_keys([0; 5]));
     assert!(fixture.certified_batches.is_empty());
 }
 
@@ -129,7 +136,7 @@ fn wait_for_slow_dealers_without_a_takeover() {
     let late_order = &fixture.orders[&late_digest];
     fixture.assert_decided_as(late_digest, &omit_response(&late_order.auction, "dealer-1"));
     assert!(late_order.latency_ms >= Some(1_000));
-    assert!(late_order.lost_dealers.contains(&derive_test_key("dealer-1")));
+    assert!(late_order.late_dealers.contains(&derive_test_key("dealer-1")));
     let is_takeover = |(sender, _, message): &(_, _, _)| {
         matches!(message, PeerMessage::Proposal { .. }) && *sender != get_member_key(0)
     };

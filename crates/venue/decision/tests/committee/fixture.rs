@@ -11,7 +11,7 @@ use vireo_crypto::{Digest, MerkleTree, PublicKey, SignatureBatch, SigningKey};
 use vireo_decision::{DecisionCore, peer::PeerMessage};
 use vireo_market::{
     Auction, Unmatched,
-    messages::{CertifiedBatch, MatchNotice, OrderRefusal, ToMember, ToVenue},
+    messages::{CertifiedBatch, OrderRefusal, SealedNotice, ToMember, ToVenue},
 };
 use vireo_mock_settlement::MemoryCommittee;
 use vireo_protocol::{
@@ -67,11 +67,12 @@ pub struct ScriptedOrder {
     open_requests: Vec<(PublicKey, PublicKey)>,
     escalation_ms: Option<u64>,
     pub escalation_count: usize,
-    pub notice: Option<MatchNotice>,
-    pub winner_notice: Option<MatchNotice>,
+    pub notice: Option<SealedNotice>,
+    pub winner_notice: Option<SealedNotice>,
     pub verdicts: BTreeMap<PublicKey, Unmatched>,
     pub refusal: Option<OrderRefusal>,
     pub lost_dealers: Vec<PublicKey>,
+    pub late_dealers: Vec<PublicKey>,
     /// The time from sending the order to its outcome.
     pub latency_ms: Option<u64>,
 }
@@ -222,6 +223,7 @@ impl Fixture {
             verdicts: BTreeMap::new(),
             refusal: None,
             lost_dealers: Vec::new(),
+            late_dealers: Vec::new(),
             latency_ms: None,
         };
         self.orders.insert(order_digest, order);
@@ -397,7 +399,12 @@ impl Fixture {
             }
             ToMember::Lost { quotes } => {
                 for (order_digest, dealer) in quotes {
-                    self.get_order_mut(&order_digest).lost_dealers.push(dealer);
+                    self.orders.entry(order_digest).and_modify(|order| order.lost_dealers.push(dealer));
+                }
+            }
+            ToMember::Late { quotes } => {
+                for (order_digest, dealer) in quotes {
+                    self.get_order_mut(&order_digest).late_dealers.push(dealer);
                 }
             }
             ToMember::Unsigned { .. } => {}

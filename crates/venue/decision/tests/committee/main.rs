@@ -5,3 +5,5 @@ mod certification;
 mod defence;
 mod faults;
 mod fixture;
+mod losses;
+mod quotas;

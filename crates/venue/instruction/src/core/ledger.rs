@@ -72,7 +72,7 @@ impl InstructionCore {
                     self.schedule.renew_turn(self.get_time(now_ms), id);
                 }
             } else {
-                self.backlog.finish_trade(now_ms, summary.trade_digest);
+                self.backlog.finish_trade(now_ms, summary.trade_digest, refusal.is_some());
             }
         }
         self.handle_backlog_events(now_ms);

@@ -20,7 +20,7 @@ use vireo_protocol::{
     wire::{Channel, Envelope},
 };
 use vireo_prover::{DefenceResult, Defender, Rotation};
-use vireo_runtime::{Core, Effects, Input, Priority};
+use vireo_runtime::{Budget, Budgets, Core, Effects, Input, Priority};
 
 use self::changes::KeyShareSource;
 use crate::{
@@ -38,6 +38,10 @@ use crate::{
 /// A timer that fires this late means that the process was paused, and that its view is stale. The member then
 /// reads its inputs for as long again before it acts on any turn.
 const STALL_MS: u64 = 400;
+/// What one venue node may send, in bytes. Further messages are dropped undecoded.
+const PEER_BUDGET: Budget = Budget { capacity: 128 << 20, period_ms: 1_000 };
+/// What a batch or a peer's message counts as at least, since either can cost a signature check: 2,048 a second.
+const MIN_MESSAGE_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MembershipError {
@@ -72,6 +76,8 @@ pub struct InstructionCore {
     next_state_read_ms: Option<u64>,
     capacity: Capacity,
     liveness: Liveness,
+    /// By sender and channel, so that requests for certificates never displace batches.
+    budgets: Budgets<(PublicKey, u8)>,
     backlog: Backlog,
     schedule: Schedule,
     proposals: Proposals,
@@ -115,6 +121,7 @@ impl InstructionCore {
             next_state_read_ms: Some(0),
             capacity: Capacity::default(),
             liveness: Liveness::new(member_index),
+            budgets: Budgets::default(),
             backlog: Backlog::new(configuration.clone(), venue_id, seed),
             schedule: Schedule::new(member_index),
             proposals: Proposals::default(),
@@ -166,11 +173,14 @@ impl InstructionCore {
 
     fn handle_message(&mut self, now_ms: u64, envelope: &Envelope, effects: &mut Effects<Completion>) {
         let peer_index = self.find_peer(&envelope.peer);
+        let budget_key = (envelope.peer, envelope.channel as u8);
+        let byte_count = MIN_MESSAGE_BYTES.max(envelope.payload.len() as u64);
         match envelope.channel {
             Channel::LedgerResponse => {
                 let updates = self.client.handle_message(now_ms, envelope);
                 self.handle_ledger_updates(now_ms, updates, &mut effects.outbox);
             }
+            _ if !self.budgets.try_spend_tokens(now_ms, budget_key, PEER_BUDGET, byte_count) => {}
             Channel::ToInstruction => {
                 if let Some(batch) = self.admit_batch(envelope) {
                     self.backlog.insert_batch(now_ms, envelope.peer, batch, envelope.payload.len());

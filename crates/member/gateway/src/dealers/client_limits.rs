@@ -1,0 +1,102 @@
+//! Limits what one client can learn from a dealer, or cost it, without trading.
+
+use std::collections::{HashMap, VecDeque, hash_map::Entry};
+
+use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_market::RequestLine;
+use vireo_protocol::AssetId;
+use vireo_runtime::{Budget, Budgets};
+use vireo_wallet::Need;
+
+use crate::{accounts::AccountIndex, context::Context, refusals::RefusalHistory};
+
+const UNFILLED_PERIOD_MS: u64 = 60_000;
+/// How many different unfilled requests of one client may need about as much of an asset as the dealer holds.
+const MAX_BOUNDARY_REQUESTS: usize = 4;
+const BOUNDARY_PERIOD_MS: u64 = 600_000;
+
+/// A hosted dealer and the account of a client.
+pub(super) type Pair = (AccountIndex, PublicKey);
+
+#[derive(Default)]
+pub(super) struct ClientLimits {
+    unfilled_requests: Budgets<Pair>,
+    refusals: RefusalHistory<Pair>,
+    /// The digests of the lines of each pair's boundary requests for an asset.
+    boundary_requests: HashMap<(Pair, AssetId), Vec<Digest>>,
+    /// When each entry of `boundary_requests` is removed, oldest first.
+    boundary_expiries: VecDeque<(u64, (Pair, AssetId))>,
+}
+
+fn get_unfilled_budget(context: &Context, dealer: AccountIndex) -> Budget {
+    let capacity = context.accounts[dealer].controls.limits.max_client_unfilled_requests.into();
+    Budget { capacity, period_ms: UNFILLED_PERIOD_MS }
+}
+
+fn compute_lines_digest(lines: &[RequestLine]) -> Digest {
+    hash("vireo/request-lines", &lines)
+}
+
+impl ClientLimits {
+    pub fn is_admitted(&self, context: &Context, pair: Pair) -> bool {
+        self.unfilled_requests.has_token(context.now_ms, &pair, get_unfilled_budget(context, pair.0))
+            && !self.refusals.is_excluded(context.now_ms, &pair)
+    }
+
+    pub fn record_unfilled_request(&mut self, context: &Context, pair: Pair) {
+        self.unfilled_requests.spend_tokens(context.now_ms, pair, get_unfilled_budget(context, pair.0), 1);
+    }
+
+    /// A match already restores the budget, so that a slow ledger does not exhaust it. One that fails is a refusal.
+    pub fn record_match(&mut self, pair: Pair) {
+        self.unfilled_requests.refill_bucket(&pair);
+    }
+
+    pub fn record_trade(&mut self, pair: Pair, lines: &[RequestLine], assets: impl Iterator<Item = AssetId>) {
+        self.record_match(pair);
+        self.refusals.record_trade(pair);
+        for asset in assets {
+            if let Some(digests) = self.boundary_requests.get_mut(&(pair, asset)) {
+                let traded_digest = compute_lines_digest(lines);
+                digests.retain(|digest| *digest != traded_digest);
+            }
+        }
+    }
+
+    /// Records a match that the client's notes, nullifier or expiry kept from trading.
+    pub fn record_refusal(&mut self, now_ms: u64, pair: Pair) {
+        if let Some(exclusion_ms) = self.refusals.record_refusal(now_ms, pair) {
+            tracing::warn!(client = %pair.1, exclusion_ms, "declining a client whose matches do not trade");
+        }
+    }
+
+    /// Returns whether the client may be shown whether `holding` covers `need`.
+    ///
+    /// A client with notes that do not exist learns that from whether its order matches. It may learn the holding's
+    /// power of two. A need of the same power is a boundary request, and reveals one more bit.
+    pub fn admit_need(
+        &mut self,
+        now_ms: u64,
+        pair: Pair,
+        lines: &[RequestLine],
+        need: &Need,
+        holding: u128,
+    ) -> bool {
+        if need.amount.checked_ilog2() != holding.checked_ilog2() {
+            return true;
+        }
+        while let Some((_, key)) = self.boundary_expiries.pop_front_if(|(expiry_ms, _)| *expiry_ms <= now_ms)
+        {
+            self.boundary_requests.remove(&key);
+        }
+        let entry = self.boundary_requests.entry((pair, need.asset));
+        if matches!(entry, Entry::Vacant(_)) {
+            self.boundary_expiries.push_back((now_ms + BOUNDARY_PERIOD_MS, (pair, need.asset)));
+        }
+        let (digests, digest) = (entry.or_default(), compute_lines_digest(lines));
+        if !digests.contains(&digest) && digests.len() < MAX_BOUNDARY_REQUESTS {
+            digests.push(digest);
+        }
+        digests.contains(&digest)
+    }
+}

@@ -1,0 +1,245 @@
+//! Follows a signed quote to its outcome, and reports only the states that cannot change.
+
+use vireo_crypto::Digest;
+use vireo_protocol::{
+    Nullifier, Refusal, TradeEffects, VenueId,
+    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
+};
+
+use super::{Answer, Dealers, client_limits::Pair};
+use crate::{
+    accounts::{AccountIndex, Holder},
+    api::QuoteState,
+    context::Context,
+    venues::DecisionNode,
+};
+
+/// How long after the quote timeout a quote without an outcome stops holding its notes.
+const OUTCOME_GRACE_MS: u64 = 1_500;
+/// This many members include a correct one.
+const CORRECT_MEMBER_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
+
+/// What one of the venues that an order names has said about a dealer's answer.
+pub(super) struct VenueReports {
+    pub venue: VenueId,
+    pub has_asked: bool,
+    /// A bit for each member that has reported the quote as lost.
+    lost_members: u8,
+    /// A bit for each member that has signed the auction without the dealer's response.
+    late_members: u8,
+}
+
+impl VenueReports {
+    pub fn new(venue: VenueId, has_asked: bool) -> Self {
+        Self { venue, has_asked, lost_members: 0, late_members: 0 }
+    }
+}
+
+fn count_members(members: u8) -> usize {
+    members.count_ones() as usize
+}
+
+impl Answer {
+    pub(super) fn find_reports(&mut self, venue: VenueId) -> Option<&mut VenueReports> {
+        self.reports.iter_mut().find(|reports| reports.venue == venue)
+    }
+
+    /// Returns whether every venue that has asked has closed the auction without this dealer.
+    pub(super) fn is_closed(&self) -> bool {
+        self.list_asking_venues().all(|reports| count_members(reports.late_members) >= DECISION_QUORUM)
+    }
+
+    fn list_asking_venues(&self) -> impl Iterator<Item = &VenueReports> {
+        self.reports.iter().filter(|reports| reports.has_asked)
+    }
+}
+
+impl Dealers {
+    /// Handles one node's report that the quote has won. The dealer is told only once the ledger has the trade.
+    pub fn handle_match(
+        &mut self,
+        context: &mut Context,
+        sender: DecisionNode,
+        digest: &Digest,
+        dealer: AccountIndex,
+    ) {
+        let Some(answer) = self.find_answer(digest, dealer) else { return };
+        if answer.state == Some(QuoteState::Sent)
+            && !answer.is_withdrawn
+            && answer.find_reports(sender.venue).is_some()
+        {
+            answer.is_matched = true;
+            context.accounts.update_allocator(dealer).record_match(Holder::Quote(*digest));
+            self.client_limits.record_match(self.get_pair(digest, dealer));
+        }
+    }
+
+    /// A quote is valid at every venue that its order names, so it is lost only once a quorum of each has said so.
+    pub fn handle_loss(
+        &mut self,
+        context: &mut Context,
+        sender: DecisionNode,
+        digest: &Digest,
+        dealer: AccountIndex,
+    ) {
+        let Some(answer) = self.find_answer(digest, dealer) else { return };
+        let is_sent = answer.state == Some(QuoteState::Sent);
+        let Some(reports) = answer.find_reports(sender.venue).filter(|_| is_sent) else { return };
+        reports.lost_members |= 1 << sender.index;
+        let is_final =
+            answer.reports.iter().all(|reports| count_members(reports.lost_members) >= DECISION_QUORUM);
+        if answer
+            .list_asking_venues()
+            .all(|reports| count_members(reports.lost_members) >= CORRECT_MEMBER_COUNT)
+        {
+            self.withdraw_quote(context, digest, dealer);
+        }
+        if is_final {
+            self.report_state(context, digest, dealer, QuoteState::Lost);
+        }
+    }
+
+    /// Handles one member's report that the auction has closed without the dealer's response.
+    ///
+    /// A signed quote may have reached another member in time, so it is reported as late only when it expires.
+    pub fn handle_closure(
+        &mut self,
+        context: &mut Context,
+        sender: DecisionNode,
+        digest: &Digest,
+        dealer: AccountIndex,
+    ) {
+        let Some(answer) = self.find_answer(digest, dealer) else { return };
+        let Some(reports) = answer.find_reports(sender.venue) else { return };
+        reports.late_members |= 1 << sender.index;
+        if answer.is_closed() && !answer.is_matched {
+            let is_waiting = answer.state == Some(QuoteState::Waiting);
+            self.release_notes(context, digest, dealer);
+            if is_waiting {
+                self.finish_waiting(context, digest, dealer, QuoteState::Late);
+            }
+        }
+    }
+
+    /// Ends the quotes of `winner` for every attempt at the order that it has traded.
+    pub fn handle_trade(&mut self, context: &mut Context, effects: &TradeEffects, winner: AccountIndex) {
+        for digest in self.digests.get(&effects.reference.nullifier).cloned().unwrap_or_default() {
+            // A client can sign several orders with one nullifier and attempt number.
+            let quantities =
+                self.requests[&digest].request.authorization.body.lines.iter().map(|line| line.quantity);
+            if quantities.eq(effects.lines.iter().map(|line| line.quantity))
+                && self.is_sent_for_attempt(&digest, winner, effects.attempt)
+            {
+                let (pair, request) = (self.get_pair(&digest, winner), &self.requests[&digest].request);
+                let lines = request.authorization.body.lines.iter();
+                let assets = lines.flat_map(|line| [line.assets.traded_asset, line.assets.cash_asset]);
+                self.client_limits.record_trade(pair, &request.terms.lines, assets);
+                self.report_state(context, &digest, winner, QuoteState::Matched);
+            }
+            if let Some(answer) = self.find_answer(&digest, winner).filter(|answer| answer.response.is_some())
+            {
+                answer.has_traded = true;
+                self.release_notes(context, &digest, winner);
+            }
+        }
+    }
+
+    /// Handles the ledger's refusal of the dealer's winning quote for attempt number `attempt`.
+    ///
+    /// The decision stays certified, so the quote is not reported as lost. It expires.
+    pub fn handle_ledger_refusal(
+        &mut self,
+        context: &mut Context,
+        nullifier: &Nullifier,
+        attempt: u16,
+        refusal: Refusal,
+        dealer: AccountIndex,
+    ) {
+        for digest in self.digests.get(nullifier).cloned().unwrap_or_default() {
+            if !self.is_sent_for_attempt(&digest, dealer, attempt) {
+                continue;
+            }
+            let is_caused_by_client = match refusal {
+                Refusal::InputSpent | Refusal::DuplicateNullifier => true,
+                Refusal::Expired => self.requests[&digest].has_short_lifetime,
+                _ => false,
+            };
+            if is_caused_by_client {
+                self.client_limits.record_refusal(context.now_ms, self.get_pair(&digest, dealer));
+            }
+            self.withdraw_quote(context, &digest, dealer);
+        }
+    }
+
+    /// Frees the notes of quotes that have no outcome, and forgets the requests that have expired.
+    pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        let (now_ms, max_age_ms) = (context.now_ms, context.market.quote_timeout_ms + OUTCOME_GRACE_MS);
+        while let Some((_, digest)) =
+            self.arrivals.pop_front_if(|(time_ms, _)| *time_ms + max_age_ms <= now_ms)
+        {
+            let is_undecided = |answer: &Answer| answer.state == Some(QuoteState::Sent) && !answer.is_matched;
+            for dealer in self.list_dealers(&digest, is_undecided) {
+                self.release_notes(context, &digest, dealer);
+            }
+        }
+        while let Some(&(_, digest, dealer)) =
+            self.quote_expiries.first().filter(|(expiry_ms, ..)| *expiry_ms <= ledger_time_ms)
+        {
+            self.quote_expiries.pop_first();
+            self.expire_quote(context, &digest, dealer);
+        }
+        while let Some(&(_, digest)) =
+            self.expiries.first().filter(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms)
+        {
+            self.expiries.pop_first();
+            for dealer in self.list_dealers(&digest, |answer| answer.state.is_some()) {
+                self.expire_quote(context, &digest, dealer);
+            }
+            let nullifier =
+                self.requests.remove(&digest).expect("an expiry belongs to an open request").nullifier;
+            let digests = self.digests.entry(nullifier).or_default();
+            digests.retain(|other| *other != digest);
+            if digests.is_empty() {
+                self.digests.remove(&nullifier);
+            }
+        }
+    }
+
+    /// Frees the quote's notes, and answers every later request for it with a decline.
+    fn withdraw_quote(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
+        if let Some(answer) = self.find_answer(digest, dealer).filter(|answer| !answer.is_withdrawn) {
+            (answer.is_withdrawn, answer.is_matched) = (true, false);
+            self.release_notes(context, digest, dealer);
+            self.client_limits.record_unfilled_request(context, self.get_pair(digest, dealer));
+        }
+    }
+
+    fn expire_quote(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
+        self.release_notes(context, digest, dealer);
+        let Some(answer) = self.find_answer(digest, dealer) else { return };
+        let state = match answer.state {
+            Some(QuoteState::Sent) if answer.is_closed() => QuoteState::Late,
+            Some(QuoteState::Waiting | QuoteState::Sent | QuoteState::Lost) => QuoteState::Expired,
+            _ => return,
+        };
+        // A venue drops an expired trade, so the ledger has no refusal of it.
+        if answer.is_matched && self.requests[digest].has_short_lifetime {
+            self.client_limits.record_refusal(context.now_ms, self.get_pair(digest, dealer));
+        }
+        self.report_state(context, digest, dealer, state);
+    }
+
+    pub(super) fn get_pair(&self, digest: &Digest, dealer: AccountIndex) -> Pair {
+        (dealer, self.requests[digest].request.authorization.body.client)
+    }
+
+    fn is_sent_for_attempt(&mut self, digest: &Digest, dealer: AccountIndex, attempt: u16) -> bool {
+        self.requests[digest].request.authorization.body.attempt == attempt
+            && self.get_state(digest, dealer) == Some(QuoteState::Sent)
+    }
+
+    fn list_dealers(&self, digest: &Digest, is_selected: impl Fn(&Answer) -> bool) -> Vec<AccountIndex> {
+        let answers = self.requests.get(digest).into_iter().flat_map(|request| &request.answers);
+        answers.filter(|answer| is_selected(answer)).map(|answer| answer.dealer).collect()
+    }
+}

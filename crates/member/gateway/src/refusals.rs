@@ -1,0 +1,109 @@
+//! Excludes a counterparty whose matches the ledger keeps refusing.
+//!
+//! A correct member causes refusals too: its quotes share notes, it cancels orders, or a fault delays a split. Those
+//! come in bursts, or are few among its trades. So a burst counts as one refusal, and trades offset refusals. See
+//! `journal/auction-abuse.md`.
+
+use std::{collections::HashMap, hash::Hash};
+
+/// The refusals within this time of the first one are one burst.
+const BURST_MS: u64 = 2_000;
+/// What a burst adds to an account's debt. Each trade subtracts one.
+const BURST_DEBT: u32 = 4;
+/// A burst that starts at this debt excludes the account.
+const MAX_DEBT: u32 = 5 * BURST_DEBT;
+/// The same for an account that has not traded since this gateway started.
+const MAX_DEBT_WITHOUT_TRADE: u32 = 2 * BURST_DEBT;
+/// An exclusion doubles with each further [`BURST_DEBT`], up to 32 minutes.
+const MIN_EXCLUSION_MS: u64 = 30_000;
+const MAX_DOUBLING_COUNT: u32 = 6;
+/// The debt is dropped after this time without a refusal.
+const DEBT_LIFETIME_MS: u64 = 3_600_000;
+
+#[derive(Default)]
+struct AccountHistory {
+    has_traded: bool,
+    debt: u32,
+    /// The most that the current burst can raise `debt` to.
+    burst_debt: u32,
+    burst_end_ms: u64,
+    exclusion_end_ms: u64,
+}
+
+/// `K` names a counterparty, which is a member, so the market's size bounds the entries.
+pub(crate) struct RefusalHistory<K>(HashMap<K, AccountHistory>);
+
+impl<K> Default for RefusalHistory<K> {
+    fn default() -> Self {
+        Self(HashMap::new())
+    }
+}
+
+impl<K: Eq + Hash> RefusalHistory<K> {
+    pub fn is_excluded(&self, now_ms: u64, key: &K) -> bool {
+        self.0.get(key).is_some_and(|history| now_ms < history.exclusion_end_ms)
+    }
+
+    pub fn has_traded(&self, key: &K) -> bool {
+        self.0.get(key).is_some_and(|history| history.has_traded)
+    }
+
+    pub fn record_trade(&mut self, key: K) {
+        let history = self.0.entry(key).or_default();
+        (history.has_traded, history.debt) = (true, history.debt.saturating_sub(1));
+    }
+
+    /// Returns the duration of the exclusion that this refusal starts, if it starts one.
+    pub fn record_refusal(&mut self, now_ms: u64, key: K) -> Option<u64> {
+        let (history, mut exclusion_ms) = (self.0.entry(key).or_default(), None);
+        if now_ms >= history.burst_end_ms + DEBT_LIFETIME_MS {
+            history.debt = 0;
+        }
+        if now_ms >= history.burst_end_ms {
+            let max_debt = if history.has_traded { MAX_DEBT } else { MAX_DEBT_WITHOUT_TRADE };
+            exclusion_ms = (history.debt.checked_sub(max_debt))
+                .map(|excess| MIN_EXCLUSION_MS << MAX_DOUBLING_COUNT.min(excess / BURST_DEBT));
+            history.exclusion_end_ms = history.exclusion_end_ms.max(now_ms + exclusion_ms.unwrap_or(0));
+            (history.burst_debt, history.burst_end_ms) = (history.debt + BURST_DEBT, now_ms + BURST_MS);
+        }
+        history.debt = history.burst_debt.min(history.debt + BURST_DEBT);
+        exclusion_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether an account is ever excluded in ten minutes in which every `period`-th match is refused.
+    fn is_ever_excluded(interval_ms: usize, period: u64) -> bool {
+        let mut history = RefusalHistory::default();
+        (0..600_000).step_by(interval_ms).zip(1u64..).any(|(now_ms, number)| {
+            if number.is_multiple_of(period) {
+                history.record_refusal(now_ms, ());
+            } else {
+                history.record_trade(());
+            }
+            history.is_excluded(now_ms, &())
+        })
+    }
+
+    #[test]
+    fn tolerate_the_same_share_of_refusals_at_every_rate() {
+        for interval_ms in [1, 100, 5_000] {
+            assert_eq!(
+                [2, 6].map(|period| is_ever_excluded(interval_ms, period)),
+                [true, false],
+                "{interval_ms}"
+            );
+        }
+    }
+
+    #[test]
+    fn count_a_burst_once_and_double_each_exclusion() {
+        let mut history = RefusalHistory::default();
+        assert!((0..2 * BURST_MS).all(|now_ms| history.record_refusal(now_ms, ()).is_none()));
+        let exclusions_ms = [10_000, 40_000, 100_000].map(|now_ms| history.record_refusal(now_ms, ()));
+        assert_eq!(exclusions_ms, [30_000, 60_000, 120_000].map(Some));
+    }
+}

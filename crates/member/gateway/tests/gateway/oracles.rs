@@ -1,0 +1,131 @@
+//! What a client with a modified gateway can learn of a dealer's holdings and prices.
+
+use vireo_gateway::api::*;
+use vireo_market::messages::ToMember;
+use vireo_protocol::{Mode, wire::encode};
+use vireo_prover::testing::BOND_ID;
+
+use crate::fixture::*;
+
+/// Above the jitter of the simulated network, and far below a quote's wait for notes.
+const MAX_TIME_DIFFERENCE_MS: u64 = 30;
+
+/// Sends two equal orders, of which the second waits for notes if the dealer can fund only one.
+///
+/// Returns each message to the client, without its order digest, and its time.
+fn record_view(holding: u64, limit: &str, cash: u64, age_ms: u32) -> Vec<(Vec<u8>, u64)> {
+    let mut fixture = Fixture::with_instruction_nodes(1);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[holding]);
+    let (_, funding) = fixture.create_unsubmitted_split(cash);
+    for venue in 0..2 {
+        let order = fixture.sign_order(MILLION, limit, &[DEALERS[1]], &funding);
+        fixture.send_to_coordinator(venue, &order, age_ms);
+    }
+    let mut view = Vec::new();
+    for time_ms in (0..3_000).step_by(10) {
+        fixture.run_for(10);
+        for message in fixture.take_venue_messages() {
+            let bytes = encode(&message);
+            view.push(([&bytes[..1], &bytes[33..]].concat(), time_ms));
+        }
+    }
+    view
+}
+
+fn is_same_view(left: &[(Vec<u8>, u64)], right: &[(Vec<u8>, u64)]) -> bool {
+    left.len() == right.len()
+        && (left.iter().zip(right))
+            .all(|(left, right)| left.0 == right.0 && left.1.abs_diff(right.1) <= MAX_TIME_DIFFERENCE_MS)
+}
+
+#[test]
+fn show_the_same_verdicts_at_the_same_times_whatever_the_dealer_answers() {
+    for age_ms in [0, 5_000] {
+        let declined = record_view(MILLION - 1, "110", 2 * MILLION, age_ms);
+
+        assert!(
+            is_same_view(&declined, &record_view(MILLION, "99", 2 * MILLION, age_ms)),
+            "outside the limit"
+        );
+        assert!(is_same_view(&declined, &record_view(MILLION, "110", 1, age_ms)), "beyond the funds");
+        assert!(!is_same_view(&declined, &record_view(MILLION, "110", 2 * MILLION, age_ms)), "matched");
+    }
+}
+
+#[test]
+fn hide_the_quotes_of_an_order_whose_notes_do_not_exist() {
+    let byte_counts =
+        [(MILLION, "99.75"), (MILLION, "111"), (1, "99.75")].map(|(rival_holding, rival_price)| {
+            let mut fixture = Fixture::with_instruction_nodes(2);
+            fixture.deposit_notes(DEALERS[0], BOND_ID, &[rival_holding]);
+            fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION]);
+            fixture.prices.insert(DEALERS[0], rival_price);
+            let (_, funding) = fixture.create_unsubmitted_split(2 * MILLION);
+            let order = fixture.sign_order(MILLION, "110", &DEALERS, &funding);
+            fixture.send_to_coordinator(0, &order, 0);
+            fixture.run_for(1_000);
+
+            let bytes = encode(&fixture.take_venue_messages());
+            for price in fixture.prices.values() {
+                let price_bytes = fixture.get_bond().parse_price(price).unwrap().to_le_bytes();
+                assert!(
+                    !bytes.windows(8).any(|window| window == price_bytes),
+                    "price {price} is in plaintext"
+                );
+            }
+            assert_eq!(fixture.count_refusals(), 1);
+            bytes.len()
+        });
+    assert_eq!(byte_counts, [byte_counts[0]; 3]);
+}
+
+#[test]
+fn show_only_the_losing_quotes_within_the_limit() {
+    let mut fixture = Fixture::with_instruction_nodes(3).fund_members();
+    for (limit, expected_count) in [("99.75", 2), ("99.74", 1)] {
+        let mut order = create_order(limit, MILLION, Mode::Proven);
+        order.lines[0].limit_price = fixture.get_bond().parse_price(limit).ok();
+        fixture.submit_order(&order).unwrap();
+        fixture.wait_for_settlement(limit, DEALERS[1]);
+
+        let state = &fixture.list_order_statuses(limit)[0].state;
+        assert!(
+            matches!(state, OrderState::Matched { quotes, .. } if quotes.len() == expected_count),
+            "{limit}"
+        );
+    }
+}
+
+/// Returns the largest quantity for which an order on notes that do not exist matches, by bisection.
+fn measure_holding(holding: u64) -> u64 {
+    let mut fixture = Fixture::new(4);
+    // No refusal reaches the dealer, as if every order preceded the first one.
+    fixture.is_instructing = false;
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[holding]);
+    let (_, funding) = fixture.create_unsubmitted_split(30 * MILLION);
+    let mut quantity = 0;
+    for bit in (14..31).rev() {
+        let order = fixture.sign_order(quantity | 1 << bit, "110", &[DEALERS[1]], &funding);
+        fixture.send_to_coordinator(0, &order, 0);
+        fixture.run_for(800);
+        if fixture.take_venue_messages().iter().any(|message| matches!(message, ToMember::Matched { .. })) {
+            quantity |= 1 << bit;
+        }
+    }
+
+    fixture.is_instructing = true;
+    fixture.deposit_notes(CLIENT, "USD", &[13 * MILLION]);
+    let order =
+        NewOrder { dealers: vec![parse_member(DEALERS[1])], ..create_order("a", holding, Mode::Proven) };
+    fixture.submit_order(&order).unwrap();
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    quantity
+}
+
+#[test]
+fn hide_a_change_of_a_holding_from_a_bisection_and_still_sell_all_of_it() {
+    let [before, after, halved] = [10 * MILLION, 99 * MILLION / 10, 5 * MILLION].map(measure_holding);
+
+    assert_eq!(before, after);
+    assert_ne!(before, halved);
+}

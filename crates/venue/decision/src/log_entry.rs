@@ -1,0 +1,55 @@
+//! The entries of a member's log.
+
+use std::{borrow::Cow, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Commitment, Digest, PublicKey};
+use vireo_market::messages::QuotedPrices;
+use vireo_protocol::{Decision, DecisionCertificate};
+use vireo_prover::RankingWitness;
+
+use crate::{batch::TradeRecord, committee::MemberIndex};
+
+/// The discriminant is the format version: a changed layout takes a new one.
+#[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub(crate) enum LogEntry<'a> {
+    Batch {
+        coordinator: MemberIndex,
+        trades: Arc<[TradeRecord]>,
+    } = 5,
+    Certificate(Cow<'a, DecisionCertificate>) = 2,
+    /// No challenge before this sequence of the dispute stream is still open.
+    DisputeCursor(u64) = 3,
+}
+
+/// A trade of a batch with discriminant 4, which has no currency values.
+#[derive(BorshDeserialize)]
+struct TradeRecordV4 {
+    order_digest: Digest,
+    client: PublicKey,
+    expiry_ms: u64,
+    decision: Decision,
+    cash: Vec<Commitment>,
+    witness: Option<RankingWitness>,
+    winner: QuotedPrices,
+    losers: Vec<QuotedPrices>,
+}
+
+impl From<TradeRecordV4> for TradeRecord {
+    fn from(record: TradeRecordV4) -> Self {
+        let TradeRecordV4 { order_digest, client, expiry_ms, decision, cash, witness, winner, losers } =
+            record;
+        let quotes = [winner].into_iter().chain(losers).collect();
+        Self { order_digest, client, expiry_ms, decision, cash, witness, quotes, currency_values: Vec::new() }
+    }
+}
+
+impl LogEntry<'_> {
+    pub fn decode(bytes: &[u8]) -> borsh::io::Result<Self> {
+        let [4, body @ ..] = bytes else { return borsh::from_slice(bytes) };
+        let (coordinator, trades): (MemberIndex, Vec<TradeRecordV4>) = borsh::from_slice(body)?;
+        Ok(Self::Batch { coordinator, trades: trades.into_iter().map(TradeRecord::from).collect() })
+    }
+}

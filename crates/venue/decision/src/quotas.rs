@@ -1,0 +1,115 @@
+//! Bounds what one gateway or committee member can take of this member's time and memory.
+
+use std::collections::{HashMap, hash_map::Entry};
+
+use vireo_crypto::PublicKey;
+use vireo_market::messages::ToVenue;
+use vireo_runtime::{Budget, Budgets};
+
+use crate::peer::PeerMessage;
+
+/// A token is about a microsecond of work, so one peer gets up to about 40% of the core's thread.
+const WORK_BUDGET: Budget = Budget { capacity: 400_000, period_ms: 1_000 };
+const MESSAGE_COST: usize = 4;
+const BYTES_PER_TOKEN: usize = 256;
+const CLAIM_COST: usize = 4;
+/// The cost of verifying one response, signature or certificate by itself.
+pub(crate) const VERIFICATION_COST: usize = 200;
+/// The cost of finding one forged part of a proposal by bisection.
+pub(crate) const FORGERY_COST: usize = 4_000;
+
+/// A gateway's orders are admitted while it holds less of this many bytes than remain free, so one gets half at most.
+const MAX_HELD_BYTES: usize = 40 << 20;
+/// What an order counts as at least, which bounds the active auctions at 16,384.
+const MIN_ORDER_BYTES: usize = MAX_HELD_BYTES / 16_384;
+/// What an order counts for each dealer's response.
+const TYPICAL_RESPONSE_BYTES: usize = 512;
+/// A larger response counts against its dealer's gateway.
+pub(crate) const MAX_UNCOUNTED_RESPONSE_BYTES: usize = 4 * TYPICAL_RESPONSE_BYTES;
+/// Under overload, a gateway that holds this many times less than the mean is still admitted.
+const MINOR_SHARE_RATIO: usize = 4;
+
+/// The work that each peer's messages have caused. Past its budget they are dropped undecoded.
+#[derive(Default)]
+pub(crate) struct WorkQuotas(Budgets<PublicKey>);
+
+impl WorkQuotas {
+    pub fn admit_message(&mut self, now_ms: u64, peer: PublicKey, byte_count: usize) -> bool {
+        self.0.try_spend_tokens(
+            now_ms,
+            peer,
+            WORK_BUDGET,
+            (MESSAGE_COST + byte_count / BYTES_PER_TOKEN) as u64,
+        )
+    }
+
+    pub fn add_cost(&mut self, now_ms: u64, peer: PublicKey, cost: usize) {
+        if cost > 0 {
+            self.0.spend_tokens(now_ms, peer, WORK_BUDGET, cost as u64);
+        }
+    }
+}
+
+pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> usize {
+    match message {
+        ToVenue::Order { order, .. } => order.terms.dealers.len(),
+        ToVenue::Response { .. } => 0,
+        ToVenue::FetchDecisions { claims } => CLAIM_COST * claims.len(),
+        ToVenue::Certificate(_) => VERIFICATION_COST,
+    }
+}
+
+pub(crate) fn estimate_peer_cost(message: &PeerMessage) -> usize {
+    match message {
+        PeerMessage::Inquiry { order_digests } | PeerMessage::Pending { order_digests } => {
+            order_digests.len()
+        }
+        PeerMessage::Refusal { objections, .. } => objections.len(),
+        _ => VERIFICATION_COST,
+    }
+}
+
+pub(crate) fn estimate_auction_bytes(order_byte_count: usize, dealer_count: usize) -> usize {
+    MIN_ORDER_BYTES.max(order_byte_count + dealer_count * TYPICAL_RESPONSE_BYTES)
+}
+
+/// The bytes that each gateway holds in unconcluded auctions.
+#[derive(Default)]
+pub(crate) struct MemoryShares {
+    byte_counts: HashMap<PublicKey, usize>,
+    total_byte_count: usize,
+}
+
+impl MemoryShares {
+    pub fn can_add_order(&self, gateway: &PublicKey) -> bool {
+        self.get_byte_count(gateway) + self.total_byte_count < MAX_HELD_BYTES
+    }
+
+    /// It does not depend on the total, so that no flood of orders keeps a quote out of an admitted auction.
+    pub fn can_add_response(&self, gateway: &PublicKey) -> bool {
+        self.get_byte_count(gateway) < MAX_HELD_BYTES / 4
+    }
+
+    pub fn has_minor_share(&self, gateway: &PublicKey) -> bool {
+        self.get_byte_count(gateway) * MINOR_SHARE_RATIO * self.byte_counts.len() < self.total_byte_count
+    }
+
+    fn get_byte_count(&self, gateway: &PublicKey) -> usize {
+        self.byte_counts.get(gateway).copied().unwrap_or(0)
+    }
+
+    pub fn add_bytes(&mut self, gateway: PublicKey, byte_count: usize) {
+        *self.byte_counts.entry(gateway).or_default() += byte_count;
+        self.total_byte_count += byte_count;
+    }
+
+    pub fn remove_bytes(&mut self, gateway: PublicKey, byte_count: usize) {
+        if let Entry::Occupied(mut entry) = self.byte_counts.entry(gateway) {
+            *entry.get_mut() -= byte_count;
+            self.total_byte_count -= byte_count;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+}

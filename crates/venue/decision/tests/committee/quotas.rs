@@ -1,0 +1,49 @@
+//! One gateway floods a venue.
+
+use vireo_market::messages::{ToMember, ToVenue};
+use vireo_prover::testing::derive_test_key;
+
+use crate::fixture::*;
+
+#[test]
+fn certify_other_orders_while_one_gateway_floods_the_book() {
+    let mut fixture = Fixture::new(1);
+    let mut order = fixture.create_auction().order;
+    let body = &mut order.request.authorization.body;
+    body.client = derive_test_key("client-1");
+    body.inputs = vec![body.inputs[0]; 1_024];
+    (body.inputs.iter_mut().zip(0..)).for_each(|(input, index)| input.origin.output_index = index);
+    let client = body.client;
+    fixture.set_tamper(move |_, envelope| {
+        !matches!(envelope.decode(), Ok(ToMember::Request { request, .. }) if request.authorization.body.client == client)
+    });
+    let earlier_digest = fixture.submit_bond_order(&[10, 900, 20]);
+
+    for attempt in 0..600 {
+        order.request.authorization.body.attempt = attempt;
+        let message = ToVenue::Order { order: order.clone(), age_ms: 0, is_escalated: false };
+        fixture.send(get_gateway_key("client-1"), 0, &message);
+        fixture.run_for(1);
+    }
+    let auction_count = fixture.simulation.get_core(fixture.members[0]).get_auction_count();
+    let later_digest = fixture.submit_bond_order(PROMPT_DEALERS);
+    fixture.wait_for_outcomes(500);
+
+    [earlier_digest, later_digest].into_iter().for_each(|digest| fixture.assert_best_quote_won(digest));
+    assert!((100..300).contains(&auction_count), "auction_count is {auction_count}");
+}
+
+#[test]
+fn drop_the_messages_of_a_gateway_past_its_budget_and_serve_the_others() {
+    let mut fixture = Fixture::new(2);
+    let claims = vec![(vireo_protocol::Nullifier([0; 32]), Default::default()); 1_024];
+    let (gateway, message) = (get_gateway_key("client-1"), ToVenue::FetchDecisions { claims });
+
+    (0..200).for_each(|_| fixture.send(gateway, 0, &message));
+    let order_digest = fixture.submit_bond_order(PROMPT_DEALERS);
+    fixture.wait_for_outcomes(100);
+
+    fixture.assert_best_quote_won(order_digest);
+    let reply_count = fixture.simulation.take_messages(gateway).len();
+    assert!((32..128).contains(&reply_count), "reply_count is {reply_count}");
+}
