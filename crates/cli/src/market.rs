@@ -132,10 +132,8 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
     let market = market
         .apply_publication(publication.into())
         .context("no publication can follow the latest; appoint another publisher")?;
-    let Delivery { stored_count, holder_count } = publisher
-        .send_publication(&market)
-        .await
-        .context("the prices may not be published; repeat the command")?;
+    let Delivery { stored_count, holder_count } =
+        publisher.send_publication(&market).await.context("the publication is not confirmed")?;
     UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;
     arguments.format.print_result(
         &json!({

@@ -2,6 +2,8 @@
 
 #[path = "reconfiguration/market.rs"]
 mod market;
+#[path = "reconfiguration/reference_data.rs"]
+mod reference_data;
 mod support;
 #[path = "reconfiguration/venues.rs"]
 mod venues;

@@ -3,9 +3,12 @@
 use std::{collections::HashMap, path::Path};
 
 use anyhow::Context;
-use vireo_gateway::api::{MAX_LIFETIME_MS, MIN_LIFETIME_MARGIN_MS, NewOrder, NewOrderLine};
+use vireo_gateway::{
+    api::{DealerLimits, MAX_LIFETIME_MS, NewOrder, NewOrderLine},
+    validate_order,
+};
 use vireo_market::{CurrencyValue, Market, MemberId};
-use vireo_protocol::{Mode, limits::MAX_LINES_PER_ORDER};
+use vireo_protocol::{Configuration, Mode, limits::MAX_LINES_PER_ORDER};
 use vireo_tables::{Column, ColumnKind, InputError, Row, RowPosition, Table, TableOptions};
 
 use super::terms::{find_member, find_tradable_instrument, parse_id, select_dealers};
@@ -72,6 +75,7 @@ pub fn create_order(
 pub fn read_orders(
     path: &Path,
     options: &TableOptions,
+    configuration: &Configuration,
     market: &Market,
     client: &MemberId,
 ) -> Result<Vec<NewOrder>, InputError> {
@@ -122,7 +126,16 @@ pub fn read_orders(
         {
             return Err(table.create_error(line.position, LINE, format!("the order has no line {expected}")));
         }
-        Ok(NewOrder { lines: lines.into_iter().map(|numbered| numbered.line).collect(), ..order })
+        let position = lines[0].position;
+        let order = NewOrder { lines: lines.into_iter().map(|numbered| numbered.line).collect(), ..order };
+        validate_order(configuration, market, client, &DealerLimits::default(), &order).map_err(|error| {
+            table.create_error(
+                position,
+                ORDER_ID,
+                format!("the gateway would refuse this order: {}", error.message),
+            )
+        })?;
+        Ok(order)
     };
     orders.into_iter().map(complete_order).collect()
 }
@@ -172,8 +185,8 @@ fn parse_row(row: &Row, market: &Market, client: &MemberId) -> Result<(NewOrder,
             format!("the market settles on {}", market.settlement_date),
         ));
     }
-    let lifetimes_ms = market.quote_timeout_ms + MIN_LIFETIME_MARGIN_MS..=MAX_LIFETIME_MS;
-    let lifetime_ms = row.parse_optional(LIFETIME_MS, |column| row.parse_integer(column, lifetimes_ms))?;
+    let lifetime_ms =
+        row.parse_optional(LIFETIME_MS, |column| row.parse_integer(column, 1..=MAX_LIFETIME_MS))?;
     let currency_values = parse_currency_values(row.get_cell(CURRENCY_VALUES))
         .map_err(|reason| row.create_value_error(CURRENCY_VALUES, reason))?;
     Ok((
@@ -214,7 +227,7 @@ fn split_names<'a>(market: &Market, cell: &'a str) -> Vec<&'a str> {
 #[cfg(test)]
 mod tests {
     use vireo_market::MarketSpec;
-    use vireo_prover::testing::create_market_spec;
+    use vireo_prover::testing::{TestNetwork, create_market_spec};
 
     use super::*;
 
@@ -229,6 +242,7 @@ mod tests {
         read_orders(
             file.path(),
             &TableOptions::default(),
+            &TestNetwork::default().configuration,
             &market.try_into().unwrap(),
             &"client-0".parse().unwrap(),
         )
@@ -322,6 +336,13 @@ mod tests {
             ["-5", " padded", "-6"].iter().all(|id| order_ids.contains(&id.to_string())),
             "{order_ids:?}"
         );
+    }
+
+    #[test]
+    fn refuse_a_line_without_a_limit_or_a_reference_price() {
+        let market = MarketSpec { reference_data: Default::default(), ..create_market_spec() };
+        let error = read_text(&[HEADER, ROWS].concat(), market).unwrap_err();
+        assert!(error.line == Some(4) && error.message.contains("no reference_price"), "{error}");
     }
 
     #[test]

@@ -3,13 +3,13 @@
 use std::{collections::HashMap, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use vireo_gateway::api::{
     ApiError, ErrorCode, EventKind, EventStream, GatewayClient, NewOrder, NewOrderLine, OrderState,
     OrderStatus, StreamItem, TradeStage,
 };
 use vireo_market::{Market, MemberId};
-use vireo_protocol::{Mode, Side};
+use vireo_protocol::{Configuration, Mode, Side};
 use vireo_tables::{Keyword, TableOptions};
 
 use super::{
@@ -105,14 +105,14 @@ pub struct StatusArguments {
 pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
     match command {
         OrderCommand::Submit(arguments) => {
-            submit_orders(&arguments.options, |market, member| {
+            submit_orders(&arguments.options, |_, market, member| {
                 Ok(vec![parse_order(&arguments, market, member)?])
             })
             .await
         }
         OrderCommand::SubmitFile(arguments) => {
-            submit_orders(&arguments.options, |market, member| {
-                Ok(read_orders(&arguments.file, &arguments.table_options, market, member)?)
+            submit_orders(&arguments.options, |configuration, market, member| {
+                Ok(read_orders(&arguments.file, &arguments.table_options, configuration, market, member)?)
             })
             .await
         }
@@ -153,12 +153,12 @@ fn parse_order(
 
 async fn submit_orders(
     options: &SubmitOptions,
-    parse_orders: impl FnOnce(&Market, &MemberId) -> Result<Vec<NewOrder>>,
+    parse_orders: impl FnOnce(&Configuration, &Market, &MemberId) -> Result<Vec<NewOrder>>,
 ) -> Result<ExitCode> {
     let (network, member) = (options.caller.network.load_network()?, &options.caller.member);
     network.get_member(member)?;
     let market = network.load_market()?;
-    let orders = parse_orders(&market, member)?;
+    let orders = parse_orders(&network.configuration, &market, member)?;
     if options.dry_run {
         return options
             .format
@@ -166,6 +166,9 @@ async fn submit_orders(
             .map(|()| ExitCode::SUCCESS);
     }
     let client = network.connect_as_member(member).await?;
+    if orders.len() > 1 {
+        check_orders(&client, member, &orders).await?;
+    }
     let events = (!options.no_wait).then(|| client.subscribe_events(false));
     let submit_order = async |order: NewOrder| {
         let report = retry_call(async || client.submit_order(member.clone(), order.clone()).await).await;
@@ -185,6 +188,17 @@ async fn submit_orders(
     OrderTracker { client: client.clone(), member: member.clone(), results }
         .finish(events, &market, options.format)
         .await
+}
+
+/// Fails if the gateway, which also knows the member's controls and the latest market, would refuse any order.
+async fn check_orders(client: &GatewayClient, member: &MemberId, orders: &[NewOrder]) -> Result<()> {
+    let check_order = async |order: &NewOrder| {
+        (retry_call(async || client.check_order(member.clone(), order.clone()).await).await.map(drop))
+            .with_context(|| {
+                format!("the gateway refuses order {:?}, so no order was submitted", order.order_id)
+            })
+    };
+    stream::iter(orders).map(check_order).buffered(MAX_CONCURRENT_CALLS).try_collect().await
 }
 
 struct OrderTracker {

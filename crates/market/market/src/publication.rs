@@ -26,7 +26,7 @@ impl Market {
         self.history.publication.as_ref().map_or(0, |publication| publication.published_unix_ms)
     }
 
-    /// Returns the next publication: the data of the latest one, overwritten by `changes`.
+    /// Returns the next publication: the data of the latest one without matured bonds, overwritten by `changes`.
     pub fn sign_publication(
         &self,
         changes: ReferenceData,
@@ -35,6 +35,9 @@ impl Market {
     ) -> PricePublication {
         let mut data =
             self.history.publication.as_ref().map(|latest| latest.data.clone()).unwrap_or_default();
+        data.prices.retain(|id, _| {
+            self.get_instrument(id).is_none_or(|listed| listed.check_tradable(self.settlement_date).is_ok())
+        });
         data.prices.extend(changes.prices);
         data.currency_values.extend(changes.currency_values);
         let published_unix_ms = now_unix_ms.max(self.get_published_unix_ms().saturating_add(1));

@@ -12,6 +12,8 @@ use crate::{MarketMessage, list_market_holders};
 
 /// A node refuses an update until it has read the digest from the ledger. The interval doubles with each send.
 const FIRST_RESEND_INTERVAL: Duration = Duration::from_millis(100);
+/// Below what a node accepts from an unknown peer: about 31,000 ISINs.
+const MAX_PUBLICATION_BYTES: usize = 1_000_000;
 /// How long an exchange waits for the nodes that are down, if enough others have answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -45,6 +47,11 @@ impl Publisher<'_> {
         let Some(publication) = market.history.publication.clone() else {
             anyhow::bail!("the market has no publication")
         };
+        let byte_count = borsh::object_length(&publication)?;
+        anyhow::ensure!(
+            byte_count <= MAX_PUBLICATION_BYTES,
+            "the publication has {byte_count} bytes, expected at most {MAX_PUBLICATION_BYTES}"
+        );
         let expected = publication.published_unix_ms;
         let is_stored = |reply| matches!(reply, MarketMessage::Stored { published_unix_ms, .. } if published_unix_ms == expected);
         self.exchange_messages(market, &MarketMessage::Publication(publication), is_stored).await

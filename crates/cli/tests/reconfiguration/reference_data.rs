@@ -1,0 +1,160 @@
+//! Daily prices, corrections and the calendar, on real processes.
+
+use std::fs;
+
+use serde_json::Value;
+use vireo_harness::{
+    network::Profile,
+    sandbox::{create_sandbox_spec, fund_sandbox},
+};
+use vireo_market::Instrument;
+
+use crate::{SCENARIO, TestDirectory, TestNetwork, wait_until};
+
+const HEADER: &str = "instrument_id,kind,currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date,\
+                      first_coupon_date,ex_dividend_days,reference_price,collar_percent\n";
+/// The sandbox's dealers offer it at 101.265625.
+const BOND: &str = "ZZ0000000032";
+const CLIENT_GATEWAY: &str = "gateway-client-0";
+
+fn start_sandbox(extra_instrument_count: usize) -> TestNetwork {
+    let (directory, mut spec) = (TestDirectory::for_member("client-1"), create_sandbox_spec(Profile::Small));
+    let bond = spec.instruments[0].clone();
+    let create_bond = |index| Instrument { id: format!("NOTE-{index}").parse().unwrap(), ..bond.clone() };
+    spec.instruments.extend((0..extra_instrument_count).map(create_bond));
+    spec.reference_data = Default::default();
+    directory.create_network(&spec);
+    let test = directory.start_network();
+    test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
+    test
+}
+
+#[track_caller]
+fn buy_bond(test: &TestNetwork, id_and_options: &str, expected_status: i32) -> Value {
+    let command = format!(
+        "order submit --instrument {BOND} --side buy --quantity 1000000 --dealer auto-dealer-1 --mode proven --id {id_and_options}"
+    );
+    test.read_json(&command, expected_status)[0].take()
+}
+
+#[test]
+fn publish_the_prices_of_ten_thousand_instruments_with_one_command() {
+    let test = start_sandbox(10_000);
+    let publish_prices = |rows: &str| {
+        fs::write(
+            test.get_path("prices.csv"),
+            format!("instrument_id,reference_price,collar_percent\n{rows}"),
+        )
+        .unwrap();
+        test.read_json("market publish-prices --prices prices.csv --currencies currencies.csv", 0)
+    };
+    fs::write(test.get_path("currencies.csv"), "currency,reference_value\nUSD,1\nEUR,1.2\n").unwrap();
+    let rows: String = (0..10_000).map(|index| format!("NOTE-{index},99-16,\n")).collect();
+    assert_eq!(publish_prices(&format!("{rows}{BOND},100,1\n"))["price_count"], 10_001);
+    let path = test.network.get_layout().get_data_directory(CLIENT_GATEWAY).join("market-updates.json");
+    let wait_for_gateway =
+        |text| wait_until(|| fs::read_to_string(&path).is_ok_and(|file| file.contains(text)));
+    wait_for_gateway("NOTE-9999");
+    assert_eq!(buy_bond(&test, "outside", 1)["status"], "no_trade");
+    test.check_error(
+        "market publish-prices --prices prices.csv --key net/keys/operator-0.key",
+        2,
+        "price publisher is",
+    );
+
+    // A gateway that is down, and loses its disk, fetches the publication that it has missed.
+    test.network.kill_node(CLIENT_GATEWAY).unwrap();
+    fs::remove_dir_all(path.parent().unwrap()).unwrap();
+    publish_prices(&format!("{BOND},100.5,\n"));
+    test.network.restart_node(CLIENT_GATEWAY).unwrap();
+    test.runtime.block_on(test.network.wait_until_ready()).unwrap();
+    wait_for_gateway("1005000000000");
+    assert_eq!(buy_bond(&test, "inside", 0)["price"], "101.265625");
+    let prices = test.read_json("market prices", 0);
+    assert_eq!([&prices[2]["collar_percent"], &prices[2]["reference_value"]], ["1", "1.2"]);
+    assert_eq!(prices[10_005]["reference_price"], "99.5");
+}
+
+#[test]
+fn correct_a_listing_and_keep_the_terms_of_its_past_trades() {
+    let test = start_sandbox(0);
+    let write_listing = |row: &str| fs::write(test.get_path("listing.csv"), [HEADER, row].concat()).unwrap();
+    let check_refusal = |proposal, reason| {
+        test.check_error(&format!("change propose --output bad.json {proposal}"), 2, reason)
+    };
+    fs::copy(test.get_path("net/market.json"), test.get_path("market.json")).unwrap();
+    buy_bond(&test, "before --limit 102", 0);
+
+    write_listing(&format!("{BOND},bond,EUR,2.5,2,ACT/ACT-ICMA,2024-02-15,2034-02-15,,20,,"));
+    assert!(
+        test.apply_change("correct-instruments listing.csv").contains("ex-dividend for 20 business days")
+    );
+    test.apply_change("change-calendar --time-zone America/New_York --add-holidays 2027-01-18");
+    buy_bond(&test, "after --limit 102", 0);
+    let trades = test.read_json("trade list", 0);
+    assert_eq!([&trades[0]["accrued"], &trades[1]["accrued"]], ["10394.02", "-2105.98"]);
+
+    test.run_vireo("trade disclose --order after --output trade.json");
+    let verify = "trade verify trade.json --genesis net/genesis.json --market";
+    test.check_error(
+        &format!("{verify} market.json"),
+        1,
+        "cannot verify trade.json without the market's later updates; run `vireo market fetch`",
+    );
+    assert!(test.run_vireo(&format!("{verify} net/market.json")).contains("-2105.98"));
+
+    check_refusal("roll-date 2072-01-18", "more than 28 days");
+    check_refusal("roll-date 2027-01-18", "not a business day");
+    write_listing("9.13E+08,bond,CHF,1,1,30E/360,2024-02-15,2034-02-15,,,,");
+    check_refusal("list-instruments listing.csv", "line 2, column 1");
+    write_listing("SWISS,bond,CHF,1,1,30E/360,2024-02-15,2034-02-15,,,98.5,2");
+    let description = test.apply_change("list-instruments listing.csv");
+    assert!(
+        description.contains("issues CHF") && description.contains("98.5 with a collar of 2%"),
+        "{description}"
+    );
+
+    let key = test.run_vireo("market create-publisher-key --output next.key");
+    test.apply_change(&format!("set-price-publisher {}", key.trim()));
+    test.run_vireo("market publish-prices --prices listing.csv --ignore-column * --key next.key");
+    test.apply_change(&format!("suspend-instrument {BOND}"));
+    test.check_error(
+        &format!("order submit --instrument {BOND} --side buy --quantity 1 --id last"),
+        2,
+        "suspended",
+    );
+}
+
+#[test]
+fn settle_ex_dividend_and_irregular_bonds_within_their_collars() {
+    let directory = TestDirectory::new();
+    let instruments = "GILT,bond,GBP,4.25,2,ACT/ACT-ICMA,2003-02-27,2036-03-07,,7,,\n\
+                       LONG,bond,GBP,3.25,2,ACT/ACT-ICMA,2012-11-14,2015-12-07,2013-06-07,,100,1\n";
+    let orders = "order_id,line,time_ms,client_id,instrument_id,side,quantity,limit_price,mode,path_count\n\
+                  proven,1,0,C,GILT,buy,1000000,,proven,1\nclaim,1,0,C,GILT,buy,1000000,,optimistic,1\n\
+                  long,1,0,C,LONG,buy,1000000,,proven,1\nwide,1,0,C,LONG,buy,1000000,,proven,1\n";
+    for (name, text) in [
+        ("scenario.toml", &*SCENARIO.replace("2027-01-29", "2013-03-01")),
+        ("members.csv", "member_id,role\nD,dealer\nC,client\n"),
+        ("instruments.csv", &[HEADER, instruments].concat()),
+        ("holdings.csv", "member_id,asset,amount\nC,GBP,9000000\nD,GILT,9000000\nD,LONG,9000000\n"),
+        ("orders.csv", orders),
+        (
+            "quotes.csv",
+            "order_id,line,dealer_id,price,delay_ms\nproven,1,D,100,0\nclaim,1,D,100,0\nlong,1,D,101,0\nwide,1,D,101.01,0\n",
+        ),
+    ] {
+        fs::write(directory.get_path(name), text).unwrap();
+    }
+    directory.run_vireo("replay . --output output");
+    let trades = directory.read_file("output/trades.csv");
+    for row in [
+        "proven,1,settled,D,100,999295.58,",
+        "claim,1,settled,D,100,999295.58,",
+        "long,1,settled,D,101,1019542.35,",
+        "wide,1,no_trade,",
+    ] {
+        assert!(trades.contains(row), "{row} is missing from {trades}");
+    }
+    directory.run_vireo("check output");
+}
