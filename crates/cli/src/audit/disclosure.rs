@@ -1,6 +1,6 @@
 //! `vireo trade disclose` and `vireo trade verify`.
 
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
@@ -101,7 +101,7 @@ fn add_auction(
         return result;
     };
     for (certificate, notice) in find_match_notices(&directory, effects)? {
-        let auction = Some(CertifiedAuction::new(certificate, notice.decision, notice.quotes));
+        let auction = Some(CertifiedAuction::new(certificate, notice));
         let candidate = Disclosure { auction, ..disclosure.clone() };
         match candidate.verify(&network.configuration, market) {
             Ok(trade) => return Ok((candidate, trade)),
@@ -131,9 +131,10 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
     let (trades, order_ids) = ([create_client_trade(&trade)], OrderIds::new());
     let lines = create_blotter_table(&trade.reference.client, &trades, &market, &order_ids)
         .remove_columns(&["order_id", "reference"]);
-    let quotes = create_quote_table(&trade, &market);
+    let (quotes, currency_values) = (create_quote_table(&trade, &market), list_currency_values(&disclosure));
     if format.json {
-        return print_json(&json!({ "lines": lines.into_json_rows(), "quotes": quotes.into_json_rows() }));
+        let (lines, quotes) = (lines.into_json_rows(), quotes.into_json_rows());
+        return print_json(&json!({ "lines": lines, "quotes": quotes, "currency_values": currency_values }));
     }
     let [client, dealer] =
         [trade.reference.client, trade.reference.dealer].map(|key| get_account_name(&market, &key));
@@ -169,6 +170,12 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
     print_text(
         "\nThe decision committee certified exactly these quotes. Who sent a losing one is not certified.\n",
     )?;
+    for (currency, value) in currency_values {
+        print_text(&format!("One {currency} was counted as {value}."))?;
+    }
+    if trade.quotes[0].prices.is_empty() {
+        print_text("This package was ranked by the currency of its first line alone.")?;
+    }
     format.print_table(quotes, &[])
 }
 
@@ -186,21 +193,53 @@ fn create_client_trade(trade: &DisclosedTrade) -> Trade {
     }
 }
 
+/// Has one row for each quote. A package's row lists the price of every line.
 fn create_quote_table<'a>(trade: &'a DisclosedTrade, market: &'a Market) -> Table<'a> {
-    let assets = &trade.lines[0].assets;
-    let instrument = market.get_instrument_by_assets(assets).filter(|_| trade.lines.len() == 1);
-    let currency = AssetFormat::from_id(market, &assets.cash_asset);
+    let currency = AssetFormat::from_id(market, &trade.lines[0].assets.cash_asset);
     let rows = trade.quotes.iter().enumerate().map(move |(index, quote)| {
         let (outcome, dealer) =
             if index == 0 { ("won", trade.reference.dealer) } else { ("lost", quote.reported_dealer) };
-        let (price, net_payment) = match instrument.zip(u64::try_from(quote.score).ok()) {
-            Some((instrument, price)) => (instrument.format_price(price), String::new()),
-            None => (String::new(), currency.format_signed_amount(quote.score)),
+        let instruments = trade.lines.iter().filter_map(|line| market.get_instrument_by_assets(&line.assets));
+        let prices: Vec<_> = instruments
+            .zip(&quote.prices)
+            .map(|(instrument, price)| instrument.format_price(*price))
+            .collect();
+        let [price, line_prices, net_payment, excess_cost] = match trade.lines.len() {
+            1 => [prices.concat(), String::new(), String::new(), String::new()],
+            _ => {
+                let [net_payment, excess_cost] = [quote.score, quote.score - trade.quotes[0].score]
+                    .map(|amount| currency.format_signed_amount(amount));
+                [String::new(), prices.join(" "), net_payment, excess_cost]
+            }
         };
-        [outcome.to_owned(), get_account_name(market, &dealer), price, net_payment, currency.name.clone()]
+        [
+            outcome.to_owned(),
+            get_account_name(market, &dealer),
+            price,
+            line_prices,
+            net_payment,
+            excess_cost,
+            currency.name.clone(),
+        ]
     });
     Table::new(
-        [Text("outcome"), Text("dealer"), Decimal("price"), Decimal("net_payment"), Text("currency")],
+        [
+            Text("outcome"),
+            Text("dealer"),
+            Decimal("price"),
+            Text("line_prices"),
+            Decimal("net_payment"),
+            Decimal("excess_cost"),
+            Text("currency"),
+        ],
         rows,
     )
+}
+
+/// Returns the value of each currency of a package. Only a losing quote certifies them.
+fn list_currency_values(disclosure: &Disclosure) -> BTreeMap<String, String> {
+    let auction = disclosure.auction.iter().filter(|auction| auction.quotes.len() > 1);
+    (auction.flat_map(|auction| &auction.currency_values))
+        .map(|(currency, value)| (currency.to_string(), value.to_string()))
+        .collect()
 }

@@ -96,6 +96,9 @@ pub fn check_order(market: &Market, order: &Order, venue: VenueId) -> Result<(),
     let lines = &order.request.terms.lines;
     let instruments =
         lines.iter().filter(|_| lines.len() > 1).filter_map(|line| market.get_instrument(&line.instrument));
+    let values: std::collections::BTreeMap<_, _> = terms.currency_values.iter().copied().collect();
+    let is_consistent = terms.currency_values.iter().all(|(currency, value)| values[currency] == *value);
+    ensure(is_consistent, VerificationError::InvalidCurrencyValues)?;
     let valued_currencies = terms.currency_values.iter().map(|(currency, _)| *currency);
     ensure(
         valued_currencies.eq(instruments.map(|instrument| instrument.currency)),

@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Opening, Relation};
-use vireo_market::{Auction, Match, Order, Unmatched, open_scores, pad_scores};
+use vireo_market::{
+    Auction, CurrencyValue, Match, Order, RankedLine, Unmatched, messages::QuotedPrices, open_scores,
+    pad_scores,
+};
 use vireo_protocol::{
     Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change,
     limits::MAX_QUOTES_PER_ORDER,
@@ -20,6 +23,29 @@ pub struct RankingWitness {
 }
 
 impl RankingWitness {
+    /// Returns `None` unless `quotes`, of which the first is the winner, are exactly those that `decision` ranks.
+    pub fn open(
+        decision: &Decision,
+        lines: &[RankedLine],
+        currency_values: &[CurrencyValue],
+        quotes: &[QuotedPrices],
+    ) -> Option<Self> {
+        let (side, mut rivals) = open_scores(lines, currency_values, quotes)?;
+        pad_scores(&mut rivals, decision.rivals.len());
+        let winner = rivals.remove(0);
+        let mut rivals: Vec<_> = rivals.into_iter().map(|rival| (rival.commit(), rival)).collect();
+        rivals.sort_by_key(|(commitment, _)| *commitment);
+        let (commitments, rivals): (Vec<_>, _) = rivals.into_iter().unzip();
+        (Ranking { side, winner: winner.commit() } == decision.ranking && commitments == decision.rivals)
+            .then_some(Self { side, winner, rivals })
+    }
+
+    pub fn is_winner_best(&self) -> bool {
+        let mut relation = Relation::default();
+        self.append_to(&mut relation);
+        relation.check().is_ok()
+    }
+
     pub fn append_to(&self, relation: &mut Relation<Opening>) {
         append_ranking(relation, self.side, self.winner, self.rivals.iter().copied());
     }

@@ -65,7 +65,8 @@ pub(crate) enum Completed {
     },
     RevocationProved(Result<Payment, PaymentError>),
     /// A certified decision backs these claims.
-    Verified(Vec<Nullifier>),
+    Verified(Vec<(Nullifier, crate::watcher::Notice)>),
+    Defended(Option<vireo_protocol::EvidenceBatch>),
 }
 
 /// The result of one of a gateway's jobs or syncs.

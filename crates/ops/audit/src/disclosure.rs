@@ -4,12 +4,16 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Opening, PublicKey, SignatureBatch, impl_redacted_debug};
-use vireo_market::{Market, compute_principal, messages::QuotedPrices};
-use vireo_protocol::{
-    Configuration, DecisionCertificate, Event, LineValues, Mode, Party, ProvedDecision, Ranking, Receipt,
-    ReceiptError, Side, TradeEffects, TradeReference, compute_margin, compute_score,
+use vireo_market::{
+    CurrencyValue, Market, RankedLine,
+    messages::{MatchNotice, QuotedPrices},
+    open_scores,
 };
-use vireo_prover::TradeMemo;
+use vireo_protocol::{
+    Configuration, DecisionCertificate, Event, Mode, Party, ProvedDecision, Ranking, Receipt, ReceiptError,
+    TradeEffects, TradeReference,
+};
+use vireo_prover::{RankingWitness, TradeMemo};
 use vireo_reports::{BlockTime, TradeLine, TradeState, Viewer};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +46,8 @@ pub struct CertifiedAuction {
     pub decision: ProvedDecision,
     /// The winner first.
     pub quotes: Vec<QuotedPrices>,
+    /// The values at which a package was ranked, one for each line.
+    pub currency_values: Vec<CurrencyValue>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,11 +61,14 @@ pub struct Disclosure {
     pub auction: Option<CertifiedAuction>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct DisclosedQuote {
     /// The discloser's word: a decision names no loser.
     pub reported_dealer: PublicKey,
-    /// Certified: the price of a single line, or the net cash that the client pays in a package's first currency.
+    /// The certified price of each line. Empty for a package that was ranked by its first currency alone.
+    pub prices: Vec<u64>,
+    /// Certified: the price of a single line. For a package, the winner's net cash in the first line's currency, plus
+    /// this quote's excess cost over all lines.
     pub score: i128,
 }
 
@@ -155,14 +164,11 @@ impl Disclosure {
 }
 
 impl CertifiedAuction {
-    /// Keeps those of `quotes` that the decision ranks. A package's quote beyond a limit is not among them.
-    pub fn new(
-        certificate: DecisionCertificate,
-        decision: ProvedDecision,
-        mut quotes: Vec<QuotedPrices>,
-    ) -> Self {
+    /// Keeps those quotes of `notice` that its decision ranks.
+    pub fn new(certificate: DecisionCertificate, notice: MatchNotice) -> Self {
+        let MatchNotice { decision, mut quotes, currency_values, .. } = notice;
         quotes.retain(|quote| quote.score_blinding.is_some());
-        Self { certificate, decision, quotes }
+        Self { certificate, decision, quotes, currency_values }
     }
 
     fn verify_decision(
@@ -182,42 +188,26 @@ impl CertifiedAuction {
     }
 
     fn open_quotes(&self, lines: &[TradeLine]) -> Result<Vec<DisclosedQuote>, DisclosureError> {
-        let decision = &self.decision.decision;
-        let open_quote = |quote: &QuotedPrices| {
-            let (_, score) = compute_quote_score(lines, &quote.prices)
-                .filter(|(side, _)| *side == decision.ranking.side)?;
-            let opening = Opening { value: score, blinding: quote.score_blinding? };
-            Some((DisclosedQuote { reported_dealer: quote.dealer, score }, opening))
-        };
-        let opened: Option<(Vec<DisclosedQuote>, Vec<_>)> = self.quotes.iter().map(open_quote).collect();
-        let (quotes, mut scores) = opened.ok_or(DisclosureError::WrongQuotes)?;
-        vireo_market::pad_scores(&mut scores, decision.rivals.len());
-        let mut commitments: Vec<_> = scores.iter().map(Opening::commit).collect();
-        let (winner, rivals) = commitments.split_first_mut().ok_or(DisclosureError::WrongQuotes)?;
-        rivals.sort_unstable();
-        let traded_prices = lines.iter().filter_map(|line| line.pricing).map(|pricing| pricing.price);
-        if *winner != decision.ranking.winner
-            || *rivals != *decision.rivals
-            || !traded_prices.eq(self.quotes[0].prices.iter().copied())
-        {
-            return Err(DisclosureError::WrongQuotes);
-        }
-        if quotes.iter().any(|quote| compute_margin(decision.ranking.side, quotes[0].score, quote.score) < 0)
-        {
+        let (ranked_lines, traded_prices): (Vec<_>, Vec<_>) = (lines.iter())
+            .filter_map(|line| {
+                let (assets, quantity, pricing) = (line.assets, line.quantity, line.pricing?);
+                Some((RankedLine { assets, quantity, accrued: pricing.accrued }, pricing.price))
+            })
+            .unzip();
+        let (witness, (_, scores)) =
+            RankingWitness::open(&self.decision.decision, &ranked_lines, &self.currency_values, &self.quotes)
+                .zip(open_scores(&ranked_lines, &self.currency_values, &self.quotes))
+                .filter(|_| self.quotes[0].prices == traded_prices)
+                .ok_or(DisclosureError::WrongQuotes)?;
+        if !witness.is_winner_best() {
             return Err(DisclosureError::BetterQuoteLost);
         }
-        Ok(quotes)
+        let are_prices_certified = lines.len() == 1 || !self.currency_values.is_empty();
+        let describe_quote = |(quote, score): (&QuotedPrices, Opening)| DisclosedQuote {
+            reported_dealer: quote.dealer,
+            prices: if are_prices_certified { quote.prices.clone() } else { Vec::new() },
+            score: score.value,
+        };
+        Ok(self.quotes.iter().zip(scores).map(describe_quote).collect())
     }
-}
-
-/// Returns the score that the non-empty `lines` have at `prices`, as [`compute_score`] defines it.
-fn compute_quote_score(lines: &[TradeLine], prices: &[u64]) -> Option<(Side, i128)> {
-    let compute_values = |(line, &price): (&TradeLine, &u64)| {
-        let accrued = i128::from(line.pricing?.accrued);
-        let cash = i128::from(compute_principal(line.quantity, price).ok()?) + accrued;
-        let (quantity, price) = (line.quantity.into(), price.into());
-        Some(LineValues { assets: line.assets, quantity, accrued, limit: 0, price, cash })
-    };
-    let values: Vec<_> = lines.iter().zip(prices).map(compute_values).collect::<Option<_>>()?;
-    (prices.len() == lines.len()).then(|| compute_score(&values))
 }

@@ -6,10 +6,32 @@ use std::{path::Path, sync::Arc};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::BorshDeserialize;
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{Configuration, Receipt, wire::encode};
+use vireo_market::messages::QuotedPrices;
+use vireo_protocol::{Configuration, DecisionCertificate, ProvedDecision, Receipt, wire::encode};
+use vireo_prover::TradeMemo;
 use vireo_runtime::{ChangeReceipt, FileError, FormatVersion, read_json, write_json, write_secret_json};
 
-use crate::Disclosure;
+use crate::{CertifiedAuction, Disclosure};
+
+const DISCLOSURE_VERSION: u32 = 2;
+
+/// A disclosure of version 1, whose auction has no currency values.
+type DisclosureV1 = (
+    Arc<Receipt>,
+    Option<Arc<Receipt>>,
+    TradeMemo,
+    Option<(DecisionCertificate, ProvedDecision, Vec<QuotedPrices>)>,
+);
+
+fn convert_disclosure((first_receipt, final_receipt, memo, auction): DisclosureV1) -> Disclosure {
+    let auction = auction.map(|(certificate, decision, quotes)| CertifiedAuction {
+        certificate,
+        decision,
+        quotes,
+        currency_values: Vec::new(),
+    });
+    Disclosure { first_receipt, final_receipt, memo, auction }
+}
 
 /// Other fields are ignored and `version` is optional, so that an API response with a `receipt` is a receipt file.
 #[derive(Serialize, Deserialize)]
@@ -33,7 +55,7 @@ enum ReceiptField {
 
 #[derive(Serialize, Deserialize)]
 struct DisclosureFile {
-    version: FormatVersion<1>,
+    version: u32,
     disclosure: String,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     changes: Vec<ChangeReceipt>,
@@ -79,7 +101,14 @@ pub fn read_disclosure_file(
     configuration: &mut Arc<Configuration>,
 ) -> Result<Disclosure, FileError> {
     let file: DisclosureFile = read_json(path)?;
-    let disclosure = decode_field(path, "disclosure", &file.disclosure)?;
+    let disclosure = match file.version {
+        1 => convert_disclosure(decode_field(path, "disclosure", &file.disclosure)?),
+        DISCLOSURE_VERSION => decode_field(path, "disclosure", &file.disclosure)?,
+        version => {
+            let reason = format!("version {version} is not supported, expected 1 to {DISCLOSURE_VERSION}");
+            return Err(FileError::Invalid { path: path.to_owned(), reason });
+        }
+    };
     ChangeReceipt::apply_all(file.changes, path, configuration)?;
     Ok(disclosure)
 }
@@ -93,5 +122,5 @@ pub fn write_disclosure_file(
     let last_receipt = disclosure.final_receipt.as_ref().unwrap_or(&disclosure.first_receipt);
     let changes = list_changes(configuration, last_receipt.get_header().change_count);
     let disclosure = BASE64_STANDARD.encode(encode(disclosure));
-    write_secret_json(path, &DisclosureFile { version: FormatVersion, disclosure, changes })
+    write_secret_json(path, &DisclosureFile { version: DISCLOSURE_VERSION, disclosure, changes })
 }

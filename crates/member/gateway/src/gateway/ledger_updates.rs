@@ -115,6 +115,10 @@ impl GatewayCore {
             }
         }
         if let Some(status) = create_trade_status(&context.market, own_key, receipt, opened) {
+            if let (Event::ClaimAccepted { effects, .. }, Party::Client) = (receipt.get_event(), status.party)
+            {
+                watcher.own_claims.insert_claim(&context.market, effects, &status);
+            }
             let order = match status.party {
                 Party::Client => orders.handle_trade(context, &status, receipt),
                 Party::Dealer => None,
@@ -140,6 +144,12 @@ impl GatewayCore {
             | Event::ClaimSettled { reference, .. }
             | Event::ClaimRejected { reference, .. } => {
                 watcher.remove_claim(&reference.nullifier);
+                match *receipt.get_event() {
+                    Event::ClaimChallenged { response_deadline_ms, .. } => watcher
+                        .own_claims
+                        .schedule_defence(context, reference.nullifier, response_deadline_ms),
+                    _ => watcher.own_claims.remove_claim(&reference.nullifier),
+                }
                 if let Some(mut trade) =
                     context.accounts[account].update_pending_trades().remove(&reference.nullifier)
                 {
@@ -177,7 +187,7 @@ impl GatewayCore {
     }
 
     fn handle_complete(&mut self, header: &Header) {
-        let Self { context, orders, dealers, payments, reads, .. } = self;
+        let Self { context, orders, dealers, payments, reads, watcher, .. } = self;
         context.complete_account_count = context.accounts.iter().len();
         if context.complete.replace(header.into()).is_none() {
             tracing::info!(height = header.height, "caught up with the ledger");
@@ -186,6 +196,7 @@ impl GatewayCore {
         orders.handle_complete(context, header.ledger_time_ms);
         dealers.handle_complete(context, header.ledger_time_ms);
         payments.handle_complete(context, header.ledger_time_ms);
+        watcher.own_claims.defend_due_claims(context, header.ledger_time_ms);
         for (caller, call) in reads.take_ready_calls(context.now_ms, header.height) {
             self.handle_call(caller, call);
         }

@@ -160,7 +160,7 @@ impl GatewayCore {
                     {
                         dealers.handle_match(context, sender, &notice.order_digest, winner);
                     }
-                    watcher.add_notice(context.now_ms, sender, &certificate, notice.decision);
+                    watcher.add_notice(context.now_ms, sender, &certificate, notice);
                 }
             }
             ToMember::Unsigned { claims } => watcher.add_denials(sender, &claims),
@@ -213,6 +213,15 @@ impl GatewayCore {
                 tracing::error!(%error, "an attempt cannot be revoked")
             }
             Completed::Verified(claims) => watcher.finish_check(context, claims),
+            Completed::Defended(batch) => {
+                if let Some(batch) = batch {
+                    tracing::warn!(
+                        claim_count = batch.evidence.len(),
+                        "defending claims that their venue has not"
+                    );
+                    context.submit(&vireo_protocol::Submission::Evidence(batch));
+                }
+            }
         }
     }
 

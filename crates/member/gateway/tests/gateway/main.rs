@@ -1,6 +1,7 @@
 //! Gateways in the simulator, with production decision nodes, the production issuer and a real ledger.
 
 mod changes;
+mod claim_defence;
 mod client;
 mod controls;
 mod deadlines;

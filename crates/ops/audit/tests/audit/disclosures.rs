@@ -18,6 +18,7 @@ fn create_viewer(member: &str) -> Viewer {
 /// Settles `auction`, and returns its client's disclosure.
 fn disclose_auction(chain: &mut TestChain, auction: Auction, mode: Mode) -> Disclosure {
     let quotes = auction.select_winner().unwrap().list_ranked_prices();
+    let currency_values = auction.order.terms.currency_values.clone();
     let (draft, mut defences) = chain.network.create_batch_draft(0, &[auction], mode);
     let batch = Submission::Instructions(chain.network.complete_batch(draft));
     let submissions = chain.prepend_deposits(vec![batch]);
@@ -27,7 +28,12 @@ fn disclose_auction(chain: &mut TestChain, auction: Auction, mode: Mode) -> Disc
     (0..20).for_each(|_| chain.execute_block(Digest::default(), &[]));
     let final_receipt = chain.list_receipts(viewer.account).pop().filter(|_| mode == Mode::Optimistic);
     let decision = defences.remove(0).decision;
-    let auction = Some(CertifiedAuction::new((*decision.certificate).clone(), decision.proved, quotes));
+    let auction = Some(CertifiedAuction {
+        certificate: (*decision.certificate).clone(),
+        decision: decision.proved,
+        quotes,
+        currency_values,
+    });
     Disclosure { auction, ..Disclosure::new(&viewer, first_receipt, final_receipt).unwrap() }
 }
 
@@ -78,6 +84,20 @@ fn rank_a_package_by_net_cash_without_the_quote_beyond_its_limit() {
     let disclosure = disclose_auction(&mut chain, auction, Mode::Proven);
     // The client receives 17.58 of accrued interest as well.
     assert_eq!(list_scores(&verify_disclosure(&chain, &disclosure).unwrap()), [-91_558, -90_758]);
+
+    // These prices have the same net cash.
+    let mut altered = disclosure.clone();
+    altered.auction.as_mut().unwrap().quotes[1].prices = vec![1_010_000_000_000, 1_200_000_000_000];
+    assert_eq!(verify_disclosure(&chain, &altered), Err(DisclosureError::WrongQuotes));
+    let mut altered = disclosure;
+    altered
+        .auction
+        .as_mut()
+        .unwrap()
+        .currency_values
+        .iter_mut()
+        .for_each(|(_, value)| *value = "2".parse().unwrap());
+    assert_eq!(verify_disclosure(&chain, &altered), Err(DisclosureError::WrongQuotes));
 }
 
 #[test]
@@ -136,8 +156,12 @@ fn expose_a_certified_decision_that_passed_over_a_better_quote() {
     let rivals = vec![Opening::new(quotes[1].prices[0], quotes[1].score_blinding.unwrap()).commit()];
     let certified =
         chain.network.certify_decisions(0, vec![Decision { rivals, ..decision.decision }]).remove(0);
-    disclosure.auction =
-        Some(CertifiedAuction::new((*certified.certificate).clone(), certified.proved, quotes));
+    disclosure.auction = Some(CertifiedAuction {
+        certificate: (*certified.certificate).clone(),
+        decision: certified.proved,
+        quotes,
+        currency_values: Vec::new(),
+    });
     assert_eq!(verify_disclosure(&chain, &disclosure), Err(DisclosureError::BetterQuoteLost));
 }
 

@@ -6,23 +6,31 @@
 //! A venue that does not answer may only be restarting, and a failed challenge costs a bond. So a decision is fetched
 //! in every check, and its claim is challenged only when the remaining ledger time requires it.
 
+mod defence;
+mod notices;
+
 use std::{
-    collections::{BTreeMap, HashMap, HashSet, VecDeque},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::rngs::ChaCha12Rng;
-use vireo_crypto::{Digest, SignatureBatch};
+use vireo_crypto::Digest;
 use vireo_ledger_client::SubmissionOutcome;
-use vireo_market::messages::ToVenue;
+use vireo_market::messages::{SealedNotice, ToVenue};
 use vireo_protocol::{
-    ChallengeBatch, Configuration, DecisionCertificate, INCLUSION_MARGIN_MS, Nullifier, ProvedDecision,
-    Signed, Submission, VenueId, check_count,
-    limits::{DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH, MAX_QUOTES_PER_ORDER},
+    ChallengeBatch, DecisionCertificate, INCLUSION_MARGIN_MS, Nullifier, Signed, Submission, VenueId,
+    check_count,
+    limits::{DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH},
 };
+use vireo_prover::is_notice_within_limits;
 use vireo_runtime::Priority;
 
+pub(crate) use self::notices::Notice;
+use self::{
+    defence::OwnClaims,
+    notices::{EarlyNotices, verify_notices},
+};
 use crate::{
     accounts::BOND_ACCOUNT,
     api::{ApiError, ErrorCode, Reply},
@@ -43,9 +51,6 @@ const MAX_CLAIMS_PER_FETCH: usize = 1_024;
 /// A challenge that is not on the ledger is repeated after this many checks.
 const CHALLENGE_REPEAT_CHECKS: u32 = 4;
 const CHALLENGE_LIFETIME_MS: u64 = 10_000;
-/// Past either bound a notice is dropped, and its claim has to fetch it.
-const MAX_NOTICES: usize = 1 << 17;
-const NOTICE_RETENTION_MS: u64 = 15_000;
 const MAX_CHALLENGE_CALLS: usize = 256;
 
 /// A pending, unchallenged claim that is not yet known to be backed.
@@ -58,6 +63,8 @@ pub(crate) struct Claim {
 
 struct WatchedClaim {
     claim: Claim,
+    /// At most one from each member. They are never evicted.
+    notices: Vec<Notice>,
     /// The ledger time that remained of the window when a check first looked for its notices.
     initial_remaining_ms: Option<u64>,
     fetch_count: u32,
@@ -85,66 +92,20 @@ impl WatchedClaim {
     }
 }
 
-/// One decision node's unverified word on a trade.
-struct Notice {
-    sender_index: usize,
-    certificate: Arc<DecisionCertificate>,
-    decision: ProvedDecision,
-}
-
 #[derive(Default)]
 pub(crate) struct Watcher {
     claims: BTreeMap<Nullifier, WatchedClaim>,
     /// Claims that the log shows as backed, whose events the gateway reads again while it catches up.
     backed_claims: HashSet<Nullifier>,
-    /// By venue and trade digest, with at most one notice from each member.
-    notices: HashMap<(VenueId, Digest), Vec<Notice>>,
-    notice_times: VecDeque<(u64, (VenueId, Digest))>,
+    /// The nullifier of each of `claims`, by venue and trade digest.
+    claim_index: HashMap<(VenueId, Digest), Nullifier>,
+    early_notices: EarlyNotices,
+    pub own_claims: OwnClaims,
     /// `None` while a check is in progress, or while there is no claim.
     next_check_ms: Option<u64>,
     is_verifying: bool,
     /// The callers of manual challenges, by the digest of their submission.
     callers: BTreeMap<Digest, Caller>,
-}
-
-/// Returns the valid ones of `certificates`, which it finds by bisection.
-fn select_valid_certificates<'a>(
-    configuration: &Configuration,
-    certificates: &[&'a DecisionCertificate],
-    rng: &mut ChaCha12Rng,
-) -> Vec<&'a DecisionCertificate> {
-    let mut batch = SignatureBatch::new();
-    let is_well_formed =
-        certificates.iter().all(|certificate| certificate.add_signatures(configuration, &mut batch).is_ok());
-    if is_well_formed && batch.verify(rng).is_ok() {
-        return certificates.to_vec();
-    }
-    if certificates.len() == 1 {
-        return Vec::new();
-    }
-    let (left, right) = certificates.split_at(certificates.len() / 2);
-    [
-        select_valid_certificates(configuration, left, rng),
-        select_valid_certificates(configuration, right, rng),
-    ]
-    .concat()
-}
-
-/// Returns the claims among `candidates` whose notice is valid.
-fn verify_notices(
-    configuration: &Configuration,
-    candidates: &[(Nullifier, Notice)],
-    rng: &mut ChaCha12Rng,
-) -> Vec<Nullifier> {
-    let mut certificates: Vec<_> = candidates.iter().map(|(_, notice)| &*notice.certificate).collect();
-    certificates.sort_by_key(|certificate| certificate.root);
-    certificates.dedup();
-    let valid_roots: HashSet<_> = (select_valid_certificates(configuration, &certificates, rng).into_iter())
-        .map(|certificate| (certificate.venue, Some(certificate.root)))
-        .collect();
-    let is_valid =
-        |notice: &Notice| valid_roots.contains(&(notice.certificate.venue, notice.decision.compute_root()));
-    candidates.iter().filter(|(_, notice)| is_valid(notice)).map(|(nullifier, _)| *nullifier).collect()
 }
 
 fn submit_challenges(context: &mut Context, claims: Vec<Nullifier>) -> Digest {
@@ -186,7 +147,9 @@ impl Watcher {
 
     pub fn watch_claim(&mut self, nullifier: Nullifier, claim: Claim) {
         if !self.backed_claims.contains(&nullifier) {
-            self.claims.entry(nullifier).or_insert(WatchedClaim {
+            self.claim_index.insert((claim.venue, claim.trade_digest), nullifier);
+            self.claims.entry(nullifier).or_insert_with(|| WatchedClaim {
+                notices: self.early_notices.take_notices(claim.venue, &claim.trade_digest),
                 claim,
                 initial_remaining_ms: None,
                 fetch_count: 0,
@@ -198,7 +161,10 @@ impl Watcher {
 
     /// Stops watching a claim that is challenged or final.
     pub fn remove_claim(&mut self, nullifier: &Nullifier) {
-        self.claims.remove(nullifier);
+        if let Some(WatchedClaim { claim, notices, .. }) = self.claims.remove(nullifier) {
+            notices.into_iter().for_each(|notice| self.own_claims.add_notice(nullifier, notice));
+            self.claim_index.remove(&(claim.venue, claim.trade_digest));
+        }
     }
 
     pub fn add_notice(
@@ -206,25 +172,22 @@ impl Watcher {
         now_ms: u64,
         sender: DecisionNode,
         certificate: &Arc<DecisionCertificate>,
-        decision: ProvedDecision,
+        sealed: SealedNotice,
     ) {
         let is_well_formed = certificate.venue == sender.venue
             && certificate.signatures.len() == DECISION_QUORUM
-            && decision.decision.rivals.len() < MAX_QUOTES_PER_ORDER;
+            && is_notice_within_limits(&sealed);
         if !is_well_formed {
             return;
         }
-        let is_full = self.notice_times.len() >= MAX_NOTICES;
-        let min_time_ms =
-            if is_full { self.notice_times[0].0 + 1 } else { now_ms.saturating_sub(NOTICE_RETENTION_MS) };
-        while let Some((_, key)) = self.notice_times.pop_front_if(|(time_ms, _)| *time_ms < min_time_ms) {
-            self.notices.remove(&key);
-        }
-        let key = (sender.venue, decision.decision.trade_digest);
-        let notices = self.notices.entry(key).or_default();
-        if notices.iter().all(|notice| notice.sender_index != sender.index) {
-            notices.push(Notice { sender_index: sender.index, certificate: certificate.clone(), decision });
-            self.notice_times.push_back((now_ms, key));
+        let notice = Notice { sender_index: sender.index, certificate: certificate.clone(), sealed };
+        let nullifier = self.claim_index.get(&(sender.venue, notice.get_trade_digest()));
+        match nullifier.and_then(|nullifier| self.claims.get_mut(nullifier)) {
+            Some(watched) => {
+                watched.notices.retain(|earlier| earlier.sender_index != sender.index);
+                watched.notices.push(notice);
+            }
+            None => self.early_notices.insert_notice(now_ms, notice),
         }
     }
 
@@ -241,15 +204,14 @@ impl Watcher {
             return;
         }
         let (mut candidates, ledger_time_ms) = (Vec::new(), context.estimate_ledger_time_ms());
-        for (&nullifier, WatchedClaim { claim, initial_remaining_ms, .. }) in &mut self.claims {
+        for (&nullifier, WatchedClaim { claim, initial_remaining_ms, notices, .. }) in &mut self.claims {
             initial_remaining_ms.get_or_insert(claim.challenge_deadline_ms.saturating_sub(ledger_time_ms));
-            let notices = self.notices.remove(&(claim.venue, claim.trade_digest)).unwrap_or_default();
-            candidates.extend(notices.into_iter().map(|notice| (nullifier, notice)));
+            candidates.extend(notices.drain(..).map(|notice| (nullifier, notice)));
         }
         self.is_verifying = true;
         let (configuration, mut rng) = (context.configuration.clone(), context.fork_rng());
         context.effects.spawn_job(Priority::Urgent, move || {
-            Completion(Completed::Verified(verify_notices(&configuration, &candidates, &mut rng)))
+            Completion(Completed::Verified(verify_notices(&configuration, candidates, &mut rng)))
         });
     }
 
@@ -258,9 +220,14 @@ impl Watcher {
     }
 
     /// Ends a check: each claim that is still unbacked is fetched from its venue, and challenged if that is due.
-    pub fn finish_check(&mut self, context: &mut Context, mut backed_claims: Vec<Nullifier>) {
+    pub fn finish_check(&mut self, context: &mut Context, verified: Vec<(Nullifier, Notice)>) {
         self.is_verifying = false;
-        backed_claims.retain(|nullifier| self.claims.remove(nullifier).is_some());
+        let mut backed_claims = Vec::new();
+        for (nullifier, notice) in verified {
+            backed_claims.extend(self.claims.contains_key(&nullifier).then_some(nullifier));
+            self.remove_claim(&nullifier);
+            self.own_claims.add_notice(&nullifier, notice);
+        }
         if !backed_claims.is_empty() {
             context.log.append_change(Change::ClaimsBacked(backed_claims));
             context.log.request_sync();

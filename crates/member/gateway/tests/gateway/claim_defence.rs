@@ -1,0 +1,65 @@
+//! Honest claims stand and cost no bond, whatever a decision node sends or a venue omits.
+
+use vireo_crypto::{Commitment, Digest, MerklePath, Signature, hash};
+use vireo_gateway::api::*;
+use vireo_market::messages::{SealedNotice, ToMember};
+use vireo_protocol::{
+    Decision, DecisionCertificate, Event, Memo, Mode, ProvedDecision, Ranking, Side, wire::Envelope,
+};
+
+use crate::fixture::*;
+
+fn create_invalid_notices(venue: u16, round: u64) -> ToMember {
+    let create_notice = |index: u64| SealedNotice {
+        order_digest: Digest::default(),
+        decision: ProvedDecision {
+            decision: Decision {
+                trade_digest: hash("vireo/testing", &(round, index)),
+                ranking: Ranking { side: Side::Buy, winner: Commitment::default() },
+                rivals: Vec::new(),
+            },
+            path: MerklePath { index: 0, leaf_count: 1, siblings: Vec::new() },
+        },
+        winner: None,
+        sealed_quotes: Memo(Vec::new()),
+    };
+    let signatures = (0..5).map(|index| (index, Signature([0; 64]))).collect();
+    ToMember::Matched {
+        certificate: DecisionCertificate { venue, revision: 0, root: Digest::default(), signatures },
+        notices: (0..1 << 17).map(create_notice).collect(),
+    }
+}
+
+#[test]
+fn keep_the_challenge_bond_while_one_decision_node_sends_invalid_notices() {
+    for venue in [0, 1] {
+        let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+        let envelopes =
+            [0, 1].map(|round| Envelope::new(get_gateway(CLIENT), &create_invalid_notices(venue, round)));
+        for round in 0..72 {
+            if round < 8 {
+                fixture.start_order(&create_order(&format!("order-{round}"), MILLION, Mode::Optimistic));
+            }
+            fixture.run_for(200);
+            fixture.simulation.send_message(get_decision_node(venue, 6), envelopes[round % 2].clone());
+        }
+        fixture.run_for(15_000);
+
+        assert_eq!(fixture.count_events(|event| matches!(event, Event::ClaimSettled { .. })), 8);
+        assert_eq!(fixture.count_events(|event| matches!(event, Event::ClaimChallenged { .. })), 0);
+    }
+}
+
+#[test]
+fn defend_an_own_claim_whose_whole_venue_defaults() {
+    let mut fixture = Fixture::with_instruction_nodes(6).fund_members();
+    let claim = fixture.submit_order(&create_order("a", MILLION, Mode::Optimistic)).unwrap().status.nullifier;
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+    for venue in fixture.network.configuration.venues.clone() {
+        let nodes = venue.decision_nodes.into_iter().chain(venue.instruction_nodes);
+        nodes.for_each(|node| fixture.simulation.crash_node(node));
+    }
+    fixture.send_call(DEALERS[0], Call::Challenge { claims: vec![claim] }).unwrap();
+
+    assert!(fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
+}
