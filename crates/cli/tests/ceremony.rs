@@ -297,7 +297,7 @@ fn settle_a_trade(client: &Firm, dealer: &Firm, custodian: &Firm) {
         }
     });
     client.run_command("wallet balances --member C1");
-    let order = "order submit --member C1 --id A1 --side buy --instrument EURUSD --quantity 1000 --mode proven --json";
+    let order = "order submit --member C1 --id A1 --side buy --instrument EURUSD --quantity 1000 --limit 1.1 --mode proven --json";
     let row = &serde_json::from_str::<Value>(&client.run_command(order)).unwrap()[0];
     assert_eq!([&row["status"], &row["dealer"], &row["net"]], ["settled", "D1", "1090.00"]);
 }
