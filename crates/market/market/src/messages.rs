@@ -4,7 +4,7 @@
 //! only the ledger makes an outcome final.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Blinding, Commitment, Digest, PublicKey, impl_redacted_debug};
+use vireo_crypto::{Blinding, Commitment, Digest, PublicKey, Secret, impl_redacted_debug};
 use vireo_protocol::{
     Decision, DecisionCertificate, Memo, Nullifier, ProvedDecision, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
@@ -93,6 +93,8 @@ pub struct MatchNotice {
     pub quotes: Vec<QuotedPrices>,
     /// See [`crate::AuctionTerms::currency_values`].
     pub currency_values: Vec<CurrencyValue>,
+    /// See [`crate::pad_scores`].
+    pub padding_salt: Secret,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

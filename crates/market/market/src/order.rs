@@ -105,6 +105,11 @@ impl AuctionTerms {
         self.client_secret.derive_digest("vireo/auction-terms", self)
     }
 
+    /// Returns the salt of [`crate::pad_scores`].
+    pub fn derive_padding_salt(&self) -> Secret {
+        self.client_secret.derive_secret("vireo/padding-salt", &())
+    }
+
     pub fn list_limit_openings(&self) -> impl Iterator<Item = Opening> {
         let derive_blinding = |index| self.client_secret.derive_blinding("vireo/limit-blinding", &index);
         self.limits.iter().enumerate().map(move |(index, &limit)| Opening::new(limit, derive_blinding(index)))

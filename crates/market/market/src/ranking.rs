@@ -143,11 +143,14 @@ pub fn open_scores(
 /// Extends `scores`, of which the first is the winner's, to `rival_count` rivals with copies of the winner's value.
 ///
 /// A decision thus has one rival for each other named dealer, whether it declined, was late or quoted out of range.
-pub fn pad_scores(scores: &mut Vec<Opening>, rival_count: usize) {
+/// `salt` is unknown to the winning dealer, which could otherwise count the rivals within the limit.
+pub fn pad_scores(scores: &mut Vec<Opening>, rival_count: usize, salt: &Secret) {
     let Some(&winner) = scores.first() else { return };
     for index in scores.len()..=rival_count {
-        let salt = Secret::from_bytes(hash("vireo/padding-salt", &winner.blinding).0);
-        scores.push(Opening { blinding: salt.derive_blinding("vireo/padding-blinding", &index), ..winner });
+        scores.push(Opening {
+            blinding: salt.derive_blinding("vireo/padding-blinding", &(winner.blinding, index)),
+            ..winner
+        });
     }
 }
 

@@ -37,18 +37,20 @@ pub fn seal_quotes(
     decision: &Decision,
     quotes: &[QuotedPrices],
     currency_values: &[CurrencyValue],
+    padding_salt: &Secret,
 ) -> Memo {
     let padded_count = quotes.len().max(decision.rivals.len() + 1);
     let padded_quotes: Vec<_> = quotes.iter().cycle().take(padded_count).collect();
-    seal_memo(&[], &key.0, &(currency_values, quotes.len()), &padded_quotes)
+    seal_memo(&[], &key.0, &(currency_values, padding_salt, quotes.len()), &padded_quotes)
 }
 
 /// Returns `None` if `notice` is not a client's notice of the trade with `key`. The quotes are not verified.
 pub fn open_notice(notice: &SealedNotice, key: &NoticeKey) -> Option<MatchNotice> {
-    let ((currency_values, quote_count), mut quotes) = open_memo(&key.0, &notice.sealed_quotes.0)?;
+    let ((currency_values, padding_salt, quote_count), mut quotes) =
+        open_memo(&key.0, &notice.sealed_quotes.0)?;
     quotes.truncate(quote_count);
     let (order_digest, decision) = (notice.order_digest, notice.decision.clone());
-    Some(MatchNotice { order_digest, decision, quotes, currency_values })
+    Some(MatchNotice { order_digest, decision, quotes, currency_values, padding_salt })
 }
 
 /// Returns whether `notice` is no larger than that of the largest order.

@@ -1,7 +1,7 @@
 //! Derives the hidden statement of a match. It uses no randomness, so all decision members agree.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Commitment, Opening, Relation};
+use vireo_crypto::{Commitment, Opening, Relation, Secret};
 use vireo_market::{
     Auction, CurrencyValue, Match, Order, RankedLine, Unmatched, messages::QuotedPrices, open_scores,
     pad_scores,
@@ -29,9 +29,10 @@ impl RankingWitness {
         lines: &[RankedLine],
         currency_values: &[CurrencyValue],
         quotes: &[QuotedPrices],
+        padding_salt: &Secret,
     ) -> Option<Self> {
         let (side, mut rivals) = open_scores(lines, currency_values, quotes)?;
-        pad_scores(&mut rivals, decision.rivals.len());
+        pad_scores(&mut rivals, decision.rivals.len(), padding_salt);
         let winner = rivals.remove(0);
         let mut rivals: Vec<_> = rivals.into_iter().map(|rival| (rival.commit(), rival)).collect();
         rivals.sort_by_key(|(commitment, _)| *commitment);
@@ -65,7 +66,8 @@ pub fn derive_ranking(order: &Order, matched: &Match) -> (Ranking, Vec<Commitmen
     let (lines, quotes) = (order.request.list_ranked_lines(), matched.list_ranked_prices());
     let (side, mut openings) = open_scores(&lines, &order.terms.currency_values, &quotes)
         .expect("the auction rule ranks only quotes that price every line");
-    pad_scores(&mut openings, order.terms.dealers.len().saturating_sub(1).min(MAX_QUOTES_PER_ORDER));
+    let rival_count = order.terms.dealers.len().saturating_sub(1).min(MAX_QUOTES_PER_ORDER);
+    pad_scores(&mut openings, rival_count, &order.terms.derive_padding_salt());
     let mut candidates = [&matched.winner].into_iter().chain(&matched.rivals);
     let commit_score = |score: Opening| match candidates
         .next()

@@ -121,3 +121,17 @@ fn refuse_auction_that_a_coordinator_has_altered() {
         assert_eq!(verify_auction(&mut network, &altered), Err(expected_error));
     }
 }
+
+#[test]
+fn open_the_padding_of_a_decision_only_with_the_salt_of_its_client() {
+    let auction = TestNetwork::default().create_bond_auction("order");
+    let (order, derived) = (&auction.order, derive_trade(&auction).unwrap());
+    let (lines, quotes) =
+        (order.request.list_ranked_lines(), auction.select_winner().unwrap().list_ranked_prices());
+    let open_witness =
+        |salt| vireo_prover::RankingWitness::open(&derived.decision, &lines, &[], &quotes, &salt);
+
+    assert_eq!((quotes.len(), derived.decision.rivals.len()), (2, 2));
+    assert_eq!(open_witness(order.terms.derive_padding_salt()).as_ref(), Some(&derived.witness));
+    assert_eq!(open_witness(order.request.terms.request_secret.clone()), None);
+}

@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use vireo_crypto::Digest;
+use vireo_crypto::{Digest, Secret};
 use vireo_market::messages::{MatchNotice, QuotedPrices, SealedNotice};
 use vireo_protocol::{
     DecisionCertificate, ProvedDecision, TradeEffects, VenueId, limits::DECISION_QUORUM, wire::encode,
@@ -168,7 +168,13 @@ fn open_notices(
             for (order_digest, decision, quotes) in
                 notices.into_iter().filter(|notice| is_selected(&notice.1))
             {
-                let notice = MatchNotice { order_digest, decision, quotes, currency_values: Vec::new() };
+                let notice = MatchNotice {
+                    order_digest,
+                    decision,
+                    quotes,
+                    currency_values: Vec::new(),
+                    padding_salt: Secret::from_bytes([0; 32]),
+                };
                 found.push((certificate.clone(), notice));
             }
         } else {
@@ -200,7 +206,13 @@ mod tests {
             order_digest: Digest([byte; 32]),
             decision: decision.proved.clone(),
             winner: None,
-            sealed_quotes: vireo_prover::seal_quotes(&key, &decision.proved.decision, &quotes, &[]),
+            sealed_quotes: vireo_prover::seal_quotes(
+                &key,
+                &decision.proved.decision,
+                &quotes,
+                &[],
+                &Secret::from_bytes([0; 32]),
+            ),
         };
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
         let mut recorder = AuctionRecorder { entries: Some(sender), ..AuctionRecorder::default() };
@@ -219,6 +231,7 @@ mod tests {
             decision: decision.proved,
             quotes,
             currency_values: Vec::new(),
+            padding_salt: Secret::from_bytes([0; 32]),
         };
         assert_eq!(found, vec![((*decision.certificate).clone(), expected); 2]);
         assert_eq!(open_notices(directory.path(), &Digest::default(), &key).unwrap(), []);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Opening, PublicKey, SignatureBatch, impl_redacted_debug};
+use vireo_crypto::{Opening, PublicKey, Secret, SignatureBatch, impl_redacted_debug};
 use vireo_market::{
     CurrencyValue, Market, RankedLine,
     messages::{MatchNotice, QuotedPrices},
@@ -48,6 +48,8 @@ pub struct CertifiedAuction {
     pub quotes: Vec<QuotedPrices>,
     /// The values at which a package was ranked, one for each line.
     pub currency_values: Vec<CurrencyValue>,
+    /// Opens the decision's scores that stand for dealers without a tradable quote.
+    pub padding_salt: Secret,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -166,9 +168,9 @@ impl Disclosure {
 impl CertifiedAuction {
     /// Keeps those quotes of `notice` that its decision ranks.
     pub fn new(certificate: DecisionCertificate, notice: MatchNotice) -> Self {
-        let MatchNotice { decision, mut quotes, currency_values, .. } = notice;
+        let MatchNotice { decision, mut quotes, currency_values, padding_salt, .. } = notice;
         quotes.retain(|quote| quote.score_blinding.is_some());
-        Self { certificate, decision, quotes, currency_values }
+        Self { certificate, decision, quotes, currency_values, padding_salt }
     }
 
     fn verify_decision(
@@ -194,11 +196,16 @@ impl CertifiedAuction {
                 Some((RankedLine { assets, quantity, accrued: pricing.accrued }, pricing.price))
             })
             .unzip();
-        let (witness, (_, scores)) =
-            RankingWitness::open(&self.decision.decision, &ranked_lines, &self.currency_values, &self.quotes)
-                .zip(open_scores(&ranked_lines, &self.currency_values, &self.quotes))
-                .filter(|_| self.quotes[0].prices == traded_prices)
-                .ok_or(DisclosureError::WrongQuotes)?;
+        let (witness, (_, scores)) = RankingWitness::open(
+            &self.decision.decision,
+            &ranked_lines,
+            &self.currency_values,
+            &self.quotes,
+            &self.padding_salt,
+        )
+        .zip(open_scores(&ranked_lines, &self.currency_values, &self.quotes))
+        .filter(|_| self.quotes[0].prices == traded_prices)
+        .ok_or(DisclosureError::WrongQuotes)?;
         if !witness.is_winner_best() {
             return Err(DisclosureError::BetterQuoteLost);
         }

@@ -29,6 +29,7 @@ fn convert_disclosure((first_receipt, final_receipt, memo, auction): DisclosureV
         decision,
         quotes,
         currency_values: Vec::new(),
+        padding_salt: vireo_crypto::Secret::from_bytes([0; 32]),
     });
     Disclosure { first_receipt, final_receipt, memo, auction }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
-use vireo_crypto::{Commitment, Digest, MerkleTree, Opening, OpeningBatch, PublicKey};
+use vireo_crypto::{Commitment, Digest, MerkleTree, Opening, OpeningBatch, PublicKey, Secret};
 use vireo_market::{
     Auction, CurrencyValue, Match, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
 };
@@ -78,6 +78,7 @@ pub(crate) struct TradeRecord {
     /// The winning quote, then its rivals best first.
     pub quotes: Vec<QuotedPrices>,
     pub currency_values: Vec<CurrencyValue>,
+    pub padding_salt: Secret,
 }
 
 impl TradeRecord {
@@ -259,5 +260,6 @@ fn derive_record(
         witness: order.is_claim_allowed.then_some(derived.witness),
         quotes: matched.list_ranked_prices(),
         currency_values: auction.order.terms.currency_values.clone(),
+        padding_salt: auction.order.terms.derive_padding_salt(),
     })
 }

@@ -3,7 +3,7 @@
 use std::{borrow::Cow, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Commitment, Digest, PublicKey};
+use vireo_crypto::{Commitment, Digest, PublicKey, Secret};
 use vireo_market::messages::QuotedPrices;
 use vireo_protocol::{Decision, DecisionCertificate};
 use vireo_prover::RankingWitness;
@@ -24,7 +24,7 @@ pub(crate) enum LogEntry<'a> {
     DisputeCursor(u64) = 3,
 }
 
-/// A trade of a batch with discriminant 4, which has no currency values.
+/// A trade of a batch with discriminant 4, which has no currency values and no padding.
 #[derive(BorshDeserialize)]
 struct TradeRecordV4 {
     order_digest: Digest,
@@ -42,7 +42,17 @@ impl From<TradeRecordV4> for TradeRecord {
         let TradeRecordV4 { order_digest, client, expiry_ms, decision, cash, witness, winner, losers } =
             record;
         let quotes = [winner].into_iter().chain(losers).collect();
-        Self { order_digest, client, expiry_ms, decision, cash, witness, quotes, currency_values: Vec::new() }
+        Self {
+            order_digest,
+            client,
+            expiry_ms,
+            decision,
+            cash,
+            witness,
+            quotes,
+            currency_values: Vec::new(),
+            padding_salt: Secret::from_bytes([0; 32]),
+        }
     }
 }
 

@@ -38,7 +38,7 @@ fn create_notices(
         for gateway in client_gateway.into_iter().chain(other_gateway) {
             let sealed_quotes = if Some(gateway) == client_gateway {
                 let key = NoticeKey::from_cash(&trade.cash);
-                seal_quotes(&key, &trade.decision, &trade.quotes, &trade.currency_values)
+                seal_quotes(&key, &trade.decision, &trade.quotes, &trade.currency_values, &trade.padding_salt)
             } else {
                 Memo(Vec::new())
             };

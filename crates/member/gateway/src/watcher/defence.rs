@@ -46,6 +46,7 @@ impl OwnClaim {
                     &self.lines,
                     &opened.currency_values,
                     &opened.quotes,
+                    &opened.padding_salt,
                 )?;
                 let decision = CertifiedDecision { proved: opened.decision, certificate };
                 witness.is_winner_best().then_some(Defence { claim, decision, witness })

@@ -19,6 +19,7 @@ fn create_viewer(member: &str) -> Viewer {
 fn disclose_auction(chain: &mut TestChain, auction: Auction, mode: Mode) -> Disclosure {
     let quotes = auction.select_winner().unwrap().list_ranked_prices();
     let currency_values = auction.order.terms.currency_values.clone();
+    let padding_salt = auction.order.terms.derive_padding_salt();
     let (draft, mut defences) = chain.network.create_batch_draft(0, &[auction], mode);
     let batch = Submission::Instructions(chain.network.complete_batch(draft));
     let submissions = chain.prepend_deposits(vec![batch]);
@@ -33,6 +34,7 @@ fn disclose_auction(chain: &mut TestChain, auction: Auction, mode: Mode) -> Disc
         decision: decision.proved,
         quotes,
         currency_values,
+        padding_salt,
     });
     Disclosure { auction, ..Disclosure::new(&viewer, first_receipt, final_receipt).unwrap() }
 }
@@ -150,7 +152,7 @@ fn refuse_every_tampered_disclosure() {
 fn expose_a_certified_decision_that_passed_over_a_better_quote() {
     let mut chain = TestChain::new(TestNetwork::default());
     let mut disclosure = disclose_bond_trade(&mut chain, "A1", Mode::Optimistic);
-    let CertifiedAuction { decision, mut quotes, .. } = disclosure.auction.take().unwrap();
+    let CertifiedAuction { decision, mut quotes, padding_salt, .. } = disclosure.auction.take().unwrap();
     quotes.truncate(2);
     quotes[1].prices[0] = quotes[0].prices[0] - 1;
     let rivals = vec![Opening::new(quotes[1].prices[0], quotes[1].score_blinding.unwrap()).commit()];
@@ -161,6 +163,7 @@ fn expose_a_certified_decision_that_passed_over_a_better_quote() {
         decision: certified.proved,
         quotes,
         currency_values: Vec::new(),
+        padding_salt,
     });
     assert_eq!(verify_disclosure(&chain, &disclosure), Err(DisclosureError::BetterQuoteLost));
 }
