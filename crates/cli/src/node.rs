@@ -35,7 +35,9 @@ fn run_role(config: &NodeConfig, clock: Arc<dyn WallClock>) -> Result<()> {
         Role::Decision => vireo_decision::run_decision_node(config),
         Role::Gateway => vireo_gateway::run_gateway_node(config, serve_front_end),
         Role::Instruction => vireo_instruction::run_instruction_node(config),
-        Role::Issuer => vireo_issuer::run_issuer_node(config),
+        Role::Issuer => vireo_issuer::run_issuer_node(config, async |front_end| {
+            vireo_rest::serve_issuer(config, front_end).await
+        }),
         Role::Quoter => {
             check_test_network(config, "role quoter")?;
             vireo_harness::sandbox::run_quoter_node(config)

@@ -1,7 +1,7 @@
 //! The credential of REST and FIX.
 
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{Secret, impl_redacted_debug};
+use vireo_crypto::{PublicKey, Secret, impl_redacted_debug};
 
 /// A member's bearer token for REST, and its password for FIX.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,11 @@ impl Token {
     /// Returns the token of programs that can read the member's API key, and so can already act for it.
     pub fn from_api_key(api_key: &Secret) -> Self {
         Self(format!("vireo_{}", hex::encode(api_key.derive_secret("vireo/api-token", &()).expose_bytes())))
+    }
+
+    /// Returns the token of an issuer's REST API. Replacing the issuer's `operator_key` revokes it.
+    pub fn for_issuer(node_secret: &Secret, operator_key: &PublicKey) -> Self {
+        Self::from_api_key(&node_secret.derive_secret("vireo/issuer-token", operator_key))
     }
 
     pub fn expose_text(&self) -> &str {

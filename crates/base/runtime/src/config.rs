@@ -98,7 +98,7 @@ pub struct NodeConfig {
     pub members_file: Option<PathBuf>,
     /// For a gateway: the disk space for the losing quotes of its clients' trades. By default none is deleted.
     pub auction_byte_budget: Option<u64>,
-    /// For a gateway: where it serves REST and WebSocket. An address other than loopback requires TLS.
+    /// For a gateway or an issuer: where it serves REST. An address other than loopback requires TLS.
     pub rest_listen_address: Option<SocketAddr>,
     /// For a gateway: where it accepts FIX sessions. An address other than loopback requires TLS.
     pub fix_listen_address: Option<SocketAddr>,
@@ -231,12 +231,12 @@ impl NodeConfig {
         if has_tls != self.tls_key_file.is_some() {
             return Err("tls_certificate_file and tls_key_file must be set together".into());
         }
-        for (field, address) in [
-            ("rest_listen_address", self.rest_listen_address),
-            ("fix_listen_address", self.fix_listen_address),
+        for (field, address, roles) in [
+            ("rest_listen_address", self.rest_listen_address, &[Role::Gateway, Role::Issuer][..]),
+            ("fix_listen_address", self.fix_listen_address, &[Role::Gateway]),
         ] {
             let Some(address) = address else { continue };
-            if self.role != Role::Gateway {
+            if !roles.contains(&self.role) {
                 return Err(format!("role {} must not have a {field}", self.role));
             }
             if !has_tls && !address.ip().is_loopback() {

@@ -118,6 +118,7 @@ fn write_network_files(directory: &Path, network: &TestNetwork, nodes: Vec<NodeE
     let (layout, issuer) = (Layout::new(directory)?, nodes[0].name.clone());
     let (members, gateways) = Default::default();
     let endpoints = Endpoints {
+        issuers: Vec::new(),
         version: FormatVersion,
         profile: Profile::Small,
         issuer,

@@ -7,7 +7,10 @@ use std::{
 };
 
 use anyhow::Result;
-use vireo_issuer::api::{Movement, Supply};
+use vireo_issuer::{
+    IssuerClient,
+    api::{Movement, MovementFilter, Supply, WithdrawalStatus},
+};
 use vireo_market::{Asset, Market, parse_amount};
 use vireo_reports::{
     AssetFormat, format_time, get_account_name,
@@ -18,7 +21,7 @@ use vireo_reports::{
 };
 use vireo_tables::{Column, ColumnKind, InputError};
 
-use super::call_issuer;
+use super::connect_to_issuer;
 use crate::{
     connection::{NetworkArguments, NetworkFiles},
     member::terms::find_asset,
@@ -41,6 +44,9 @@ pub struct MovementArguments {
     /// The index of the first movement to list
     #[arg(long, value_name = "INDEX", default_value_t = 0)]
     from: u64,
+    /// List only the withdrawals that are pending, approved or rejected
+    #[arg(long)]
+    status: Option<WithdrawalStatus>,
     #[command(flatten)]
     network: NetworkArguments,
     #[command(flatten)]
@@ -64,9 +70,12 @@ fn read_custody_file(path: &Path, market: &Market) -> Result<BTreeMap<Asset, u12
 }
 
 /// Returns once the issuer's book includes every receipt that anybody holds now.
-async fn read_supplies(network: &NetworkFiles) -> Result<BTreeMap<Asset, Supply>> {
+pub(super) async fn read_supplies(
+    network: &NetworkFiles,
+    client: &IssuerClient,
+) -> Result<BTreeMap<Asset, Supply>> {
     let min_height = network.connect_to_ledger().await?.read_latest_header().await?.height;
-    Ok(call_issuer(network, async |client| client.get_supply(min_height).await).await?.1)
+    Ok(client.get_supply(min_height).await?.1)
 }
 
 pub async fn reconcile_supply(
@@ -75,7 +84,7 @@ pub async fn reconcile_supply(
     let network = network.load_network()?;
     let market = network.load_market()?;
     let custody = custody.map(|path| read_custody_file(&path, &market)).transpose()?;
-    let mut supplies = read_supplies(&network).await?;
+    let mut supplies = read_supplies(&network, &connect_to_issuer(&network).await?).await?;
     for asset in custody.iter().flat_map(BTreeMap::keys) {
         supplies.entry(asset.clone()).or_default();
     }
@@ -132,6 +141,7 @@ fn create_movement_table(market: &Market, movements: Vec<Movement>) -> Table<'_>
         Decimal("amount"),
         Text("id"),
         Text("reference"),
+        Text("status"),
         Text("nullifier"),
     ];
     let create_row = |movement: Movement| {
@@ -146,6 +156,7 @@ fn create_movement_table(market: &Market, movements: Vec<Movement>) -> Table<'_>
             movement.amount.map(|amount| asset.format_amount(amount.into())).unwrap_or_default(),
             movement.id.unwrap_or_default(),
             movement.reference,
+            movement.status.map(|status| status.to_string()).unwrap_or_default(),
             movement.nullifier.to_string(),
         ]
     };
@@ -153,21 +164,23 @@ fn create_movement_table(market: &Market, movements: Vec<Movement>) -> Table<'_>
 }
 
 pub async fn print_movements(
-    MovementArguments { from, network, format }: MovementArguments,
-) -> Result<ExitCode> {
+    MovementArguments { from, status, network, format }: MovementArguments,
+) -> Result<()> {
     let network = network.load_network()?;
-    read_supplies(&network).await?;
-    let movements = call_issuer(&network, async |client| {
-        let mut movements = Vec::new();
-        loop {
-            let page = client.list_movements(from + movements.len() as u64).await?;
-            if page.is_empty() {
-                return Ok(movements);
-            }
-            movements.extend(page);
+    let (client, mut movements) = (connect_to_issuer(&network).await?, Vec::<Movement>::new());
+    read_supplies(&network, &client).await?;
+    let (filter, detail_columns) = match status {
+        Some(_) => (MovementFilter::Withdrawals(status), ["time", "kind"]),
+        None => (MovementFilter::All, ["time", "nullifier"]),
+    };
+    loop {
+        let page = client
+            .list_movements(movements.last().map_or(from, |last| last.index + 1), u32::MAX, filter)
+            .await?;
+        if page.is_empty() {
+            return format
+                .print_table(create_movement_table(&network.load_market()?, movements), &detail_columns);
         }
-    })
-    .await?;
-    format.print_table(create_movement_table(&network.load_market()?, movements), &["time", "nullifier"])?;
-    Ok(ExitCode::SUCCESS)
+        movements.extend(page);
+    }
 }

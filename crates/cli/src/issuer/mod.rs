@@ -1,25 +1,29 @@
 //! `vireo issuer`: the commands of a custodian's or cash agent's operator.
 
 mod book;
+mod deposits;
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::json;
 use vireo_crypto::PublicKey;
-use vireo_issuer::{IssuerClient, IssuerClientError};
-use vireo_wallet::split_deposit;
+use vireo_issuer::IssuerClient;
+use vireo_protocol::Nullifier;
 
-use self::book::{MovementArguments, SupplyArguments, print_movements, reconcile_supply};
+use self::{
+    book::{MovementArguments, SupplyArguments, print_movements, read_supplies, reconcile_supply},
+    deposits::{DepositArguments, submit_deposits},
+};
 use crate::{
     connection::{NetworkArguments, NetworkFiles, get_operator_key_file, read_signing_key},
-    member::terms::{AmountArguments, find_member, parse_id},
+    member::terms::parse_id,
     output::{InvalidArgument, OutputFormat},
 };
 
 #[derive(clap::Subcommand)]
 pub enum IssuerCommand {
-    /// Credit a member with an amount that the issuer has received, and wait until the deposit is final
+    /// Credit a member with an amount that the issuer has received, or many from a file, and wait until that is final
     Deposit(DepositArguments),
     /// Add collateral to a bond account, and wait until the top-up is final
     TopUpBond(TopUpArguments),
@@ -29,6 +33,10 @@ pub enum IssuerCommand {
     Supply(SupplyArguments),
     /// List each deposit and withdrawal with its member, asset, amount and id, in ledger order
     Movements(MovementArguments),
+    /// Record that the issuer pays a pending withdrawal out
+    ApproveWithdrawal(DecisionArguments),
+    /// Refund a pending withdrawal to its member
+    RejectWithdrawal(DecisionArguments),
 }
 
 #[derive(clap::Args)]
@@ -43,14 +51,17 @@ pub struct OperationArguments {
 }
 
 #[derive(clap::Args)]
-pub struct DepositArguments {
-    /// The member to credit
-    #[arg(long, value_name = "ID")]
-    to: String,
+pub struct DecisionArguments {
+    /// The withdrawal's nullifier, from `vireo issuer movements --status pending`
+    #[arg(value_name = "NULLIFIER")]
+    withdrawal: Nullifier,
+    /// Text for the member, such as the reference of the payout or the reason for the rejection
+    #[arg(long, default_value = "")]
+    reference: String,
     #[command(flatten)]
-    amount: AmountArguments,
+    network: NetworkArguments,
     #[command(flatten)]
-    operation: OperationArguments,
+    format: OutputFormat,
 }
 
 #[derive(clap::Args)]
@@ -79,52 +90,49 @@ pub struct WithdrawBondArguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_command(command: IssuerCommand) -> Result<ExitCode> {
-    let (OperationArguments { id, format, .. }, height) = match command {
-        IssuerCommand::Deposit(DepositArguments { to, amount, operation }) => {
-            let network = operation.network.load_network()?;
-            let market = network.load_market()?;
-            let member = find_member(&market, &to).map_err(|reason| InvalidArgument::new("--to", reason))?;
-            let (asset, amount) = amount.parse_amount(&market)?;
-            let notes =
-                split_deposit(member.role, &asset, amount).into_iter().map(|note| (asset.clone(), note));
-            let deposit = async |client: &IssuerClient| {
-                client.deposit(&operation.id, &member.id, notes.collect()).await
-            };
-            let height = call_issuer(&network, deposit).await?;
-            (operation, height)
-        }
+    match command {
+        IssuerCommand::Deposit(arguments) => submit_deposits(arguments).await?,
         IssuerCommand::TopUpBond(TopUpArguments { account, amount, operation }) => {
             let network = operation.network.load_network()?;
             let account = find_bond_account(&network, &account)?;
-            let height = call_issuer(&network, async |client| {
-                client.top_up_bond(&operation.id, account, amount).await
-            })
-            .await?;
-            (operation, height)
+            let height =
+                connect_to_issuer(&network).await?.top_up_bond(&operation.id, account, amount).await?;
+            print_operation(operation.format, &operation.id, height)?;
         }
         IssuerCommand::WithdrawBond(WithdrawBondArguments { key, amount, operation }) => {
             let ledger = operation.network.load_network()?.connect_to_ledger().await?;
             let height = ledger.withdraw_bond(&read_signing_key(&key)?, &operation.id, amount).await?;
-            (operation, height)
+            print_operation(operation.format, &operation.id, height)?;
         }
         IssuerCommand::Supply(arguments) => return reconcile_supply(arguments).await,
-        IssuerCommand::Movements(arguments) => return print_movements(arguments).await,
-    };
-    let text = format!("Operation {id:?} is final at height {height}");
-    format.print_result(&json!({ "operation_id": id, "height": height }), &text).map(|()| ExitCode::SUCCESS)
+        IssuerCommand::Movements(arguments) => print_movements(arguments).await?,
+        IssuerCommand::ApproveWithdrawal(arguments) => decide_withdrawal(arguments, true).await?,
+        IssuerCommand::RejectWithdrawal(arguments) => decide_withdrawal(arguments, false).await?,
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
-async fn call_issuer<T>(
-    network: &NetworkFiles,
-    call: impl AsyncFnOnce(&IssuerClient) -> Result<T, IssuerClientError>,
-) -> Result<T> {
+fn print_operation(format: OutputFormat, id: &str, height: u64) -> Result<()> {
+    let text = format!("Operation {id:?} is final at height {height}");
+    format.print_result(&json!({ "operation_id": id, "height": height }), &text)
+}
+
+async fn decide_withdrawal(arguments: DecisionArguments, is_approved: bool) -> Result<()> {
+    let DecisionArguments { withdrawal, reference, network, format } = arguments;
+    let network = network.load_network()?;
+    let client = connect_to_issuer(&network).await?;
+    read_supplies(&network, &client).await?;
+    let height = client.decide_withdrawal(withdrawal, is_approved, reference).await?;
+    let status = if is_approved { "approved" } else { "rejected" };
+    let text = format!("Withdrawal {withdrawal} is {status} at height {height}");
+    format.print_result(&json!({ "nullifier": withdrawal, "status": status, "height": height }), &text)
+}
+
+async fn connect_to_issuer(network: &NetworkFiles) -> Result<IssuerClient> {
     let issuer = network.endpoints.get_issuer();
     let operator_key = read_signing_key(get_operator_key_file(issuer)?)?;
     let client = IssuerClient::connect(operator_key, issuer.key, issuer.address.clone()).await?;
-    let result = tokio::time::timeout(network.timeout, call(&client)).await.ok();
-    Ok(result.with_context(|| {
-        format!("the issuer did not answer within {:?}, and an operation may still apply; repeat the same command", network.timeout)
-    })??)
+    Ok(client.with_call_timeout(network.timeout))
 }
 
 fn find_bond_account(network: &NetworkFiles, name: &str) -> Result<PublicKey, InvalidArgument> {

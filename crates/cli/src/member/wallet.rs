@@ -61,6 +61,9 @@ pub struct PaymentArguments {
     id: String,
     #[command(flatten)]
     amount: AmountArguments,
+    /// Text for the payee, such as the beneficiary of a withdrawal
+    #[arg(long, default_value = "")]
+    reference: String,
     #[command(flatten)]
     caller: MemberArguments,
     #[command(flatten)]
@@ -165,13 +168,14 @@ async fn print_balances(BalancesArguments { min_height, caller, format }: Balanc
 }
 
 async fn submit_payment(
-    PaymentArguments { id, amount, caller, format }: PaymentArguments,
+    PaymentArguments { id, amount, reference, caller, format }: PaymentArguments,
     create_action: impl FnOnce(&Market, u64) -> Result<PaymentAction>,
 ) -> Result<()> {
     let network = caller.network.load_network()?;
     let market = network.load_market()?;
     let (asset, amount) = amount.parse_amount(&market)?;
-    let payment = NewPayment { payment_id: id.clone(), asset, action: create_action(&market, amount)? };
+    let payment =
+        NewPayment { payment_id: id.clone(), asset, action: create_action(&market, amount)?, reference };
     let client = network.connect_as_member(&caller.member).await?;
     let result =
         retry_call(async || client.submit_payment(caller.member.clone(), payment.clone()).await).await;

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{OpeningBatch, PublicKey, impl_redacted_debug};
 use vireo_market::Market;
-use vireo_protocol::{AssetId, PaymentEffects, PaymentKind, Payout};
+use vireo_protocol::{AssetId, Nullifier, PaymentEffects, PaymentKind, Payout};
 
 use crate::{
     AccountKeys,
@@ -27,6 +27,28 @@ pub enum Remittance {
     },
     /// The id, asset and amount of each deposit of a batch.
     Deposits(Vec<(String, AssetId, u64)>),
+    /// A deposit with which an issuer answers `withdrawal`. It refunds the amount unless `is_approved`.
+    Decision { withdrawal: Nullifier, is_approved: bool, id: String, reference: String },
+}
+
+impl Remittance {
+    /// Returns the id and the reference of the whole payment.
+    pub fn get_labels(&self) -> Option<(&str, &str)> {
+        match self {
+            Self::Payment { id, reference } | Self::Decision { id, reference, .. } => Some((id, reference)),
+            Self::Deposits(_) => None,
+        }
+    }
+}
+
+/// Returns the reason if `reference` cannot be that of a payment.
+pub fn check_payment_reference(reference: &str) -> Result<(), String> {
+    if reference.len() > MAX_PAYMENT_REFERENCE_BYTES || reference.contains(char::is_control) {
+        return Err(format!(
+            "reference must have at most {MAX_PAYMENT_REFERENCE_BYTES} bytes and no control character"
+        ));
+    }
+    Ok(())
 }
 
 impl_redacted_debug!(Remittance);
@@ -107,12 +129,14 @@ impl PaymentTerms {
         let (note_amounts, remittance) = (amounts.concat(), remittances.into_iter().next().flatten());
         let assets = payouts.iter().flat_map(|payout| &payout.outputs).map(|output| output.asset);
         let totals = sum_by_asset(assets.clone().zip(note_amounts.iter().copied())).unwrap_or_default();
-        let list_totals = |id: Option<&String>| {
+        let list_totals = |id: Option<&str>| {
             let amounts: BTreeMap<_, _> = assets.map(|asset| (asset, totals.get(&asset).copied())).collect();
-            amounts.into_iter().map(|(asset, amount)| TermsItem { id: id.cloned(), asset, amount }).collect()
+            amounts
+                .into_iter()
+                .map(|(asset, amount)| TermsItem { id: id.map(str::to_owned), asset, amount })
+                .collect()
         };
         let items = match &remittance {
-            Some(Remittance::Payment { id, .. }) => list_totals(Some(id)),
             Some(Remittance::Deposits(deposits))
                 if sum_by_asset(deposits.iter().map(|(_, asset, amount)| (*asset, *amount)))
                     .is_some_and(|stated_totals| stated_totals == totals) =>
@@ -121,12 +145,12 @@ impl PaymentTerms {
                     |(id, asset, amount)| TermsItem { id: Some(id), asset, amount: Some(amount) };
                 deposits.iter().cloned().map(create_item).collect()
             }
-            _ => list_totals(None),
+            remittance => list_totals(remittance.as_ref().and_then(Remittance::get_labels).unzip().0),
         };
         Self { payee: payouts[0].owner, items, note_amounts, remittance }
     }
 
     pub fn get_reference(&self) -> &str {
-        if let Some(Remittance::Payment { reference, .. }) = &self.remittance { reference } else { "" }
+        self.remittance.as_ref().and_then(Remittance::get_labels).unwrap_or_default().1
     }
 }

@@ -10,7 +10,8 @@ use axum::{
     response::Response,
 };
 use futures_util::TryStreamExt;
-use vireo_gateway::front_end::{ConnectionSlot, Reservation};
+use vireo_gateway::front_end::{ByteBudget, ConnectionSlot, Reservation};
+use vireo_market::MemberId;
 
 use crate::{
     error::{Error, ErrorCode, Result},
@@ -29,26 +30,35 @@ const BODY_EXPANSION_FACTOR: usize = 8;
 pub(crate) async fn admit_request(
     State(service): State<Arc<Service>>,
     Extension(slot): Extension<Arc<ConnectionSlot>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let (mut parts, body) = request.into_parts();
-    let caller = Caller::authenticate(&service, &parts.headers)?;
+    let caller = Caller::authenticate(&service, request.headers())?;
     let member = caller.get_member();
     slot.assign_member(&member);
     let _permit = service.acquire_request_permit(&member)?;
-    let mut body_reservation = service.budget.reserve_bytes(&member, 0)?;
+    request.extensions_mut().insert(caller);
+    run_within_budget(&service.budget, &member, request, next).await
+}
+
+pub(crate) async fn run_within_budget(
+    budget: &ByteBudget,
+    member: &MemberId,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    let (parts, body) = request.into_parts();
+    let mut body_reservation = budget.reserve_bytes(member, 0)?;
     let body = tokio::time::timeout(BODY_TIMEOUT, read_body(body, &mut body_reservation))
         .await
         .map_err(|_| Error::for_field("body", format!("incomplete after {BODY_TIMEOUT:?}")))??;
 
     // `overloaded` promises that the request had no effect.
     let error_code = if parts.method.is_safe() { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
-    parts.extensions.insert(caller);
     let (parts, body) = next.run(Request::from_parts(parts, body.into())).await.into_parts();
     drop(body_reservation);
     let bytes = to_bytes(body, usize::MAX).await.expect("every response is in memory");
-    let _reservation = (service.budget.reserve_bytes(&member, count_charged_bytes(bytes.len())))
+    let _reservation = (budget.reserve_bytes(member, count_charged_bytes(bytes.len())))
         .map_err(|error| Error::new(error_code, error))?;
     Ok(Response::from_parts(parts, Bytes::from_owner(ChargedBytes { bytes, _reservation }).into()))
 }

@@ -28,8 +28,7 @@ pub(crate) struct Caller {
 impl Caller {
     pub fn authenticate(service: &Arc<Service>, headers: &HeaderMap) -> Result<Self> {
         let create_error = |message| Error::new(ErrorCode::Unauthenticated, message);
-        let token = find_bearer_token(headers)
-            .ok_or_else(|| create_error("expected the header Authorization: Bearer TOKEN"))?;
+        let token = get_bearer_token(headers)?;
         let Directory { market, credentials } = service.directory.borrow().clone();
         let identity = (credentials.authenticate(token).cloned())
             .ok_or_else(|| create_error("the token belongs to no member of this gateway"))?;
@@ -47,6 +46,12 @@ impl Deref for Caller {
     fn deref(&self) -> &Service {
         &self.service
     }
+}
+
+pub(crate) fn get_bearer_token(headers: &HeaderMap) -> Result<&str> {
+    find_bearer_token(headers).ok_or_else(|| {
+        Error::new(ErrorCode::Unauthenticated, "expected the header Authorization: Bearer TOKEN")
+    })
 }
 
 fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {

@@ -1,4 +1,4 @@
-//! A gateway's REST and WebSocket front end.
+//! A gateway's REST and WebSocket front end, and an issuer's REST front end.
 //!
 //! It keeps no durable state. Each request becomes calls of the native API for the member that its token names,
 //! so idempotence, limits and durability are the core's. The OpenAPI document is generated from the route and
@@ -8,6 +8,7 @@ mod admission;
 mod error;
 mod events;
 mod extract;
+mod issuer;
 mod model;
 mod routes;
 mod service;
@@ -24,8 +25,9 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use vireo_gateway::front_end::{Connection, FrontEnd};
+use vireo_gateway::front_end::{Connection, FrontEnd, Listener};
 
+pub use crate::issuer::serve_issuer;
 use crate::service::Service;
 
 /// A connection that completes no request header for this long is closed.
@@ -34,8 +36,12 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 
 /// Serves the API until the future is dropped.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
-    let FrontEnd { mut listener, client, directory, configuration, .. } = front_end;
+    let FrontEnd { listener, client, directory, configuration, .. } = front_end;
     let router = routes::create_router(Arc::new(Service::new(client, directory, configuration)))?;
+    serve_router(listener, router).await
+}
+
+async fn serve_router(mut listener: Listener, router: axum::Router) -> anyhow::Result<()> {
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     // Otherwise hyper copies each response into a buffer that no budget counts.

@@ -16,7 +16,7 @@ use vireo_protocol::{Configuration, VenueCommittee};
 use vireo_runtime::{Addresses, NodeConfig, Role, read_json, read_key_file};
 
 use crate::{
-    Endpoints, GatewayEndpoint, Layout, MemberEndpoint, NodeEndpoint,
+    Endpoints, GatewayEndpoint, IssuerEndpoint, Layout, MemberEndpoint, NodeEndpoint,
     membership::{list_file_stems, load_latest_configuration},
 };
 
@@ -144,7 +144,29 @@ pub(crate) fn add_hosted_members(layout: &Layout, endpoints: &mut Endpoints) {
     }
 }
 
-/// Sets `endpoints.gateways` from the configurations of this directory's gateways. A stored token is kept.
+fn format_rest_url(config: &NodeConfig, node_address: &str, listener: SocketAddr) -> String {
+    let scheme = if config.tls_certificate_file.is_some() { "https" } else { "http" };
+    format!("{scheme}://{}", format_address(node_address, listener))
+}
+
+pub(crate) fn update_issuers(layout: &Layout, endpoints: &mut Endpoints) -> Result<()> {
+    endpoints.issuers.clear();
+    for issuer in
+        endpoints.nodes.iter().filter(|node| node.role == Role::Issuer && layout.has_node(&node.name))
+    {
+        let config = NodeConfig::load(layout.get_config_file(&issuer.name))?;
+        if let Some((listener, operator_key)) = config.rest_listen_address.zip(config.operator_key) {
+            let token = Token::for_issuer(&config.load_secret()?, &operator_key);
+            endpoints.issuers.push(IssuerEndpoint {
+                rest_url: format_rest_url(&config, &issuer.address, listener),
+                token,
+            });
+        }
+    }
+    Ok(())
+}
+
+/// Sets `gateways` and `issuers` from the configurations of this directory's nodes. A stored token is kept.
 pub(crate) fn update_front_ends(layout: &Layout, endpoints: &mut Endpoints) -> Result<()> {
     let mut entries: HashMap<_, _> =
         endpoints.gateways.drain(..).map(|entry| (entry.member_id.clone(), entry)).collect();
@@ -153,7 +175,6 @@ pub(crate) fn update_front_ends(layout: &Layout, endpoints: &mut Endpoints) -> R
     {
         let config = NodeConfig::load(layout.get_config_file(&gateway.name))?;
         let Some(rest_listener) = config.rest_listen_address else { continue };
-        let scheme = if config.tls_certificate_file.is_some() { "https" } else { "http" };
         for member in endpoints.members.iter().filter(|member| member.gateway == gateway.name) {
             let api_key_file = layout.resolve_path(&member.api_key_file);
             let token = match entries.remove(&member.id) {
@@ -164,7 +185,7 @@ pub(crate) fn update_front_ends(layout: &Layout, endpoints: &mut Endpoints) -> R
             let entry = GatewayEndpoint {
                 member_id: member.id.clone(),
                 role: member.role,
-                rest_url: format!("{scheme}://{}", format_address(&gateway.address, rest_listener)),
+                rest_url: format_rest_url(&config, &gateway.address, rest_listener),
                 token,
                 fix_address: config
                     .fix_listen_address
@@ -175,5 +196,5 @@ pub(crate) fn update_front_ends(layout: &Layout, endpoints: &mut Endpoints) -> R
         }
     }
     endpoints.gateways = endpoints.members.iter().filter_map(|member| entries.remove(&member.id)).collect();
-    Ok(())
+    update_issuers(layout, endpoints)
 }

@@ -15,7 +15,7 @@ use crate::{
     Layout, Profile,
     discovery::{
         add_hosted_members, add_joined_nodes, describe_node, list_addressed_nodes, read_node_descriptors,
-        update_front_ends,
+        update_front_ends, update_issuers,
     },
 };
 
@@ -35,6 +35,16 @@ pub struct Endpoints {
     pub members: Vec<MemberEndpoint>,
     /// One for each of `members` whose gateway serves REST, in the same order.
     pub gateways: Vec<GatewayEndpoint>,
+    /// One for each issuer of this directory that serves REST.
+    #[serde(default)]
+    pub issuers: Vec<IssuerEndpoint>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IssuerEndpoint {
+    pub rest_url: String,
+    pub token: Token,
 }
 
 /// How one member reaches its gateway through REST and FIX.
@@ -110,9 +120,11 @@ impl Endpoints {
             nodes: Vec::new(),
             members: Vec::new(),
             gateways: Vec::new(),
+            issuers: Vec::new(),
         };
         descriptors.iter().try_for_each(|descriptor| endpoints.insert_node(layout, descriptor))?;
         add_hosted_members(layout, &mut endpoints);
+        update_issuers(layout, &mut endpoints)?;
         Ok(endpoints)
     }
 

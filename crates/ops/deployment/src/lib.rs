@@ -12,7 +12,7 @@ mod probe;
 mod process;
 mod profile;
 
-pub use endpoints::{Endpoints, GatewayEndpoint, MemberEndpoint, NodeEndpoint};
+pub use endpoints::{Endpoints, GatewayEndpoint, IssuerEndpoint, MemberEndpoint, NodeEndpoint};
 pub use marker::remove_incomplete_marker;
 pub use membership::Membership;
 pub use network::{Network, NodeUsage};

@@ -138,10 +138,11 @@ impl PortRange {
 
     /// Fails if `nodes` do not fit in a block.
     pub fn check_capacity(nodes: &[NodeId]) -> Result<()> {
-        let gateway_count = nodes.iter().filter(|id| id.get_role() == Role::Gateway).count();
+        let gateway_count =
+            nodes.iter().filter(|id| matches!(id.get_role(), Role::Gateway | Role::Issuer)).count();
         ensure!(
             nodes.len() <= MAX_NODE_COUNT && gateway_count <= MAX_GATEWAY_COUNT,
-            "one machine runs at most {MAX_NODE_COUNT} nodes with {MAX_GATEWAY_COUNT} gateways, got {} with {gateway_count}",
+            "one machine runs at most {MAX_NODE_COUNT} nodes with {MAX_GATEWAY_COUNT} gateways and issuers, got {} with {gateway_count}",
             nodes.len()
         );
         Ok(())
@@ -179,8 +180,10 @@ impl PortRange {
         if config.name == NodeId::Challenger(0).to_string() {
             config.console_listen_address = Some(move_to_interface(self.get_console_address()));
         }
-        if config.role == Role::Gateway {
+        if matches!(config.role, Role::Gateway | Role::Issuer) {
             config.rest_listen_address = Some(self.get_rest_address(node_index));
+        }
+        if config.role == Role::Gateway {
             config.fix_listen_address = Some(self.get_fix_address(node_index));
         }
     }
@@ -194,7 +197,7 @@ impl PortRange {
         (role == Role::Settlement).then(|| self.get_address(1 + node_index))
     }
 
-    /// The gateways are consecutive in every profile, so their indexes differ modulo `max_gateway_count`.
+    /// The gateways and the issuer are consecutive in every profile, so their indexes differ modulo `max_gateway_count`.
     pub(crate) fn get_rest_address(&self, node_index: usize) -> SocketAddr {
         self.get_address(self.get_front_end_offset() + node_index % self.max_gateway_count)
     }

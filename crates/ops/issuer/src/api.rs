@@ -10,6 +10,7 @@ use vireo_protocol::{
 
 pub const MAX_OPERATION_ID_BYTES: usize = 128;
 pub const MAX_MOVEMENTS_PER_CALL: usize = 10_000;
+pub const MAX_DEPOSITS_PER_CALL: usize = 10_000;
 
 /// Something that the issuer has received off the ledger, and creates on it.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,7 +26,24 @@ pub enum Issuance {
     },
 }
 
+/// A deposit that may share a ledger event with others to the same member. The issuer splits it into notes.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewDeposit {
+    pub deposit_id: String,
+    pub member: MemberId,
+    pub asset: Asset,
+    pub amount: u64,
+}
+
 impl_redacted_debug!(Issuance);
+impl_redacted_debug!(NewDeposit);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MovementFilter {
+    All,
+    /// Those with the given status, or all.
+    Withdrawals(Option<WithdrawalStatus>),
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum IssuerCall {
@@ -38,7 +56,11 @@ pub enum IssuerCall {
     /// For a gateway, which reserves notes for a withdrawal only once its issuer has answered.
     Probe,
     /// For the operator. The reply has at most [`MAX_MOVEMENTS_PER_CALL`] movements.
-    ListMovements { first_index: u64 },
+    ListMovements { first_index: u64, max_count: u32, filter: MovementFilter },
+    /// For the operator. All of at most [`MAX_DEPOSITS_PER_CALL`] deposits are accepted, or none is.
+    Deposit { deposits: Vec<NewDeposit>, is_dry_run: bool },
+    /// For the operator. A withdrawal is decided once, and a rejection refunds it.
+    DecideWithdrawal { withdrawal: Nullifier, is_approved: bool, reference: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,6 +98,19 @@ impl Supply {
 pub enum MovementKind {
     Deposit,
     Withdrawal,
+    /// Returns a rejected withdrawal, whose id it has.
+    Refund,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::Display, strum::EnumString,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum WithdrawalStatus {
+    /// The member is debited, and the issuer has not decided whether to pay it out.
+    Pending,
+    Approved,
+    Rejected,
 }
 
 /// A change of the supply of one asset.
@@ -95,6 +130,8 @@ pub struct Movement {
     /// The issuer's id of a deposit, or the member's of a withdrawal. `None` if it was signed under rules 1.
     pub id: Option<String>,
     pub reference: String,
+    /// Present for a withdrawal that has an `id`.
+    pub status: Option<WithdrawalStatus>,
 }
 
 impl_redacted_debug!(Supply);
@@ -114,6 +151,10 @@ pub enum IssuerReply {
     Countersigned(Signature),
     Reachable,
     Movements(Vec<Movement>),
+    /// The answer to a dry run: the number of deposits that the issuer does not know yet.
+    Checked {
+        new_count: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -130,6 +171,10 @@ pub enum IssuerError {
     Invalid(String),
     #[error("operation_id {0:?} was already used for a deposit whose amount is not in the issuer's log")]
     UnknownTerms(String),
+    #[error("nullifier {0} is not that of a withdrawal that needs this issuer's decision")]
+    UnknownWithdrawal(Nullifier),
+    #[error("withdrawal {0} already has the opposite decision")]
+    AlreadyDecided(Nullifier),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,13 +2,19 @@
 //!
 //! The book is a function of the issuer's key and its account's stream, so every start rebuilds it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_protocol::{AssetId, Header, Nullifier, PaymentEffects};
-use vireo_prover::{PaymentTerms, TermsItem};
+use vireo_prover::{PaymentTerms, Remittance, TermsItem};
 
-use crate::api::{MAX_MOVEMENTS_PER_CALL, Movement, MovementKind, Supply};
+use crate::{
+    api::{MAX_MOVEMENTS_PER_CALL, Movement, MovementFilter, MovementKind, Supply, WithdrawalStatus},
+    signer::Signer,
+};
 
 /// What an operation id meant. The split of a deposit into notes is not part of it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +51,8 @@ pub(crate) struct Book {
     bond_accounts: BTreeSet<PublicKey>,
     totals: BTreeMap<AssetId, AssetTotals>,
     movements: Vec<Movement>,
+    /// The indexes in `movements` of each withdrawal that has a status.
+    withdrawals: BTreeMap<Nullifier, Range<usize>>,
 }
 
 impl Book {
@@ -69,9 +77,19 @@ impl Book {
         self.totals.iter().map(|(asset, totals)| (asset, totals.supply))
     }
 
-    pub fn list_movements(&self, first_index: u64) -> Vec<Movement> {
-        let first_index = usize::try_from(first_index).unwrap_or(usize::MAX);
-        self.movements.iter().skip(first_index).take(MAX_MOVEMENTS_PER_CALL).cloned().collect()
+    pub fn list_movements(&self, first_index: u64, max_count: u32, filter: MovementFilter) -> Vec<Movement> {
+        let is_selected = |movement: &&Movement| match filter {
+            MovementFilter::All => true,
+            MovementFilter::Withdrawals(None) => movement.kind == MovementKind::Withdrawal,
+            MovementFilter::Withdrawals(status) => movement.status == status,
+        };
+        let movements = self.movements.iter().skip(usize::try_from(first_index).unwrap_or(usize::MAX));
+        movements.filter(is_selected).take(MAX_MOVEMENTS_PER_CALL.min(max_count as usize)).cloned().collect()
+    }
+
+    /// Returns the movement of each asset of a withdrawal that has a status.
+    pub fn find_withdrawal(&self, nullifier: &Nullifier) -> Option<&[Movement]> {
+        Some(&self.movements[self.withdrawals.get(nullifier)?.clone()])
     }
 
     pub fn record_top_up(&mut self, nullifier: Nullifier, account: PublicKey, amount: u64, height: u64) {
@@ -80,17 +98,51 @@ impl Book {
         self.bond_accounts.insert(account);
     }
 
-    pub fn record_deposit(&mut self, header: &Header, effects: &PaymentEffects, terms: &PaymentTerms) {
-        let totals: Option<_> = terms.items.iter().map(|item| Some((item.asset, item.amount?))).collect();
-        let digest = totals.map(|totals| TermsDigest::for_deposit(&terms.payee, &totals));
-        self.operations.insert(effects.nullifier, AppliedOperation { terms: digest, height: header.height });
+    /// Returns the keys of the operations that the deposit has applied.
+    pub fn record_deposit(
+        &mut self,
+        signer: &Signer,
+        header: &Header,
+        effects: &PaymentEffects,
+        terms: &PaymentTerms,
+    ) -> Vec<Nullifier> {
+        let is_batch = matches!(terms.remittance, Some(Remittance::Deposits(_)));
+        let record_operation = |items: &[TermsItem]| {
+            let key = match &items[0].id {
+                Some(id) if is_batch => {
+                    signer.compute_deposit_nullifier(&signer.keys.viewing_key.derive_payment_tag(id))
+                }
+                _ => effects.nullifier,
+            };
+            let totals: Option<_> = items.iter().map(|item| Some((item.asset, item.amount?))).collect();
+            let terms = totals.map(|totals| TermsDigest::for_deposit(&terms.payee, &totals));
+            self.operations.insert(key, AppliedOperation { terms, height: header.height });
+            key
+        };
+        let keys = terms.items.chunks(if is_batch { 1 } else { usize::MAX }).map(record_operation).collect();
         for &TermsItem { asset, amount, .. } in &terms.items {
             let (totals, amount) = (self.totals.entry(asset).or_default(), amount.map(u128::from));
             totals.supply.deposited =
                 totals.supply.deposited.zip(amount).map(|(total, amount)| total + amount);
             totals.opened_outstanding += amount.unwrap_or(0);
         }
-        self.add_movements(MovementKind::Deposit, terms.payee, header, effects, terms);
+        match terms.remittance {
+            Some(Remittance::Decision { withdrawal, is_approved: true, .. }) => {
+                self.set_status(&withdrawal, WithdrawalStatus::Approved)
+            }
+            Some(Remittance::Decision { withdrawal, .. }) => {
+                self.set_status(&withdrawal, WithdrawalStatus::Rejected);
+                self.add_movements(MovementKind::Refund, terms.payee, header, effects, terms);
+            }
+            _ => self.add_movements(MovementKind::Deposit, terms.payee, header, effects, terms),
+        }
+        keys
+    }
+
+    fn set_status(&mut self, withdrawal: &Nullifier, status: WithdrawalStatus) {
+        for index in self.withdrawals.get(withdrawal).cloned().unwrap_or_default() {
+            self.movements[index].status = Some(status);
+        }
     }
 
     pub fn record_withdrawal(&mut self, header: &Header, effects: &PaymentEffects, terms: &PaymentTerms) {
@@ -101,7 +153,13 @@ impl Book {
             totals.supply.withdrawn += amount;
             totals.opened_outstanding = totals.opened_outstanding.saturating_sub(amount);
         }
+        let first_index = self.movements.len();
         self.add_movements(MovementKind::Withdrawal, effects.sender, header, effects, terms);
+        // An earlier withdrawal has been paid out without any decision, so it must not be refunded.
+        if matches!(terms.remittance, Some(Remittance::Payment { .. })) {
+            self.withdrawals.insert(effects.nullifier, first_index..self.movements.len());
+            self.set_status(&effects.nullifier, WithdrawalStatus::Pending);
+        }
     }
 
     fn add_movements(
@@ -124,6 +182,7 @@ impl Book {
                 amount,
                 id,
                 reference: terms.get_reference().to_owned(),
+                status: None,
             });
         }
     }

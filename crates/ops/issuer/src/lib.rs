@@ -15,16 +15,43 @@ use std::sync::Arc;
 use anyhow::Context;
 pub use client::{IssuerClient, IssuerClientError};
 pub use node::IssuerCore;
+use tokio::sync::watch;
+use vireo_crypto::SigningKey;
+use vireo_market::Market;
 use vireo_market_sync::{MarketFollower, UpdatesFile};
-use vireo_runtime::{NodeConfig, NodeContext, run_node};
+use vireo_runtime::{NodeConfig, NodeContext, run_node_with_services};
 
-pub fn run_issuer_node(config: &NodeConfig) -> anyhow::Result<()> {
+/// What a front end needs to run inside the issuer's process.
+pub struct IssuerFrontEnd {
+    /// Has the operator's rights.
+    pub client: IssuerClient,
+    pub market: watch::Receiver<Arc<Market>>,
+}
+
+/// Runs the issuer that `config` describes until SIGTERM. An error from `serve_front_end` stops it.
+pub fn run_issuer_node(
+    config: &NodeConfig,
+    serve_front_end: impl AsyncFnOnce(IssuerFrontEnd) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let (store, market) = UpdatesFile::open(config)?;
     let market = Arc::new(market);
     let operator = config.operator_key.context("role issuer requires operator_key")?;
-    run_node(config, [operator], |context| {
-        let NodeContext { secret, signing_key, configuration, seed, entries, .. } = context;
+    // Its secret is discarded, so no socket can present it.
+    let front_end_key = SigningKey::generate(&mut rand::rng()).get_public_key();
+    let (market_sender, market_receiver) = watch::channel(market.clone());
+    let create_core = |NodeContext { secret, signing_key, configuration, seed, entries, .. }| {
         let core = IssuerCore::new(&secret, configuration, market.clone(), operator, &seed, entries)?;
-        Ok(MarketFollower::new(core, market, store, signing_key.get_public_key(), &seed))
+        let follower = MarketFollower::new(
+            core.with_operator(front_end_key),
+            market,
+            store,
+            signing_key.get_public_key(),
+            &seed,
+        );
+        Ok(follower.with_observer(move |_, _, market| drop(market_sender.send_replace(market.clone()))))
+    };
+    run_node_with_services(config, [operator], create_core, async |endpoint| {
+        let client = IssuerClient::start_local(endpoint.connect_local_peer(front_end_key).await);
+        serve_front_end(IssuerFrontEnd { client, market: market_receiver }).await
     })
 }

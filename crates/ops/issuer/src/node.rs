@@ -3,6 +3,9 @@
 //! It stores nothing: a caller gets its reply only once the operation is final, and repeats the call until then. The
 //! ledger may still apply what an earlier process has signed, so after a restart new operations wait until all such
 //! attempts have expired. The book then holds every id and every amount against which they are checked.
+//!
+//! An issuer without any operation on the ledger skips that wait. It signs no batch until its wait is over and the
+//! ledger has an operation, so every process that could meet an earlier one's batch does wait.
 
 use std::sync::Arc;
 
@@ -12,7 +15,7 @@ use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_market::{MAX_AMOUNT, Market};
 use vireo_market_sync::MarketCore;
 use vireo_protocol::{
-    BondChange, Configuration, EncodedSubmission, Event, Header, PaymentKind, Receipt, Stream,
+    BondChange, Configuration, EncodedSubmission, Event, Header, PaymentKind, Receipt, Stream, check_count,
     rpc::Cursor,
     wire::{Channel, Envelope},
 };
@@ -20,9 +23,12 @@ use vireo_prover::{AccountKeys, PaymentTerms};
 use vireo_runtime::{Core, Effects, Input, Priority};
 
 use crate::{
-    api::{IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse},
+    api::{
+        IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, MAX_DEPOSITS_PER_CALL,
+        NewDeposit,
+    },
     book::Book,
-    operation::Operation,
+    operation::{Operation, sign_operations},
     pending::PendingOperations,
     released_log::ReleasedLog,
     requests::{Admission, Caller, WaitingCalls},
@@ -36,7 +42,7 @@ type CallResult = Result<Option<IssuerReply>, IssuerError>;
 
 pub struct IssuerCore {
     signer: Signer,
-    operator: PublicKey,
+    operators: Vec<PublicKey>,
     rng: ChaCha12Rng,
     ledger: LedgerClient,
     book: Book,
@@ -70,7 +76,7 @@ impl IssuerCore {
         Ok(Self {
             released_log: ReleasedLog::decode(&signer, entries)?,
             signer,
-            operator,
+            operators: vec![operator],
             rng: ChaCha12Rng::from_seed(*seed.expose_bytes()),
             ledger,
             book: Book::default(),
@@ -83,6 +89,12 @@ impl IssuerCore {
         })
     }
 
+    /// Also accepts the operator's calls from `key`.
+    pub(crate) fn with_operator(mut self, key: PublicKey) -> Self {
+        self.operators.push(key);
+        self
+    }
+
     fn have_earlier_attempts_expired(&self) -> bool {
         self.complete.is_some_and(|header| header.ledger_time_ms >= self.earlier_expiry_ms)
     }
@@ -92,9 +104,26 @@ impl IssuerCore {
         self.is_first_run || self.have_earlier_attempts_expired()
     }
 
+    fn get_admission(&self) -> Admission<'_> {
+        Admission { signer: &self.signer, book: &self.book, pending: &self.pending }
+    }
+
+    fn submit_deposits(&mut self, caller: Caller, deposits: Vec<NewDeposit>, is_dry_run: bool) -> CallResult {
+        check_count("deposits", deposits.len(), 1, MAX_DEPOSITS_PER_CALL)
+            .map_err(|error| IssuerError::Invalid(error.to_string()))?;
+        let create_operation = |deposit| Operation::from_deposit(&self.signer, deposit).map(Arc::new);
+        let operations: Vec<_> = deposits.into_iter().map(create_operation).collect::<Result<_, _>>()?;
+        if !is_dry_run {
+            return self.submit_operations(caller, operations);
+        }
+        let new_operations = self.get_admission().select_new(&operations)?;
+        self.get_admission().check_supply(&new_operations)?;
+        Ok(Some(IssuerReply::Checked { new_count: new_operations.len() as u64 }))
+    }
+
     /// Accepts all of `operations` or none. The reply follows once the ledger has applied them.
     fn submit_operations(&mut self, caller: Caller, operations: Vec<Arc<Operation>>) -> CallResult {
-        let admission = Admission { signer: &self.signer, book: &self.book, pending: &self.pending };
+        let admission = self.get_admission();
         let new_operations = admission.select_new(&operations)?;
         let is_near_limit = admission.check_supply(&new_operations)? > (MAX_AMOUNT / 2).into();
         let can_accept = if is_near_limit { self.have_earlier_attempts_expired() } else { self.can_sign() };
@@ -112,7 +141,7 @@ impl IssuerCore {
             (IssuerCall::Countersign(payment), _) => IssuerReply::Countersigned(
                 self.signer.countersign_withdrawal(&caller.0, payment, &mut self.rng)?,
             ),
-            _ if caller.0 != self.operator => return Err(IssuerError::Unauthorized),
+            _ if !self.operators.contains(&caller.0) => return Err(IssuerError::Unauthorized),
             (_, None) => return Err(IssuerError::Busy),
             (IssuerCall::GetSupply, Some(Header { height, .. })) => {
                 let name_asset = |(id, supply)| Some((self.signer.market.get_asset(id)?.clone(), supply));
@@ -121,8 +150,17 @@ impl IssuerCore {
                     assets: self.book.list_supplies().filter_map(name_asset).collect(),
                 }
             }
-            (IssuerCall::ListMovements { first_index }, _) => {
-                IssuerReply::Movements(self.book.list_movements(first_index))
+            (IssuerCall::ListMovements { first_index, max_count, filter }, _) => {
+                IssuerReply::Movements(self.book.list_movements(first_index, max_count, filter))
+            }
+            _ if self.calls.is_waiting(&caller) => return Ok(None),
+            (IssuerCall::Deposit { deposits, is_dry_run }, _) => {
+                return self.submit_deposits(caller, deposits, is_dry_run);
+            }
+            (IssuerCall::DecideWithdrawal { withdrawal, is_approved, reference }, _) => {
+                let operation =
+                    Operation::from_decision(&self.signer, &self.book, withdrawal, is_approved, reference)?;
+                return self.submit_operations(caller, vec![operation.into()]);
             }
             (IssuerCall::Issue { operation_id, issuance }, _) => {
                 let operation = Operation::new(&self.signer, operation_id, &issuance)?;
@@ -149,8 +187,9 @@ impl IssuerCore {
                     book.record_withdrawal(header, payment, &terms);
                 } else if payment.kind == PaymentKind::Deposit && payment.sender == own_account {
                     self.released_log.complete_terms(signer, &payment.nullifier, &mut terms);
-                    book.record_deposit(header, payment, &terms);
-                    pending.remove_operation(&payment.nullifier);
+                    book.record_deposit(signer, header, payment, &terms)
+                        .iter()
+                        .for_each(|key| pending.remove_operation(key));
                 }
             }
             Event::BondChanged { nullifier, account, change: BondChange::TopUp(amount), .. } => {
@@ -207,12 +246,15 @@ impl IssuerCore {
         let (Some(complete), Some(latest)) = (self.complete, self.ledger.get_header()) else { return };
         self.pending.finish_attempts(complete.ledger_time_ms);
         let expiry_ms = latest.ledger_time_ms + ATTEMPT_LIFETIME_MS;
+        let can_batch = self.have_earlier_attempts_expired()
+            && self.book.has_operations()
+            && self.signer.configuration.get_rules().allows_remittances();
         while self.can_sign()
-            && let Some(operation) = self.pending.start_attempt(expiry_ms)
+            && let Some(operations) = self.pending.start_attempt(expiry_ms, can_batch)
         {
             let (signer, mut rng) = (self.signer.clone(), ChaCha12Rng::from_rng(&mut self.rng));
             effects.spawn_job(Priority::Normal, move || {
-                EncodedSubmission::new(&operation.sign_attempt(&signer, expiry_ms, &mut rng))
+                EncodedSubmission::new(&sign_operations(&operations, &signer, expiry_ms, &mut rng))
             });
         }
     }

@@ -15,6 +15,7 @@ use crate::{
 };
 
 const MAX_WAITING_CALLS: usize = 16_384;
+const MAX_WAITING_OPERATIONS: usize = 1 << 18;
 
 /// A caller's key and its request id.
 pub(crate) type Caller = (PublicKey, u64);
@@ -25,7 +26,7 @@ fn find_height(book: &Book, operation: &Operation) -> Result<Option<u64>, Issuer
     match applied.terms {
         Some(terms) if terms == operation.compute_terms() => Ok(Some(applied.height)),
         Some(_) => Err(operation.create_conflict_error()),
-        None => Err(IssuerError::UnknownTerms(operation.id.clone().unwrap_or_default())),
+        None => Err(IssuerError::UnknownTerms(operation.get_id().to_owned())),
     }
 }
 
@@ -91,14 +92,22 @@ struct WaitingCall {
 }
 
 #[derive(Default)]
-pub(crate) struct WaitingCalls(BTreeMap<Caller, WaitingCall>);
+pub(crate) struct WaitingCalls {
+    calls: BTreeMap<Caller, WaitingCall>,
+    operation_count: usize,
+}
 
 impl WaitingCalls {
+    pub fn is_waiting(&self, caller: &Caller) -> bool {
+        self.calls.contains_key(caller)
+    }
+
     pub fn add_call(&mut self, caller: Caller, operations: Vec<Arc<Operation>>) -> Result<(), IssuerError> {
-        if self.0.len() >= MAX_WAITING_CALLS {
+        if self.calls.len() >= MAX_WAITING_CALLS || self.operation_count >= MAX_WAITING_OPERATIONS {
             return Err(IssuerError::Busy);
         }
-        self.0.insert(caller, WaitingCall { operations, height: 0 });
+        self.operation_count += operations.len();
+        self.calls.insert(caller, WaitingCall { operations, height: 0 });
         Ok(())
     }
 
@@ -112,10 +121,11 @@ impl WaitingCalls {
             }
             Ok(Some(IssuerReply::Issued { height: call.height }))
         };
-        self.0.retain(|&(key, request_id), call| {
+        self.calls.retain(|&(key, request_id), call| {
             let Some(result) = advance_call(call).transpose() else { return true };
             outbox.send(key, &IssuerResponse { request_id, result });
             false
         });
+        self.operation_count = self.calls.values().map(|call| call.operations.len()).sum();
     }
 }

@@ -182,7 +182,12 @@ impl Workload {
                 _ => PaymentAction::Split { amounts: vec![amount] },
             };
             let asset = parse_asset(ASSETS[rng.random_range(0..ASSETS.len())]);
-            let payment = NewPayment { payment_id: format!("payment-{index}"), asset, action };
+            let payment = NewPayment {
+                payment_id: format!("payment-{index}"),
+                asset,
+                action,
+                reference: String::new(),
+            };
             PlannedPayment { time_ms: rng.random_range(0..FAULT_PERIOD_MS), member, payment }
         };
         let payments = (0..3).map(create_payment).collect();

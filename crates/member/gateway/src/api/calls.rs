@@ -127,6 +127,8 @@ pub struct NewPayment {
     pub payment_id: String,
     pub asset: Asset,
     pub action: PaymentAction,
+    /// Text for the payee, such as the beneficiary of a withdrawal.
+    pub reference: String,
 }
 
 /// [`super::GatewayClient`] has a documented method for each call.

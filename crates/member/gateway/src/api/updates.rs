@@ -74,6 +74,15 @@ pub struct PaymentUpdate {
     /// What the member paid or received. Only a deposit has more than one, unless other software signed the payment.
     pub items: Vec<PaymentItem>,
     pub reference: String,
+    pub purpose: Option<PaymentPurpose>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PaymentPurpose {
+    /// A deposit of zero.
+    WithdrawalApproved,
+    /// The deposit that refunds the withdrawal.
+    WithdrawalRejected,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

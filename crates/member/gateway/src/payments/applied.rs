@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use vireo_protocol::{BondChange, Event, Memo, Nullifier, PaymentEffects, Receipt};
-use vireo_prover::PaymentTerms;
+use vireo_protocol::{BondChange, Event, Memo, Nullifier, PaymentEffects, PaymentKind, Receipt};
+use vireo_prover::{PaymentTerms, Remittance};
 
 use super::{index::SentPayment, operation::Purpose};
 use crate::{
     accounts::AccountIndex,
-    api::{ApiError, ErrorCode, PaymentItem, PaymentUpdate, Reply, find_sequence},
+    api::{ApiError, ErrorCode, PaymentItem, PaymentPurpose, PaymentUpdate, Reply, find_sequence},
     context::Context,
     finished::{Fingerprint, Finished, Outcome},
 };
@@ -20,6 +20,7 @@ pub(crate) struct PaymentRequest {
     pub(super) purpose: Purpose,
     /// Empty for a pool split.
     pub(super) id: String,
+    pub(super) reference: String,
     /// What release 0.1 stored for the same call.
     pub(super) released_fingerprint: Option<Fingerprint>,
 }
@@ -73,6 +74,12 @@ pub(crate) fn create_payment_update(
 ) -> Option<PaymentUpdate> {
     let Event::PaymentApplied(effects) = receipt.get_event() else { return None };
     let terms = (!is_split(effects)).then(|| open_terms(context, account, effects))?;
+    // Only an issuer can sign a deposit, so a member cannot give its transfer a purpose.
+    let purpose = match terms.remittance.as_ref().filter(|_| effects.kind == PaymentKind::Deposit) {
+        Some(Remittance::Decision { is_approved: true, .. }) => Some(PaymentPurpose::WithdrawalApproved),
+        Some(Remittance::Decision { .. }) => Some(PaymentPurpose::WithdrawalRejected),
+        _ => None,
+    };
     let reference = terms.get_reference().to_owned();
     let items = terms.items.into_iter().map(|item| PaymentItem {
         payment_id: item.id,
@@ -89,6 +96,7 @@ pub(crate) fn create_payment_update(
         payee: terms.payee,
         items: items.collect(),
         reference,
+        purpose,
     })
 }
 
@@ -104,6 +112,10 @@ fn is_split_into(mut note_amounts: Vec<u64>, amounts: &[u64]) -> bool {
 }
 
 impl PaymentRequest {
+    pub(super) fn new(account: AccountIndex, purpose: Purpose, id: String) -> Self {
+        Self { account, purpose, id, reference: String::new(), released_fingerprint: None }
+    }
+
     pub(super) fn create_conflict_error(&self) -> ApiError {
         let field =
             if matches!(self.purpose, Purpose::BondWithdrawal(_)) { "operation_id" } else { "payment_id" };
@@ -139,6 +151,7 @@ impl PaymentRequest {
                     _ if (effects.kind, terms.payee, item.asset) != (*kind, payee.account, *asset) => {
                         Some(false)
                     }
+                    _ if terms.get_reference() != self.reference => Some(false),
                     _ if is_split(effects) => Some(is_split_into(terms.note_amounts, amounts)),
                     Some(amount) => Some(*amounts == [amount]),
                     None => Some(

@@ -67,7 +67,13 @@ impl Payments {
         let purpose = validate_payment(context, account, &payment)?;
         let released_fingerprint =
             Some(Fingerprint::new(&(&payment.payment_id, &payment.asset, &payment.action)));
-        let request = PaymentRequest { account, purpose, id: payment.payment_id, released_fingerprint };
+        let request = PaymentRequest {
+            account,
+            purpose,
+            id: payment.payment_id,
+            reference: payment.reference,
+            released_fingerprint,
+        };
         self.submit_request(context, reads, caller, request)
     }
 
@@ -83,8 +89,8 @@ impl Payments {
         if amount == 0 {
             return Err(create_argument_error("amount must be positive"));
         }
-        let (purpose, id) = (Purpose::BondWithdrawal(amount), operation_id.to_owned());
-        let request = PaymentRequest { account: BOND_ACCOUNT, purpose, id, released_fingerprint: None };
+        let request =
+            PaymentRequest::new(BOND_ACCOUNT, Purpose::BondWithdrawal(amount), operation_id.to_owned());
         self.submit_request(context, reads, caller, request)
     }
 
@@ -98,7 +104,7 @@ impl Payments {
     ) {
         tracing::debug!(input_count = inputs.len(), output_count = amounts.len(), "splitting notes");
         let purpose = Purpose::PoolSplit { asset, inputs: inputs.to_vec() };
-        let request = PaymentRequest { account, purpose, id: String::new(), released_fingerprint: None };
+        let request = PaymentRequest::new(account, purpose, String::new());
         let mut operation = Operation::new(request, Digest(context.rng.random()));
         let payout = create_payout(context.accounts[account].keys.address, asset, amounts);
         operation.prove_payment(context, PaymentKind::Transfer, inputs, vec![payout]);

@@ -8,7 +8,9 @@ use vireo_protocol::{
     AssetId, BondChange, BondOperation, Nullifier, PaymentKind, check_count, compute_payment_nullifier,
     limits::MAX_OUTPUTS_PER_PAYMENT,
 };
-use vireo_prover::{PaymentDraft, PayoutDraft, Remittance, create_payment_with_remittance};
+use vireo_prover::{
+    PaymentDraft, PayoutDraft, Remittance, check_payment_reference, create_payment_with_remittance,
+};
 use vireo_runtime::Priority;
 use vireo_wallet::GroupId;
 
@@ -111,8 +113,10 @@ impl Operation {
         let (keys, configuration, mut rng) =
             (account.keys.clone(), context.configuration.clone(), context.fork_rng());
         let is_split = self.is_pool_split();
-        let remittance = (!is_split)
-            .then(|| Remittance::Payment { id: self.request.id.clone(), reference: String::new() });
+        let remittance = (!is_split).then(|| Remittance::Payment {
+            id: self.request.id.clone(),
+            reference: self.request.reference.clone(),
+        });
         // Orders and quotes wait for the notes of a split.
         context.effects.spawn_job(if is_split { Priority::Urgent } else { Priority::Normal }, move || {
             Completion(Completed::Proved {
@@ -133,6 +137,10 @@ pub(super) fn validate_payment(
     account: AccountIndex,
     payment: &NewPayment,
 ) -> Result<Purpose, ApiError> {
+    check_payment_reference(&payment.reference).map_err(create_argument_error)?;
+    if !payment.reference.is_empty() && !context.configuration.get_rules().allows_remittances() {
+        return Err(create_argument_error("a reference requires that the network has adopted rules 2"));
+    }
     let (market, own_address) = (&context.market, context.accounts[account].keys.address);
     let asset = (market.get_asset_id(&payment.asset))
         .ok_or_else(|| create_argument_error(format!("asset {} is not listed", payment.asset)))?;

@@ -205,7 +205,12 @@ fn settle_the_claim_of_a_suspended_client_and_refuse_its_orders_until_it_is_rein
     assert_eq!(fixture.submit_order(&order).unwrap_err().code, ErrorCode::Refused);
     fixture.wait_for_settlement("pending", DEALERS[1]);
     let action = PaymentAction::Withdraw { amount: MILLION };
-    let payment = NewPayment { payment_id: "p".to_owned(), asset: BOND_ID.parse().unwrap(), action };
+    let payment = NewPayment {
+        payment_id: "p".to_owned(),
+        asset: BOND_ID.parse().unwrap(),
+        action,
+        reference: String::new(),
+    };
     fixture.send_call(CLIENT, Call::SubmitPayment { member: parse_member(CLIENT), payment }).unwrap();
 
     change_market(&mut fixture, MarketChange::ReinstateMember(parse_member(CLIENT)));

@@ -78,7 +78,12 @@ fn withdraw_the_notes_of_an_order_that_gets_only_expired_quotes() {
     assert_eq!(fixture.get_balance(CLIENT, "USD"), [11 * MILLION, 0, 0, 0]);
 
     let action = PaymentAction::Withdraw { amount: 11 * MILLION };
-    let payment = NewPayment { payment_id: "b".to_owned(), asset: "USD".parse().unwrap(), action };
+    let payment = NewPayment {
+        reference: String::new(),
+        payment_id: "b".to_owned(),
+        asset: "USD".parse().unwrap(),
+        action,
+    };
     let reply = fixture.send_call(CLIENT, Call::SubmitPayment { member: parse_member(CLIENT), payment });
 
     assert!(matches!(reply, Ok(Reply::Receipt(_))), "{reply:?}");

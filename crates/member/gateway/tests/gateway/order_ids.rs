@@ -123,7 +123,12 @@ fn refuse_an_id_with_a_control_character() {
     let mut fixture = Fixture::new_funded(4);
     for id in ["a\u{1}b", "a\nb", "\u{1b}[2J", "a\u{85}"] {
         let (member, action) = (parse_member(CLIENT), PaymentAction::Withdraw { amount: 1 });
-        let payment = NewPayment { payment_id: id.to_owned(), asset: "USD".parse().unwrap(), action };
+        let payment = NewPayment {
+            reference: String::new(),
+            payment_id: id.to_owned(),
+            asset: "USD".parse().unwrap(),
+            action,
+        };
         for call in [
             Call::SubmitOrder {
                 member: member.clone(),

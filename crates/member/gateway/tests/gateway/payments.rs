@@ -10,7 +10,12 @@ use vireo_prover::{
 use crate::fixture::*;
 
 fn create_payment(payment_id: &str, action: PaymentAction) -> Call {
-    let payment = NewPayment { payment_id: payment_id.to_owned(), asset: "USD".parse().unwrap(), action };
+    let payment = NewPayment {
+        payment_id: payment_id.to_owned(),
+        asset: "USD".parse().unwrap(),
+        action,
+        reference: String::new(),
+    };
     Call::SubmitPayment { member: parse_member(CLIENT), payment }
 }
 

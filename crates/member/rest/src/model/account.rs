@@ -52,7 +52,7 @@ impl Balances {
     }
 }
 
-fn parse_asset_amount(market: &Market, asset: &Asset, text: &str) -> Result<u64> {
+pub(crate) fn parse_asset_amount(market: &Market, asset: &Asset, text: &str) -> Result<u64> {
     let minor_digits = market
         .get_minor_digits(asset)
         .ok_or_else(|| Error::for_field("asset", format!("{asset} is not listed")))?;
@@ -71,13 +71,17 @@ pub(crate) struct NewTransfer {
     asset: Asset,
     #[schema(example = "250.00")]
     amount: String,
+    /// Text for the payee.
+    #[serde(default)]
+    #[schema(max_length = 140)]
+    reference: String,
 }
 
 impl NewTransfer {
     pub fn parse(self, market: &Market) -> Result<NewPayment> {
         let amount = parse_asset_amount(market, &self.asset, &self.amount)?;
         let action = PaymentAction::Transfer { payee: self.payee, amount };
-        Ok(NewPayment { payment_id: self.payment_id, asset: self.asset, action })
+        Ok(NewPayment { payment_id: self.payment_id, asset: self.asset, action, reference: self.reference })
     }
 }
 
@@ -91,13 +95,17 @@ pub(crate) struct NewWithdrawal {
     asset: Asset,
     #[schema(example = "250.00")]
     amount: String,
+    /// Tells the issuer the beneficiary, such as an account number.
+    #[serde(default)]
+    #[schema(max_length = 140)]
+    reference: String,
 }
 
 impl NewWithdrawal {
     pub fn parse(self, market: &Market) -> Result<NewPayment> {
         let action =
             PaymentAction::Withdraw { amount: parse_asset_amount(market, &self.asset, &self.amount)? };
-        Ok(NewPayment { payment_id: self.payment_id, asset: self.asset, action })
+        Ok(NewPayment { payment_id: self.payment_id, asset: self.asset, action, reference: self.reference })
     }
 }
 

@@ -12,6 +12,7 @@ use vireo_reports::{AssetFormat, format_time, get_account_name};
 use super::{Order, Progress, Quote, QuoteRequest, Trade, mirror_enum};
 
 mirror_enum!(PaymentKind = vireo_protocol::PaymentKind { Deposit, Transfer, Withdrawal });
+mirror_enum!(PaymentPurpose = vireo_gateway::api::PaymentPurpose { WithdrawalApproved, WithdrawalRejected });
 
 /// What every event that the ledger has recorded holds.
 #[derive(Serialize, ToSchema)]
@@ -59,6 +60,11 @@ pub(crate) struct PaymentEvent {
     amount: Option<String>,
     /// Each asset that moved. One event can hold several deposits.
     items: Vec<PaymentItem>,
+    /// The sender's text for the payee.
+    reference: String,
+    /// Null for an ordinary payment. An issuer's decision is a deposit with the `payment_id` of its withdrawal.
+    #[schema(required)]
+    purpose: Option<PaymentPurpose>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -111,8 +117,18 @@ impl EventBody {
     }
 
     pub fn from_payment(market: &Market, update: PaymentUpdate) -> Self {
-        let PaymentUpdate { sequence, height, wall_time_ms, nullifier, kind, sender, payee, items, .. } =
-            update;
+        let PaymentUpdate {
+            sequence,
+            height,
+            wall_time_ms,
+            nullifier,
+            kind,
+            sender,
+            payee,
+            items,
+            reference,
+            purpose,
+        } = update;
         let entry = LedgerEntry { nullifier, sequence, height, time: format_time(wall_time_ms) };
         let items: Vec<_> = items.into_iter().map(|item| PaymentItem::new(market, item)).collect();
         let only_item = items.first().filter(|_| items.len() == 1);
@@ -127,6 +143,8 @@ impl EventBody {
             asset: only_item.map(|item| item.asset.clone()),
             amount: only_item.and_then(|item| item.amount.clone()),
             items,
+            reference,
+            purpose: purpose.map(Into::into),
         })
     }
 

@@ -45,7 +45,7 @@ macro_rules! mirror_enum {
     };
 }
 
-use mirror_enum;
+pub(crate) use mirror_enum;
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct Page<T: ToSchema> {

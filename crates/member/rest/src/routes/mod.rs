@@ -5,7 +5,7 @@ mod dealers;
 mod events;
 mod market;
 mod orders;
-mod parameters;
+pub(crate) mod parameters;
 
 use std::sync::Arc;
 
@@ -71,7 +71,7 @@ fn complete_document(document: &mut openapi::OpenApi) {
 }
 
 pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router> {
-    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+    let router = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(market::get_status))
         .routes(routes!(market::list_instruments))
         .routes(routes!(market::list_members))
@@ -92,11 +92,19 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
         .routes(routes!(account::challenge_claims))
         .routes(routes!(events::list_events))
         .routes(routes!(events::stream_events))
-        .split_for_parts();
+        .route_layer(from_fn_with_state(service.clone(), admit_request));
+    complete_router(router, service)
+}
+
+/// Adds `/openapi.json`, which needs no token, and the errors for an unknown path or method.
+pub(crate) fn complete_router<S: Clone + Send + Sync + 'static>(
+    router: OpenApiRouter<S>,
+    service: S,
+) -> serde_json::Result<Router> {
+    let (router, mut document) = router.split_for_parts();
     complete_document(&mut document);
     let document = Bytes::from(document.to_pretty_json()?);
     let router = router
-        .route_layer(from_fn_with_state(service.clone(), admit_request))
         .route("/openapi.json", get(async move || ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], document)))
         .fallback(async |uri: Uri| {
             Error::new(ErrorCode::NotFound, format!("{} is not a path of /openapi.json", uri.path()))

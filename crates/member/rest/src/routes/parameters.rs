@@ -11,19 +11,26 @@ use crate::{
     model::Page,
 };
 
-pub(super) const MAX_PAGE_ITEMS: usize = 1000;
+pub(crate) const MAX_PAGE_ITEMS: usize = 1000;
 const DEFAULT_PAGE_ITEMS: usize = 100;
 const MAX_WAIT_MS: u64 = 60_000;
 
-pub(super) fn parse_limit(limit: Option<usize>) -> Result<usize> {
+pub(crate) fn parse_limit(limit: Option<usize>) -> Result<usize> {
     match limit.unwrap_or(DEFAULT_PAGE_ITEMS) {
         limit @ 1..=MAX_PAGE_ITEMS => Ok(limit),
         limit => Err(Error::for_field("limit", format!("must be from 1 to {MAX_PAGE_ITEMS}, got {limit}"))),
     }
 }
 
+/// Returns the index of the first item of a page.
+pub(crate) fn parse_cursor(cursor: Option<&str>) -> Result<u64> {
+    cursor
+        .map_or(Ok(0), str::parse)
+        .map_err(|_| Error::for_field("cursor", "expected a next_cursor of this path"))
+}
+
 /// Returns `None` if the caller does not wait.
-pub(super) fn parse_wait(wait_ms: Option<u64>) -> Result<Option<Duration>> {
+pub(crate) fn parse_wait(wait_ms: Option<u64>) -> Result<Option<Duration>> {
     match wait_ms.unwrap_or(0) {
         0 => Ok(None),
         wait_ms @ ..=MAX_WAIT_MS => Ok(Some(Duration::from_millis(wait_ms))),
@@ -34,7 +41,7 @@ pub(super) fn parse_wait(wait_ms: Option<u64>) -> Result<Option<Duration>> {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub(super) struct ReadParameters {
+pub(crate) struct ReadParameters {
     /// The answer reflects at least this block. Pass the highest `height` of any receipt or event that you hold.
     pub min_height: Option<u64>,
 }
@@ -42,7 +49,7 @@ pub(super) struct ReadParameters {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub(super) struct PageParameters {
+pub(crate) struct PageParameters {
     /// The `next_cursor` of the previous page.
     cursor: Option<String>,
     /// The default is 100.
@@ -55,10 +62,7 @@ pub(super) struct PageParameters {
 impl PageParameters {
     /// Returns the index of the page's first item, and its limit.
     pub fn parse(&self) -> Result<(u64, usize)> {
-        let first_index = self.cursor.as_deref().map_or(Ok(0), str::parse);
-        let first_index =
-            first_index.map_err(|_| Error::for_field("cursor", "expected a next_cursor of this path"))?;
-        Ok((first_index, parse_limit(self.limit)?))
+        Ok((parse_cursor(self.cursor.as_deref())?, parse_limit(self.limit)?))
     }
 
     pub fn select_page<'a, S, T: ToSchema>(

@@ -19,7 +19,7 @@ pub struct NodeSettings {
     /// Where it serves the web console, without authentication
     #[arg(long, value_name = "IP:PORT")]
     console_address: Option<SocketAddr>,
-    /// For a gateway: where it serves REST
+    /// For a gateway or an issuer: where it serves REST
     #[arg(long, value_name = "IP:PORT")]
     rest_address: Option<SocketAddr>,
     /// For a gateway: where it accepts FIX sessions

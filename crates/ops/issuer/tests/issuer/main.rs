@@ -1,4 +1,5 @@
 //! The issuer's core on virtual time, with a real ledger.
 
+mod batches;
 mod fixture;
 mod recovery;

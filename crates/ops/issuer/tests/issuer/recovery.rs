@@ -94,9 +94,11 @@ fn report_no_supply_for_a_released_deposit_that_the_log_lacks() {
     assert_eq!(result, Err(IssuerError::UnknownTerms("lost".to_owned())));
     fixture.send_call(create_deposit("new", "client-0", &[7])).unwrap();
     assert_eq!(fixture.get_supply().deposited, None);
-    let Ok(IssuerReply::Movements(movements)) =
-        fixture.send_call(IssuerCall::ListMovements { first_index: 0 })
-    else {
+    let Ok(IssuerReply::Movements(movements)) = fixture.send_call(IssuerCall::ListMovements {
+        first_index: 0,
+        max_count: 9,
+        filter: MovementFilter::All,
+    }) else {
         panic!("the reply is not a list of movements")
     };
     assert_eq!(movements.iter().map(|movement| movement.amount).collect::<Vec<_>>(), [None, Some(7)]);

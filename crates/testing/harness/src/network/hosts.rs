@@ -113,7 +113,8 @@ impl Placement {
 
     /// Moves each node's files into its host's directory, beside copies of the shared files that it may read.
     pub(super) fn write_host_directories(&self, layout: &Layout, endpoints: &Endpoints) -> Result<()> {
-        let mut endpoints = Endpoints { members: Vec::new(), gateways: Vec::new(), ..endpoints.clone() };
+        let mut endpoints =
+            Endpoints { members: Vec::new(), gateways: Vec::new(), issuers: Vec::new(), ..endpoints.clone() };
         endpoints.nodes.iter_mut().for_each(|node| node.operator_key_file = None);
         self.list_hosts().into_par_iter().try_for_each(|(host, nodes)| {
             let directory = layout.resolve_path(Self::HOSTS_DIRECTORY).join(host);

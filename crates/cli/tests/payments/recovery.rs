@@ -1,57 +1,25 @@
 //! Payments and the issuer's book on real processes that are killed, rolled back, wiped, restored or duplicated.
 
-mod http;
-mod support;
-
-use std::{fs, process::Stdio};
-
-use serde_json::{Value, json};
-use vireo_harness::{
-    network::Profile,
-    sandbox::{create_sandbox_spec, fund_sandbox},
+use std::{
+    fs,
+    io::{self, BufRead, BufReader},
+    process::Stdio,
 };
+
+use serde_json::json;
 use vireo_runtime::{NodeConfig, read_toml, write_toml};
 
-use self::{
-    http::call_api,
-    support::{KillOnDrop, TestDirectory, TestNetwork, wait_until},
+use crate::{
+    GATEWAY, ISSUER, select_fields,
+    support::{KillOnDrop, TestNetwork, wait_until},
 };
 
-const GATEWAY: &str = "gateway-client-0";
-const ISSUER: &str = "issuer-0";
 const DEPOSIT: &str = "issuer deposit --id D1 --to client-1 --asset USD --amount 70";
 const TRANSFER: &str = "wallet transfer --id T1 --to client-2 --asset USD --amount 1";
 const WITHDRAWAL: &str = "wallet withdraw --id W1 --asset USD --amount 30";
 const TOP_UP: &str = "issuer top-up-bond --id B1 --account venue-0 --amount 5";
 
 impl TestNetwork {
-    fn start() -> Self {
-        let directory = TestDirectory::for_member("client-1");
-        directory.create_network(&create_sandbox_spec(Profile::parse_argument("1x1x1").unwrap()));
-        let test = directory.start_network();
-        test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
-        test
-    }
-
-    /// Kills node `name`, deletes its data, runs `prepare`, and starts it again.
-    fn replace_data(&self, name: &str, prepare: impl FnOnce()) {
-        let data_directory = self.network.get_layout().get_data_directory(name);
-        self.network.kill_node(name).unwrap();
-        fs::remove_dir_all(&data_directory).unwrap();
-        prepare();
-        self.network.restart_node(name).unwrap();
-        self.runtime.block_on(self.network.wait_until_ready()).unwrap();
-    }
-
-    /// Returns the kind, id, asset, amount and payee of each payment event of `member` after its opening deposit.
-    fn list_payment_events(&self, member: &str) -> Vec<Value> {
-        let gateways = &self.network.get_endpoints().gateways;
-        let gateway = gateways.iter().find(|gateway| gateway.member_id.as_str() == member).unwrap();
-        let (_, page) =
-            call_api("GET", &format!("{}/v1/events?cursor=start", gateway.rest_url), &gateway.token, "");
-        select_fields(&page["items"], ["kind", "payment_id", "asset", "amount", "payee"]).split_off(1)
-    }
-
     /// Starts a process with the key of node `name`, and with another data directory and other ports.
     fn start_copy(&self, name: &str) -> KillOnDrop {
         let original: NodeConfig = read_toml(self.network.get_layout().get_config_file(name)).unwrap();
@@ -71,14 +39,6 @@ impl TestNetwork {
             self.create_command(&format!("node --config {path}")).stderr(Stdio::piped()).spawn().unwrap(),
         )
     }
-}
-
-fn select_fields<const N: usize>(rows: &Value, fields: [&str; N]) -> Vec<Value> {
-    rows.as_array()
-        .unwrap()
-        .iter()
-        .map(|row| fields.iter().map(|field| row[field].clone()).collect())
-        .collect()
 }
 
 #[test]
@@ -134,8 +94,9 @@ fn keep_the_meaning_of_every_id_after_a_restore_and_a_wipe() {
             json!(["transfer", "T1", "USD", "1.00", "client-2"]),
             json!(["withdrawal", "W1", "USD", "30.00", "issuer"]),
         ];
-        assert_eq!(test.list_payment_events("client-1"), expected_events);
-        assert_eq!(test.list_payment_events("client-2"), expected_events[1..2]);
+        let fields = ["kind", "payment_id", "asset", "amount", "payee"];
+        assert_eq!(test.list_events("client-1", fields), expected_events);
+        assert_eq!(test.list_events("client-2", fields), expected_events[1..2]);
     }
 }
 
@@ -177,7 +138,7 @@ fn refuse_a_second_process_on_a_key_and_allow_a_failover() {
 
     for mut copy in [GATEWAY, ISSUER].map(|name| test.start_copy(name)) {
         wait_until(|| copy.0.try_wait().unwrap().is_some());
-        let stderr = std::io::read_to_string(copy.0.stderr.take().unwrap()).unwrap();
+        let stderr = io::read_to_string(copy.0.stderr.take().unwrap()).unwrap();
         assert!(stderr.contains(REFUSAL) && !stderr.contains("caught up"), "{stderr}");
     }
     test.run_vireo(WITHDRAWAL);
@@ -185,7 +146,7 @@ fn refuse_a_second_process_on_a_key_and_allow_a_failover() {
     // A frozen machine closes no connection, so the copy takes over when the lease expires.
     test.network.pause_node(GATEWAY).unwrap();
     let mut copy = test.start_copy(GATEWAY);
-    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(copy.0.stderr.take().unwrap()));
+    let mut lines = BufReader::new(copy.0.stderr.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("caught up with the ledger")));
     test.network.resume_node(GATEWAY).unwrap();
     wait_until(|| test.read_file(&format!("net/nodes/{GATEWAY}/node.log")).contains(REFUSAL));

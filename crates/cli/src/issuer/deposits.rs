@@ -1,0 +1,116 @@
+//! `vireo issuer deposit`: one deposit, or a file of them.
+
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
+use vireo_issuer::api::{MAX_DEPOSITS_PER_CALL, NewDeposit};
+use vireo_market::{Market, parse_amount};
+use vireo_tables::{Column, ColumnKind, InputError, Table};
+use vireo_wallet::split_deposit;
+
+use super::{connect_to_issuer, print_operation};
+use crate::{
+    connection::{NetworkArguments, NetworkFiles},
+    member::terms::{AmountArguments, find_asset, find_member, parse_id},
+    output::{InvalidArgument, OutputFormat},
+};
+
+/// The more deposits the issuer holds at once, the more of each member's share a ledger event.
+const MAX_CONCURRENT_CALLS: usize = 20;
+
+#[derive(clap::Args)]
+#[command(mut_arg("asset", |argument| argument.required(false).required_unless_present("file")))]
+#[command(mut_arg("amount", |argument| argument.required(false).required_unless_present("file")))]
+pub struct DepositArguments {
+    /// Unique for the issuer. One id takes effect once
+    #[arg(long, value_parser = parse_id, required_unless_present = "file")]
+    id: Option<String>,
+    /// The member to credit
+    #[arg(long, value_name = "ID", required_unless_present = "file")]
+    to: Option<String>,
+    #[command(flatten)]
+    amount: Option<AmountArguments>,
+    /// A CSV file with the columns deposit_id, member_id, asset and amount. Every row is checked before any is sent
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["id", "to", "asset", "amount"])]
+    file: Option<PathBuf>,
+    /// Only check the file, and count its new deposits
+    #[arg(long, conflicts_with = "id")]
+    dry_run: bool,
+    #[command(flatten)]
+    network: NetworkArguments,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+pub async fn submit_deposits(arguments: DepositArguments) -> Result<()> {
+    let DepositArguments { id, to, amount, file, dry_run, network, format } = arguments;
+    let network = network.load_network()?;
+    let (Some(id), Some(to), Some(amount)) = (id, to, amount) else {
+        return submit_file(&network, &file.expect("clap requires a file or one deposit"), dry_run, format)
+            .await;
+    };
+    let market = network.load_market()?;
+    let member = find_member(&market, &to).map_err(|reason| InvalidArgument::new("--to", reason))?;
+    let (asset, amount) = amount.parse_amount(&market)?;
+    let notes = split_deposit(member.role, &asset, amount).into_iter().map(|note| (asset.clone(), note));
+    let height = connect_to_issuer(&network).await?.deposit(&id, &member.id, notes.collect()).await?;
+    print_operation(format, &id, height)
+}
+
+async fn submit_file(
+    network: &NetworkFiles,
+    path: &Path,
+    is_dry_run: bool,
+    format: OutputFormat,
+) -> Result<()> {
+    let deposits = read_deposit_file(path, &network.load_market()?)?;
+    let (client, deposit_count, mut new_count) = (connect_to_issuer(network).await?, deposits.len(), 0);
+    for chunk in deposits.chunks(MAX_DEPOSITS_PER_CALL) {
+        new_count += client.check_deposits(chunk.to_vec()).await?;
+    }
+    let mut height = None;
+    if !is_dry_run {
+        let calls =
+            deposits.chunks(MAX_DEPOSITS_PER_CALL).map(|chunk| client.submit_deposits(chunk.to_vec()));
+        let heights: Vec<_> =
+            stream::iter(calls).buffer_unordered(MAX_CONCURRENT_CALLS).try_collect().await?;
+        height = heights.into_iter().max();
+    }
+    let outcome = height.map_or("valid".to_owned(), |height| format!("final at height {height}"));
+    format.print_result(
+        &json!({ "deposit_count": deposit_count, "new_count": new_count, "height": height }),
+        &format!("{deposit_count} deposits are {outcome}, and {new_count} of them are new"),
+    )
+}
+
+fn read_deposit_file(path: &Path, market: &Market) -> Result<Vec<NewDeposit>, InputError> {
+    const DEPOSIT_ID: Column = Column::required("deposit_id", ColumnKind::Text);
+    const MEMBER_ID: Column = Column::required("member_id", ColumnKind::Text);
+    const ASSET: Column = Column::required("asset", ColumnKind::Text);
+    const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
+    let table = Table::open(path, &[DEPOSIT_ID, MEMBER_ID, ASSET, AMOUNT])?;
+    table.check_unaltered_ids(DEPOSIT_ID)?;
+    let (mut deposits, mut ids) = (Vec::new(), HashSet::new());
+    table.visit_rows(|row| {
+        let create_error = |column| move |reason| row.create_value_error(column, reason);
+        let deposit_id = parse_id(row.parse_text(DEPOSIT_ID)?).map_err(create_error(DEPOSIT_ID))?;
+        if !ids.insert(deposit_id.clone()) {
+            return Err(row.create_value_error(DEPOSIT_ID, "an earlier row has the same id"));
+        }
+        let member =
+            find_member(market, row.parse_text(MEMBER_ID)?).map_err(create_error(MEMBER_ID))?.id.clone();
+        let asset = find_asset(market, row.parse_text(ASSET)?).map_err(create_error(ASSET))?;
+        let minor_digits = market.get_minor_digits(&asset).unwrap_or(0);
+        let amount @ 1.. = row.parse_number(AMOUNT, |text| parse_amount(text, minor_digits))? else {
+            return Err(row.create_value_error(AMOUNT, "the value must be greater than zero"));
+        };
+        deposits.push(NewDeposit { deposit_id, member, asset, amount });
+        Ok(())
+    })?;
+    Ok(deposits)
+}

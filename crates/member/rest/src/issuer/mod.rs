@@ -1,0 +1,122 @@
+//! An issuer's REST API. Its one token acts for the issuer's operator.
+
+mod model;
+mod routes;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Context;
+use axum::{
+    Extension,
+    extract::{Request, State},
+    middleware::{Next, from_fn_with_state},
+    response::Response,
+};
+use tokio::sync::watch;
+use utoipa::OpenApi;
+use utoipa_axum::{router::OpenApiRouter, routes};
+use vireo_crypto::Digest;
+use vireo_gateway::{
+    api::{Token, hash_token},
+    front_end::{ByteBudget, ConnectionSlot, Listener, Protocol},
+};
+use vireo_issuer::{IssuerClient, IssuerClientError, IssuerFrontEnd, api::IssuerError};
+use vireo_market::{Market, MemberId};
+use vireo_runtime::NodeConfig;
+
+use crate::{
+    admission::run_within_budget,
+    error::{Error, ErrorCode, ErrorResponse, Result},
+    extract::get_bearer_token,
+    routes::complete_router,
+    serve_router,
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Vireo issuer",
+        description = "The API of a custodian's or cash agent's node. Amounts are exact decimal strings. Every \
+            request is idempotent, so one without an answer can be repeated unchanged."
+    ),
+    security(("token" = [])),
+    components(schemas(ErrorResponse))
+)]
+struct Document;
+
+struct IssuerService {
+    client: IssuerClient,
+    market: watch::Receiver<Arc<Market>>,
+    token_hash: Digest,
+    /// The name under which the operator's connections and bytes are counted.
+    operator: MemberId,
+    budget: ByteBudget,
+}
+
+impl IssuerService {
+    fn get_market(&self) -> Arc<Market> {
+        self.market.borrow().clone()
+    }
+}
+
+/// Serves the API until the future is dropped, if `config` has a `rest_listen_address`.
+pub async fn serve_issuer(
+    config: &NodeConfig,
+    IssuerFrontEnd { client, market }: IssuerFrontEnd,
+) -> anyhow::Result<()> {
+    let Some(address) = config.rest_listen_address else { return Ok(()) };
+    let operator_key = config.operator_key.context("role issuer requires operator_key")?;
+    let service = Arc::new(IssuerService {
+        client: client.with_call_timeout(CALL_TIMEOUT),
+        market,
+        token_hash: hash_token(Token::for_issuer(&config.load_secret()?, &operator_key).expose_text()),
+        operator: "operator".parse()?,
+        budget: ByteBudget::default(),
+    });
+    let router = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(routes::submit_deposit))
+        .routes(routes!(routes::submit_deposit_batch))
+        .routes(routes!(routes::list_withdrawals))
+        .routes(routes!(routes::approve_withdrawal))
+        .routes(routes!(routes::reject_withdrawal))
+        .routes(routes!(routes::list_movements))
+        .routes(routes!(routes::get_supply))
+        .route_layer(from_fn_with_state(service.clone(), admit_request));
+    let tls_files = config.tls_certificate_file.as_deref().zip(config.tls_key_file.as_deref());
+    serve_router(Listener::bind(Protocol::Rest, address, tls_files)?, complete_router(router, service)?).await
+}
+
+async fn admit_request(
+    State(service): State<Arc<IssuerService>>,
+    Extension(slot): Extension<Arc<ConnectionSlot>>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    if hash_token(get_bearer_token(request.headers())?) != service.token_hash {
+        return Err(Error::new(ErrorCode::Unauthenticated, "the token is not that of this issuer"));
+    }
+    slot.assign_member(&service.operator);
+    run_within_budget(&service.budget, &service.operator, request, next).await
+}
+
+impl From<IssuerClientError> for Error {
+    fn from(error: IssuerClientError) -> Self {
+        let code = match &error {
+            IssuerClientError::Issuer(error) => match error {
+                IssuerError::Invalid(_) => ErrorCode::InvalidArgument,
+                IssuerError::Unauthorized => ErrorCode::Forbidden,
+                IssuerError::UnknownWithdrawal(_) => ErrorCode::NotFound,
+                IssuerError::Conflict(_) | IssuerError::UnknownTerms(_) | IssuerError::AlreadyDecided(_) => {
+                    ErrorCode::Conflict
+                }
+                IssuerError::SupplyExceeded(_) => ErrorCode::Refused,
+                IssuerError::Busy => ErrorCode::Overloaded,
+            },
+            IssuerClientError::HeightNotReached(_) => ErrorCode::HeightNotReached,
+            _ => ErrorCode::Unavailable,
+        };
+        Self::new(code, error)
+    }
+}
