@@ -119,6 +119,11 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    /// Returns the file in which a gateway keeps its members' venue lists, outside its data directory.
+    pub fn get_venues_file(&self) -> Option<PathBuf> {
+        Some(self.members_file.as_ref()?.with_file_name("venues.json"))
+    }
+
     /// Returns a configuration with empty paths, no optional key, and a worker thread for each core.
     pub fn new(name: String, role: Role, listen_address: SocketAddr) -> Self {
         Self {

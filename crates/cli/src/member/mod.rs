@@ -6,6 +6,7 @@ pub mod orders;
 pub mod statement;
 pub mod terms;
 pub mod trades;
+mod venues;
 pub mod wallet;
 
 use std::time::Duration;

@@ -33,6 +33,10 @@ pub enum OrderCommand {
     SubmitFile(SubmitFileArguments),
     /// Show the status of orders
     Status(StatusArguments),
+    /// Cancel orders, and wait until they are final. The exit status is 1 if one has traded
+    Cancel(CancelArguments),
+    /// Show or set the venues that may see the member's orders, quotes and notes
+    Venues(super::venues::VenuesArguments),
 }
 
 #[derive(clap::Args)]
@@ -49,15 +53,18 @@ pub struct SubmitArguments {
     /// A bond's face, or an amount of the base currency
     #[arg(long, value_name = "AMOUNT")]
     quantity: String,
-    /// The worst acceptable price: a decimal, or 32nds such as 99-16+ for a bond [default: no limit]
+    /// The worst acceptable price: a decimal, or 32nds such as 99-16+ for a bond [default: the instrument's collar]
     #[arg(long, value_name = "PRICE")]
     limit: Option<String>,
     /// A dealer to ask for a quote. Repeat the option for each [default: every dealer]
     #[arg(long = "dealer", value_name = "ID")]
     dealers: Vec<String>,
-    /// optimistic settles after the challenge window, and proven at once
-    #[arg(long, default_value = "optimistic", value_parser = Mode::parse_keyword)]
+    /// proven settles at once, and optimistic after the challenge window
+    #[arg(long, default_value = "proven", value_parser = Mode::parse_keyword)]
     mode: Mode,
+    /// How long the order may trade, up to an hour [default: the quote timeout plus 9000]
+    #[arg(long, value_name = "MILLISECONDS")]
+    lifetime_ms: Option<u64>,
     #[command(flatten)]
     options: SubmitOptions,
 }
@@ -100,7 +107,20 @@ pub struct StatusArguments {
     format: OutputFormat,
 }
 
-/// The exit status is 1 if any order has failed, or its claim was rejected.
+#[derive(clap::Args)]
+pub struct CancelArguments {
+    #[arg(required = true, value_name = "ORDER_ID", value_parser = parse_id)]
+    order_ids: Vec<String>,
+    /// Return once the gateway has stored the cancellations, which are then still provisional
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    caller: MemberArguments,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+/// Except for a cancellation, the exit status is 1 if any order has failed, or its claim was rejected.
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
     match command {
@@ -125,7 +145,25 @@ pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
                 let status = tracker.read_status(&order_id).await?;
                 tracker.results.push((order_id, Ok(status)));
             }
-            tracker.finish(events, &network.load_market()?, format).await
+            tracker.finish(events, &network.load_market()?, format, has_failed).await
+        }
+        OrderCommand::Cancel(CancelArguments { order_ids, no_wait, caller, format }) => {
+            let network = caller.network.load_network()?;
+            let client = network.connect_as_member(&caller.member).await?;
+            let events = (!no_wait).then(|| client.subscribe_events(false));
+            let cancel_order = async |order_id: String| {
+                let report =
+                    retry_call(async || client.cancel_order(caller.member.clone(), order_id.clone()).await)
+                        .await;
+                (order_id, report.map(|report| report.status))
+            };
+            let results =
+                stream::iter(order_ids).map(cancel_order).buffered(MAX_CONCURRENT_CALLS).collect().await;
+            let tracker = OrderTracker { client, member: caller.member, results };
+            tracker.finish(events, &network.load_market()?, format, |state| !has_failed(state)).await
+        }
+        OrderCommand::Venues(arguments) => {
+            super::venues::run_command(arguments).await.map(|()| ExitCode::SUCCESS)
         }
     }
 }
@@ -186,7 +224,7 @@ async fn submit_orders(
         results.push((order_id, result));
     }
     OrderTracker { client: client.clone(), member: member.clone(), results }
-        .finish(events, &market, options.format)
+        .finish(events, &market, options.format, has_failed)
         .await
 }
 
@@ -199,6 +237,14 @@ async fn check_orders(client: &GatewayClient, member: &MemberId, orders: &[NewOr
             })
     };
     stream::iter(orders).map(check_order).buffered(MAX_CONCURRENT_CALLS).try_collect().await
+}
+
+fn has_failed(state: &OrderState) -> bool {
+    match state {
+        OrderState::Traded(trade) => matches!(trade.stage, TradeStage::Rejected(_)),
+        OrderState::Open | OrderState::Matched { .. } => false,
+        OrderState::Failed { .. } => true,
+    }
 }
 
 struct OrderTracker {
@@ -221,19 +267,17 @@ impl OrderTracker {
         events: Option<EventStream>,
         market: &Market,
         format: OutputFormat,
+        is_unsuccessful: fn(&OrderState) -> bool,
     ) -> Result<ExitCode> {
         if let Some(events) = events {
             self.wait_until_final(events).await?;
         }
         format.print_table(create_status_table(&self.results, market), &["nullifier"])?;
-        let is_unsuccessful =
-            |result: &Result<OrderStatus, _>| match result.as_ref().map(|status| &status.state) {
-                Ok(OrderState::Traded(trade)) => matches!(trade.stage, TradeStage::Rejected(_)),
-                Ok(OrderState::Open | OrderState::Matched { .. }) => false,
-                Ok(OrderState::Failed { .. }) | Err(_) => true,
-            };
-        let has_failure = self.results.iter().any(|(_, result)| is_unsuccessful(result));
-        Ok(if has_failure { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+        let is_success = self
+            .results
+            .iter()
+            .all(|(_, result)| result.as_ref().is_ok_and(|status| !is_unsuccessful(&status.state)));
+        Ok(if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
     async fn wait_until_final(&mut self, mut events: EventStream) -> Result<()> {

@@ -102,8 +102,9 @@ fn prioritize_challenges(
     Ok((deadline_ms, vec![DisputeSubject::Challenger(batch.challenger)]))
 }
 
-fn check_expiry(submission: &Submission, ledger_time_ms: u64) -> Result<(), SubmitStatus> {
-    let expiry_ms = match submission {
+/// Returns the ledger time from which no part of `submission` can take effect.
+pub(crate) fn find_expiry_ms(submission: &Submission) -> Option<u64> {
+    match submission {
         Submission::Instructions(batch) => (batch.instructions.iter().map(|instruction| &instruction.trade))
             .map(|trade| trade.order.body.expiry_ms.min(trade.quote.body.expiry_ms))
             .max(),
@@ -111,8 +112,11 @@ fn check_expiry(submission: &Submission, ledger_time_ms: u64) -> Result<(), Subm
         Submission::Bond(operation) => Some(operation.body.expiry_ms),
         Submission::Challenges(batch) => Some(batch.body.expiry_ms),
         Submission::Evidence(_) | Submission::Change(_) => None,
-    };
-    match expiry_ms {
+    }
+}
+
+fn check_expiry(submission: &Submission, ledger_time_ms: u64) -> Result<(), SubmitStatus> {
+    match find_expiry_ms(submission) {
         Some(expiry_ms) if expiry_ms <= ledger_time_ms => Err(SubmitStatus::Invalid {
             reason: format!("expiry_ms {expiry_ms} is not after ledger_time_ms {ledger_time_ms}"),
         }),

@@ -7,7 +7,7 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_market::Market;
 use vireo_protocol::{Configuration, Nullifier, Payment, Receipt, Submission};
 use vireo_prover::PaymentError;
-use vireo_runtime::{Effects, Priority};
+use vireo_runtime::{Effects, FileError, Priority};
 
 use crate::{
     accounts::{AccountIndex, Accounts},
@@ -24,6 +24,7 @@ use crate::{
     orders::{AttemptId, SignedAttempt},
     payments::PaymentIndex,
     storage::LogWriter,
+    venue_lists::{VenueLists, VenuesFile},
     venues::Venues,
 };
 
@@ -63,6 +64,11 @@ pub(crate) enum Completed {
         expiry_ms: u64,
         result: Result<Payment, PaymentError>,
     },
+    VenuesSaved {
+        caller: Caller,
+        account: AccountIndex,
+        result: Result<VenuesFile, FileError>,
+    },
     RevocationProved(Result<Payment, PaymentError>),
     /// A certified decision backs these claims.
     Verified(Vec<(Nullifier, crate::watcher::Notice)>),
@@ -86,6 +92,7 @@ pub(crate) struct Context {
     pub complete_account_count: usize,
     pub accounts: Accounts,
     pub venues: Venues,
+    pub venue_lists: VenueLists,
     pub auctions: AuctionRecorder,
     pub finished: FinishedIndex,
     pub payments: PaymentIndex,

@@ -24,6 +24,7 @@ mod refusals;
 mod rotation;
 mod storage;
 mod trades;
+mod venue_lists;
 mod venues;
 mod watcher;
 

@@ -14,6 +14,7 @@ use crate::{
     GatewayCore,
     api::{GatewayClient, MembersFile},
     front_end::{Credentials, Directory, FrontEnd, Listener, Protocol},
+    venue_lists::VenueLists,
 };
 
 /// Runs the gateway that `config` describes until SIGTERM, and calls `serve_front_end` for each front end that
@@ -78,6 +79,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         let anonymous_key = derive_anonymous_key(&node.secret).get_public_key();
         let core = GatewayCore::new(node, market.clone(), members)?
             .with_anonymous_key(anonymous_key)
+            .with_venue_lists(VenueLists::open(config.get_venues_file().expect("there is a members file"))?)
             .with_auction_archive(&config.data_directory, config.auction_byte_budget)?;
         Ok(MarketFollower::new(core, market, store, own_key, &seed).with_observer(update_directory))
     };

@@ -1,8 +1,8 @@
 //! Chooses venues and coordinators from what this gateway has observed of them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use vireo_crypto::PublicKey;
+use vireo_crypto::{PublicKey, hash};
 use vireo_market::messages::get_coordinator_index;
 use vireo_protocol::{Configuration, VenueId, limits::VENUE_COMMITTEE_SIZE};
 
@@ -134,24 +134,48 @@ impl Venues {
         self.nodes.get(key).copied()
     }
 
-    /// Returns the coordinators of `count` distinct venues, or of all if there are fewer.
+    /// Returns the active venues in an order that is fixed for `client`, so that its orders stay at one venue.
+    ///
+    /// A venue that sees an account's notes before and after a trade elsewhere can compute that trade's amounts. The
+    /// order is a rendezvous hash, so adding or retiring a venue moves only that venue's clients.
+    pub fn rank_venues(&self, client: &PublicKey) -> Vec<VenueId> {
+        let mut venues = self.active_venues.clone();
+        venues.sort_by_cached_key(|venue| hash("vireo/venue-rank", &(client, venue)));
+        venues
+    }
+
+    /// Returns the active venues in `list`, in order of preference for the next order.
+    pub fn rotate_venues(
+        &mut self,
+        now_ms: u64,
+        ledger_time_ms: u64,
+        list: &BTreeSet<VenueId>,
+    ) -> Vec<VenueId> {
+        let indexes = self.rotation.list_indexes(now_ms, ledger_time_ms, self.active_venues.len());
+        indexes
+            .into_iter()
+            .map(|index| self.active_venues[index])
+            .filter(|venue| list.contains(venue))
+            .collect()
+    }
+
+    /// Returns the coordinators of the first `count` of `venues`, or of all if there are fewer.
     ///
     /// A suspected or busy venue is chosen only if there is no other.
     pub fn select_coordinators(
         &mut self,
         now_ms: u64,
-        ledger_time_ms: u64,
+        mut venues: Vec<VenueId>,
         count: usize,
     ) -> Vec<DecisionNode> {
-        let mut indexes = self.rotation.list_indexes(now_ms, ledger_time_ms, self.active_venues.len());
         let mut coordinators = Vec::new();
-        while coordinators.len() < count && !indexes.is_empty() {
-            let is_available = |index: &usize| {
-                let venue = &mut self.venues[usize::from(self.active_venues[*index])];
+        while coordinators.len() < count && !venues.is_empty() {
+            let is_available = |venue: &VenueId| {
+                let venue = &mut self.venues[usize::from(*venue)];
                 now_ms >= venue.busy_until_ms && venue.health.admit_order(now_ms)
             };
-            let index = indexes.remove(indexes.iter().position(is_available).unwrap_or(0));
-            coordinators.push(self.select_member(now_ms, self.active_venues[index]));
+            let venue = venues.remove(venues.iter().position(is_available).unwrap_or(0));
+            coordinators.push(self.select_member(now_ms, venue));
         }
         coordinators
     }

@@ -16,6 +16,8 @@ use crate::{
 
 const MAGIC: [u8; 8] = *b"vireokey";
 const VERSION: u32 = 1;
+/// The venue lists go with the members file, since a gateway that lacks them would use any venue.
+const VENUES_FIELD: &str = "venue lists";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct KeyBackup {
@@ -60,7 +62,9 @@ pub fn export_keys(config: &NodeConfig, wrapping_key: &Secret, output_file: &Pat
     }
     let mut files = Zeroizing::new(KeyFiles::new());
     let node_files = list_key_files(config).map(|(field, path)| (field.to_owned(), path.to_owned()));
-    for (field, path) in node_files.chain(list_command_keys(config)?) {
+    let venues_file =
+        config.get_venues_file().filter(|path| path.exists()).map(|path| (VENUES_FIELD.to_owned(), path));
+    for (field, path) in node_files.chain(venues_file).chain(list_command_keys(config)?) {
         files.push((field, fs::read(&path).map_err(BackupError::from_io(&path))?));
     }
     let nonce: [u8; 12] = rand::random();
@@ -98,6 +102,7 @@ pub fn import_keys(config: &NodeConfig, wrapping_key: &Secret, backup_file: &Pat
         let node_file =
             list_key_files(config).find(|(other, _)| other == field).map(|(_, path)| path.to_owned());
         let path = (node_file.or_else(|| find_command_key(config, field)))
+            .or_else(|| config.get_venues_file().filter(|_| field == VENUES_FIELD))
             .ok_or_else(|| BackupError::MissingField(field.clone()))?;
         match fs::read(&path).map(Zeroizing::new) {
             Ok(existing) if *existing == *content => {}

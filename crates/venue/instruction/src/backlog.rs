@@ -54,6 +54,8 @@ struct Entry {
     byte_count: usize,
     leaves: Vec<Leaf>,
     open_count: usize,
+    /// The local time and the certified ledger time of its arrival.
+    arrival_times_ms: (u64, u64),
 }
 
 pub struct Backlog {
@@ -70,6 +72,7 @@ pub struct Backlog {
     finished_trades: ExecutedTrades,
     claims_in_flight: ClaimLoad,
     next_id: BatchId,
+    pub certified_time_ms: u64,
     events: Vec<BacklogEvent>,
 }
 
@@ -87,6 +90,7 @@ impl Backlog {
             finished_trades: ExecutedTrades::default(),
             claims_in_flight: ClaimLoad::default(),
             next_id: 0,
+            certified_time_ms: 0,
             events: Vec::new(),
         }
     }
@@ -131,8 +135,18 @@ impl Backlog {
             finished_indexes.extend(self.finished_trades.contains(&decision.trade_digest).then_some(index));
         }
         let leaves = vec![Leaf::default(); leaf_count];
-        self.entries
-            .insert(id, Entry { batch, verified: None, sender, byte_count, leaves, open_count: leaf_count });
+        self.entries.insert(
+            id,
+            Entry {
+                batch,
+                verified: None,
+                sender,
+                byte_count,
+                leaves,
+                open_count: leaf_count,
+                arrival_times_ms: (now_ms, self.certified_time_ms),
+            },
+        );
         self.roots.insert(root, id);
         *self.sender_byte_counts.entry(sender).or_default() += byte_count;
         self.events.push(BacklogEvent::Opened { id, root });
@@ -150,6 +164,9 @@ impl Backlog {
         self.verify_batch(id);
         let entry = self.entries.get(&id)?;
         let trades = entry.verified.as_ref()?.get_trades();
+        // A halt stops ledger time, and must not extend the life of a price.
+        let (arrival_ms, arrival_ledger_ms) = entry.arrival_times_ms;
+        let ledger_time_ms = ledger_time_ms.max(arrival_ledger_ms + now_ms.saturating_sub(arrival_ms));
         // One certificate under expired keys would make the ledger ignore a whole merged batch.
         let key_expiry_ms = self.configuration.find_expiry_ms(&entry.batch.certificate.get_key_set());
         let expired = (0..trades.len())

@@ -86,6 +86,12 @@ pub(super) struct Disk {
 #[derive(Clone, PartialEq, Eq)]
 pub struct DiskCopy(pub(super) Vec<(u64, Vec<u8>)>);
 
+impl DiskCopy {
+    pub fn from_entries(entries: impl IntoIterator<Item = Vec<u8>>) -> Self {
+        Self(entries.into_iter().map(|entry| (0, entry)).collect())
+    }
+}
+
 impl Disk {
     /// A copy reads the page cache, so it includes the unsynced entries.
     pub(super) fn create_copy(&self) -> DiskCopy {

@@ -7,6 +7,7 @@
 //! - A submission that a block names stays until that block's height is certified.
 
 mod fetcher;
+mod freshness;
 mod lane;
 mod metrics;
 mod queue;
@@ -28,6 +29,7 @@ use vireo_protocol::{EncodedSubmission, Submission, limits::SETTLEMENT_QUORUM, r
 pub(crate) use self::fetcher::Requirement;
 use self::{
     fetcher::Fetcher,
+    freshness::{Freshness, LedgerClock},
     lane::BlockUsage,
     queue::Queue,
     quotas::{ChallengerQuotas, find_challenger},
@@ -38,6 +40,7 @@ pub use self::{
     lane::{DisputeSubject, Lane},
     queue::{Round, RoundItem},
 };
+use crate::admission::find_expiry_ms;
 use crate::node_set::{NodeIndex, NodeSet};
 
 /// The number of certified blocks after which a submission that none of them included is dropped.
@@ -144,6 +147,8 @@ struct Entry {
     admission_height: u64,
     /// The greatest height of a block that names the submission.
     named_height: u64,
+    /// `None` except for instructions.
+    freshness: Option<Freshness>,
 }
 
 fn get_charged_bytes(encoded: &EncodedSubmission) -> usize {
@@ -161,6 +166,7 @@ pub(crate) enum Availability {
 pub(crate) struct Mempool {
     own_index: NodeIndex,
     certified_height: u64,
+    pub ledger_clock: LedgerClock,
     next_sequence: u64,
     entries: HashMap<Digest, Entry>,
     digests_by_sequence: BTreeMap<u64, Digest>,
@@ -183,6 +189,7 @@ impl Mempool {
         Self {
             own_index,
             certified_height,
+            ledger_clock: LedgerClock::default(),
             next_sequence: 0,
             entries: HashMap::new(),
             digests_by_sequence: BTreeMap::new(),
@@ -204,7 +211,7 @@ impl Mempool {
         &mut self,
         record: SubmissionRecord,
         named_height: u64,
-        derive: impl FnOnce(&EncodedSubmission) -> Result<(Lane, VerifiedSubmission), E>,
+        derive: impl FnOnce(&EncodedSubmission) -> Result<(Submission, VerifiedSubmission), E>,
     ) -> Result<(), E> {
         let SubmissionRecord { digest, sequence, admission_height, deadline_ms, encoded } = record;
         self.next_sequence = self.next_sequence.max(sequence + 1);
@@ -212,7 +219,8 @@ impl Mempool {
         if is_expired || self.is_certified(&digest) || self.entries.contains_key(&digest) {
             return Ok(());
         }
-        let (lane, verified) = derive(&encoded)?;
+        let (submission, verified) = derive(&encoded)?;
+        let (lane, freshness) = (Lane::from_submission(&submission), self.start_freshness(0, &submission));
         let mut holders = self.fetcher.remove(&digest).map(|missing| missing.holders).unwrap_or_default();
         holders.insert(self.own_index);
         let rank = Rank { lane, deadline_ms, sequence };
@@ -232,6 +240,7 @@ impl Mempool {
                 waiters,
                 admission_height,
                 named_height,
+                freshness,
             },
         );
         Ok(())
@@ -243,6 +252,17 @@ impl Mempool {
 
     pub fn is_finalized(&self, digest: &Digest) -> bool {
         self.finalized_heights.contains_key(digest)
+    }
+
+    fn start_freshness(&self, now_ms: u64, submission: &Submission) -> Option<Freshness> {
+        let expiry_ms =
+            find_expiry_ms(submission).filter(|_| matches!(submission, Submission::Instructions(_)))?;
+        Some(self.ledger_clock.start_freshness(now_ms, expiry_ms))
+    }
+
+    /// Returns whether this node must leave `digest` out of its block with the timestamp `wall_time_ms`.
+    pub fn is_stale(&self, digest: &Digest, now_ms: u64, wall_time_ms: u64) -> bool {
+        self.entries[digest].freshness.is_some_and(|freshness| freshness.has_ended(now_ms, wall_time_ms))
     }
 
     pub fn get_admission_height(&self, digest: &Digest) -> Option<u64> {
@@ -337,6 +357,7 @@ impl Mempool {
         let Candidate { digest, encoded, submission, lane, deadline_ms, subjects, .. } = candidate;
         let rank = Rank { lane, deadline_ms, sequence: self.next_sequence };
         self.next_sequence += 1;
+        let freshness = self.start_freshness(now_ms, &submission);
         let item = RoundItem { digest, submission, is_attested: false };
         self.queue.push(rank, item, source.get_key(), get_charged_bytes(&encoded));
         let missing = self.fetcher.remove(&digest);
@@ -352,6 +373,7 @@ impl Mempool {
             waiters: source.get_waiter().into_iter().collect(),
             admission_height: self.certified_height,
             named_height: 0,
+            freshness,
         };
         if entry.holders.len() >= SETTLEMENT_QUORUM {
             self.queue.promote(rank, true);

@@ -193,6 +193,7 @@ impl Replica {
             ledger_time_ms = last_header.ledger_time_ms,
             "certified"
         );
+        self.mempool.ledger_clock = last_header.into();
         self.mempool.set_certified_height(self.certified_height);
         for header in headers {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);

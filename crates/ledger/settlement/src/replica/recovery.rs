@@ -10,7 +10,7 @@ use vireo_protocol::{Configuration, Header};
 
 use super::{Barrier, ClaimWindows, Replica};
 use crate::{
-    Block, Lane, NodeIndex, SubmissionRecord,
+    Block, NodeIndex, SubmissionRecord,
     catch_up::CatchUp,
     certification::Certifier,
     chain::{Chain, ChainBase},
@@ -61,6 +61,7 @@ impl ReplicaRecovery {
             scheduled_height = header.height;
         }
         let mut mempool = Mempool::new(own_index, worker_count, certified_height);
+        mempool.ledger_clock = recovered.certified_header.as_ref().map(Into::into).unwrap_or_default();
         for block in chain.take_changes().finalized {
             mempool.mark_finalized(0, block.height, &block.submissions);
         }
@@ -105,10 +106,8 @@ impl ReplicaRecovery {
         let named_height = self.named_heights.get(&digest).copied().unwrap_or_default();
         let result = self.replica.mempool.restore(record, named_height, |encoded| {
             let submission = encoded.decode()?;
-            anyhow::Ok((
-                Lane::from_submission(&submission),
-                derive_submission(&self.replica.configuration, &submission)?,
-            ))
+            let verified = derive_submission(&self.replica.configuration, &submission)?;
+            anyhow::Ok((submission, verified))
         });
         result.with_context(|| format!("cannot restore submission {digest} from the submission log"))
     }

@@ -157,6 +157,8 @@ pub enum Call {
     ListMarketUpdates { first_index: u64 },
     CheckOrder { member: MemberId, order: NewOrder },
     CancelOrder { member: MemberId, order_id: String },
+    GetVenues { member: MemberId },
+    SetVenues { member: MemberId, venues: Vec<VenueId> },
 }
 
 impl_redacted_debug!(Call);
@@ -204,6 +206,7 @@ pub enum Reply {
     OrderChecked {
         is_new: bool,
     },
+    Venues(Vec<VenueId>),
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id that the caller chooses.

@@ -202,6 +202,17 @@ impl GatewayClient {
         call!(self, Call::SetKillSwitch { member, is_on }, Reply::Controls(controls) => controls)
     }
 
+    /// Returns the venues that the member trusts with its plaintext, or none if it has no list.
+    pub async fn get_venues(&self, member: MemberId) -> Result<Vec<VenueId>, ApiError> {
+        call!(self, Call::GetVenues { member }, Reply::Venues(venues) => venues)
+    }
+
+    /// Replaces that list, and returns once that is durable. No other venue then gets a new attempt or quote of the
+    /// member. Empty `venues` remove the list.
+    pub async fn set_venues(&self, member: MemberId, venues: Vec<VenueId>) -> Result<Vec<VenueId>, ApiError> {
+        call!(self, Call::SetVenues { member, venues }, Reply::Venues(venues) => venues)
+    }
+
     pub async fn decline_request(
         &self,
         member: MemberId,

@@ -21,6 +21,8 @@ pub struct InstrumentLimits {
 impl_redacted_debug!(InstrumentLimits);
 
 /// The gateway declines in place of a quote that breaks a limit, and signs no price.
+///
+/// `instruments` also bound the member's orders: a buy by `max_price`, a sale by `min_price`, and both by `max_quantity`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DealerLimits {
     /// How long the ledger honours a quote, at most. Without it, a quote expires with its request.
@@ -51,8 +53,8 @@ impl Default for DealerLimits {
 /// A change is synced before it is acknowledged, so it survives a restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Controls {
-    /// While it is on, the gateway declines every request to the member and refuses its new orders. What the
-    /// member has already signed stands until it expires.
+    /// While it is on, the gateway declines every request to the member, cancels its open orders and refuses its
+    /// new ones. A quote that it has already signed stands until it expires.
     pub is_kill_switch_on: bool,
     pub limits: DealerLimits,
 }

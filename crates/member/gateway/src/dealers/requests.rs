@@ -115,6 +115,9 @@ impl Dealers {
         {
             return send_decline(context, sender, digest, dealer);
         }
+        if !context.is_venue_trusted(dealer, venue) {
+            return send_decline(context, sender, digest, dealer);
+        }
         let ask = Ask { sender, venue, dealer, digest, request };
         if self.requests.contains_key(&digest) {
             self.add_ask(context, ask);

@@ -11,6 +11,7 @@ use crate::{
     dealers::{QuoteCall, get_controls, set_limits},
     orders::list_order_ids,
     reads::{get_balances, get_stream_head},
+    venue_lists::{get_venues, set_venues},
 };
 
 /// Returns the account that `call` acts for, which is the bond account unless it names a member.
@@ -27,6 +28,8 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         | Call::ListFailures { member, .. }
         | Call::ListOrderIds { member, .. }
         | Call::ListRequestInstruments { member, .. }
+        | Call::GetVenues { member }
+        | Call::SetVenues { member, .. }
         | Call::GetControls { member }
         | Call::SetDealerLimits { member, .. }
         | Call::SetKillSwitch { member, .. }
@@ -85,6 +88,8 @@ impl GatewayCore {
             {
                 reads.defer_call(context, caller, call, min_height)
             }
+            Call::GetVenues { .. } => Ok(Some(get_venues(context, account))),
+            Call::SetVenues { member, venues } => set_venues(context, caller, member, account, venues),
             Call::SubmitOrder { order, .. } => orders.submit_order(context, reads, caller, account, order),
             Call::CheckOrder { order, .. } => orders.check_order(context, account, &order),
             Call::CancelOrder { order_id, .. } => {

@@ -29,6 +29,7 @@ use crate::{
     payments::Payments,
     reads::Reads,
     storage::{flush_log, recover_state},
+    venue_lists::{VenueLists, finish_saving},
     venues::Venues,
     watcher::Watcher,
 };
@@ -61,6 +62,7 @@ impl GatewayCore {
             accounts: Accounts::new(&node.secret, &market, members)?,
             venues: Venues::new(&node.configuration, rng.random::<u16>().into()),
             auctions: Default::default(),
+            venue_lists: Default::default(),
             finished: Default::default(),
             payments: Default::default(),
             failures: Default::default(),
@@ -102,6 +104,11 @@ impl GatewayCore {
     ) -> anyhow::Result<Self> {
         self.context.auctions = AuctionRecorder::start(data_directory, byte_budget)?;
         Ok(self)
+    }
+
+    pub(crate) fn with_venue_lists(mut self, lists: VenueLists) -> Self {
+        self.context.venue_lists = lists;
+        self
     }
 
     /// Runs `run` with the driver's time and effects in the context.
@@ -205,6 +212,9 @@ impl GatewayCore {
             }
             Completed::Proved { nullifier, expiry_ms, result } => {
                 payments.handle_proof(context, &nullifier, expiry_ms, result)
+            }
+            Completed::VenuesSaved { caller, account, result } => {
+                finish_saving(context, caller, account, result)
             }
             Completed::RevocationProved(Ok(payment)) => {
                 _ = context.submit(&vireo_protocol::Submission::Payment(payment))

@@ -17,6 +17,7 @@ use crate::{
     finished::Fingerprint,
     identity::{compute_fingerprint, seal_fingerprint},
     storage::Change,
+    venue_lists::check_path_count,
     venues::DecisionNode,
 };
 
@@ -55,12 +56,20 @@ impl Orders {
         let Some(expiry_ms) = open.bounds.compute_expiry_ms(context) else {
             return self.fail_order(context, nullifier, Failure::Expired);
         };
+        let (client, path_count) = (open.stored.client, open.stored.order.path_count);
+        // The member's venue list may have changed while the order waited for notes.
+        if check_path_count(context, open.account, path_count).is_err() {
+            return self.fail_order(context, nullifier, Failure::Refused);
+        }
+        let venues = match context.get_venue_list(open.account).cloned() {
+            Some(list) => context.venues.rotate_venues(context.now_ms, ledger_time_ms, &list),
+            None => context.venues.rank_venues(&client),
+        };
+        let coordinators = context.venues.select_coordinators(context.now_ms, venues, path_count.into());
         let lease_end_ms = open.bounds.compute_lease_end_ms(context);
         open.inputs = inputs.to_vec();
         let OpenOrder { account, stored, history, phase, limits, .. } = open;
         let (account, order, number) = (&context.accounts[*account], &stored.order, stored.attempt_count);
-        let coordinators =
-            context.venues.select_coordinators(context.now_ms, ledger_time_ms, order.path_count.into());
         let create_line = |(line, &limit): (&NewOrderLine, _)| DraftLine {
             instrument: line.instrument.clone(),
             side: line.side,

@@ -9,11 +9,12 @@ use vireo_protocol::{
 
 use super::limits::compute_limits;
 use crate::{
-    accounts::AccountIndex,
+    accounts::{Account, AccountIndex},
     api::{
         ApiError, DealerLimits, ErrorCode, MAX_LIFETIME_MS, MIN_LIFETIME_MARGIN_MS, NewOrder, NewOrderLine,
     },
     context::{Context, check_id, create_argument_error},
+    venue_lists::check_path_count,
 };
 
 /// Returns the accounts of the dealers that `order` of `client` names and that are not suspended.
@@ -37,9 +38,10 @@ pub(super) fn validate_hosted_order(
     account: AccountIndex,
     order: &NewOrder,
 ) -> Result<Vec<u64>, ApiError> {
-    let account = &context.accounts[account];
-    let client = account.member.as_ref().expect("only members have orders");
-    validate_order(&context.configuration, &context.market, client, &account.controls.limits, order)
+    let Account { member, controls, .. } = &context.accounts[account];
+    let client = member.as_ref().expect("only members have orders");
+    let limits = validate_order(&context.configuration, &context.market, client, &controls.limits, order)?;
+    check_path_count(context, account, order.path_count).map(|()| limits)
 }
 
 /// Returns the limit that each line of `order` signs, if `client` may send it under its own `controls`.

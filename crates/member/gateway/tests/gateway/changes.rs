@@ -165,6 +165,8 @@ fn trade_for_an_admitted_member_in_a_listed_instrument_and_restore_both_after_a_
     bond.coupon_percent = "7.75".parse().unwrap();
     let mut order = create_order("a", MILLION, Mode::Optimistic);
     order.lines[0].instrument = instrument.id.clone();
+    let submit_without_limit = Call::SubmitOrder { member: member.id.clone(), order: order.clone() };
+    order.lines[0].limit_price = instrument.parse_price("100").ok();
     let submit = Call::SubmitOrder { member: member.id.clone(), order };
     assert_eq!(fixture.send_call(NEW_CLIENT, submit.clone()).unwrap_err().code, ErrorCode::Unauthorized);
 
@@ -172,6 +174,8 @@ fn trade_for_an_admitted_member_in_a_listed_instrument_and_restore_both_after_a_
     change_market(&mut fixture, MarketChange::ListInstrument { instrument, issuer_indexes: [].into() });
     fixture.deposit_notes(NEW_CLIENT, "USD", &[2 * MILLION]);
     fixture.deposit_notes(DEALERS[1], "NEW", &[MILLION]);
+    let error = fixture.send_call(NEW_CLIENT, submit_without_limit).unwrap_err();
+    assert!(error.message.contains("no reference_price for instrument NEW"), "{error}");
     fixture.send_call(NEW_CLIENT, submit).unwrap();
     let lines = fixture.wait_for_settlement("a", DEALERS[1]).lines;
     assert_eq!(lines[0].accrued, 3_516_984);

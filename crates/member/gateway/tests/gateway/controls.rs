@@ -145,12 +145,12 @@ fn decline_open_requests_and_refuse_new_orders_with_the_kill_switch() {
     let request_id = wait_for_request(&mut fixture, &order);
 
     set_kill_switch(&mut fixture, BEST_DEALER, true);
-    set_kill_switch(&mut fixture, CLIENT, true);
 
     let declined = QuoteState::Declined(DeclineReason::KillSwitch);
     assert_eq!(send_quote(&mut fixture, request_id, &["99"], None), Ok(Reply::Quote(declined)));
     fixture.wait_for_settlement("a", DEALERS[0]);
     assert_eq!(fixture.list_quote_states(BEST_DEALER), [declined]);
+    set_kill_switch(&mut fixture, CLIENT, true);
     assert!(fixture.submit_order(&order).unwrap().status.is_final());
     let error = fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap_err();
     assert_eq!(error.code, ErrorCode::Refused);

@@ -44,6 +44,7 @@ impl InstructionCore {
                 LedgerUpdate::Receipt { receipt, .. } => self.handle_receipt(now_ms, &receipt),
                 LedgerUpdate::Withheld { .. } => {}
                 LedgerUpdate::Complete(header) => {
+                    self.backlog.certified_time_ms = header.ledger_time_ms;
                     self.defender.prune_witnesses(header.ledger_time_ms);
                     self.load_key_share(now_ms);
                 }

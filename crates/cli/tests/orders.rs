@@ -1,0 +1,132 @@
+//! Orders on real processes, while the ledger halts or the gateway returns with an old or empty disk.
+
+mod http;
+mod support;
+
+use std::{fs, process::Command, thread, time::Duration};
+
+use serde_json::Value;
+use vireo_harness::{
+    network::Profile,
+    sandbox::{create_sandbox_spec, fund_sandbox},
+};
+
+use self::{
+    http::call_api,
+    support::{TestDirectory, TestNetwork, wait_until},
+};
+
+const GATEWAY: &str = "gateway-client-0";
+const TERMS: &str = "--instrument ZZ0000000016 --dealer auto-dealer-1";
+const BUY: &str = "--side buy --quantity 1000";
+/// More than the client holds at first.
+const SELL: &str = "--side sell --quantity 1000";
+
+impl TestNetwork {
+    fn start(profile: &str) -> Self {
+        let directory = TestDirectory::for_member("client-1");
+        directory.create_network(&create_sandbox_spec(Profile::parse_argument(profile).unwrap()));
+        directory.start_network()
+    }
+
+    #[track_caller]
+    fn submit_order(&self, order_id: &str, options: &str, expected_status: i32) -> Value {
+        self.read_json(&format!("order submit --id {order_id} {TERMS} {options}"), expected_status)[0].take()
+    }
+
+    /// Kills the gateway, and starts it on the data in the directory `copy`, or on none.
+    fn replace_data(&self, copy: Option<&str>) {
+        let data_directory = self.network.get_layout().get_data_directory(GATEWAY);
+        self.network.kill_node(GATEWAY).unwrap();
+        fs::remove_dir_all(&data_directory).unwrap();
+        if let Some(copy) = copy {
+            fs::rename(self.get_path(copy), data_directory).unwrap();
+        }
+        self.network.restart_node(GATEWAY).unwrap();
+        self.runtime.block_on(self.network.wait_until_ready()).unwrap();
+    }
+
+    /// Returns the ids of the final failures among the REST events after `cursor`, and moves it past them.
+    fn read_failures(&self, cursor: &mut String) -> Vec<String> {
+        let gateways = &self.network.get_endpoints().gateways;
+        let gateway = gateways.iter().find(|gateway| gateway.member_id.as_str() == "client-1").unwrap();
+        let (_, page) =
+            call_api("GET", &format!("{}/v1/events?cursor={cursor}", gateway.rest_url), &gateway.token, "");
+        let events = page["items"].as_array().unwrap();
+        *cursor = events.last().unwrap()["cursor"].as_str().unwrap().to_owned();
+        let failures = events.iter().filter(|event| event["status"] == "failed" && event["is_final"] == true);
+        failures.map(|event| event["order_id"].as_str().unwrap().to_owned()).collect()
+    }
+}
+
+#[test]
+fn trade_no_order_that_was_stopped_during_a_halt() {
+    let test = TestNetwork::start("1x1x1");
+    test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
+    let long_buy = format!("{BUY} --lifetime-ms 600000");
+    test.submit_order("before", &long_buy, 0);
+    let nodes: Vec<_> = (0..6).map(|index| format!("settlement-{index}")).collect();
+    nodes.iter().for_each(|node| test.network.pause_node(node).unwrap());
+
+    test.submit_order("default", &format!("{BUY} --no-wait --member client-2"), 0);
+    test.submit_order("cancelled", &format!("{long_buy} --no-wait"), 0);
+    test.submit_order("kept", &format!("{long_buy} --no-wait"), 0);
+    // The venue can match the orders before one is cancelled and the default lifetime ends.
+    thread::sleep(Duration::from_secs(1));
+    test.run_vireo("order cancel cancelled --no-wait");
+    wait_until(|| {
+        !test.create_command("order status default --member client-2").output().unwrap().status.success()
+    });
+    nodes.iter().for_each(|node| test.network.resume_node(node).unwrap());
+
+    assert_eq!(test.read_json("order cancel cancelled", 0)[0]["status"], "cancelled");
+    assert_eq!(test.read_json("order status default --follow --member client-2", 1)[0]["status"], "expired");
+    assert_eq!(test.read_json("order status kept --follow", 0)[0]["status"], "settled");
+    assert_eq!(test.read_json("order cancel kept", 1)[0]["status"], "settled");
+}
+
+#[test]
+fn keep_final_answers_ids_cursors_and_venue_lists_on_an_old_or_empty_disk() {
+    let test = TestNetwork::start("2x1x1");
+    let deposit = |member: &str, asset: &str| {
+        test.run_vireo(&format!("issuer deposit --id {member} --to {member} --asset {asset} --amount 10000"))
+    };
+    deposit("auto-dealer-1", "USD");
+    test.run_vireo("order venues --set 1");
+    test.submit_order("failed", &format!("{SELL} --no-wait"), 0);
+    let data_directory = test.network.get_layout().get_data_directory(GATEWAY);
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .args([data_directory, test.get_path("copy")])
+            .status()
+            .unwrap()
+            .success()
+    );
+    test.submit_order("lost", SELL, 1);
+    let mut cursor = "start".to_owned();
+    assert_eq!(test.read_failures(&mut cursor), ["failed", "lost"]);
+    deposit("client-1", "ZZ0000000016");
+    let long_sell = format!("{SELL} --lifetime-ms 600000");
+    let trade = test.submit_order("traded", &long_sell, 0);
+    assert_eq!(trade["mode"], "proven");
+
+    for (copy, order_id) in [(Some("copy"), "after-rollback"), (None, "after-wipe")] {
+        test.replace_data(copy);
+
+        assert!(test.submit_order("traded", BUY, 1).to_string().contains("in use with other arguments"));
+        assert_eq!(test.submit_order("traded", &long_sell, 0), trade);
+        test.submit_order(order_id, "--side sell --quantity 9001000", 1);
+        assert_eq!(test.read_failures(&mut cursor), [order_id]);
+        assert_eq!(test.read_json("trade list", 0).as_array().unwrap().len(), 1);
+        assert!(test.run_vireo("order venues").ends_with("venues: 1\n"));
+    }
+
+    let arguments = format!("--config net/nodes/{GATEWAY}/config.toml --wrapping-key-file wrapping.key");
+    test.run_vireo(&format!("backup export-keys {arguments} --output backup.keys"));
+    fs::remove_file(test.get_path(&format!("net/nodes/{GATEWAY}/venues.json"))).unwrap();
+    test.run_vireo(&format!("backup import-keys backup.keys {arguments}"));
+    test.replace_data(None);
+    assert!(test.run_vireo("order venues").ends_with("venues: 1\n"));
+    assert!(test.run_vireo("order venues --clear").contains("no venue list"));
+}

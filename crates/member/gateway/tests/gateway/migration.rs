@@ -1,0 +1,78 @@
+//! A gateway starts on a log of version 3. The entries are tuples, so that no change to a type can change them.
+
+use borsh::BorshSerialize;
+use vireo_crypto::hash;
+use vireo_gateway::api::*;
+use vireo_protocol::{Mode, compute_order_nullifier, wire::encode};
+use vireo_prover::testing::derive_test_keys;
+use vireo_runtime::simulation::DiskCopy;
+
+use crate::fixture::*;
+
+const EMPTY_LIST: u32 = 0;
+
+fn create_test_order(order_id: &str) -> NewOrder {
+    create_order(order_id, MILLION, Mode::Proven)
+}
+
+fn create_terms(order_id: &str) -> impl BorshSerialize + use<> {
+    let NewOrder { order_id, reference, lines, dealers, mode, .. } = create_test_order(order_id);
+    let line = (lines[0].instrument.clone(), lines[0].side, lines[0].quantity, None::<u64>);
+    (order_id, reference, vec![line], dealers, mode, 1u8, None::<()>)
+}
+
+#[test]
+fn recover_the_open_and_failed_orders_of_a_version_3_log() {
+    let (mut fixture, gateway, keys) =
+        (Fixture::new_funded(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
+    fixture.submit_order(&create_test_order("traded")).unwrap();
+    let trade = fixture.wait_for_settlement("traded", DEALERS[1]);
+    let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
+    let compute_nullifier =
+        |id| compute_order_nullifier(&network_id, &client, &keys.viewing_key.derive_order_tag(id));
+    let create_stored_order = |id| (client, create_terms(id), 0u16, 0u64);
+    let create_finished = |id| {
+        let digest = hash("vireo/call-fingerprint", &create_terms(id));
+        (Some(1 | u64::from_le_bytes(*digest.0.first_chunk().unwrap())), 0u8, Failure::Unfunded)
+    };
+    let checkpoint = (
+        EMPTY_LIST,
+        vec![(*compute_nullifier("old").0.first_chunk::<16>().unwrap(), create_finished("old"), None::<()>)],
+        vec![(client, "old", compute_nullifier("old"), Failure::Unfunded)],
+        vec![create_stored_order("traded"), create_stored_order("recent")],
+        EMPTY_LIST,
+    );
+    let changes = (
+        3u32,
+        (2u8, compute_nullifier("recent"), create_finished("recent")),
+        (0u8, create_stored_order("open")),
+        (1u8, compute_nullifier("open"), 7_000u64),
+    );
+    let entries =
+        [encode(&(3u32, network_id, 1u64, 2u8, checkpoint)), encode(&(3u32, network_id, 1u64, 0u8, changes))];
+    fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(entries));
+
+    // The second start reads a log with entries of both versions.
+    for _ in 0..2 {
+        fixture.simulation.restart_node(gateway);
+
+        assert_eq!(fixture.wait_for_failure("open"), Failure::Expired);
+        let [unfunded, expired] = [Failure::Unfunded, Failure::Expired]
+            .map(|failure| OrderState::Failed { failure, is_final: true });
+        let traded = OrderState::Traded(trade.clone());
+        for (order_id, expected) in
+            [("old", &unfunded), ("recent", &unfunded), ("open", &expired), ("traded", &traded)]
+        {
+            assert_eq!(&fixture.submit_order(&create_test_order(order_id)).unwrap().status.state, expected);
+            assert_eq!(
+                fixture.submit_order(&create_order(order_id, 1, Mode::Proven)).unwrap_err().code,
+                ErrorCode::Conflict
+            );
+        }
+        let reply =
+            fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag: None });
+        let Ok(Reply::Failures(orders)) = reply else { panic!("unexpected reply {reply:?}") };
+        assert_eq!(orders.iter().map(|order| &order.order_id).collect::<Vec<_>>(), ["old", "recent", "open"]);
+        assert_eq!(fixture.count_trades(), 1);
+    }
+}

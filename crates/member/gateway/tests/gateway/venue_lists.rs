@@ -1,0 +1,91 @@
+//! Which venues see a member's orders.
+
+use std::{cell::Cell, rc::Rc};
+
+use vireo_gateway::api::*;
+use vireo_protocol::{Mode, VenueId};
+
+use crate::fixture::*;
+
+pub fn set_venues(
+    fixture: &mut Fixture,
+    member: &'static str,
+    venues: &[VenueId],
+) -> Result<Reply, ErrorCode> {
+    let call = Call::SetVenues { member: parse_member(member), venues: venues.to_vec() };
+    fixture.send_call(member, call).map_err(|error| error.code)
+}
+
+/// Returns how many trades another venue can compute from the notes that it saw before and after them.
+fn count_exposed_trades(mut fixture: Fixture) -> usize {
+    for index in 0..8 {
+        let order_id = format!("order-{index}");
+        fixture.submit_order(&create_order(&order_id, 12_345_600 + 7_777_700 * index, Mode::Proven)).unwrap();
+        fixture.wait_for_settlement(&order_id, DEALERS[1]);
+        fixture.run_for(200 + 100 * (index % 3));
+    }
+    let venues: Vec<_> = fixture.auctions.iter().map(|(venue, _)| *venue).collect();
+    venues.windows(3).filter(|venues| venues[0] == venues[2] && venues[0] != venues[1]).count()
+}
+
+#[test]
+fn hide_the_amounts_of_a_trade_from_the_other_venue() {
+    assert_eq!(count_exposed_trades(Fixture::new_funded(7)), 0);
+
+    let mut control = Fixture::new_funded(7);
+    set_venues(&mut control, CLIENT, &[0, 1]).unwrap();
+    assert!(count_exposed_trades(control) > 0);
+}
+
+#[test]
+fn send_nothing_to_an_unlisted_venue_even_if_the_listed_one_is_down() {
+    for (listed, unlisted) in [(0, 1), (1, 0)] {
+        let mut fixture = Fixture::new_funded(1);
+        let (message_count, nodes) =
+            (Rc::new(Cell::new(0)), fixture.network.configuration.venues[unlisted].decision_nodes);
+        let (counter, gateway) = (message_count.clone(), get_gateway(CLIENT));
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            counter.update(|count| count + usize::from(*sender == gateway && nodes.contains(&envelope.peer)));
+            true
+        });
+        assert_eq!(set_venues(&mut fixture, CLIENT, &[listed]), Ok(Reply::Venues(vec![listed])));
+
+        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+        assert_eq!(fixture.wait_for_settlement("a", DEALERS[1]).venue, listed);
+        (0..7).for_each(|index| fixture.simulation.crash_node(get_decision_node(listed, index)));
+        fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
+
+        assert_eq!((fixture.wait_for_failure("b"), message_count.get()), (Failure::Expired, 0));
+        set_venues(&mut fixture, CLIENT, &[]).unwrap();
+        fixture.submit_order(&create_order("c", MILLION, Mode::Proven)).unwrap();
+        assert_eq!(usize::from(fixture.wait_for_settlement("c", DEALERS[1]).venue), unlisted);
+    }
+}
+
+#[test]
+fn refuse_an_unknown_venue_and_more_paths_than_listed_venues() {
+    let mut fixture = Fixture::new_funded(2);
+
+    assert_eq!(set_venues(&mut fixture, CLIENT, &[0, 2]), Err(ErrorCode::InvalidArgument));
+    set_venues(&mut fixture, CLIENT, &[0]).unwrap();
+
+    let error = fixture.submit_order(&NewOrder { path_count: 2, ..create_order("a", MILLION, Mode::Proven) });
+    assert_eq!(error.unwrap_err().code, ErrorCode::Refused);
+}
+
+#[test]
+fn decline_for_a_dealer_at_a_venue_that_it_has_not_listed() {
+    let mut fixture = Fixture::new_funded(3);
+    set_venues(&mut fixture, DEALERS[1], &[0]).unwrap();
+
+    for (order_id, venue, winner, expected_quote_count) in [("a", 1, DEALERS[0], 1), ("b", 0, DEALERS[1], 2)]
+    {
+        set_venues(&mut fixture, CLIENT, &[venue]).unwrap();
+        fixture.submit_order(&create_order(order_id, MILLION, Mode::Proven)).unwrap();
+        fixture.wait_for_settlement(order_id, winner);
+
+        let responses = &fixture.auctions.last().unwrap().1.responses;
+        let quote_count = responses.iter().filter_map(|response| response.as_quote()).count();
+        assert_eq!((responses.len(), quote_count), (2, expected_quote_count));
+    }
+}
