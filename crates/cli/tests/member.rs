@@ -30,8 +30,9 @@ const WORKLOAD_FILES: [(&str, &str); 6] = [
     ("members.csv", "member_id,role\nD1,dealer\nD2,dealer\nC1,client\nC2,client\n"),
     (
         "instruments.csv",
-        "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date\n\
-         US91282CLF67,bond,USD,,4,2,30/360-US,2020-05-15,2030-05-15\nEURUSD,fx,USD,EUR,,,,,\n",
+        "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date,\
+         reference_price\n\
+         US91282CLF67,bond,USD,,4,2,30/360-US,2020-05-15,2030-05-15,99.5\nEURUSD,fx,USD,EUR,,,,,,1.08\n",
     ),
     ("holdings.csv", "member_id,asset,amount\n"),
     (

@@ -41,7 +41,7 @@ impl ExchangeRate {
 }
 
 impl Workload {
-    /// Returns the stated reference data, completed for every instrument and its currencies.
+    /// Returns the stated reference data, completed for every quoted instrument and every currency.
     ///
     /// A missing price is the median quote. A missing collar admits every quote, and is at least the default. A
     /// missing currency value follows from the FX prices, and is 1 for a currency that has none.
@@ -57,8 +57,7 @@ impl Workload {
                     .into_iter()
                     .flatten(),
             );
-            // An instrument without quotes never trades, so any price serves.
-            let encoded_price = known_price.unwrap_or(PRICE_SCALE);
+            let Some(encoded_price) = known_price else { continue };
             let extreme_quotes = quotes.first().into_iter().chain(quotes.last());
             let collars = extreme_quotes.map(|&quote| Collar::from_deviation(encoded_price, quote));
             let collar_percent = stated.collar_percent.unwrap_or(collars.fold(Collar::DEFAULT, Collar::max));
