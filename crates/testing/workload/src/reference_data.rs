@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use vireo_market::{
-    Collar, Currency, Instrument, InstrumentKind, PRICE_SCALE, ReferenceData, ReferencePrice, ReferenceValue,
+    Collar, Currency, Instrument, InstrumentKind, ReferenceData, ReferencePrice, ReferenceValue,
 };
 
 use crate::{OrderLine, Workload};

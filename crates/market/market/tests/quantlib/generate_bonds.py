@@ -1,4 +1,4 @@
-"""Print seeded bonds with QuantLib's accrued interest per 100 of face, as one JSON object for each line."""
+"""Print seeded bonds with QuantLib's accrued interest per 100 of face, as JSON lines."""
 
 import json
 import random
@@ -26,7 +26,9 @@ def generate_bond(rng: random.Random, calendar: Any) -> dict[str, Any]:
     anchor = ql.Date.endOfMonth(anchor) if uses_month_ends else anchor
 
     def compute_regular_date(index: int) -> Any:
-        return ql.NullCalendar().advance(anchor, index * 12 // frequency, ql.Months, ql.Unadjusted, uses_month_ends)
+        return ql.NullCalendar().advance(
+            anchor, index * 12 // frequency, ql.Months, ql.Unadjusted, uses_month_ends
+        )
 
     def draw_date(start: Any, end: Any) -> Any:
         return start + rng.randint(1, end - start - 1)
@@ -63,8 +65,9 @@ def generate_bond(rng: random.Random, calendar: Any) -> dict[str, Any]:
 
     dates, accrued = list(create_schedule(issue_date)), {}
     for index in (0, rng.randrange(len(dates) - 1), len(dates) - 2):
-        # With an irregular last period, QuantLib's ICMA amounts near maturity change if the first period is long. No
-        # period depends on an earlier one, so the later periods come from the same bond with a short first period.
+        # With an irregular last period, QuantLib's ICMA amounts near maturity change if the first period
+        # is long. No period depends on an earlier one, so the later periods come from the same bond with a
+        # short first period.
         bond = create_bond(create_schedule(issue_date if index == 0 else max(issue_date, anchor - 40)))
         start, end = dates[index : index + 2]
         ex_date = calendar.advance(end, -ex_dividend_days, ql.Days)

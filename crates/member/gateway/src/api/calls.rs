@@ -5,7 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
-use vireo_market::{Asset, CommittedUpdate, Currency, Date, InstrumentId, MemberId, ReferenceValue};
+use vireo_market::{
+    Asset, CommittedUpdate, Currency, Date, InstrumentId, MemberId, PricePublication, ReferenceValue,
+};
 use vireo_protocol::{
     BondBalance, Mode, Nullifier, Receipt, Side, VenueId, VenueStatus,
     wire::{Channel, Message},
@@ -134,31 +136,106 @@ pub struct NewPayment {
 /// [`super::GatewayClient`] has a documented method for each call.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Call {
-    SubmitOrder { member: MemberId, order: NewOrder },
-    GetOrder { member: MemberId, order_id: String },
-    Quote { member: MemberId, request_id: Digest, prices: Vec<u64>, lifetime_ms: Option<u64> },
-    Decline { member: MemberId, request_id: Digest },
-    GetBalances { member: MemberId, min_height: u64 },
-    SubmitPayment { member: MemberId, payment: NewPayment },
-    ListReceipts { member: MemberId, first_sequence: u64, max_count: u32 },
-    Challenge { claims: Vec<Nullifier> },
-    WithdrawBond { operation_id: String, amount: u64 },
-    GetBond { account: PublicKey, min_height: u64 },
-    GetVenue { venue: VenueId, min_height: u64 },
-    ListTradeUpdates { member: MemberId, first_sequence: u64 },
+    SubmitOrder {
+        member: MemberId,
+        order: NewOrder,
+    },
+    GetOrder {
+        member: MemberId,
+        order_id: String,
+    },
+    Quote {
+        member: MemberId,
+        request_id: Digest,
+        prices: Vec<u64>,
+        lifetime_ms: Option<u64>,
+    },
+    Decline {
+        member: MemberId,
+        request_id: Digest,
+    },
+    GetBalances {
+        member: MemberId,
+        min_height: u64,
+    },
+    SubmitPayment {
+        member: MemberId,
+        payment: NewPayment,
+    },
+    ListReceipts {
+        member: MemberId,
+        first_sequence: u64,
+        max_count: u32,
+    },
+    Challenge {
+        claims: Vec<Nullifier>,
+    },
+    WithdrawBond {
+        operation_id: String,
+        amount: u64,
+    },
+    GetBond {
+        account: PublicKey,
+        min_height: u64,
+    },
+    GetVenue {
+        venue: VenueId,
+        min_height: u64,
+    },
+    ListTradeUpdates {
+        member: MemberId,
+        first_sequence: u64,
+    },
     PollEvents(EventPoll),
-    GetStreamHead { member: MemberId, min_height: u64 },
-    ListFailures { member: MemberId, after_tag: Option<u64> },
-    ListOrderIds { member: MemberId, nullifiers: Vec<Nullifier> },
-    GetControls { member: MemberId },
-    ListRequestInstruments { member: MemberId, request_id: Digest },
-    SetDealerLimits { member: MemberId, limits: DealerLimits },
-    SetKillSwitch { member: MemberId, is_on: bool },
-    ListMarketUpdates { first_index: u64 },
-    CheckOrder { member: MemberId, order: NewOrder },
-    CancelOrder { member: MemberId, order_id: String },
-    GetVenues { member: MemberId },
-    SetVenues { member: MemberId, venues: Vec<VenueId> },
+    GetStreamHead {
+        member: MemberId,
+        min_height: u64,
+    },
+    ListFailures {
+        member: MemberId,
+        after_tag: Option<u64>,
+    },
+    ListOrderIds {
+        member: MemberId,
+        nullifiers: Vec<Nullifier>,
+    },
+    GetControls {
+        member: MemberId,
+    },
+    ListRequestInstruments {
+        member: MemberId,
+        request_id: Digest,
+    },
+    SetDealerLimits {
+        member: MemberId,
+        limits: DealerLimits,
+    },
+    SetKillSwitch {
+        member: MemberId,
+        is_on: bool,
+    },
+    ListMarketUpdates {
+        first_index: u64,
+    },
+    /// Returns the latest price publication, if it is after `published_unix_ms`.
+    GetPricePublication {
+        published_unix_ms: u64,
+    },
+    CheckOrder {
+        member: MemberId,
+        order: NewOrder,
+    },
+    CancelOrder {
+        member: MemberId,
+        order_id: String,
+    },
+    GetVenues {
+        member: MemberId,
+    },
+    SetVenues {
+        member: MemberId,
+        venues: Vec<VenueId>,
+    },
 }
 
 impl_redacted_debug!(Call);
@@ -203,6 +280,7 @@ pub enum Reply {
     Controls(Controls),
     Instruments(Vec<InstrumentId>),
     MarketUpdates(Vec<CommittedUpdate>),
+    PricePublication(Option<Arc<PricePublication>>),
     OrderChecked {
         is_new: bool,
     },

@@ -103,16 +103,19 @@ impl GatewayClient {
         })
     }
 
-    /// Returns `market` with the updates that the gateway has applied since.
+    /// Returns `market` with the updates and the price publication that the gateway has applied since.
     pub async fn update_market(&self, mut market: Market) -> Result<Market, ApiError> {
         loop {
             let call = Call::ListMarketUpdates { first_index: market.get_sequence() };
             let updates = call!(self, call, Reply::MarketUpdates(updates) => updates)?;
             if updates.is_empty() {
-                return Ok(market);
+                break;
             }
             market = updates.iter().fold(market, |market, update| market.apply_update(update));
         }
+        let call = Call::GetPricePublication { published_unix_ms: market.get_published_unix_ms() };
+        let publication = call!(self, call, Reply::PricePublication(publication) => publication)?;
+        Ok(publication.and_then(|publication| market.apply_publication(publication)).unwrap_or(market))
     }
 
     /// Returns once the order is durable. A duplicate returns the original's status, and an order that reuses

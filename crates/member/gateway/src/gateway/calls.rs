@@ -42,6 +42,7 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         Call::GetBond { .. }
         | Call::GetVenue { .. }
         | Call::PollEvents(_)
+        | Call::GetPricePublication { .. }
         | Call::ListMarketUpdates { .. } => accounts.authorize_reader(key).map(|()| BOND_ACCOUNT),
     }
 }
@@ -129,6 +130,12 @@ impl GatewayCore {
             }
             Call::GetBond { account, .. } => reads.read_bond(context, caller, account),
             Call::GetVenue { venue, .. } => reads.read_venue(context, caller, venue),
+            Call::GetPricePublication { published_unix_ms } => {
+                let publication = context.market.history.publication.clone();
+                Ok(Some(Reply::PricePublication(
+                    publication.filter(|latest| latest.published_unix_ms > published_unix_ms),
+                )))
+            }
             Call::ListMarketUpdates { first_index } => {
                 Ok(Some(Reply::MarketUpdates(context.market.list_updates(first_index).to_vec())))
             }
