@@ -38,10 +38,7 @@ fn run_role(config: &NodeConfig, clock: Arc<dyn WallClock>) -> Result<()> {
         Role::Issuer => vireo_issuer::run_issuer_node(config, async |front_end| {
             vireo_rest::serve_issuer(config, front_end).await
         }),
-        Role::Quoter => {
-            check_test_network(config, "role quoter")?;
-            vireo_harness::sandbox::run_quoter_node(config)
-        }
+        Role::Quoter => vireo_harness::sandbox::run_quoter_node(config),
         Role::Challenger => vireo_harness::run_challenger_node(config),
     }
 }

@@ -7,10 +7,10 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use serde_json::json;
-use vireo_runtime::Role;
 use vireo_crypto::PublicKey;
 use vireo_issuer::IssuerClient;
 use vireo_protocol::Nullifier;
+use vireo_runtime::Role;
 
 use self::{
     book::{MovementArguments, SupplyArguments, print_movements, read_supplies, reconcile_supply},
@@ -139,7 +139,11 @@ async fn connect_to_issuer(network: &NetworkFiles) -> Result<IssuerClient> {
 fn find_bond_account(network: &NetworkFiles, name: &str) -> Result<PublicKey, InvalidArgument> {
     let venue =
         name.strip_prefix("venue-").and_then(|index| network.configuration.get_venue(index.parse().ok()?));
-    let node = network.endpoints.get_node(name).ok().filter(|node| matches!(node.role, Role::Gateway | Role::Challenger | Role::Issuer));
+    let node = network
+        .endpoints
+        .get_node(name)
+        .ok()
+        .filter(|node| matches!(node.role, Role::Gateway | Role::Challenger | Role::Issuer));
     (venue.map(|venue| venue.bond_account).or(node.map(|node| node.key)).or(name.parse().ok())).ok_or_else(
         || {
             InvalidArgument::new(

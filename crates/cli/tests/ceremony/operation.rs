@@ -67,6 +67,11 @@ fn trade_on_settlement_nodes_that_only_the_settlement_executable_operates() {
     let root = TempDir::new().unwrap();
     let firms = run_ceremony(root.path(), &find_settlement_executable());
     let (firm, host) = (&firms[10], &firms[10].host);
+    let client = &firms[7];
+    client.run_command(&format!(
+        "ceremony configure-node --name gateway-client-0 --rest-address {}:7100",
+        client.host
+    ));
     let configure_node = "ceremony configure-node --name settlement-0";
     firm.run_command(&format!(
         "{configure_node} --metrics-address {host}:7100 --console-address {host}:7101 --set log_format=json --set worker_thread_count=2"
@@ -105,7 +110,9 @@ fn trade_on_settlement_nodes_that_only_the_settlement_executable_operates() {
         [&firms[0], &firms[1], firm],
         "replace-operators --threshold 2 --operators operator-0 operator-1 operator-2",
     );
-    settle_a_trade(&firms[7], &firms[8], &firms[9]);
+    settle_a_trade(client, &firms[8], &firms[9]);
+    let gateway = Endpoints::load(&client.directory).unwrap().gateways.remove(0);
+    fetch_text(&format!("{}/v1/orders/A1", gateway.rest_url), gateway.token.expose_text()).unwrap();
 }
 
 #[test]
