@@ -14,6 +14,15 @@ pub enum PaymentKind {
     Transfer,
     /// A transfer whose first payout goes to its assets' issuer, who countersigns, and creates no notes.
     Withdrawal,
+    /// A withdrawal whose second and last payout is one new note for the sender, which the same issuer creates.
+    Redemption,
+}
+
+impl PaymentKind {
+    /// Returns whether the first payout goes to its assets' issuer, who countersigns.
+    pub fn returns_to_issuer(self) -> bool {
+        matches!(self, Self::Withdrawal | Self::Redemption)
+    }
 }
 
 /// The outputs of a payment that go to one account.
@@ -58,7 +67,7 @@ pub fn compute_payment_nullifier(
 pub struct Payment {
     pub body: PaymentAuthorization,
     pub signature: Signature,
-    /// Present exactly for a withdrawal.
+    /// Present exactly for a withdrawal or a redemption.
     pub issuer_signature: Option<Signature>,
     /// The range of every output, in order.
     pub proof: Proof,
@@ -83,7 +92,7 @@ impl PaymentEffects {
     /// Returns each payout that creates notes, with those notes.
     pub fn list_payout_notes(&self) -> impl Iterator<Item = (&Payout, Vec<Note>)> {
         let mut output_indexes = 0..;
-        let payouts = self.payouts.iter().skip(usize::from(self.kind == PaymentKind::Withdrawal));
+        let payouts = self.payouts.iter().skip(usize::from(self.kind.returns_to_issuer()));
         payouts.map(move |payout| {
             let outputs = payout.outputs.iter().zip(&mut output_indexes);
             (

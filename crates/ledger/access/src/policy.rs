@@ -84,6 +84,7 @@ impl ReadPolicy {
         let is_permitted = match query {
             Query::Records { cursors, .. } => cursors.iter().all(permits_cursor),
             Query::State { keys } => keys.iter().all(permits_key),
+            Query::Holdings(query) => permits_stream(&Stream::Account(query.account)),
             Query::Blocks { .. } => false,
             Query::Public(_) | Query::Locate(_) => true,
             Query::Confirm(assertion) => {

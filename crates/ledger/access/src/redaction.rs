@@ -12,7 +12,7 @@ use vireo_protocol::{
 /// A public page ends with the block at which the records that the node has examined reach this count.
 const MAX_EXAMINED_RECORDS: usize = 16_384;
 /// The number of records that a block counts as, besides its own.
-const BLOCK_OVERHEAD_RECORDS: usize = 16;
+pub(crate) const BLOCK_OVERHEAD_RECORDS: usize = 16;
 /// The most records that a node examines for the withheld ones of an assertion. One result spans fewer.
 const MAX_CHECKED_RECORDS: usize = 1 << 19;
 
@@ -25,6 +25,14 @@ pub trait CertifiedLedger {
     fn find_state(&self, height: u64) -> Option<StateTree>;
 
     fn find_record_height(&self, position: Cursor) -> Result<Option<u64>, Self::Error>;
+
+    /// Removes from `note_ids` those that a checkpoint at or above the returned height has as unspent.
+    fn remove_checkpointed_notes(
+        &self,
+        _note_ids: &mut BTreeSet<vireo_protocol::Nullifier>,
+    ) -> Result<u64, Self::Error> {
+        Ok(0)
+    }
 
     fn inspect_block<T>(
         &self,

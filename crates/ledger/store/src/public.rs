@@ -1,5 +1,7 @@
 //! The lookups behind the public feed, and behind confirmations of other nodes' answers.
 
+use std::collections::BTreeSet;
+
 use vireo_ledger_access::CertifiedLedger;
 use vireo_ledger_rules::StateTree;
 use vireo_protocol::{CertifiedHeader, Nullifier, Record, rpc::Cursor};
@@ -24,6 +26,17 @@ impl CertifiedLedger for StoreReader {
 
     fn find_record_height(&self, position: Cursor) -> Result<Option<u64>> {
         Ok(self.find_position(position)?.map(|position| position.height))
+    }
+
+    fn remove_checkpointed_notes(&self, note_ids: &mut BTreeSet<Nullifier>) -> Result<u64> {
+        let tables = &self.shared.tables;
+        let height = Extent::load(tables)?.map_or(0, |extent| extent.height);
+        for id in note_ids.clone() {
+            if tables.contains_id(Table::Notes, &id)? {
+                note_ids.remove(&id);
+            }
+        }
+        Ok(height)
     }
 
     fn inspect_block<T>(

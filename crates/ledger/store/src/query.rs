@@ -57,6 +57,8 @@ impl StoreReader {
                 Ok(Some(ReadResult::Located { first_height: self.locate_nullifier(nullifier)? }))
             }
             Query::Confirm(assertion) => Ok(Some(ReadResult::Confirmed(check_assertion(self, assertion)?))),
+            // The answer needs the node's key.
+            Query::Holdings(_) => Ok(Some(ReadResult::Unavailable)),
             Query::Blocks { first_height } => self.read_blocks(*first_height),
         }
     }

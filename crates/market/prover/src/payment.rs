@@ -19,7 +19,8 @@ pub struct PayoutDraft {
     pub amounts: Vec<(AssetId, u64)>,
 }
 
-/// Unless it is a deposit, its payouts must total its funding for each asset, so they include the change.
+/// Unless it is a deposit, its payouts must total its funding for each asset, so they include the change. The
+/// second payout of a redemption is minted, and has the amount of the first.
 #[derive(Clone)]
 pub struct PaymentDraft {
     pub kind: PaymentKind,
@@ -42,7 +43,9 @@ fn create_output_openings(
     draft: &PaymentDraft,
     rng: &mut impl CryptoRng,
 ) -> Result<Vec<Opening>, PaymentError> {
-    let amounts: Vec<_> = draft.payouts.iter().flat_map(|payout| &payout.amounts).collect();
+    let is_redemption = draft.kind == PaymentKind::Redemption;
+    let payouts = if is_redemption { &draft.payouts[..1] } else { &draft.payouts };
+    let amounts: Vec<_> = payouts.iter().flat_map(|payout| &payout.amounts).collect();
     let mut openings: Vec<_> =
         amounts.iter().map(|(_, amount)| Opening::new(*amount, Blinding::generate(rng))).collect();
     if draft.kind == PaymentKind::Deposit {
@@ -58,6 +61,10 @@ fn create_output_openings(
         let last_index = amounts.iter().rposition(|(output_asset, _)| *output_asset == asset);
         openings[last_index.filter(|_| residue.value == 0).ok_or(PaymentError::Unbalanced(asset))?] +=
             residue;
+    }
+    if is_redemption {
+        // The issuer cannot open the proceeds, so equal commitments show it that they are at par.
+        openings.extend_from_within(..);
     }
     Ok(openings)
 }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{OpeningBatch, PublicKey, impl_redacted_debug};
 use vireo_market::Market;
-use vireo_protocol::{AssetId, Nullifier, PaymentEffects, PaymentKind, Payout};
+use vireo_protocol::{AssetId, Nullifier, PaymentEffects, Payout};
 
 use crate::{
     AccountKeys,
@@ -77,7 +77,7 @@ pub struct PaymentTerms {
 fn select_payouts(effects: &PaymentEffects, account: PublicKey) -> Vec<&Payout> {
     let is_selected = |payout: &&Payout| (payout.owner == account) != (effects.sender == account);
     let mut payouts: Vec<_> = effects.payouts.iter().filter(is_selected).collect();
-    if effects.kind == PaymentKind::Withdrawal && effects.payouts[0].owner == account {
+    if effects.kind.returns_to_issuer() && effects.payouts[0].owner == account {
         payouts.truncate(1);
     }
     if payouts.is_empty() { effects.payouts.iter().collect() } else { payouts }

@@ -354,14 +354,16 @@ impl<'a> StatementBuilder<'a> {
         let mut others =
             [effects.sender].into_iter().chain(effects.payouts.iter().map(|payout| payout.owner));
         let counterparty = others.find(|other| *other != account).unwrap_or(account);
-        let kind = match effects.kind {
+        let get_kind = |amount: i128| match effects.kind {
             PaymentKind::Deposit => MovementKind::Deposit,
+            PaymentKind::Redemption if amount > 0 => MovementKind::Deposit,
+            PaymentKind::Redemption => MovementKind::Withdrawal,
             PaymentKind::Withdrawal if effects.sender == account => MovementKind::Withdrawal,
             PaymentKind::Withdrawal | PaymentKind::Transfer => MovementKind::Transfer,
         };
         let nullifier = effects.nullifier;
         self.movements.extend(deltas.into_iter().map(|(asset, amount)| Movement {
-            kind,
+            kind: get_kind(amount),
             block,
             nullifier,
             line_number: None,

@@ -283,6 +283,17 @@ impl Verifier<'_> {
             self.relation.values.push(point);
             *residues.entry(output.asset).or_default() -= point;
         }
+        if body.kind == PaymentKind::Redemption {
+            let [returned, proceeds] = &body.payouts[..] else { return Err(MALFORMED) };
+            let [output] = &proceeds.outputs[..] else { return Err(MALFORMED) };
+            check_condition(
+                is_issuer(&returned.owner, output),
+                Promise::P10,
+                "mints an asset without its issuer",
+            )?;
+            *residues.entry(output.asset).or_default() +=
+                output.commitment.decompress().map_err(|_| MALFORMED)?;
+        }
         if body.kind == PaymentKind::Deposit {
             let is_issued = outputs().all(|output| is_issuer(&body.sender, output));
             check_condition(is_issued, Promise::P10, "mints an asset without its issuer")?;
@@ -290,7 +301,7 @@ impl Verifier<'_> {
             let is_balanced = residues.values().all(|residue| *residue == Point::default());
             check_condition(is_balanced, Promise::P9, "has inputs and outputs that do not balance")?;
         }
-        if body.kind == PaymentKind::Withdrawal {
+        if matches!(body.kind, PaymentKind::Withdrawal | PaymentKind::Redemption) {
             let payout = body.payouts.first();
             let payout =
                 payout.filter(|payout| payout.outputs.iter().all(|output| is_issuer(&payout.owner, output)));

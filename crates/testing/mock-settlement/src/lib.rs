@@ -8,12 +8,12 @@ mod history;
 
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 
-use vireo_crypto::{Digest, PublicKey, hash};
-use vireo_ledger_access::{Grant, ReadPolicy};
+use vireo_crypto::{Digest, PublicKey, SigningKey, hash};
+use vireo_ledger_access::{Grant, ReadPolicy, attest_holdings};
 use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, VerifiedSubmission, verify_submissions};
 use vireo_protocol::{
     CertifiedBlock, Configuration, EncodedSubmission, Event, GenesisSpec, Submission,
-    rpc::{LedgerRequest, LedgerResponse, ReadRequest, ReadResult, SubmitStatus},
+    rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus},
 };
 use vireo_prover::testing::TestNetwork;
 use vireo_runtime::{Core, Effects, Input};
@@ -96,6 +96,7 @@ impl MemoryCommittee {
             policy: ReadPolicy::default(),
             waiting_reads: Vec::new(),
             next_block_ms: 0,
+            signing_key: None,
         }
     }
 
@@ -131,6 +132,14 @@ pub struct MemoryNode {
     /// Each reader with its request and the end of its wait.
     waiting_reads: Vec<(PublicKey, ReadRequest, u64)>,
     next_block_ms: u64,
+    signing_key: Option<SigningKey>,
+}
+
+impl MemoryNode {
+    /// Lets the node attest holdings.
+    pub fn with_signing_key(self, signing_key: SigningKey) -> Self {
+        Self { signing_key: Some(signing_key), ..self }
+    }
 }
 
 impl Core for MemoryNode {
@@ -181,7 +190,14 @@ impl Core for MemoryNode {
         }
         self.next_block_ms = block_time_ms + BLOCK_INTERVAL_MS;
         self.waiting_reads.retain(|(peer, request, due_ms)| {
-            let Some(result) = chain.history.answer_read(request, now_ms >= *due_ms) else { return true };
+            let result = match (&request.query, &self.signing_key) {
+                (Query::Holdings(query), Some(key)) => {
+                    attest_holdings(&chain.history, chain.network.configuration.get_network_id(), key, query)
+                        .ok()
+                }
+                _ => chain.history.answer_read(request, now_ms >= *due_ms),
+            };
+            let Some(result) = result else { return true };
             effects.outbox.send(*peer, &LedgerResponse::Read { request_id: request.request_id, result });
             false
         });

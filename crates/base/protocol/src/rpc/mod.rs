@@ -4,6 +4,7 @@
 
 mod assertion;
 mod capability;
+mod holding;
 mod public;
 
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Digest;
 
-pub use self::{assertion::*, capability::*, public::*};
+pub use self::{assertion::*, capability::*, holding::*, public::*};
 use crate::{
     CertifiedBlock, CertifiedHeader, EncodedSubmission, Nullifier, ProvedRecord, Receipt, StateKey,
     StateValue, Stream,
@@ -82,6 +83,8 @@ pub enum Query {
     Locate(Nullifier),
     /// Whether the node agrees with another node's assertion.
     Confirm(Box<Assertion>),
+    /// The node's signatures over an account's past holdings.
+    Holdings(HoldingQuery),
 }
 
 impl Query {
@@ -104,9 +107,11 @@ impl Query {
             }
             Self::Blocks { .. } => ReadResult::Blocks(Vec::new()),
             Self::Public(_) => ReadResult::Public(None),
-            Self::Records { .. } | Self::State { .. } | Self::Locate(_) | Self::Confirm(_) => {
-                ReadResult::Unavailable
-            }
+            Self::Records { .. }
+            | Self::State { .. }
+            | Self::Locate(_)
+            | Self::Confirm(_)
+            | Self::Holdings(_) => ReadResult::Unavailable,
         }
     }
 }
@@ -197,6 +202,8 @@ pub enum ReadResult {
         first_height: u64,
     },
     Confirmed(bool),
+    /// Signs the [`HoldingStatement`] of each asset, in ascending order of asset.
+    Holdings(Vec<vireo_crypto::Signature>),
 }
 
 impl ReadResult {

@@ -196,10 +196,15 @@ fn derive_payment(
     for input in &body.inputs {
         *residues.entry(input.asset).or_default() += input.commitment.decompress()?;
     }
-    for output in body.payouts.iter().flat_map(|payout| &payout.outputs) {
+    let payouts = body.payouts.iter().enumerate();
+    for (payout_index, output) in
+        payouts.flat_map(|(index, payout)| payout.outputs.iter().map(move |output| (index, output)))
+    {
         let point = output.commitment.decompress()?;
         relation.values.push(point);
-        if body.kind != PaymentKind::Deposit {
+        let is_minted =
+            matches!((body.kind, payout_index), (PaymentKind::Deposit, _) | (PaymentKind::Redemption, 1));
+        if !is_minted {
             *residues.get_mut(&output.asset).ok_or(ValidationError::Unbalanced(output.asset))? -= point;
         }
     }

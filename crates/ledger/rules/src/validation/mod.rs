@@ -32,6 +32,8 @@ pub enum ValidationError {
     Change(#[from] ChangeError),
     #[error("the submission names the rules of change {0}, which adopted none")]
     UnknownRules(Revision),
+    #[error("a redemption requires rules 2, and two payouts of which the second is one output to its sender")]
+    InvalidRedemption,
     #[error("a batch of decision revision {min_revision} holds a certificate of revision {actual}")]
     OlderCertificate { min_revision: Revision, actual: Revision },
     #[error("instruction {index} is a claim, which its order does not allow")]

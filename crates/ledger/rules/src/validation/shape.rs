@@ -129,7 +129,7 @@ fn check_payment(
     let mut max_block_count = match body.kind {
         _ if !rules.allows_remittances() => 0,
         PaymentKind::Deposit => MAX_DEPOSIT_REMITTANCE_BLOCKS,
-        PaymentKind::Transfer | PaymentKind::Withdrawal => 1,
+        PaymentKind::Transfer | PaymentKind::Withdrawal | PaymentKind::Redemption => 1,
     };
     for payout in &body.payouts {
         check_count("outputs of a payout", payout.outputs.len(), 1, MAX_OUTPUTS_PER_PAYMENT)?;
@@ -139,7 +139,7 @@ fn check_payment(
         let memo_length = base_length + block_count * Memo::REMITTANCE_BLOCK_BYTES;
         check_count("bytes of a payout's memo", payout.memo.0.len(), memo_length, memo_length)?;
     }
-    if payment.issuer_signature.is_some() != (body.kind == PaymentKind::Withdrawal) {
+    if payment.issuer_signature.is_some() != body.kind.returns_to_issuer() {
         return Err(ValidationError::IssuerSignatureMismatch);
     }
     match body.kind {
@@ -148,6 +148,16 @@ fn check_payment(
             body.payouts.iter().try_for_each(|payout| check_issuer(configuration, &body.sender, payout))
         }
         PaymentKind::Transfer => Ok(check_inputs(&body.inputs)?),
+        PaymentKind::Redemption => {
+            let has_proceeds = matches!(&body.payouts[..], [_, proceeds] if proceeds.owner == body.sender && proceeds.outputs.len() == 1);
+            if !rules.allows_redemptions() || !has_proceeds {
+                return Err(ValidationError::InvalidRedemption);
+            }
+            check_inputs(&body.inputs)?;
+            body.payouts
+                .iter()
+                .try_for_each(|payout| check_issuer(configuration, &body.payouts[0].owner, payout))
+        }
         PaymentKind::Withdrawal => {
             check_inputs(&body.inputs)?;
             check_issuer(configuration, &body.payouts[0].owner, &body.payouts[0])

@@ -10,4 +10,5 @@ mod encodings;
 mod forgery;
 mod invariants;
 mod nullifiers;
+mod redemptions;
 mod shape;

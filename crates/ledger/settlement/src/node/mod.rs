@@ -75,6 +75,7 @@ struct Shared {
     configuration: Arc<Configuration>,
     latest: LatestConfiguration,
     access: Access,
+    signing_key: SigningKey,
     own_index: NodeIndex,
     endpoint: Endpoint,
     store_reader: StoreReader,
@@ -211,7 +212,7 @@ impl<'a> Node<'a> {
             listen_address: Some(self.listen_address),
             addresses: self.addresses.rpc,
             trusted_peers: known_keys.clone(),
-            ..EndpointConfig::new(self.signing_key)
+            ..EndpointConfig::new(self.signing_key.clone())
         })
         .await?;
         endpoint.add_changed_peers(&self.configuration);
@@ -226,6 +227,7 @@ impl<'a> Node<'a> {
         let shared = Arc::new(Shared {
             history: Arc::new(history_context),
             access: Access::new(known_keys, self.auditor_keys),
+            signing_key: self.signing_key,
             latest: LatestConfiguration::new(self.configuration.clone()),
             configuration: self.configuration,
             own_index: self.own_index,

@@ -11,6 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use vireo_crypto::PublicKey;
+use vireo_ledger_access::attest_holdings;
 use vireo_protocol::{
     rpc::{LedgerResponse, Query, ReadCapability, ReadRequest, ReadResult},
     wire::Envelope,
@@ -37,6 +38,7 @@ impl Read {
     fn count_bytes(&self) -> usize {
         match &self.request.query {
             Query::Records { cursors, .. } => size_of_val(&cursors[..]),
+            Query::Holdings(query) => size_of_val(&query.notes[..]),
             Query::State { keys } => size_of_val(&keys[..]),
             Query::Confirm(assertion) => {
                 size_of_val(&assertion.entries[..]) + size_of_val(&assertion.withheld[..])
@@ -57,6 +59,8 @@ impl Read {
 pub(super) struct ReadServices {
     known_records: ReadService,
     known_blocks: ReadService,
+    /// One query can take seconds.
+    holdings: ReadService,
     unknown: ReadService,
 }
 
@@ -65,12 +69,14 @@ impl ReadServices {
         Ok(Self {
             known_records: ReadService::start(threads, "read-records", shared.clone())?,
             known_blocks: ReadService::start(threads, "read-blocks", shared.clone())?,
+            holdings: ReadService::start(threads, "read-holdings", shared.clone())?,
             unknown: ReadService::start(threads, "read-unknown", shared.clone())?,
         })
     }
 
     pub fn submit(&self, read: Read, is_known_reader: bool) {
         let service = match &read.request.query {
+            Query::Holdings(_) => &self.holdings,
             _ if !is_known_reader => &self.unknown,
             Query::Blocks { .. } | Query::Public(_) | Query::Locate(_) => &self.known_blocks,
             Query::Confirm(assertion) if assertion.page.is_some() => &self.known_blocks,
@@ -92,7 +98,7 @@ impl ReadServices {
     }
 
     pub fn notify_certified(&self) {
-        [&self.known_records, &self.known_blocks, &self.unknown]
+        [&self.known_records, &self.known_blocks, &self.holdings, &self.unknown]
             .into_iter()
             .for_each(ReadService::wake_thread);
     }
@@ -232,9 +238,19 @@ impl ParkedReads {
         Ok(())
     }
 
+    fn answer_query(&self, query: &Query) -> anyhow::Result<Option<ReadResult>> {
+        let Shared { store_reader, configuration, signing_key, .. } = &*self.shared;
+        Ok(match query {
+            Query::Holdings(query) => {
+                Some(attest_holdings(store_reader, configuration.get_network_id(), signing_key, query)?)
+            }
+            query => store_reader.answer_query(query)?,
+        })
+    }
+
     fn answer_or_park(&mut self, deadline: Instant, read: Read) -> anyhow::Result<()> {
         if self.shared.get_certified_height() >= read.request.min_height
-            && let Some(result) = self.shared.store_reader.answer_query(&read.request.query)?
+            && let Some(result) = self.answer_query(&read.request.query)?
         {
             read.send_result(&self.shared, result);
         } else if self.counts.get(&read.reader) == Some(&MAX_PARKED_PER_READER)

@@ -1,5 +1,6 @@
 //! Tests of the store against a ledger in memory.
 
+mod holdings;
 mod model;
 mod reads;
 mod recovery;

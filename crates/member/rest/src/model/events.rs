@@ -11,7 +11,26 @@ use vireo_reports::{AssetFormat, format_time, get_account_name};
 
 use super::{Order, Progress, Quote, QuoteRequest, Trade, mirror_enum};
 
-mirror_enum!(PaymentKind = vireo_protocol::PaymentKind { Deposit, Transfer, Withdrawal });
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum PaymentKind {
+    Deposit,
+    Transfer,
+    Withdrawal,
+}
+
+impl From<vireo_protocol::PaymentKind> for PaymentKind {
+    fn from(kind: vireo_protocol::PaymentKind) -> Self {
+        match kind {
+            vireo_protocol::PaymentKind::Deposit => Self::Deposit,
+            vireo_protocol::PaymentKind::Transfer => Self::Transfer,
+            vireo_protocol::PaymentKind::Withdrawal | vireo_protocol::PaymentKind::Redemption => {
+                Self::Withdrawal
+            }
+        }
+    }
+}
+
 mirror_enum!(PaymentPurpose = vireo_gateway::api::PaymentPurpose { WithdrawalApproved, WithdrawalRejected });
 
 /// What every event that the ledger has recorded holds.

@@ -1,0 +1,96 @@
+//! Attestations of past holdings, against a replay of the whole chain.
+
+use std::collections::BTreeMap;
+
+use vireo_ledger_access::attest_holdings;
+use vireo_protocol::{
+    Event, Note, Nullifier, Party, TradeEffects, list_leg_notes,
+    rpc::{HoldingQuery, ReadResult},
+};
+use vireo_prover::testing::derive_test_keys;
+use vireo_store::{Store, StoreOptions};
+
+use crate::model::{Model, SMALL_OPTIONS};
+
+/// Returns the legs as their payees get them, or as their payers get them back.
+fn list_legs(effects: &TradeEffects, is_settled: bool) -> impl Iterator<Item = Note> {
+    Party::ALL.into_iter().flat_map(move |payer| {
+        let owner = if is_settled { payer.get_counterparty() } else { payer };
+        list_leg_notes(&effects.reference, &effects.lines, payer, owner)
+    })
+}
+
+/// Returns each note that exists or that another outcome of a trade would have created, and whether it was held.
+fn classify_notes(model: &Model, record_time_ms: u64) -> BTreeMap<Nullifier, (Note, bool)> {
+    let (mut notes, mut claims) = (BTreeMap::new(), BTreeMap::new());
+    for (_, block) in &model.blocks {
+        let is_early = block.certificate.header.ledger_time_ms <= record_time_ms;
+        for record in &block.records {
+            let (mut created_notes, mut spent_ids) = (Vec::new(), Vec::<Nullifier>::new());
+            match &record.event {
+                event @ (Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. }) => {
+                    claims.insert(effects.reference.nullifier, (effects, is_early));
+                    let is_held = is_early && matches!(event, Event::TradeSettled(_));
+                    created_notes.extend(list_legs(effects, false).map(|note| (note, false)));
+                    created_notes.extend(list_legs(effects, true).map(|note| (note, is_held)));
+                    for party in Party::ALL {
+                        created_notes.extend(effects.list_change_notes(party).map(|note| (note, is_early)));
+                        spent_ids.extend(&effects.get_party(party).spent_notes);
+                    }
+                }
+                event @ (Event::ClaimSettled { reference, .. } | Event::ClaimRejected { reference, .. }) => {
+                    let ((effects, is_held), is_settled) =
+                        (claims[&reference.nullifier], matches!(event, Event::ClaimSettled { .. }));
+                    created_notes.extend(list_legs(effects, is_settled).map(|note| (note, is_held)));
+                }
+                Event::PaymentApplied(effects) => {
+                    created_notes.extend(
+                        effects.list_payout_notes().flat_map(|(_, notes)| notes).map(|note| (note, is_early)),
+                    );
+                    spent_ids.extend(&effects.spent_notes);
+                }
+                _ => {}
+            }
+            notes.extend(created_notes.into_iter().map(|entry| (entry.0.compute_nullifier(), entry)));
+            spent_ids.iter().for_each(|id| notes.get_mut(id).unwrap().1 &= !is_early);
+        }
+    }
+    notes
+}
+
+#[test]
+fn attest_exactly_the_notes_that_were_held_at_the_record_time() {
+    let (model, signing_key) = (Model::new(5, 60), derive_test_keys("node").signing_key);
+    let mut events = model.blocks.iter().flat_map(|(_, block)| &block.records).map(|record| &record.event);
+    assert!(events.any(|event| matches!(event, Event::ClaimRejected { .. })));
+    let one_checkpoint = StoreOptions { checkpoint_blocks: 35, ..StoreOptions::default() };
+    for options in [StoreOptions::default(), one_checkpoint, SMALL_OPTIONS] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut store, reader) =
+            Store::open_with(directory.path(), model.configuration.clone(), options).unwrap();
+        for (_, block) in &model.blocks {
+            store.apply_block(block).and_then(|()| store.sync()).unwrap();
+        }
+        let is_attested = |ledger_time_ms, note: Note, count| {
+            let query = HoldingQuery { account: note.owner, ledger_time_ms, notes: vec![note.body; count] };
+            let result = attest_holdings(&reader, model.configuration.get_network_id(), &signing_key, &query);
+            matches!(result.unwrap(), ReadResult::Holdings(_))
+        };
+        let get_time_ms = |index: usize| model.blocks[index].1.certificate.header.ledger_time_ms;
+
+        for record_time_ms in [15, 33, 45, 55].map(get_time_ms) {
+            let notes = classify_notes(&model, record_time_ms);
+            for &(note, is_held) in notes.values() {
+                assert_eq!(is_attested(record_time_ms, note, 1), is_held, "{note:?} at {record_time_ms}");
+            }
+            let (held_note, _) = *notes.values().find(|(_, is_held)| *is_held).unwrap();
+            assert!(!is_attested(record_time_ms, held_note, 2));
+        }
+        // A later block may have the same ledger time as the last one.
+        assert!(classify_notes(&model, get_time_ms(59)).values().all(|(note, _)| !is_attested(
+            get_time_ms(59),
+            *note,
+            1
+        )));
+    }
+}
