@@ -37,7 +37,7 @@ def test_resume_from_any_cursor_after_a_restart(sandbox, connect):
     client, order_ids = connect("client-3"), ["claim", "proven", "unfunded", "no-trade"]
     with client.stream_events() as events:
         first_cursor = events.cursor
-        client.submit_order("claim", [create_line()], dealers=AUTOMATIC_DEALERS)
+        client.submit_order("claim", [create_line()], dealers=AUTOMATIC_DEALERS, mode="optimistic")
         client.submit_order("proven", [create_line()], dealers=AUTOMATIC_DEALERS, mode="proven")
         client.submit_order(
             "unfunded", [create_line(side="sell", quantity=10**12)], dealers=AUTOMATIC_DEALERS
@@ -73,7 +73,7 @@ def test_deliver_each_stage_once_if_the_gateway_dies_while_claims_are_pending(sa
     order_ids = [f"{order_id}-{index}" for index in range(20)]
     with client.stream_events() as events:
         for name in order_ids:
-            client.submit_order(name, [create_line()], dealers=AUTOMATIC_DEALERS)
+            client.submit_order(name, [create_line()], dealers=AUTOMATIC_DEALERS, mode="optimistic")
         received = read_until(events, lambda event: event.type == "trade")
         sandbox.restart_node(CLIENT_GATEWAY)
         received += read_until_final(events, order_ids)

@@ -137,6 +137,7 @@ def test_transfer_once_and_read_it_at_the_gateway_of_the_payee(connect, client, 
     assert payee.get_balances().get_balance("GBP").settled == before + Decimal("250.01")
     payment = [event for event in payee.iterate_events() if event.type == "payment"][-1]
     assert (payment.kind, payment.sender, payment.nullifier) == ("transfer", "client-1", receipt.nullifier)
+    assert (payment.payment_id, payment.asset, payment.amount) == (order_id, "GBP", Decimal("250.01"))
     assert client.submit_transfer(order_id, "dealer-2", "GBP", "250.01").sequence == receipt.sequence
     with pytest.raises(ApiError, match=r"^conflict"):
         client.submit_transfer(order_id, "dealer-2", "GBP", "250.02")
@@ -145,8 +146,11 @@ def test_transfer_once_and_read_it_at_the_gateway_of_the_payee(connect, client, 
 def test_withdraw_no_more_than_the_holding(client, order_id):
     before = client.get_balances().get_balance("EUR").settled
 
-    client.submit_withdrawal(order_id, "EUR", 1000)
+    client.submit_withdrawal(order_id, "EUR", 1000, reference="account 7")
 
+    assert [event for event in client.iterate_events() if event.type == "payment"][
+        -1
+    ].reference == "account 7"
     assert client.get_balances().get_balance("EUR").settled == before - 1000
     with pytest.raises(ApiError, match=r"^insufficient_funds"):
         client.submit_withdrawal(f"{order_id}-all", "EUR", before)

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from pathlib import Path
+from typing import get_args
 
 import httpx
 import pytest
@@ -20,6 +21,7 @@ MODELS = [
         models.Receipt,
         models.RequestLine,
         models.Status,
+        models.PaymentItem,
         models.Trade,
         models.TradeLine,
     ),
@@ -65,4 +67,9 @@ def test_find_no_server_error(sandbox, connect, tmp_path):
         member.set_limits(Limits())
 
     assert result.returncode == 0, result.stdout + result.stderr
-    assert "Tested: 20" in result.stdout
+    assert "Tested: 22" in result.stdout
+
+
+@pytest.mark.parametrize("name", ["DeclineReason", "OrderStatus", "QuoteStatus", "Reason"])
+def test_give_each_python_literal_the_values_of_its_schema(schemas, name):
+    assert set(get_args(getattr(models, name))) == set(schemas[name]["enum"])

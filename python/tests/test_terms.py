@@ -74,3 +74,16 @@ def test_refuse_a_control_character_in_an_id(client, character):
         client.submit_order(f"a{character}b", [create_line()])
     with pytest.raises(ApiError, match=r"^invalid_argument: payment_id"):
         client.submit_transfer(f"a{character}b", "client-2", "USD", 1)
+
+
+@pytest.mark.parametrize("venue", [0, 1])
+def test_trade_only_at_the_listed_venue(client, order_id, venue):
+    assert client.get_venues() is None
+    client.set_venues([venue])
+    try:
+        with pytest.raises(ApiError, match=r"^invalid_argument: venues"):
+            client.set_venues([])
+        assert client.get_venues() == [venue]
+        assert settle_order(client, order_id).trade.venue == venue
+    finally:
+        client.set_venues(None)

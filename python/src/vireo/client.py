@@ -194,7 +194,7 @@ class Client:
         return Controls.model_validate(self._send_request("GET", "/v1/controls"))
 
     def set_limits(self, limits: Limits) -> Controls:
-        """Replaces all the dealer's limits."""
+        """Replaces all the member's limits."""
         return Controls.model_validate(self._send_request("PUT", "/v1/controls/limits", limits.model_dump()))
 
     def set_kill_switch(self, *, is_on: bool) -> Controls:
@@ -202,19 +202,42 @@ class Client:
             self._send_request("PUT", "/v1/controls/kill-switch", {"is_on": is_on})
         )
 
+    def get_venues(self) -> list[int] | None:
+        """Returns the venues that may see the member's orders, quotes and notes, or None if any may."""
+        venues: list[int] | None = self._send_request("GET", "/v1/controls/venues")["venues"]
+        return venues
+
+    def set_venues(self, venues: Sequence[int] | None) -> None:
+        self._send_request("PUT", "/v1/controls/venues", {"venues": venues})
+
     def get_balances(self) -> Balances:
         balances = Balances.model_validate(self._read("/v1/balances"))
         self._record_height(balances.complete.height)
         return balances
 
-    def submit_transfer(self, payment_id: str, payee: str, asset: str, amount: Exact) -> Receipt:
+    def submit_transfer(
+        self, payment_id: str, payee: str, asset: str, amount: Exact, *, reference: str = ""
+    ) -> Receipt:
         """Returns once the transfer is final. One `payment_id` gives at most one payment."""
-        body = {"payment_id": payment_id, "payee": payee, "asset": asset, "amount": format_exact(amount)}
+        body = {
+            "payment_id": payment_id,
+            "payee": payee,
+            "asset": asset,
+            "amount": format_exact(amount),
+            "reference": reference,
+        }
         return self._parse_receipt(self._send_request("POST", "/v1/transfers", body))
 
-    def submit_withdrawal(self, payment_id: str, asset: str, amount: Exact) -> Receipt:
+    def submit_withdrawal(
+        self, payment_id: str, asset: str, amount: Exact, *, reference: str = ""
+    ) -> Receipt:
         """Returns once the withdrawal is final. One `payment_id` gives at most one payment."""
-        body = {"payment_id": payment_id, "asset": asset, "amount": format_exact(amount)}
+        body = {
+            "payment_id": payment_id,
+            "asset": asset,
+            "amount": format_exact(amount),
+            "reference": reference,
+        }
         return self._parse_receipt(self._send_request("POST", "/v1/withdrawals", body))
 
     def get_receipt(self, sequence: int) -> Receipt:

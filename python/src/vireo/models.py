@@ -20,6 +20,7 @@ Reason = Literal[
     "quote_timeout",
     "challenge_upheld",
 ]
+QuoteStatus = Literal["waiting", "sent", "declined", "matched", "lost", "late", "expired"]
 DeclineReason = Literal[
     "dealer",
     "insufficient",
@@ -71,6 +72,7 @@ class InstrumentLimits(_Input):
 class Limits(_Input):
     quote_lifetime_ms: int | None = None
     max_client_reserved_percent: int = 100
+    max_client_unfilled_requests: int = 2000
     is_restricted_to_instruments: bool = False
     instruments: list[InstrumentLimits] = []
 
@@ -217,7 +219,7 @@ class Order(_Progress):
 
 class Quote(_Output):
     request_id: str
-    status: Literal["waiting", "sent", "declined", "matched", "lost", "late", "expired"]
+    status: QuoteStatus
     reason: DeclineReason | None = None
 
 
@@ -264,11 +266,23 @@ class TradeEvent(_Progress, LedgerEvent):
     order_id: str | None
 
 
+class PaymentItem(_Output):
+    payment_id: str | None
+    asset: str
+    amount: Decimal | None
+
+
 class PaymentEvent(LedgerEvent):
     type: Literal["payment"]
     nullifier: str
     kind: Literal["deposit", "transfer", "withdrawal"]
     sender: str
+    payee: str
+    payment_id: str | None
+    asset: str | None
+    amount: Decimal | None
+    items: list[PaymentItem]
+    reference: str
 
 
 Event = Annotated[

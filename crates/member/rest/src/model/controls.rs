@@ -1,9 +1,10 @@
-//! A member's limits and kill switch.
+//! A member's limits, kill switch and venues.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vireo_gateway::api;
 use vireo_market::{InstrumentId, Market};
+use vireo_protocol::VenueId;
 
 use super::{find_instrument, parse_price};
 use crate::error::{Error, Result};
@@ -24,6 +25,8 @@ pub(crate) struct InstrumentLimits {
 }
 
 /// The gateway declines in place of a quote that breaks a limit, whichever API the quote came through.
+/// `instruments` also bound the member's own orders: a buy by `max_price`, a sale by `min_price`, and both by
+/// `max_quantity`.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Limits {
@@ -114,5 +117,30 @@ impl Controls {
             instruments: instruments.collect(),
         };
         Self { is_kill_switch_on, limits }
+    }
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Venues {
+    /// The numbers of the venues, or null if any venue may be used.
+    // `deserialize_with` makes the field required, so that an empty object cannot remove the list.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(value_type = Option<Vec<u16>>, required, min_items = 1)]
+    venues: Option<Vec<VenueId>>,
+}
+
+impl Venues {
+    pub fn parse(self) -> Result<Vec<VenueId>> {
+        if self.venues.as_ref().is_some_and(Vec::is_empty) {
+            return Err(Error::for_field("venues", "must not be empty; pass null to allow every venue"));
+        }
+        Ok(self.venues.unwrap_or_default())
+    }
+}
+
+impl From<Vec<VenueId>> for Venues {
+    fn from(venues: Vec<VenueId>) -> Self {
+        Self { venues: (!venues.is_empty()).then_some(venues) }
     }
 }

@@ -142,7 +142,7 @@ pub(crate) enum OrderStatus {
     Failed,
 }
 
-/// - `no_trade`: no quote was within every limit.
+/// - `no_trade`: every dealer declined, or quoted outside a limit or beyond the client's funds.
 /// - `unfunded`: the client's settled holdings do not cover the order.
 /// - `refused`: the venues refused every attempt.
 /// - `duplicate`: an order with this id traded so long ago that the gateway no longer indexes it.

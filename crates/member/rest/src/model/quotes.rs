@@ -86,8 +86,8 @@ impl NewQuote {
 /// - `waiting`: the quote is sent as soon as enough of the dealer's notes are free.
 /// - `sent`: signed, so the ledger honours it until it expires.
 /// - `declined`: final. No price was signed.
-/// - `matched`: provisional. A venue has certified it as the best quote.
-/// - `lost`: provisional.
+/// - `matched`: final. The ledger has accepted its trade.
+/// - `lost`: it cannot trade any more. `expired` follows.
 /// - `expired`: final. The ledger can no longer honour it.
 /// - `late`: final. It came after the quote timeout, and cannot trade.
 #[derive(Serialize, ToSchema)]

@@ -1,4 +1,4 @@
-//! A dealer's answers, and the controls that guard them.
+//! A dealer's answers.
 
 use axum::Json;
 use futures_util::{FutureExt, future::join_all};
@@ -7,7 +7,7 @@ use vireo_crypto::Digest;
 use crate::{
     error::{Error, ErrorResponse, Result},
     extract::{Body, Caller, EmptyBody, NoFields, Path, Query},
-    model::{Answer, AnswerResult, AnswerResults, Answers, Controls, KillSwitch, Limits, NewQuote, Quote},
+    model::{Answer, AnswerResult, AnswerResults, Answers, NewQuote, Quote},
 };
 
 const MAX_ANSWERS: usize = 256;
@@ -91,39 +91,4 @@ async fn send_answer(caller: &Caller, request_id: Digest, quote: Option<NewQuote
         None => client.decline_request(member, request_id).await?,
     };
     Ok(Quote::new(request_id, state))
-}
-
-/// Get the member's limits and kill switch
-#[utoipa::path(get, path = "/v1/controls", tag = "dealers",
-    responses((status = 200, description = "The controls in force.", body = Controls)))]
-pub(super) async fn get_controls(caller: Caller) -> Result<Json<Controls>> {
-    Ok(Json(Controls::new(&caller.market, caller.client.get_controls(caller.get_member()).await?)))
-}
-
-/// Replace all the dealer's limits
-#[utoipa::path(put, path = "/v1/controls/limits", tag = "dealers", request_body = Limits,
-    responses((status = 200, description = "The controls in force, which are durable.", body = Controls)))]
-pub(super) async fn set_limits(
-    caller: Caller,
-    _: Query<NoFields>,
-    Body(limits): Body<Limits>,
-) -> Result<Json<Controls>> {
-    let controls =
-        caller.client.set_dealer_limits(caller.get_member(), limits.parse(&caller.market)?).await?;
-    Ok(Json(Controls::new(&caller.market, controls)))
-}
-
-/// Turn the kill switch on or off
-///
-/// While it is on, the gateway declines every request to the member, refuses its new orders and cancels its open
-/// ones. A quote that is already signed, or an auction that has already started, can still end in a trade.
-#[utoipa::path(put, path = "/v1/controls/kill-switch", tag = "dealers", request_body = KillSwitch,
-    responses((status = 200, description = "The controls in force, which are durable.", body = Controls)))]
-pub(super) async fn set_kill_switch(
-    caller: Caller,
-    _: Query<NoFields>,
-    Body(switch): Body<KillSwitch>,
-) -> Result<Json<Controls>> {
-    let controls = caller.client.set_kill_switch(caller.get_member(), switch.is_on).await?;
-    Ok(Json(Controls::new(&caller.market, controls)))
 }

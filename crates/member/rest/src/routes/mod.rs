@@ -1,6 +1,7 @@
 //! The routes, and the OpenAPI document that describes them.
 
 mod account;
+mod controls;
 mod dealers;
 mod events;
 mod market;
@@ -81,9 +82,10 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
         .routes(routes!(dealers::submit_answers))
         .routes(routes!(dealers::submit_quote))
         .routes(routes!(dealers::decline_request))
-        .routes(routes!(dealers::get_controls))
-        .routes(routes!(dealers::set_limits))
-        .routes(routes!(dealers::set_kill_switch))
+        .routes(routes!(controls::get_controls))
+        .routes(routes!(controls::set_limits))
+        .routes(routes!(controls::set_kill_switch))
+        .routes(routes!(controls::get_venues, controls::set_venues))
         .routes(routes!(account::get_balances))
         .routes(routes!(account::submit_transfer))
         .routes(routes!(account::submit_withdrawal))
