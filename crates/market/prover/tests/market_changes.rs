@@ -7,10 +7,10 @@ use vireo_market::{
     Auction, CommittedUpdate, Date, Instrument, InstrumentKind, MarketChange, MarketError, MarketSpec,
     MarketUpdate, Member, ROLL_OVERLAP_MS, UpdateError, VerificationError, Verifier,
 };
-use vireo_protocol::Side;
+use vireo_protocol::{GenesisSpec, Side};
 use vireo_prover::{
     TradeMemo, derive_trade,
-    testing::{BOND_ID, TestNetwork, derive_test_keys},
+    testing::{BOND_ID, TestNetwork, create_genesis_spec, derive_test_keys},
 };
 
 const ROLL_TIME_MS: u64 = 100_000;
@@ -152,4 +152,29 @@ fn pass_over_the_whole_of_an_invalid_update() {
         assert_eq!(network.market.get_sequence(), sequence);
         assert!(MarketSpec { history: Default::default(), ..MarketSpec::clone(&network.market) } == original);
     }
+}
+
+#[test]
+fn accept_an_ex_dividend_order_only_under_rules_that_can_settle_it() {
+    for (version, expected) in [(1, Err(VerificationError::InvalidAmounts(0))), (2, Ok(()))] {
+        let mut network =
+            TestNetwork::new(GenesisSpec { version, ..create_genesis_spec(Default::default()) });
+        let previous = network.market.instruments[0].clone();
+        let mut instrument = previous.clone();
+        let InstrumentKind::Bond(bond) = &mut instrument.kind else { unreachable!() };
+        bond.ex_dividend_days = 11;
+        apply_changes(&mut network, vec![MarketChange::CorrectInstrument { previous, instrument }]);
+        let auction = create_auction(&mut network);
+        assert_eq!(verify_auction(&mut network, &auction), expected);
+    }
+}
+
+#[test]
+fn refuse_an_order_while_its_instrument_is_suspended() {
+    let mut network = TestNetwork::default();
+    let auction = create_auction(&mut network);
+    apply_changes(&mut network, vec![MarketChange::SuspendInstrument(BOND_ID.parse().unwrap())]);
+    assert_eq!(verify_auction(&mut network, &auction), Err(VerificationError::InvalidInstrument(0)));
+    apply_changes(&mut network, vec![MarketChange::ReinstateInstrument(BOND_ID.parse().unwrap())]);
+    assert_eq!(verify_auction(&mut network, &auction), Ok(()));
 }

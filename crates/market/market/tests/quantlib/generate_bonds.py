@@ -38,8 +38,8 @@ def generate_bond(rng: random.Random, calendar: Any) -> dict[str, Any]:
     maturity_date = compute_regular_date(period_count)
     if last_period != "regular":
         # A maturity from day 28 on would mean that the coupons are not on month ends.
-        dates = (draw_date(maturity_date, compute_regular_date(period_count + 1)) for _ in range(100))
-        maturity_date = next(date for date in dates if date.dayOfMonth() < 28)
+        candidates = (draw_date(maturity_date, compute_regular_date(period_count + 1)) for _ in range(100))
+        maturity_date = next(date for date in candidates if date.dayOfMonth() < 28)
     first_date = ql.Date() if shape == "backward" else anchor
     penultimate_date = compute_regular_date(period_count - 1) if last_period == "long" else ql.Date()
     rule = ql.DateGeneration.Backward if shape == "backward" else ql.DateGeneration.Forward
