@@ -109,7 +109,7 @@ fn keep_final_answers_ids_cursors_and_venue_lists_on_an_old_or_empty_disk() {
     deposit("client-1", "ZZ0000000016");
     let long_sell = format!("{SELL} --lifetime-ms 600000");
     let trade = test.submit_order("traded", &long_sell, 0);
-    assert_eq!(trade["mode"], "proven");
+    assert_eq!(test.read_json("trade list", 0)[0]["mode"], "proven");
 
     for (copy, order_id) in [(Some("copy"), "after-rollback"), (None, "after-wipe")] {
         test.replace_data(copy);

@@ -186,7 +186,10 @@ fn parse_order(
     let names: Vec<_> = arguments.dealers.iter().map(String::as_str).collect();
     let dealers =
         select_dealers(market, member, &names).map_err(|reason| InvalidArgument::new("--dealer", reason))?;
-    Ok(create_order(arguments.id.clone(), vec![line], dealers, arguments.mode))
+    Ok(NewOrder {
+        lifetime_ms: arguments.lifetime_ms,
+        ..create_order(arguments.id.clone(), vec![line], dealers, arguments.mode)
+    })
 }
 
 async fn submit_orders(

@@ -24,6 +24,8 @@ use crate::{
 
 const MAX_LEDGER_READS: usize = 256;
 const MAX_DEFERRED_CALLS: usize = 16_384;
+/// One account may hold each of those limits divided by this.
+const ACCOUNT_SHARE_DIVISOR: usize = 4;
 /// How long a call waits for its `min_height`, unless its caller repeats it.
 const MAX_DEFERRAL_MS: u64 = 10_000;
 
@@ -57,9 +59,9 @@ enum Purpose {
 #[derive(Default)]
 pub(crate) struct Reads {
     /// By the id that the ledger client has given the read.
-    reads: BTreeMap<u64, (Caller, Purpose)>,
+    reads: BTreeMap<u64, (Caller, Purpose, Option<Stream>)>,
     /// The calls that wait for a height, each with that height and its time of arrival.
-    deferred_calls: BTreeMap<Caller, (Call, u64, u64)>,
+    deferred_calls: BTreeMap<AccountIndex, BTreeMap<Caller, (Call, u64, u64)>>,
 }
 
 fn create_records_query(
@@ -108,25 +110,33 @@ impl Reads {
         &mut self,
         context: &mut Context,
         caller: Caller,
+        account: AccountIndex,
         call: Call,
         min_height: u64,
     ) -> CallResult {
-        if self.deferred_calls.len() >= MAX_DEFERRED_CALLS {
+        let call_count: usize = self.deferred_calls.values().map(BTreeMap::len).sum();
+        let calls = self.deferred_calls.entry(account).or_default();
+        if call_count >= MAX_DEFERRED_CALLS || calls.len() >= MAX_DEFERRED_CALLS / ACCOUNT_SHARE_DIVISOR {
             return Err(ApiError::new(
                 ErrorCode::Unavailable,
                 format!("the gateway is below min_height {min_height}"),
             ));
         }
-        self.deferred_calls.insert(caller, (call, min_height, context.now_ms));
+        calls.insert(caller, (call, min_height, context.now_ms));
         context.ledger.request_audit(context.now_ms);
         Ok(None)
     }
 
     /// Returns the deferred calls that can be answered at `height`.
     pub fn take_ready_calls(&mut self, now_ms: u64, height: u64) -> Vec<(Caller, Call)> {
-        self.deferred_calls.retain(|_, (.., arrival_ms)| now_ms < *arrival_ms + MAX_DEFERRAL_MS);
-        let ready_calls = self.deferred_calls.extract_if(.., |_, (_, min_height, _)| *min_height <= height);
-        ready_calls.map(|(caller, (call, ..))| (caller, call)).collect()
+        let mut ready_calls = Vec::new();
+        self.deferred_calls.retain(|_, calls| {
+            calls.retain(|_, (.., arrival_ms)| now_ms < *arrival_ms + MAX_DEFERRAL_MS);
+            let ready = calls.extract_if(.., |_, (_, min_height, _)| *min_height <= height);
+            ready_calls.extend(ready.map(|(caller, (call, ..))| (caller, call)));
+            !calls.is_empty()
+        });
+        ready_calls
     }
 
     pub fn read_bond(&mut self, context: &mut Context, caller: Caller, account: PublicKey) -> CallResult {
@@ -230,7 +240,7 @@ impl Reads {
         read_id: u64,
         result: Result<VerifiedRead, ReadError>,
     ) {
-        let Some((caller, purpose)) = self.reads.remove(&read_id) else { return };
+        let Some((caller, purpose, _)) = self.reads.remove(&read_id) else { return };
         let result = match result {
             Ok(VerifiedRead::State { header, values }) => {
                 Ok(Some(create_state_reply(&purpose, (&header).into(), &values)))
@@ -329,14 +339,13 @@ impl Reads {
         query: Query,
         purpose: Purpose,
     ) -> CallResult {
-        if self.reads.len() >= MAX_LEDGER_READS {
-            return Err(ApiError::new(
-                ErrorCode::Unavailable,
-                format!("{MAX_LEDGER_READS} ledger reads are in progress"),
-            ));
+        let stream = if let Query::Records { cursors, .. } = &query { Some(cursors[0].stream) } else { None };
+        let read_count = self.reads.values().filter(|(.., other)| *other == stream).count();
+        if self.reads.len() >= MAX_LEDGER_READS || read_count >= MAX_LEDGER_READS / ACCOUNT_SHARE_DIVISOR {
+            return Err(ApiError::new(ErrorCode::Unavailable, "too many ledger reads are in progress"));
         }
         let read_id = context.ledger.read(context.now_ms, query, &mut context.effects.outbox);
-        self.reads.insert(read_id, (caller, purpose));
+        self.reads.insert(read_id, (caller, purpose, stream));
         Ok(None)
     }
 }

@@ -87,7 +87,7 @@ impl GatewayCore {
             | Call::GetVenue { min_height, .. }
                 if context.complete.is_some_and(|complete| min_height > complete.height) =>
             {
-                reads.defer_call(context, caller, call, min_height)
+                reads.defer_call(context, caller, account, call, min_height)
             }
             Call::GetVenues { .. } => Ok(Some(get_venues(context, account))),
             Call::SetVenues { member, venues } => set_venues(context, caller, member, account, venues),
