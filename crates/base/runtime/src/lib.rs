@@ -30,7 +30,7 @@ pub use fetch_epoch::fetch_epoch;
 pub use files::*;
 pub use format_version::FormatVersion;
 pub use http::HttpServer;
-pub use lease::LeaseTable;
+pub use lease::{LeaseRequest, LeaseResponse, LeaseTable};
 pub use log::{
     Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, MAX_ENTRY_BYTES, RecoveredEntries,
     find_tail_position, is_segment_path, measure_segment,

@@ -19,7 +19,7 @@ const LEASE_DURATION: Duration = Duration::from_secs(6);
 
 /// Acquires or renews a lease.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct LeaseRequest {
+pub struct LeaseRequest {
     token: Digest,
 }
 
@@ -28,7 +28,7 @@ impl Message for LeaseRequest {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct LeaseResponse {
+pub struct LeaseResponse {
     is_granted: bool,
 }
 

@@ -144,6 +144,13 @@ impl Connection {
             Err(ApiError { code: ErrorCode::Unavailable, retry_after_ms: Some(delay_ms), .. }) => {
                 self.start_call(command, Instant::now() + Duration::from_millis(delay_ms.into()));
             }
+            // A new call could again take longer than the resend interval, so this one asks for its stored refusal.
+            Err(ApiError { code: ErrorCode::Refused | ErrorCode::InsufficientFunds, .. })
+                if copy_count > 1
+                    && matches!(command.call, Call::SubmitPayment { .. } | Call::WithdrawBond { .. }) =>
+            {
+                self.schedule_call(call_id, OpenCall { command, copy_count: 0 }, Instant::now());
+            }
             // A refusal means that the call had no effect, but the gateway may have accepted a later copy.
             Err(_)
                 if copy_count > 1

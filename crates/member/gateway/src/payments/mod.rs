@@ -8,7 +8,10 @@ mod index;
 mod issuer_call;
 mod operation;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey};
@@ -52,6 +55,8 @@ pub(crate) struct Payments {
     unstored_splits: BTreeMap<Digest, PaymentAuthorization>,
     /// The ledger time by which the attempts of all earlier processes have expired.
     earlier_expiry_ms: Option<u64>,
+    /// The latest [`MAX_OPERATIONS`] refused calls, so that a late copy of one does not start its payment again.
+    refused_calls: VecDeque<(Caller, Nullifier, ApiError)>,
 }
 
 impl Payments {
@@ -312,6 +317,10 @@ impl Payments {
                 sequence,
                 operation.request,
             );
+        } else if let Some((.., error)) =
+            self.refused_calls.iter().find(|call| (call.0, call.1) == (caller, nullifier))
+        {
+            return Err(error.clone());
         } else if self.operations.len() >= MAX_OPERATIONS {
             return Err(ApiError::new(
                 ErrorCode::Overloaded,
@@ -422,7 +431,11 @@ impl Payments {
             Purpose::PoolSplit { asset, .. } => funds.finish_split(nullifier, asset),
             _ => funds.allocator.release(Holder::Payment(*nullifier)),
         }
-        operation.callers.into_iter().for_each(|caller| context.send_reply(caller, result.clone()));
+        for caller in operation.callers {
+            self.refused_calls.extend(result.clone().err().map(|error| (caller, *nullifier, error)));
+            context.send_reply(caller, result.clone());
+        }
+        self.refused_calls.drain(..self.refused_calls.len().saturating_sub(MAX_OPERATIONS));
         operation.waiting_payments.iter().for_each(|payment| self.retry_operation(context, payment));
     }
 }
