@@ -15,7 +15,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use client_limits::ClientLimits;
 pub(crate) use controls::{get_controls, set_limits};
 use exposure::Exposures;
-use outcomes::VenueReports;
+use outcomes::{TradedRequests, VenueReports};
 use quotes::UnsignedQuote;
 pub(crate) use quotes::{QuoteCall, SignedQuote};
 pub(crate) use requests::VerifiedAsks;
@@ -105,6 +105,7 @@ pub(crate) struct Dealers {
     share_times: BTreeSet<(u64, Digest, AccountIndex)>,
     exposures: Exposures,
     client_limits: ClientLimits,
+    traded_requests: TradedRequests,
 }
 
 impl Answer {

@@ -1,8 +1,10 @@
 //! Follows a signed quote to its outcome, and reports only the states that cannot change.
 
-use vireo_crypto::Digest;
+use std::collections::{BTreeSet, VecDeque};
+
+use vireo_crypto::{Commitment, Digest, hash};
 use vireo_protocol::{
-    Nullifier, Refusal, TradeEffects, VenueId,
+    Nullifier, OrderAuthorization, Refusal, TradeEffects, VenueId,
     limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
 };
 
@@ -18,6 +20,40 @@ use crate::{
 const OUTCOME_GRACE_MS: u64 = 1_500;
 /// This many members include a correct one.
 const CORRECT_MEMBER_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
+
+const MAX_TRADED_REQUESTS: usize = 1 << 16;
+
+/// The latest requests that a hosted dealer has traded on a quote from before this gateway started. A venue may still
+/// ask for one, and the dealer must not be asked again.
+#[derive(Default)]
+pub(super) struct TradedRequests {
+    keys: BTreeSet<(AccountIndex, Digest)>,
+    /// Oldest first.
+    queue: VecDeque<(AccountIndex, Digest)>,
+}
+
+/// The quantity commitments are fresh for each attempt, and both a request and its trade hold them.
+fn compute_quantity_digest(quantities: impl Iterator<Item = Commitment>) -> Digest {
+    hash("vireo/request-quantities", &quantities.collect::<Vec<_>>())
+}
+
+impl TradedRequests {
+    pub fn contains(&self, dealer: AccountIndex, order: &OrderAuthorization) -> bool {
+        !self.keys.is_empty()
+            && self
+                .keys
+                .contains(&(dealer, compute_quantity_digest(order.lines.iter().map(|line| line.quantity))))
+    }
+
+    fn insert(&mut self, dealer: AccountIndex, effects: &TradeEffects) {
+        let key = (dealer, compute_quantity_digest(effects.lines.iter().map(|line| line.quantity)));
+        self.keys.insert(key);
+        self.queue.push_back(key);
+        if self.queue.len() > MAX_TRADED_REQUESTS {
+            self.queue.pop_front().map(|oldest| self.keys.remove(&oldest));
+        }
+    }
+}
 
 /// What one of the venues that an order names has said about a dealer's answer.
 pub(super) struct VenueReports {
@@ -123,24 +159,29 @@ impl Dealers {
 
     /// Ends the quotes of `winner` for every attempt at the order that it has traded.
     pub fn handle_trade(&mut self, context: &mut Context, effects: &TradeEffects, winner: AccountIndex) {
+        let mut is_quote_known = false;
         for digest in self.digests.get(&effects.reference.nullifier).cloned().unwrap_or_default() {
             // A client can sign several orders with one nullifier and attempt number.
             let quantities =
                 self.requests[&digest].request.authorization.body.lines.iter().map(|line| line.quantity);
-            if quantities.eq(effects.lines.iter().map(|line| line.quantity))
-                && self.is_sent_for_attempt(&digest, winner, effects.attempt)
-            {
+            let is_traded = quantities.eq(effects.lines.iter().map(|line| line.quantity));
+            if is_traded && self.is_sent_for_attempt(&digest, winner, effects.attempt) {
+                is_quote_known = true;
                 let (pair, request) = (self.get_pair(&digest, winner), &self.requests[&digest].request);
                 let lines = request.authorization.body.lines.iter();
                 let assets = lines.flat_map(|line| [line.assets.traded_asset, line.assets.cash_asset]);
                 self.client_limits.record_trade(pair, &request.terms.lines, assets);
                 self.report_state(context, &digest, winner, QuoteState::Matched);
             }
-            if let Some(answer) = self.find_answer(&digest, winner).filter(|answer| answer.response.is_some())
+            if let Some(answer) =
+                self.find_answer(&digest, winner).filter(|answer| is_traded || answer.response.is_some())
             {
                 answer.has_traded = true;
                 self.release_notes(context, &digest, winner);
             }
+        }
+        if !is_quote_known {
+            self.traded_requests.insert(winner, effects);
         }
     }
 

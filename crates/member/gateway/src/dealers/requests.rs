@@ -163,6 +163,9 @@ impl Dealers {
 
     /// Adds an ask whose request is verified, or whose digest names one that is.
     fn add_ask(&mut self, context: &mut Context, Ask { sender, venue, dealer, digest, request }: Ask) {
+        if self.traded_requests.contains(dealer, &request.authorization.body) {
+            return send_decline(context, sender, digest, dealer);
+        }
         let open = self.requests.entry(digest).or_insert_with(|| {
             let authorization = &request.authorization.body;
             let max_expiry_ms =

@@ -222,3 +222,22 @@ fn report_a_signed_quote_that_never_reached_the_venue_as_late() {
     fixture.run_for(10_000);
     assert_eq!(fixture.list_quote_states(DEALERS[1]), [QuoteState::Late]);
 }
+
+#[test]
+fn ask_a_restarted_dealer_for_no_request_that_it_has_traded() {
+    let mut fixture = Fixture::with_instruction_nodes(12).fund_members();
+    let (split, funding) = fixture.create_unsubmitted_split(2 * MILLION);
+    assert_eq!(fixture.committee.submit(&Submission::Payment(split)), SubmitStatus::Stored);
+    let order = fixture.sign_order(MILLION, "110", &[DEALERS[1]], &funding);
+    fixture.send_to_coordinator(0, &order, 0);
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+    // The fixture repeats its lost poll within this time.
+    fixture.run_for(5_000);
+
+    fixture.send_to_coordinator(1, &order, 0);
+    fixture.run_for(12_000);
+
+    assert_eq!(list_requests(&fixture, DEALERS[1]).len(), 1);
+    assert!(!fixture.list_quote_states(DEALERS[1]).contains(&QuoteState::Expired));
+}
