@@ -133,8 +133,8 @@ fn check_console(network: &Network) -> Result<()> {
     let settled =
         records.iter().find(|record| record["kind"] == "claim_settled").expect("a claim settled last");
     let (nullifier, height) = (settled["nullifier"].as_str().unwrap(), settled["height"].as_u64().unwrap());
-    // With `before`, the console scans the blocks instead of its index.
-    for query in [String::new(), format!("?before={}", height + 1)] {
+    // With `from`, the console scans the blocks without the nodes' index.
+    for query in ["", "?from=1"] {
         let blocks = fetch_console(network, &format!("nullifiers/{nullifier}{query}"))?["blocks"].clone();
         let find_record = |kind: &str| {
             let mut records =
@@ -143,8 +143,13 @@ fn check_console(network: &Network) -> Result<()> {
                 .find(|record| record["kind"] == kind)
                 .unwrap_or_else(|| panic!("no {kind} is in {blocks}"))
         };
-        let accepted = &find_record("claim_accepted")["event"]["claim_accepted"];
-        assert_eq!(accepted["effects"]["reference"]["nullifier"], nullifier);
+        let accepted = find_record("claim_accepted").as_object().unwrap();
+        let fields = std::collections::BTreeSet::from_iter(accepted.keys().map(String::as_str));
+        assert_eq!(
+            fields,
+            ["deadline_ms", "height", "index", "kind", "nullifier", "venue", "wall_time_ms"].into()
+        );
+        assert_eq!(accepted["nullifier"], nullifier);
         assert_eq!(find_record("claim_settled")["height"], height);
         assert_eq!(blocks[0]["certificate"]["signers"].as_array().unwrap().len(), 11);
     }

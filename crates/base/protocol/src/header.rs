@@ -25,7 +25,7 @@ pub struct Header {
     /// The leader's Unix time, which voters checked against their clocks.
     pub wall_time_ms: u64,
     pub ledger_time_ms: u64,
-    /// The root of the state tree: see [`crate::StateProof`].
+    /// The root of the state tree: see [`crate::StateKey`].
     pub state_root: Digest,
     /// A multiset hash of the unspent notes, consumed nullifiers and open claims, for checking a snapshot.
     pub set_digest: Digest,

@@ -1,4 +1,4 @@
-//! Certified reads of the state tree.
+//! The keys, values and hashes of the state tree.
 //!
 //! The tree is a binary Merkle trie over the bits of [`StateKey::compute_path`], most significant first. An
 //! empty subtree hashes to zero, a subtree with one entry to [`hash_state_leaf`], and any other to
@@ -68,41 +68,4 @@ pub fn hash_state_leaf(path: &Digest, value: &StateValue) -> Digest {
 
 pub fn hash_state_branch(left: &Digest, right: &Digest) -> Digest {
     hash("vireo/state-branch", &(left, right))
-}
-
-/// Shows the value of one key, or that it has none.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct StateProof {
-    /// The sibling at each branch on the key's path, from the root down.
-    pub siblings: Vec<Digest>,
-    /// The path and value of the leaf at which the descent ends, or `None` at an empty subtree.
-    pub leaf: Option<(Digest, StateValue)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the proof of {key:?} does not match state_root {state_root}")]
-pub struct InvalidStateProof {
-    pub key: StateKey,
-    pub state_root: Digest,
-}
-
-impl StateProof {
-    pub fn verify(&self, key: StateKey, state_root: Digest) -> Result<Option<StateValue>, InvalidStateProof> {
-        let error = InvalidStateProof { key, state_root };
-        if self.siblings.len() > 256 {
-            return Err(error);
-        }
-        let path = key.compute_path();
-        let terminal =
-            self.leaf.map(|(leaf_path, value)| hash_state_leaf(&leaf_path, &value)).unwrap_or_default();
-        let root = self.siblings.iter().enumerate().rfold(terminal, |child, (depth, sibling)| {
-            let (left, right) =
-                if is_right_child(&path, depth) { (sibling, &child) } else { (&child, sibling) };
-            hash_state_branch(left, right)
-        });
-        if root != state_root {
-            return Err(error);
-        }
-        Ok(self.leaf.filter(|(leaf_path, _)| *leaf_path == path).map(|(_, value)| value))
-    }
 }

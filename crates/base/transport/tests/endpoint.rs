@@ -309,3 +309,24 @@ async fn exchange_messages_with_itself_and_with_a_local_peer() {
     drop(local_peer);
     node.expect_disconnection(get_key(2)).await;
 }
+
+#[tokio::test]
+async fn never_evict_a_peer_while_it_has_a_quota_of_its_own() {
+    let mut server = Node::start(EndpointConfig { max_untrusted_peers: 1, ..create_config(1) }).await;
+    let mut clients = Vec::new();
+    for seed in 2..6 {
+        if seed == 5 {
+            server.send(get_key(2), 5, 0);
+            assert_eq!(Node::receive_number(&mut clients[0]).await, (server.key, 5));
+            assert!(server.endpoint.set_peer_quota(&get_key(2), None));
+        }
+        let client = Node::start_client(seed, &server).await;
+        client.send(server.key, 0, 0);
+        server.receive_number().await;
+        if seed == 2 {
+            assert!(server.endpoint.set_peer_quota(&client.key, Some(PeerQuota::MEMBER)));
+        }
+        clients.push(client);
+    }
+    clients[0].expect_disconnection(server.key).await;
+}

@@ -211,6 +211,26 @@ fn check_captures(layout: &Layout, settlement: &Exposure) -> Result<()> {
     Ok(())
 }
 
+/// Checks that a settlement node sees the members' accounts only under keys that no descriptor names.
+fn check_anonymous_gateways(network: &Network, taps: &Taps) -> Result<()> {
+    let (node, nodes) =
+        (network.get_endpoints().get_node(OBSERVED_NODE)?.key, &network.get_endpoints().nodes);
+    let is_gateway = |key: &_| list_nodes(network, Role::Gateway).any(|gateway| gateway.key == *key);
+    let mut exposure = Exposure::default();
+    exposure.add_streams("published", taps.list_streams_with(node, is_gateway));
+    exposure.add_streams(
+        "unnamed",
+        taps.list_streams_with(node, |key| nodes.iter().all(|other| other.key != *key)),
+    );
+    let market = network.load_market()?;
+    let accounts =
+        Scanner::new(market.members.iter().map(|member| create_prefix(&member.address.account.0)))?;
+    let found = exposure.find_values(&accounts);
+    assert!(!exposure.0["published"].is_empty());
+    assert_eq!([found["published"].len(), found["unnamed"].len()], [0, market.members.len()]);
+    Ok(())
+}
+
 async fn run_privacy_test(context: Context, directory: &Path) -> Result<()> {
     let (network_directory, executable) = (directory.join("network"), Path::new(EXECUTABLE));
     write_workload(&directory.join("workload"))?;
@@ -237,6 +257,7 @@ async fn run_privacy_test(context: Context, directory: &Path) -> Result<()> {
     settlement.add_traffic_and_files(&network, &taps, Role::Settlement)?;
     decision.add_traffic_and_files(&network, &taps, Role::Decision)?;
     check_captures(network.get_layout(), &settlement)?;
+    check_anonymous_gateways(&network, &taps)?;
 
     let mut planted = list_planted_values(&workload)?;
     planted.insert(create_prefix(&network.load_market()?.asset_salt.0), Kind::AssetSalt);

@@ -55,6 +55,13 @@ pub async fn add_final_outputs(network: &Network, exposure: &mut Exposure) -> Re
     for node in &network.get_endpoints().nodes {
         exposure.add_streams("logs", [fs::read(network.get_layout().get_log_file(&node.name))?]);
     }
+    let poll_disputes = async {
+        while fetch_console(network, "overview", exposure).await?["disputes"][0]["kind"] != "claim_defended" {
+            tokio::time::sleep(LEDGER_POLL_INTERVAL).await;
+        }
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(LEDGER_TIMEOUT, poll_disputes).await.context("the console lists no defence")??;
     network.pause_node(OBSERVED_NODE)?;
     network.wait_until_paused(OBSERVED_NODE)?;
     let blocks = read_ledger(network.get_layout(), OBSERVED_NODE)?;

@@ -27,7 +27,7 @@ use vireo_crypto::{PublicKey, SigningKey};
 use vireo_harness::network::{Endpoints, Layout, Network};
 use vireo_protocol::Configuration;
 use vireo_runtime::{Addresses, NodeConfig, Role, read_json, write_json};
-use vireo_transport::TlsIdentity;
+use vireo_transport::{TlsIdentity, derive_anonymous_key};
 
 const MAX_CONSENSUS_FRAME_BYTES: u32 = 1 << 20;
 
@@ -61,7 +61,8 @@ impl Taps {
         let mut keys = HashMap::new();
         for node in &nodes {
             let secret = NodeConfig::load(layout.get_config_file(&node.name))?.load_secret()?;
-            keys.insert(node.key, SigningKey::from_secret(&secret));
+            let node_keys = [SigningKey::from_secret(&secret), derive_anonymous_key(&secret)];
+            keys.extend(node_keys.map(|key| (key.get_public_key(), key)));
         }
         let taps = Arc::new(Self {
             keys,
@@ -101,6 +102,19 @@ impl Taps {
     pub fn list_streams(&self, node: PublicKey, link: Link) -> Vec<Vec<u8>> {
         let captures = self.captures.lock();
         let selected = captures.iter().filter(|capture| capture.link == link && capture.ends.contains(&node));
+        selected.map(|capture| capture.bytes.lock().clone()).collect()
+    }
+
+    /// Returns the streams of the connections between `node` and the keys that `is_selected` accepts.
+    pub fn list_streams_with(
+        &self,
+        node: PublicKey,
+        is_selected: impl Fn(&PublicKey) -> bool,
+    ) -> Vec<Vec<u8>> {
+        let captures = self.captures.lock();
+        let selected = captures.iter().filter(|capture| {
+            capture.ends.contains(&node) && capture.ends.iter().any(|end| *end != node && is_selected(end))
+        });
         selected.map(|capture| capture.bytes.lock().clone()).collect()
     }
 

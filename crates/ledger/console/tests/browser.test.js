@@ -140,8 +140,11 @@ test("fit 243 nodes and an open record on a wide and a narrow screen, and keep t
         venues: Array.from({ length: 12 }, (_, id) => ({ ...overview.venues[0], id })),
         other_nodes: Array.from({ length: 59 }, () => overview.other_nodes[0]),
       };
+      const [record] = overview.records;
+      json.disputes = record ? [{ ...record, kind: "claim_rejected", venue_bond_change: -1000 }] : [];
       await page.route("**/api/overview", (route) => route.fulfill({ json }));
       await page.getByText("of 243 nodes ready").waitFor();
+      await page.locator("#disputes").getByText("1,000 to the challenger").waitFor();
       assert.equal(await page.locator("[data-node]").count(), 243);
 
       await submitQuery(page, MARKUP);

@@ -1,4 +1,4 @@
-//! The persistent Merkle trie behind `Header::state_root`, as [`StateProof`] specifies it.
+//! The persistent Merkle trie behind `Header::state_root`.
 //!
 //! Versions share their unchanged subtrees, so a reader keeps the certified version while execution runs ahead.
 
@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{
-    BondBalance, StateKey, StateProof, StateValue, Stream, VenueId, VenueStatus, hash_state_branch,
-    hash_state_leaf, is_right_child,
+    BondBalance, StateKey, StateValue, Stream, VenueId, VenueStatus, hash_state_branch, hash_state_leaf,
+    is_right_child,
 };
 
 /// One version of the state. Cloning copies a pointer. Entries are never removed.
@@ -44,14 +44,8 @@ impl StateTree {
     }
 
     pub fn get_value(&self, key: &StateKey) -> Option<StateValue> {
-        let leaf = self.descend(&key.compute_path(), |_| ());
+        let leaf = self.descend(&key.compute_path());
         leaf.filter(|entry| entry.key == *key).map(|entry| entry.value)
-    }
-
-    pub fn create_proof(&self, key: &StateKey) -> StateProof {
-        let mut siblings = Vec::new();
-        let leaf = self.descend(&key.compute_path(), |sibling| siblings.push(sibling.get_root()));
-        StateProof { siblings, leaf: leaf.map(|entry| (entry.path, entry.value)) }
     }
 
     pub fn get_record_count(&self, stream: Stream) -> u64 {
@@ -93,15 +87,14 @@ impl StateTree {
         self.0.as_ref().map(|node| &node.content)
     }
 
-    /// Follows `path` to a leaf or an empty subtree, and passes each sibling on the way to `visit_sibling`.
-    fn descend(&self, path: &Digest, mut visit_sibling: impl FnMut(&Self)) -> Option<&Entry> {
+    /// Follows `path` to a leaf or an empty subtree.
+    fn descend(&self, path: &Digest) -> Option<&Entry> {
         let (mut tree, mut depth) = (self, 0);
         loop {
             match tree.get_content()? {
                 Content::Leaf(entry) => return Some(entry),
                 Content::Branch(children) => {
                     let index = usize::from(is_right_child(path, depth));
-                    visit_sibling(&children[1 - index]);
                     (tree, depth) = (&children[index], depth + 1);
                 }
             }
@@ -196,7 +189,6 @@ mod tests {
             assert_eq!(tree.count_entries(), expected.len());
             for key in (0..200).map(create_key) {
                 assert_eq!(tree.get_value(&key), expected.get(&key).copied());
-                assert_eq!(tree.create_proof(&key).verify(key, tree.get_root()), Ok(tree.get_value(&key)));
             }
         }
     }

@@ -70,10 +70,15 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    /// `first_height` is that of the first of the blocks.
-    pub fn add_rows(&self, first_height: u64, batch: &mut WriteBatch) {
+    /// `first_height` is that of the first of the blocks, if the nullifiers' rows are to hold it.
+    pub fn add_rows(&self, first_height: Option<u64>, batch: &mut WriteBatch) {
         self.notes.add_rows(Table::Notes, batch);
-        self.nullifiers.0.keys().for_each(|id| batch.set_by_id(Table::Nullifiers, id, Some(&first_height)));
+        match first_height {
+            Some(height) => {
+                self.nullifiers.0.keys().for_each(|id| batch.set_by_id(Table::Nullifiers, id, Some(&height)))
+            }
+            None => self.nullifiers.add_rows(Table::Nullifiers, batch),
+        }
         self.claims.add_rows(Table::Claims, batch);
     }
 }

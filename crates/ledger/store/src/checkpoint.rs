@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use vireo_ledger_rules::{Claim, LedgerState, SetHash, StateTree};
-use vireo_protocol::{CertifiedHeader, Configuration};
+use vireo_protocol::{CertifiedHeader, Configuration, StateKey};
 use vireo_runtime::LogPosition;
 
 use crate::{
@@ -75,7 +75,9 @@ impl Checkpoint {
         if Extent::load(tables)?.is_none_or(|extent| extent.height < self.extent.height) {
             self.extent.add_row(&mut batch);
         }
-        self.changes.add_rows(self.previous_height + 1, &mut batch);
+        // The salt exists from rules 2 on. Under rules 1, the tables keep the bytes of release 0.1.
+        let first_height = self.tree.get_value(&StateKey::Salt).map(|_| self.previous_height + 1);
+        self.changes.add_rows(first_height, &mut batch);
         for entry in self.tree.list_changes_since(&self.previous_tree) {
             batch.insert(Table::State, &entry.0, &entry);
         }

@@ -60,7 +60,7 @@ pub(crate) enum Table {
     Notes = 2,
     /// State key to the pair of key and value.
     State = 3,
-    /// Nullifier to the first height of the checkpoint that added it. A row from a snapshot or an older release has no value.
+    /// Nullifier to the first height of the checkpoint that added it. A row from a snapshot or from rules 1 has no value.
     Nullifiers = 4,
     /// Big-endian height to [`crate::history::BlockLocation`].
     Blocks = 5,

@@ -118,7 +118,7 @@ fn keep_the_encoding_of_blocks_and_reads() {
     expect![[r#"
         32 0a39fa438972d000
         108 aa0b6754a4ab08f1
-        5792 eee6d8b083783f5d
+        5415 44021f2075e8b7f4
         111 47395db9d276ea27
     "#]]
     .assert_eq(&(summaries.join("\n") + "\n"));

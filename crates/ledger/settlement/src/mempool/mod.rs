@@ -333,10 +333,9 @@ impl Mempool {
             (None, Source::Client(_)) => Admission::UnknownClient,
         };
         let (lane, challenger) = (candidate.lane, find_challenger(&candidate.submission));
-        // However many accounts flood the lane, each other one that has a bond can start.
-        let is_first_challenge =
-            candidate.refusal.is_none() && challenger.is_some_and(|account| self.quotas.is_unused(&account));
-        let has_room = is_first_challenge
+        // However many accounts flood the lane, each other one that has a bond gets its base quota.
+        let has_room = (candidate.refusal.is_none()
+            && challenger.is_some_and(|account| self.quotas.has_room(&account, Admission::UnknownClient)))
             || (self.queue.get_lane_bytes(lane) < lane.get_queue_limit() * admission as usize
                 && self.lane_bytes[lane as usize] < lane.get_memory_limit() * admission as usize);
         let is_admitted = (has_room || self.reserves.find_holder(source, candidate).is_some())

@@ -2,6 +2,7 @@
 
 mod holdings;
 mod model;
+mod public;
 mod reads;
 mod recovery;
 mod snapshot;

@@ -112,8 +112,14 @@ impl Model {
         records.flat_map(Record::list_positions).map(|(stream, sequence)| (stream, sequence + 1)).collect()
     }
 
-    /// Checks that one read returns a verifiable prefix of the records from `cursors`, and returns that prefix.
-    pub fn check_read(&self, reader: &StoreReader, cursors: &[Cursor], max_record_count: u32) -> Vec<Record> {
+    /// Checks that one read returns a verifiable prefix of the records from `cursors`, and returns that prefix. `None`
+    /// is a withheld record.
+    pub fn check_read(
+        &self,
+        reader: &StoreReader,
+        cursors: &[Cursor],
+        max_record_count: u32,
+    ) -> Vec<Option<Record>> {
         let query = Query::Records { cursors: cursors.to_vec(), max_record_count, with_counts: true };
         let Some(ReadResult::Records { blocks, counts: Some(counts) }) = reader.answer_query(&query).unwrap()
         else {
@@ -127,8 +133,9 @@ impl Model {
             assert_eq!(count, expected_counts.get(&cursor.stream).copied().map(StateValue::RecordCount));
         }
 
-        let mut records = Vec::new();
+        let (mut records, mut withheld) = (Vec::new(), Vec::new());
         for block in blocks {
+            withheld.extend(block.withheld);
             assert_eq!(block.certificate, self.get_block(block.certificate.header.height).certificate);
             block
                 .records
@@ -142,10 +149,21 @@ impl Model {
         let all_records = (1..=header.height).flat_map(|height| &self.get_block(height).records);
         let expected = all_records.filter(|record| record.list_positions().any(is_requested));
         let expected: Vec<_> = expected.take(max_record_count as usize).cloned().collect();
-        assert!(expected.starts_with(&records));
-        let is_cut_by_size = expected.len() > 1_000 && !records.is_empty();
-        assert!(records.len() == expected.len() || is_cut_by_size);
-        records
+        let read_count = records.len() + withheld.len();
+        let is_cut_by_size = expected.len() > 1_000 && read_count > 0;
+        assert!(read_count == expected.len() || is_cut_by_size);
+        let find_withheld = |record: &Record| {
+            let is_queried = |stream: &Stream| cursors.iter().any(|cursor| cursor.stream == *stream);
+            let queried: Vec<_> = record.event.list_streams().into_iter().filter(is_queried).collect();
+            record.find_withheld_position().filter(|position| queried == [position.stream])
+        };
+        assert_eq!(withheld, Vec::from_iter(expected[..read_count].iter().filter_map(find_withheld)));
+        let prefix: Vec<_> = expected[..read_count]
+            .iter()
+            .map(|record| find_withheld(record).is_none().then(|| record.clone()))
+            .collect();
+        assert!(prefix.iter().flatten().eq(&records));
+        prefix
     }
 
     /// Checks a read from random cursors, which may repeat a stream or lie beyond its end.
