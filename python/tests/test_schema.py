@@ -70,6 +70,6 @@ def test_find_no_server_error(sandbox, connect, tmp_path):
     assert "Tested: 22" in result.stdout
 
 
-@pytest.mark.parametrize("name", ["DeclineReason", "OrderStatus", "QuoteStatus", "Reason"])
+@pytest.mark.parametrize("name", ["DeclineReason", "OrderStatus", "PaymentPurpose", "QuoteStatus", "Reason"])
 def test_give_each_python_literal_the_values_of_its_schema(schemas, name):
     assert set(get_args(getattr(models, name))) == set(schemas[name]["enum"])

@@ -20,6 +20,7 @@ Reason = Literal[
     "quote_timeout",
     "challenge_upheld",
 ]
+PaymentPurpose = Literal["withdrawal_approved", "withdrawal_rejected"]
 QuoteStatus = Literal["waiting", "sent", "declined", "matched", "lost", "late", "expired"]
 DeclineReason = Literal[
     "dealer",
@@ -283,6 +284,7 @@ class PaymentEvent(LedgerEvent):
     amount: Decimal | None
     items: list[PaymentItem]
     reference: str
+    purpose: PaymentPurpose | None
 
 
 Event = Annotated[
