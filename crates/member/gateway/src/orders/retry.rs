@@ -16,6 +16,9 @@ use crate::{
 /// refused when it shared its notes, and then deserves to win the next attempt. Sharing takes a trade, so one that has
 /// not traded through this gateway is left out after the first refusal.
 const MAX_DEALER_REFUSALS: usize = 6;
+/// Once less than this remains of an order's lifetime beyond the quote timeout, a dealer that has been refused for it
+/// is excluded, so that the other dealers' quotes still have time to trade.
+const MIN_REPEAT_MARGIN_MS: u64 = 6_000;
 const MAX_INVALID_OUTCOMES: u32 = 3;
 /// How often an auction without a trade is repeated because its venue was disrupted.
 const MAX_DISRUPTED_RETRIES: u32 = 2;
@@ -58,10 +61,17 @@ impl RetryHistory {
             let refusal_count = self.refused_dealers.iter().filter(|other| *other == account).count();
             refusal_count == 0 || (refusal_count < MAX_DEALER_REFUSALS && refusals.has_traded(account))
         };
+        let is_deadline_near =
+            context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_REPEAT_MARGIN_MS
+                > stored.lifetime.deadline_ms;
+        let is_excluded = |account: &PublicKey| {
+            refusals.is_excluded(context.now_ms, account)
+                || (is_deadline_near && self.refused_dealers.contains(account))
+        };
         let (excluded, admitted): (Vec<_>, Vec<_>) =
             list_open_dealers(&context.market, &stored.client, &stored.order)
                 .filter(has_attempts_left)
-                .partition(|account| refusals.is_excluded(context.now_ms, account));
+                .partition(is_excluded);
         if admitted.is_empty() { excluded } else { admitted }
     }
 }

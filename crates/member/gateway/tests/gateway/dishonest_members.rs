@@ -241,3 +241,18 @@ fn ask_a_restarted_dealer_for_no_request_that_it_has_traded() {
     assert_eq!(list_requests(&fixture, DEALERS[1]).len(), 1);
     assert!(!fixture.list_quote_states(DEALERS[1]).contains(&QuoteState::Expired));
 }
+
+#[test]
+fn trade_before_the_deadline_although_a_known_dealer_keeps_winning_on_missing_notes() {
+    let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
+    check_winner(&mut fixture, "a", MILLION, DEALERS[1]);
+    fixture.change_quotes(DEALERS[1], |quote| quote.authorization.body.inputs[0].origin.output_index = 9_999);
+    let mut order = create_order("b", MILLION, Mode::Proven);
+    // This dealer never answers, so each attempt takes the whole quote timeout.
+    order.dealers.push(parse_member("dealer-2"));
+    order.lifetime_ms = Some(8_000);
+
+    fixture.submit_order(&order).unwrap();
+
+    fixture.wait_for_settlement("b", DEALERS[0]);
+}
