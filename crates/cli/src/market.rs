@@ -19,6 +19,7 @@ use vireo_tables::{
 };
 
 use crate::{
+    change::save_changes,
     connection::{MemberArguments, NetworkArguments, NetworkFiles, read_signing_key},
     output::{InvalidArgument, OutputFormat, check_absent, print_text},
 };
@@ -32,7 +33,7 @@ pub enum MarketCommand {
         #[command(flatten)]
         format: OutputFormat,
     },
-    /// Save the market's updates from a member's gateway, for a directory in which no gateway or issuer runs
+    /// Save the network's changes, and a gateway's market updates and prices, in a directory without a gateway
     Fetch {
         #[command(flatten)]
         caller: MemberArguments,
@@ -82,7 +83,9 @@ pub async fn run_command(command: MarketCommand) -> Result<()> {
             print_market(&network.load_network()?.load_market()?, format)
         }
         MarketCommand::Fetch { caller, format } => {
-            let network = caller.network.load_network()?;
+            let mut network = caller.network.load_network()?;
+            network.update_configuration().await?;
+            save_changes(&network)?;
             let client = network.connect_as_member(&caller.member).await?;
             let market = client.update_market(network.load_market()?).await?;
             UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;

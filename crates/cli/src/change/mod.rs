@@ -101,7 +101,7 @@ fn describe_file(
     describe_change(configuration, change) + &market_update.map(describe_update).unwrap_or_default()
 }
 
-fn save_changes(network: &NetworkFiles) -> Result<()> {
+pub fn save_changes(network: &NetworkFiles) -> Result<()> {
     Ok(write_changes(
         &network.layout.get_genesis_file().with_file_name(CHANGES_FILE),
         &network.configuration,

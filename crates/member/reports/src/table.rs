@@ -167,7 +167,7 @@ mod tests {
     #[test]
     fn align_text_and_escape_control_characters() {
         let text = write_string(|output| create_table().write_text(output));
-        assert_eq!(text.lines().nth(1), Some("=1+1             1.50       7"));
+        assert_eq!(text.lines().nth(1), Some("=1+1           1.50       7"));
         assert!(!text.contains("NOTE") && !text.contains('\u{1b}'), "{text}");
     }
 

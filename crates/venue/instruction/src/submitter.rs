@@ -125,6 +125,10 @@ impl Submitter {
         Self { configuration, rng, assemblies: BTreeMap::new(), is_proving: false }
     }
 
+    pub fn set_configuration(&mut self, configuration: Arc<Configuration>) {
+        self.configuration = configuration;
+    }
+
     /// One proof runs at a time, on all worker threads. The batches that arrive meanwhile are merged.
     pub fn is_proving(&self) -> bool {
         self.is_proving

@@ -51,6 +51,7 @@ impl InstructionCore {
         self.venue = configuration.venues[usize::from(self.venue_id)].clone();
         self.backlog.set_configuration(configuration.clone());
         self.defender.set_configuration(configuration.clone());
+        self.submitter.set_configuration(configuration.clone());
         self.configuration = configuration;
         let revision = self.configuration.get_revisions(self.venue_id).instruction;
         if revision != previous_revision {
