@@ -164,7 +164,7 @@ fn submit_orders(test: &TestNetwork) {
         ["=P1 settled D1 9030.41", "=P1 settled D1 1090.55", "F1 settled D1 218.00"]
     );
     test.run_vireo(&format!(
-        "order submit --id B1 --side buy --instrument {NOTE} --quantity 90000 --dealer D2 --no-wait"
+        "order submit --id B1 --side buy --instrument {NOTE} --quantity 90000 --dealer D2 --mode optimistic --no-wait"
     ));
     assert_eq!(test.wait_for_status("B1", "pending")["net"], "90515.00");
 }

@@ -50,10 +50,20 @@ impl TestNetwork {
     fn read_failures(&self, cursor: &mut String) -> Vec<String> {
         let gateways = &self.network.get_endpoints().gateways;
         let gateway = gateways.iter().find(|gateway| gateway.member_id.as_str() == "client-1").unwrap();
-        let (_, page) =
-            call_api("GET", &format!("{}/v1/events?cursor={cursor}", gateway.rest_url), &gateway.token, "");
-        let events = page["items"].as_array().unwrap();
-        *cursor = events.last().unwrap()["cursor"].as_str().unwrap().to_owned();
+        let mut events = Vec::new();
+        loop {
+            let (_, page) = call_api(
+                "GET",
+                &format!("{}/v1/events?cursor={cursor}", gateway.rest_url),
+                &gateway.token,
+                "",
+            );
+            *cursor = page["next_cursor"].as_str().unwrap().to_owned();
+            match page["items"].as_array().unwrap().as_slice() {
+                [] => break,
+                items => events.extend_from_slice(items),
+            }
+        }
         let failures = events.iter().filter(|event| event["status"] == "failed" && event["is_final"] == true);
         failures.map(|event| event["order_id"].as_str().unwrap().to_owned()).collect()
     }

@@ -1,0 +1,53 @@
+# When an order ends, and what its id means
+
+## Problem
+
+Orders had no end. A review by models found that 37 finally failed orders traded after a gateway returned with an older
+disk, that an order submitted during a halt settled 30 s after its kill switch, and that a repeated id with other terms was
+answered as a success after a restore.
+
+## When a failure is final
+
+A gateway cannot tell its latest disk from an old copy, and the ledger records no failure.
+
+| Option | Result |
+| --- | --- |
+| Consume the nullifier on the ledger | Needs a ledger rule, and shows settlement nodes every unfilled order. Not built. |
+| Wait for the order's deadline | Sound, but the cancellation of an order of one hour is provisional for that hour. Not built. |
+| Never resume an order after a restart | Sound, but a restart of one second fails every open order. Not built. |
+| A stored lease, which each attempt extends and a restart never does | Chosen. It rides on the sync that each attempt already had. |
+
+The lease is the quote timeout plus 14 s. It is a compromise that was not tuned: a gateway must restart within it to continue a long
+order, and no failure is final for that long plus 3 s after a start, because a lost disk may hold a later lease. Renewing the lease
+when a member repeats the order was rejected, since an old disk could then trade a finally cancelled order.
+
+Two cases remain, because only a ledger record could close them. An old disk may give `expired` as the reason of an order that failed for
+another. A disk that lacks a failed order treats its id as new if the member sends it again.
+
+## An attempt that is signed during a halt
+
+Ledger time stops, so the attempt's expiry does too. Sending only after a new block would add half a block to every order, and an
+expiry in wall time would change signed bytes. Instead, the gateway pays a stopped attempt's notes to their own account, and payments
+precede instructions in a block. Alone that is a race, and needs a running gateway. So leaders and instruction nodes also age each batch
+in real time. A leader's monotonic clock was not enough by reasoning: a paused leader reads the batch only when it resumes. It therefore
+also compares its block's timestamp with that of the last certified block that it knew when the batch arrived.
+
+The first test of the revocation failed because the mock committee executed submissions in order of arrival, unlike the real one.
+
+## Ids
+
+A trade's event opens to quantities and prices, but not to the limit, the named dealers or the reference, so comparing with it alone
+accepts some different orders. The 16-byte salt of the client's memo was random, and now carries the encrypted fingerprint of all terms, at no
+cost in size. Earlier trades are compared with what they open to.
+
+The ledger finds no event by nullifier. For trades beyond the index of 1,048,576, a Bloom filter would turn each false positive into a scan
+of the account's whole history. The gateway keeps 32 bytes for each instead.
+
+A failure's position in the event cursor was the start of its nullifier, so a disk that lacked that order replayed every failure. It now
+derives from the end of the lease, which an older disk never has later.
+
+## Funding
+
+The gateway used to fund for the last price and add what the winner asked for, which told a client whether a dealer could deliver. It now
+funds for the limit, or with all that it holds. `unfunded` means that this was less than the cost at the reference price. With the limit as
+that threshold, a wide collar would call solvent clients unfunded.
