@@ -52,3 +52,9 @@ and no signature or sync. A late quote cannot be locked out in the same way, so 
 - `matched` now follows the ledger, so a replay's `matched_ms` is close to its `accepted_ms`.
 - A provisional match no longer makes a dealer decline. A dealer that really sells out now causes a refusal and a retry.
 - Evidence has one score for each named dealer, also for those that declined.
+
+## The client's notes in a request
+
+A request held the whole signed order, and an input note's origin is the nullifier of an earlier order, so a dealer could link a client's trades. Under rules 2 the
+order's digest covers a digest of the inputs, and a dealer gets only that. An unsalted digest would cost no bytes, but a dealer knows the change note of its own last trade
+with the client, and could test whether the client still holds it. The salt adds 16 bytes to each submitted trade.

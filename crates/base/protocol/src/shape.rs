@@ -2,7 +2,7 @@
 //! one malformed order cannot invalidate a batch.
 
 use crate::{
-    Decision, InputNote, Memo, OrderAuthorization, QuoteAuthorization, Trade, VenueId,
+    Decision, InputBinding, InputNote, Memo, OrderAuthorization, QuoteAuthorization, Rules, Trade, VenueId,
     limits::{MAX_INPUT_NOTES, MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER, MAX_VENUES_PER_ORDER},
     list_input_assets,
 };
@@ -19,6 +19,8 @@ pub enum ShapeError {
     SelfTrade,
     #[error("the rivals of a decision are not sorted by encoding")]
     UnsortedRivals,
+    #[error("the rules do not allow the order's input_binding")]
+    InputBindingNotAllowed,
 }
 
 pub fn check_count(field: &'static str, actual: usize, min: usize, max: usize) -> Result<(), ShapeError> {
@@ -39,12 +41,25 @@ pub fn check_inputs(inputs: &[InputNote]) -> Result<(), ShapeError> {
 
 impl OrderAuthorization {
     pub fn check_shape(&self, venue: VenueId) -> Result<(), ShapeError> {
+        self.check_lines_and_venues(venue)?;
+        check_inputs(&self.inputs)
+    }
+
+    pub fn check_input_binding(&self, rules: Rules) -> Result<(), ShapeError> {
+        match self.input_binding {
+            InputBinding::Direct => Ok(()),
+            InputBinding::Salted(_) if rules.allows_salted_inputs() => Ok(()),
+            InputBinding::Salted(_) | InputBinding::Withheld(_) => Err(ShapeError::InputBindingNotAllowed),
+        }
+    }
+
+    pub fn check_lines_and_venues(&self, venue: VenueId) -> Result<(), ShapeError> {
         check_count("lines", self.lines.len(), 1, MAX_LINES_PER_ORDER)?;
         check_count("venues", self.venues.len(), 1, MAX_VENUES_PER_ORDER)?;
         if !self.venues.contains(&venue) {
             return Err(ShapeError::VenueNotAllowed(venue));
         }
-        check_inputs(&self.inputs)
+        Ok(())
     }
 }
 

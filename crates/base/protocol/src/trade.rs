@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Commitment, Digest, PublicKey, Signature, hash};
 
-use crate::{AssetId, InputNote, Memo, NetworkId, Nullifier, VenueId};
+use crate::{AssetId, InputBinding, InputNote, Memo, NetworkId, Nullifier, VenueId};
 
 /// The client's side of a line: a buyer receives the traded asset and pays cash.
 #[derive(
@@ -65,7 +65,7 @@ pub struct OrderLine {
 }
 
 /// A client's authority for one attempt at an order.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OrderAuthorization {
     pub client: PublicKey,
     /// A keyed hash of the client's order id, equal for all attempts.
@@ -79,12 +79,39 @@ pub struct OrderAuthorization {
     pub expiry_ms: u64,
     /// A salted hash of the terms that only the venue checks, such as the named dealers.
     pub terms_digest: Digest,
+    pub input_binding: InputBinding,
 }
 
 impl OrderAuthorization {
     /// Returns the digest that the client signs, and that each quote refers to.
     pub fn compute_digest(&self, network_id: &NetworkId) -> Digest {
-        hash("vireo/order", &(network_id, self))
+        let Some(input_digest) = self.compute_input_digest() else {
+            return hash("vireo/order", &(network_id, self));
+        };
+        let Self {
+            client,
+            order_tag,
+            attempt,
+            inputs: _,
+            lines,
+            venues,
+            is_claim_allowed,
+            expiry_ms,
+            terms_digest,
+            input_binding: _,
+        } = self;
+        let fields = (
+            client,
+            order_tag,
+            attempt,
+            input_digest,
+            lines,
+            venues,
+            is_claim_allowed,
+            expiry_ms,
+            terms_digest,
+        );
+        hash("vireo/salted-order", &(network_id, fields))
     }
 
     pub fn compute_nullifier(&self, network_id: &NetworkId) -> Nullifier {

@@ -110,7 +110,7 @@ pub enum ToMember {
     Opened { order_digest: Digest },
     /// To the client: this node will not run the auction.
     Refused { order_digest: Digest, refusal: OrderRefusal },
-    /// To a dealer, which sends the same response to every node that asks.
+    /// To a dealer, which sends the same response to every node that asks. A salted order's inputs are withheld.
     Request { dealer: PublicKey, request: Request },
     /// To the clients and the winning dealers of a certified batch.
     Matched { certificate: DecisionCertificate, notices: Vec<SealedNotice> },

@@ -60,7 +60,7 @@ fn ensure(condition: bool, error: VerificationError) -> Result<(), VerificationE
 /// Checks everything about a request but its signature and openings.
 pub fn check_request(market: &Market, request: &Request, venue: VenueId) -> Result<(), VerificationError> {
     let (authorization, terms) = (&request.authorization.body, &request.terms);
-    authorization.check_shape(venue)?;
+    authorization.check_lines_and_venues(venue)?;
     let line_count = authorization.lines.len();
     check_count("plaintext lines", terms.lines.len(), line_count, line_count)?;
     check_count("reference bytes", terms.reference.len(), 0, MAX_REFERENCE_BYTES)?;
@@ -93,6 +93,7 @@ pub fn check_order(market: &Market, order: &Order, venue: VenueId) -> Result<(),
     let is_ascending = terms.dealers.is_sorted_by(|left, right| left < right);
     ensure(is_ascending && terms.dealers.iter().all(is_dealer), VerificationError::InvalidDealers)?;
     check_request(market, &order.request, venue)?;
+    authorization.check_shape(venue)?;
     let lines = &order.request.terms.lines;
     let instruments =
         lines.iter().filter(|_| lines.len() > 1).filter_map(|line| market.get_instrument(&line.instrument));
@@ -156,6 +157,7 @@ impl<'a> Verifier<'a> {
         check_order(self.market, order, venue)?;
         self.check_rules(&order.request)?;
         let authorization = order.get_authorization();
+        authorization.check_input_binding(self.configuration.get_rules())?;
         self.add_funding(&authorization.inputs, &order.terms.funding)?;
         for (signed, limit) in authorization.lines.iter().zip(order.terms.list_limit_openings()) {
             self.openings.add(&signed.limit, &limit);

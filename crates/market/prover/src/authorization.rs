@@ -7,8 +7,8 @@ use vireo_market::{
     QuoteTerms, Request, RequestLine, RequestTerms, Response, compute_decline_digest,
 };
 use vireo_protocol::{
-    InputNote, NetworkId, OrderAuthorization, OrderLine, QuoteAuthorization, Side, Signed, VenueId,
-    list_input_assets,
+    InputBinding, InputNote, NetworkId, OrderAuthorization, OrderLine, QuoteAuthorization, Side, Signed,
+    VenueId, list_input_assets,
 };
 
 use crate::AccountKeys;
@@ -83,7 +83,7 @@ pub enum DraftError {
     MissingReferenceData(#[from] MissingReferenceData),
 }
 
-/// Returns the signed order and its digest.
+/// Returns the signed order and its digest. Its dealers see its input notes.
 pub fn create_order(
     keys: &AccountKeys,
     network_id: &NetworkId,
@@ -91,7 +91,7 @@ pub fn create_order(
     draft: OrderDraft,
     rng: &mut impl CryptoRng,
 ) -> Result<(Order, Digest), DraftError> {
-    create_order_with_salt(keys, network_id, market, draft, rng.random(), rng)
+    create_order_with_salt(keys, network_id, market, draft, rng.random(), InputBinding::Direct, rng)
 }
 
 /// Like [`create_order`]. The ledger shows `memo_salt`, which must be pseudorandom and new for each attempt.
@@ -101,6 +101,7 @@ pub fn create_order_with_salt(
     market: &Market,
     draft: OrderDraft,
     memo_salt: [u8; 16],
+    input_binding: InputBinding,
     rng: &mut impl CryptoRng,
 ) -> Result<(Order, Digest), DraftError> {
     let (mut line_assets, mut request_lines, mut limits) = (Vec::new(), Vec::new(), Vec::new());
@@ -156,6 +157,7 @@ pub fn create_order_with_salt(
         is_claim_allowed: draft.is_claim_allowed,
         expiry_ms: draft.expiry_ms,
         terms_digest: request_terms.compute_digest(),
+        input_binding,
     };
     let order_digest = body.compute_digest(network_id);
     let authorization = Signed { body, signature: keys.signing_key.sign(&order_digest) };

@@ -135,3 +135,33 @@ fn open_the_padding_of_a_decision_only_with_the_salt_of_its_client() {
     assert_eq!(open_witness(order.terms.derive_padding_salt()).as_ref(), Some(&derived.witness));
     assert_eq!(open_witness(order.request.terms.request_secret.clone()), None);
 }
+
+#[test]
+fn cover_the_inputs_of_a_salted_order_although_a_dealer_gets_none() {
+    use vireo_protocol::{InputBinding, OrderAuthorization, Rules};
+    let mut network = TestNetwork::default();
+    let direct = network.create_bond_auction("order").order.request.authorization.body;
+    let salted = OrderAuthorization { input_binding: InputBinding::Salted([1; 16]), ..direct.clone() };
+    let (mut withheld, mut other_inputs) = (salted.clone(), salted.clone());
+    withheld.withhold_inputs();
+    other_inputs.inputs[0].origin.output_index += 1;
+    let unsigned_inputs = OrderAuthorization { inputs: other_inputs.inputs.clone(), ..withheld.clone() };
+    let other_salt = OrderAuthorization { input_binding: InputBinding::Salted([2; 16]), ..direct.clone() };
+    let (network_id, rules) = (network.configuration.get_network_id(), network.configuration.get_rules());
+
+    for (order, has_same_digest, expected_validity) in [
+        (&direct, false, [true, true]),
+        (&salted, true, [false, true]),
+        (&withheld, true, [false, false]),
+        (&other_inputs, false, [false, true]),
+        (&unsigned_inputs, false, [false, false]),
+        (&other_salt, false, [false, true]),
+    ] {
+        assert_eq!(order.compute_digest(network_id) == salted.compute_digest(network_id), has_same_digest);
+        assert_eq!(
+            [1, 2].map(|version| order.check_input_binding(Rules { version, ..rules }).is_ok()),
+            expected_validity
+        );
+        assert_eq!(borsh::from_slice::<OrderAuthorization>(&borsh::to_vec(order).unwrap()).unwrap(), *order);
+    }
+}

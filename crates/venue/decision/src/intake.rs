@@ -192,9 +192,11 @@ impl DecisionCore {
         }
         tracked.asked_ms = Some(now_ms);
         let order = &tracked.entry.auction.order;
+        let mut request = order.request.clone();
+        request.authorization.body.withhold_inputs();
         for &dealer in order.terms.dealers.iter().filter(|dealer| tracked.is_awaiting(dealer)) {
             if let Some(gateway) = self.committee.find_gateway(&dealer) {
-                effects.outbox.send(gateway, &ToMember::Request { dealer, request: order.request.clone() });
+                effects.outbox.send(gateway, &ToMember::Request { dealer, request: request.clone() });
             }
         }
     }

@@ -97,6 +97,7 @@ impl SubmissionBuilder {
             lines: vec![line],
             venues: vec![0, 1],
             is_claim_allowed: true,
+            input_binding: vireo_protocol::InputBinding::Direct,
             expiry_ms: self.expiry_ms,
             terms_digest: Digest::default(),
         };

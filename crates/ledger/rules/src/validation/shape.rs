@@ -28,7 +28,7 @@ pub fn check_shape(configuration: &Configuration, submission: &Submission) -> Re
         Submission::Change(signed) => {
             Ok(check_count("operator signatures", signed.signatures.len(), 0, MAX_OPERATORS)?)
         }
-        Submission::Instructions(batch) => check_instructions(configuration, batch),
+        Submission::Instructions(batch) => check_instructions(configuration, rules, batch),
         Submission::Evidence(batch) => check_evidence(configuration, batch),
         Submission::Payment(payment) => check_payment(configuration, rules, payment),
         Submission::Challenges(batch) => {
@@ -51,6 +51,7 @@ pub(super) fn find_rules(
 
 fn check_instructions(
     configuration: &Configuration,
+    rules: Rules,
     batch: &InstructionBatch,
 ) -> Result<(), ValidationError> {
     batch
@@ -62,6 +63,7 @@ fn check_instructions(
     let mut value_count = 0;
     for (index, instruction) in batch.instructions.iter().enumerate() {
         instruction.trade.check_shape(batch.venue)?;
+        instruction.trade.order.body.check_input_binding(rules)?;
         value_count += instruction.trade.count_proved_values();
         match &instruction.backing {
             Backing::Claim { .. } if !instruction.trade.order.body.is_claim_allowed => {

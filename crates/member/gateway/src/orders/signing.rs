@@ -6,7 +6,7 @@
 use rand::RngExt;
 use vireo_crypto::Digest;
 use vireo_market::{Order, messages::REQUIRED_QUOTE_MARGIN_MS};
-use vireo_protocol::{Mode, Nullifier};
+use vireo_protocol::{InputBinding, Mode, Nullifier};
 use vireo_prover::{AccountKeys, DraftLine, OrderDraft, create_order_with_salt};
 use vireo_wallet::GroupId;
 
@@ -113,12 +113,16 @@ impl Orders {
     /// Must follow [`Self::start_attempt`] before the market changes, since the attempts were checked against it.
     pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
         let (network_id, market) = (*context.configuration.get_network_id(), context.market.clone());
+        let is_salted = context.configuration.get_rules().allows_salted_inputs();
         context.spawn_jobs(&mut self.unsigned_attempts, ATTEMPTS_PER_JOB, move |attempts, rng| {
             let sign_attempt = |UnsignedAttempt { nullifier, fingerprint, keys, draft }| {
                 let id = (nullifier, draft.attempt);
                 let salt = seal_fingerprint(&keys.viewing_key, &nullifier, rng.random(), fingerprint);
-                let (order, digest) = create_order_with_salt(&keys, &network_id, &market, draft, salt, rng)
-                    .expect("the order is valid");
+                let binding =
+                    if is_salted { InputBinding::Salted(rng.random()) } else { InputBinding::Direct };
+                let (order, digest) =
+                    create_order_with_salt(&keys, &network_id, &market, draft, salt, binding, rng)
+                        .expect("the order is valid");
                 SignedAttempt { id, order, digest }
             };
             Completed::Signed(attempts.into_iter().map(sign_attempt).collect())

@@ -1,4 +1,4 @@
-//! What a client with a modified gateway can learn of a dealer's holdings and prices.
+//! What a member with a modified gateway can learn of its counterparty's holdings, prices and notes.
 
 use vireo_gateway::api::*;
 use vireo_market::messages::ToMember;
@@ -128,4 +128,25 @@ fn hide_a_change_of_a_holding_from_a_bisection_and_still_sell_all_of_it() {
 
     assert_eq!(before, after);
     assert_ne!(before, halved);
+}
+
+#[test]
+fn show_no_input_note_of_the_client_in_a_request() {
+    let mut fixture = Fixture::new_funded(5);
+    let mut order = create_order("a", MILLION, Mode::Proven);
+    // The test holds this dealer's gateway key.
+    order.dealers.push(parse_member("dealer-2"));
+
+    fixture.submit_order(&order).unwrap();
+    fixture.wait_for_settlement("a", DEALERS[1]);
+
+    let authorization = fixture.auctions[0].1.order.get_authorization();
+    let envelopes = fixture.simulation.take_messages(get_gateway("dealer-2"));
+    let has_bytes = |bytes: Vec<u8>| {
+        envelopes.iter().any(|envelope| envelope.payload.windows(bytes.len()).any(|window| window == bytes))
+    };
+    assert!(has_bytes(encode(&authorization.lines)));
+    for input in &authorization.inputs {
+        assert!(!has_bytes(encode(&input.origin)) && !has_bytes(encode(&input.commitment)));
+    }
 }

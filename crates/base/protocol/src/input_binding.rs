@@ -1,0 +1,98 @@
+//! Lets a dealer verify an order without seeing its input notes, whose origins name the client's earlier trades.
+
+use borsh::{
+    BorshDeserialize, BorshSerialize,
+    io::{Error, ErrorKind, Read, Result, Write},
+};
+use vireo_crypto::{Digest, hash};
+
+use crate::OrderAuthorization;
+
+/// How the digest of an [`OrderAuthorization`] covers its inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InputBinding {
+    /// It hashes the inputs themselves. Rules 1 allow nothing else.
+    Direct,
+    /// It hashes their digest. The salt keeps a dealer from testing notes that it knows from its own trades.
+    Salted([u8; 16]),
+    /// A dealer's copy of a salted order, which has that digest and no inputs. The ledger refuses it.
+    Withheld(Digest),
+}
+
+impl OrderAuthorization {
+    /// Removes the inputs of a salted order. Its digest and signature stay the same.
+    pub fn withhold_inputs(&mut self) {
+        if let Some(input_digest) = self.compute_input_digest() {
+            (self.inputs, self.input_binding) = (Vec::new(), InputBinding::Withheld(input_digest));
+        }
+    }
+
+    /// Returns `None` if the order's digest must hash the inputs themselves, so that no input is ever unsigned.
+    pub(crate) fn compute_input_digest(&self) -> Option<Digest> {
+        match self.input_binding {
+            InputBinding::Salted(salt) => Some(hash("vireo/order-inputs", &(salt, &self.inputs))),
+            InputBinding::Withheld(digest) if self.inputs.is_empty() => Some(digest),
+            InputBinding::Direct | InputBinding::Withheld(_) => None,
+        }
+    }
+}
+
+/// The byte of `is_claim_allowed` also holds the variant of `input_binding`, whose content comes last. A direct order
+/// thus has the encoding of rules 1.
+impl BorshSerialize for OrderAuthorization {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        let Self {
+            client,
+            order_tag,
+            attempt,
+            inputs,
+            lines,
+            venues,
+            is_claim_allowed,
+            expiry_ms,
+            terms_digest,
+            input_binding,
+        } = self;
+        let (variant, content): (u8, &[u8]) = match input_binding {
+            InputBinding::Direct => (0, &[]),
+            InputBinding::Salted(salt) => (1, salt),
+            InputBinding::Withheld(digest) => (2, &digest.0),
+        };
+        let flags = variant << 1 | u8::from(*is_claim_allowed);
+        (client, order_tag, attempt, inputs, lines, venues, flags, expiry_ms, terms_digest)
+            .serialize(writer)?;
+        writer.write_all(content)
+    }
+}
+
+impl BorshDeserialize for OrderAuthorization {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let (client, order_tag, attempt, inputs, lines, venues) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (flags, expiry_ms, terms_digest): (u8, _, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let input_binding = match flags >> 1 {
+            0 => InputBinding::Direct,
+            1 => InputBinding::Salted(BorshDeserialize::deserialize_reader(reader)?),
+            2 => InputBinding::Withheld(BorshDeserialize::deserialize_reader(reader)?),
+            _ => {
+                return Err(Error::new(
+                    ErrorKind::InvalidData,
+                    format!("an order has the unknown flags {flags}"),
+                ));
+            }
+        };
+        let is_claim_allowed = flags & 1 == 1;
+        Ok(Self {
+            client,
+            order_tag,
+            attempt,
+            inputs,
+            lines,
+            venues,
+            is_claim_allowed,
+            expiry_ms,
+            terms_digest,
+            input_binding,
+        })
+    }
+}
