@@ -90,7 +90,9 @@ fn back_up_running_nodes(test: &TestNetwork) {
         assert!(!String::from_utf8_lossy(&fs::read(path).unwrap()).contains(node_key.trim()));
     }
     test.settle_trade("after");
-    wait_until(|| test.read_order("open")["detail"] == "no quote within the limit");
+    wait_until(|| {
+        test.read_order("open")["detail"] == "a dealer's answer was late, and no other quote could trade"
+    });
 }
 
 fn refuse_unsafe_restores(test: &TestNetwork) {
