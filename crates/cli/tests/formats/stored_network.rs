@@ -202,13 +202,39 @@ fn check_exported_files(directory: &TestDirectory) {
     ));
 }
 
+/// Gives each bond trade of the stored camt.053 its settlement date as value date, instead of its block's time.
+fn convert_value_dates(statement: &str) -> String {
+    let convert_entry = |entry: &str| {
+        if !entry.contains("<Cd>SECU</Cd>") {
+            return entry.to_owned();
+        }
+        let (indent, remainder) = entry.split_once("<DtTm>").unwrap();
+        format!("{indent}<Dt>2027-01-18</Dt>{}", remainder.split_once("</DtTm>").unwrap().1)
+    };
+    statement.split_inclusive("<ValDt>").map(convert_entry).collect()
+}
+
+fn adopt_rules(test: &TestNetwork) {
+    test.run_vireo("change propose --output rules.json adopt-rules");
+    for index in 0..3 {
+        test.run_vireo(&format!(
+            "change sign rules.json --key net/keys/operator-{index}.key {GENESIS} --yes"
+        ));
+    }
+    test.run_vireo("change submit rules.json");
+}
+
 fn check_statements(test: &TestNetwork) {
     let stored: Value = serde_json::from_str(&test.read_file("statement.json")).unwrap();
     let height = &stored["closing_height"];
     test.run_vireo(&format!("statement --output repeated --viewing-key viewing-key.json --height {height}"));
-    for file in ["blotter.csv", "balances.csv", "movements.csv", "camt.053.xml", "semt.002.xml"] {
+    for file in ["blotter.csv", "balances.csv", "movements.csv", "semt.002.xml"] {
         assert_eq!(test.read_file(&format!("repeated/{file}")), test.read_file(&format!("statement/{file}")));
     }
+    assert_eq!(
+        test.read_file("repeated/camt.053.xml"),
+        convert_value_dates(&test.read_file("statement/camt.053.xml"))
+    );
     // The claim was pending when the network stopped.
     assert!(test.read_file("statement/blotter.csv").contains(",pending,"));
     wait_until(|| read_order(test, "pending")["status"] == "settled");
@@ -267,5 +293,8 @@ fn open_the_stored_network_and_continue_trading() {
     test.run_vireo("history export --output continued.bin");
     assert_eq!(test.read_json(&format!("audit continued.bin {GENESIS}"), 0)["trade_count"], 4);
     test.runtime.block_on(check_spent_nullifiers(&test));
+
+    adopt_rules(&test);
+    assert_eq!(submit_order(&test, "adopted", "--mode proven")["status"], "settled");
     test.network.check_processes().unwrap();
 }
