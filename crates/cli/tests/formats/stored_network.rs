@@ -121,7 +121,7 @@ fn create_history(test: &TestNetwork) {
     }
     test.run_vireo("change submit change.json");
     submit_order(test, "proven", "--mode proven");
-    submit_order(test, "defended", "--no-wait");
+    submit_order(test, "defended", "--mode optimistic --no-wait");
     wait_until(|| read_order(test, "defended")["status"] == "pending");
     test.run_vireo(&format!(
         "trade challenge {}",
@@ -141,7 +141,7 @@ fn create_history(test: &TestNetwork) {
     ] {
         test.run_vireo(command);
     }
-    submit_order(test, "pending", "--no-wait");
+    submit_order(test, "pending", "--mode optimistic --no-wait");
     wait_until(|| read_order(test, "pending")["status"] == "pending");
     let statement = test.run_vireo("statement --output statement --save-checkpoint checkpoint --json");
     fs::write(test.get_path("statement.json"), statement).unwrap();
@@ -214,14 +214,21 @@ fn convert_value_dates(statement: &str) -> String {
     statement.split_inclusive("<ValDt>").map(convert_entry).collect()
 }
 
-fn adopt_rules(test: &TestNetwork) {
-    test.run_vireo("change propose --output rules.json adopt-rules");
+fn apply_change(test: &TestNetwork, proposal: &str) {
+    test.run_vireo(&format!("change propose --output next.json {proposal}"));
     for index in 0..3 {
-        test.run_vireo(&format!(
-            "change sign rules.json --key net/keys/operator-{index}.key {GENESIS} --yes"
-        ));
+        test.run_vireo(&format!("change sign next.json --key net/keys/operator-{index}.key {GENESIS} --yes"));
     }
-    test.run_vireo("change submit rules.json");
+    test.run_vireo("change submit next.json");
+    fs::remove_file(test.get_path("next.json")).unwrap();
+}
+
+/// Takes the upgrade step without which the stored market refuses an order that has no limit.
+fn publish_first_prices(test: &TestNetwork) {
+    let key = test.run_vireo("market create-publisher-key --output net/keys/price-publisher.key");
+    apply_change(test, &format!("set-price-publisher {}", key.trim()));
+    fs::write(test.get_path("prices.csv"), format!("instrument_id,reference_price\n{BOND},99-16\n")).unwrap();
+    test.run_vireo("market publish-prices --prices prices.csv");
 }
 
 fn check_statements(test: &TestNetwork) {
@@ -287,6 +294,7 @@ fn open_the_stored_network_and_continue_trading() {
     transfer_cash(&test);
     let stored_order = read_order(&test, "proven");
     assert_eq!(submit_order(&test, "proven", "--mode proven"), stored_order);
+    publish_first_prices(&test);
     assert_eq!(submit_order(&test, "new", "--mode proven")["status"], "settled");
     check_balances(&test, "5910.92", "4000.00");
 
@@ -294,7 +302,7 @@ fn open_the_stored_network_and_continue_trading() {
     assert_eq!(test.read_json(&format!("audit continued.bin {GENESIS}"), 0)["trade_count"], 4);
     test.runtime.block_on(check_spent_nullifiers(&test));
 
-    adopt_rules(&test);
+    apply_change(&test, "adopt-rules");
     assert_eq!(submit_order(&test, "adopted", "--mode proven")["status"], "settled");
     test.network.check_processes().unwrap();
 }
