@@ -303,7 +303,7 @@ pub(crate) fn recover_state(
                 context.finished.insert(&nullifier, finished);
             }
             Change::OrderFailed(nullifier, failure) => orders.record_failure(nullifier, failure),
-            Change::Restored => orders.exhaust_attempts(),
+            Change::Restored => orders.refuse_open_orders(),
             Change::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             Change::ControlsSet(key, controls) => {
                 if let Some(index) = context.accounts.find_account(&key) {

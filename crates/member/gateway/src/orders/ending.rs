@@ -41,6 +41,13 @@ impl Orders {
         self.failed_orders.insert((order.stored.lifetime.lease_end_ms, nullifier));
     }
 
+    /// Applies a [`Change::Restored`]. An earlier attempt can still trade.
+    pub fn refuse_open_orders(&mut self) {
+        for nullifier in self.list_nullifiers(|order| order.stored.failure.is_none()) {
+            self.record_failure(nullifier, Failure::Refused);
+        }
+    }
+
     pub fn cancel_orders(&mut self, context: &mut Context, account: AccountIndex) {
         for nullifier in self.list_nullifiers(|order| order.account == account) {
             self.fail_order(context, nullifier, Failure::Cancelled);

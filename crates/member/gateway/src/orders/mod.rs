@@ -173,11 +173,6 @@ impl Orders {
         }
     }
 
-    /// Makes each open order fail instead of starting another attempt. An earlier attempt can still trade.
-    pub fn exhaust_attempts(&mut self) {
-        self.orders.values_mut().for_each(|order| order.stored.attempt_count = u16::MAX);
-    }
-
     pub fn confirm_order(&mut self, nullifier: &Nullifier) {
         if let Some(order) = self.orders.get_mut(nullifier) {
             order.is_synced = true;
