@@ -151,7 +151,12 @@ impl Context {
             self.metrics.count_event(&kind);
         }
         if let Some(member) = self.accounts[account].member.clone() {
-            self.events.push_event(self.now_ms, account, MemberEvent { member, kind, receipt });
+            self.events.push_event(
+                self.now_ms,
+                &self.accounts,
+                account,
+                MemberEvent { member, kind, receipt },
+            );
         }
     }
 

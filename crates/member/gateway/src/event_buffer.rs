@@ -1,4 +1,6 @@
 //! The recent events of all hosted members, and the long polls that wait for more.
+//!
+//! Each API key numbers only the events that it may read, so a cursor reveals nothing of other members.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,9 +23,21 @@ struct WaitingPoll {
     deadline_ms: u64,
 }
 
+/// The retained events of one API key.
+#[derive(Default)]
+struct KeyEvents {
+    first_sequence: u64,
+    /// The index of each event among all that the gateway has emitted.
+    indexes: VecDeque<u64>,
+}
+
+static NO_EVENTS: KeyEvents = KeyEvents { first_sequence: 0, indexes: VecDeque::new() };
+
 pub(crate) struct EventBuffer {
     epoch: u64,
-    first_sequence: u64,
+    /// The number of events that precede `events`.
+    first_index: u64,
+    events_by_key: BTreeMap<PublicKey, KeyEvents>,
     /// Each event with its time and its account. It is boxed, since growing the queue copies every element at once.
     events: VecDeque<(u64, AccountIndex, Box<MemberEvent>)>,
     /// At most one for each API key.
@@ -35,16 +49,44 @@ pub(crate) struct EventBuffer {
 
 impl EventBuffer {
     pub fn new(epoch: u64) -> Self {
-        let (events, polls) = Default::default();
-        Self { epoch, first_sequence: 0, events, polls, has_changed: false, next_deadline_ms: None }
+        let (events_by_key, events, polls) = Default::default();
+        Self {
+            epoch,
+            first_index: 0,
+            events_by_key,
+            events,
+            polls,
+            has_changed: false,
+            next_deadline_ms: None,
+        }
     }
 
-    pub fn push_event(&mut self, now_ms: u64, account: AccountIndex, event: MemberEvent) {
-        while self.events.len() >= MAX_RETAINED_EVENTS
-            || self.events.front().is_some_and(|(time_ms, ..)| time_ms + RETENTION_MS < now_ms)
+    pub fn push_event(
+        &mut self,
+        now_ms: u64,
+        accounts: &Accounts,
+        account: AccountIndex,
+        event: MemberEvent,
+    ) {
+        while let Some(&(time_ms, oldest_account, _)) = self.events.front()
+            && (self.events.len() >= MAX_RETAINED_EVENTS || time_ms + RETENTION_MS < now_ms)
         {
+            for key in &accounts[oldest_account].api_keys {
+                let retained = self.events_by_key.entry(*key).or_default();
+                if retained.indexes.pop_front_if(|index| *index == self.first_index).is_some() {
+                    retained.first_sequence += 1;
+                }
+            }
             self.events.pop_front();
-            self.first_sequence += 1;
+            self.first_index += 1;
+        }
+        let index = self.first_index + self.events.len() as u64;
+        for key in &accounts[account].api_keys {
+            let indexes = &mut self.events_by_key.entry(*key).or_default().indexes;
+            // A members file may list a key twice.
+            if indexes.back() != Some(&index) {
+                indexes.push_back(index);
+            }
         }
         self.events.push_back((now_ms, account, Box::new(event)));
         self.has_changed = true;
@@ -58,7 +100,7 @@ impl EventBuffer {
     }
 
     /// Returns the answer to each poll that has events, needs a new cursor, or has waited long enough.
-    pub fn serve_polls(&mut self, now_ms: u64, accounts: &Accounts) -> Vec<(Caller, EventBatch)> {
+    pub fn serve_polls(&mut self, now_ms: u64) -> Vec<(Caller, EventBatch)> {
         let mut answers = Vec::new();
         if !std::mem::take(&mut self.has_changed)
             && self.next_deadline_ms.is_none_or(|due_ms| now_ms < due_ms)
@@ -67,7 +109,7 @@ impl EventBuffer {
         }
         let mut polls = std::mem::take(&mut self.polls);
         polls.retain(|&key, WaitingPoll { call_id, poll, deadline_ms }| {
-            let batch = self.read_batch(&key, poll, accounts);
+            let batch = self.read_batch(&key, poll);
             let had_cursor = poll.cursor.replace(batch.next_cursor).is_some();
             let is_waiting = had_cursor && batch.is_empty() && !batch.is_reset && now_ms < *deadline_ms;
             if !is_waiting {
@@ -80,33 +122,37 @@ impl EventBuffer {
         answers
     }
 
-    /// Returns the cursor of the next event.
-    pub fn get_end_cursor(&self) -> EventCursor {
-        EventCursor { epoch: self.epoch, sequence: self.first_sequence + self.events.len() as u64 }
+    /// Returns the cursor of the next event that `key` may read.
+    pub fn get_end_cursor(&self, key: &PublicKey) -> EventCursor {
+        let retained = self.get_key_events(key);
+        EventCursor { epoch: self.epoch, sequence: retained.first_sequence + retained.indexes.len() as u64 }
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
         self.next_deadline_ms
     }
 
-    fn read_batch(&self, key: &PublicKey, poll: &EventPoll, accounts: &Accounts) -> EventBatch {
-        let retained_sequences = self.first_sequence..=self.first_sequence + self.events.len() as u64;
-        let cursor = poll
-            .cursor
-            .filter(|cursor| cursor.epoch == self.epoch && retained_sequences.contains(&cursor.sequence));
+    fn get_key_events(&self, key: &PublicKey) -> &KeyEvents {
+        self.events_by_key.get(key).unwrap_or(&NO_EVENTS)
+    }
+
+    fn read_batch(&self, key: &PublicKey, poll: &EventPoll) -> EventBatch {
+        let (retained, end) = (self.get_key_events(key), self.get_end_cursor(key));
+        let cursor = poll.cursor.filter(|cursor| {
+            cursor.epoch == self.epoch && (retained.first_sequence..=end.sequence).contains(&cursor.sequence)
+        });
         let is_skipping = poll.cursor == Some(EventCursor::END);
-        let sequence = if is_skipping { *retained_sequences.end() } else { self.first_sequence };
+        let sequence = if is_skipping { end.sequence } else { retained.first_sequence };
         let start = cursor.unwrap_or(EventCursor { epoch: self.epoch, sequence });
         let mut batch = EventBatch::new(start, cursor != poll.cursor);
         let mut byte_count = 0;
-        for (_, account, event) in self.events.range((start.sequence - self.first_sequence) as usize..) {
+        for index in retained.indexes.range((start.sequence - retained.first_sequence) as usize..) {
+            let (.., event) = &self.events[(index - self.first_index) as usize];
             batch.next_cursor.sequence += 1;
-            if accounts[*account].api_keys.contains(key) {
-                batch.push_event(event, poll);
-                byte_count += count_bytes(event);
-                if byte_count >= TARGET_MESSAGE_BYTES {
-                    break;
-                }
+            batch.push_event(event, poll);
+            byte_count += count_bytes(event);
+            if byte_count >= TARGET_MESSAGE_BYTES {
+                break;
             }
         }
         batch

@@ -94,13 +94,13 @@ pub(crate) fn get_balances(context: &Context, account: AccountIndex) -> Balances
     }
 }
 
-pub(crate) fn get_stream_head(context: &Context, account: AccountIndex) -> StreamHead {
+pub(crate) fn get_stream_head(context: &Context, caller: Caller, account: AccountIndex) -> StreamHead {
     let account = &context.accounts[account];
     StreamHead {
         complete: context.complete.unwrap_or_default(),
         event_count: account.get_wallet().get_event_count(),
         last_failure_tag: context.failures.get_last_tag(&account.keys.get_account()),
-        live_cursor: context.events.get_end_cursor(),
+        live_cursor: context.events.get_end_cursor(&caller.key),
     }
 }
 

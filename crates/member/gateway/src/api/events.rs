@@ -50,6 +50,7 @@ pub enum StreamItem {
 pub struct EventCursor {
     /// Identifies one run of the gateway.
     pub epoch: u64,
+    /// Counts only the events that the reader may see, so it holds for one API key.
     pub sequence: u64,
 }
 

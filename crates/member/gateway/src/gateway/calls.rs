@@ -109,7 +109,9 @@ impl GatewayCore {
                 dealers.handle_call(context, caller, account, request_id, None)
             }
             Call::GetBalances { .. } => Ok(Some(Reply::Balances(get_balances(context, account)))),
-            Call::GetStreamHead { .. } => Ok(Some(Reply::StreamHead(get_stream_head(context, account)))),
+            Call::GetStreamHead { .. } => {
+                Ok(Some(Reply::StreamHead(get_stream_head(context, caller, account))))
+            }
             Call::ListFailures { after_tag, .. } => {
                 let client = context.accounts[account].keys.get_account();
                 Ok(Some(Reply::Failures(context.failures.list_failures(&client, after_tag))))

@@ -276,7 +276,7 @@ impl GatewayCore {
         dealers.reply_to_callers(context);
         watcher.advance(context);
         flush_log(context, orders, watcher);
-        for (caller, batch) in context.events.serve_polls(context.now_ms, &context.accounts) {
+        for (caller, batch) in context.events.serve_polls(context.now_ms) {
             context.send_reply(caller, Ok(Reply::Events(batch)));
         }
         context.flush_replies();

@@ -3,7 +3,7 @@
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
-use vireo_gateway::api::{EventCursor, StreamHead};
+use vireo_gateway::api::EventCursor;
 use vireo_protocol::wire::encode;
 
 use crate::error::{Error, Result};
@@ -22,16 +22,6 @@ pub(crate) struct Cursor {
     pub failure_tag: Option<u64>,
     /// `None` during a replay.
     pub live: Option<EventCursor>,
-}
-
-impl From<StreamHead> for Cursor {
-    fn from(head: StreamHead) -> Self {
-        Self {
-            ledger_sequence: head.event_count,
-            failure_tag: head.last_failure_tag,
-            live: Some(head.live_cursor),
-        }
-    }
 }
 
 /// Ties a cursor to its account, since another member's cursor would skip events unnoticed.

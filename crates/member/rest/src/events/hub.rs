@@ -15,6 +15,7 @@ use vireo_gateway::{
 };
 use vireo_market::{Market, MemberId};
 
+use super::Cursor;
 use crate::{
     error::Result,
     model::{EventBody, Order, Quote, QuoteRequest},
@@ -23,19 +24,35 @@ use crate::{
 /// For all members together. A package counts once for each of its lines.
 const MAX_RETAINED_LINES: usize = 1 << 17;
 
+/// A reader's cursor counts only the events of its own queue, since the core's would reveal other members' activity.
 pub(super) struct Queue {
-    /// The queue has every event of its member from this position on.
+    /// The queue has every event of its member from this position in the core's stream on.
     start: EventCursor,
+    /// The readers' sequence of the first of `events`.
+    first_sequence: u64,
     /// Each event with its sequence in the core's stream.
     events: VecDeque<(u64, Arc<EventBody>)>,
 }
 
 impl Queue {
-    /// Returns the events from `cursor` on, or `None` if some may be missing.
-    pub fn list_events(&self, cursor: EventCursor) -> Option<impl Iterator<Item = &(u64, Arc<EventBody>)>> {
-        let first_index = self.events.partition_point(|(sequence, _)| *sequence < cursor.sequence);
-        (cursor.epoch == self.start.epoch && cursor.sequence >= self.start.sequence)
-            .then(|| self.events.range(first_index..))
+    /// Returns the events from a reader's `cursor` on, or `None` if some may be missing.
+    pub fn list_events(&self, cursor: EventCursor) -> Option<impl Iterator<Item = (u64, Arc<EventBody>)>> {
+        let first_index = cursor.sequence.checked_sub(self.first_sequence)? as usize;
+        (cursor.epoch == self.start.epoch && first_index <= self.events.len())
+            .then(|| (cursor.sequence..).zip(self.events.range(first_index..).map(|(_, body)| body.clone())))
+    }
+
+    /// Returns the reader's cursor for `core_cursor`, which the hub has reached, or `None` if events may be missing.
+    fn convert_cursor(&self, core_cursor: EventCursor) -> Option<EventCursor> {
+        let index = self.events.partition_point(|(sequence, _)| *sequence < core_cursor.sequence);
+        (core_cursor.epoch == self.start.epoch && core_cursor.sequence >= self.start.sequence)
+            .then_some(EventCursor { sequence: self.first_sequence + index as u64, ..core_cursor })
+    }
+
+    /// Skips one sequence, so that no earlier cursor stays valid.
+    fn clear_events(&mut self, start: EventCursor) {
+        self.first_sequence += self.events.len() as u64 + 1;
+        (self.start, self.events) = (start, VecDeque::new());
     }
 }
 
@@ -63,7 +80,8 @@ impl Hub {
 
     fn get_queue(&self, member: &MemberId) -> watch::Sender<Queue> {
         let Queues { start, by_member } = &mut *self.queues.lock();
-        let create_queue = || watch::Sender::new(Queue { start: *start, events: VecDeque::new() });
+        let create_queue =
+            || watch::Sender::new(Queue { start: *start, first_sequence: 0, events: VecDeque::new() });
         by_member.entry(member.clone()).or_insert_with(create_queue).clone()
     }
 
@@ -81,17 +99,26 @@ impl Hub {
 
     /// Returns once the queues have every event that the core has emitted so far. A subscription must exist.
     pub async fn wait_until_current(&self, member: &MemberId) -> Result<()> {
-        let end = self.client.get_stream_head(member.clone(), 0).await?.live_cursor;
+        self.read_end_cursor(member).await.map(drop)
+    }
+
+    /// Returns the cursor of the next event of `member`. A subscription must exist.
+    pub(super) async fn read_end_cursor(&self, member: &MemberId) -> Result<Cursor> {
+        let head = self.client.get_stream_head(member.clone(), 0).await?;
         let mut receiver = self.next_sequence.subscribe();
-        receiver.wait_for(|sequence| *sequence >= end.sequence).await.expect("the hub holds the sender");
-        Ok(())
+        receiver
+            .wait_for(|sequence| *sequence >= head.live_cursor.sequence)
+            .await
+            .expect("the hub holds the sender");
+        let live = self.get_queue(member).borrow().convert_cursor(head.live_cursor);
+        Ok(Cursor { ledger_sequence: head.event_count, failure_tag: head.last_failure_tag, live })
     }
 
     fn clear_queues(&self, start: EventCursor) {
         let mut queues = self.queues.lock();
         queues.start = start;
         for queue in queues.by_member.values() {
-            queue.send_replace(Queue { start, events: VecDeque::new() });
+            queue.send_modify(|queue| queue.clear_events(start));
         }
     }
 

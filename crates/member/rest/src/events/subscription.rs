@@ -3,10 +3,7 @@
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use vireo_gateway::{
-    api::{EventCursor, StreamHead},
-    front_end::Identity,
-};
+use vireo_gateway::{api::EventCursor, front_end::Identity};
 
 use super::{Cursor, hub::Queue};
 use crate::{
@@ -23,7 +20,7 @@ pub(crate) struct Subscription {
     queue: watch::Receiver<Queue>,
     cursor: Cursor,
     /// Where the replay in progress ends.
-    replay_end: Option<StreamHead>,
+    replay_end: Option<Cursor>,
 }
 
 impl Subscription {
@@ -37,7 +34,7 @@ impl Subscription {
                 Cursor { failure_tag: find_failure_tag(caller, prefix).await?, ..cursor }
             }
             Some((cursor, _)) => cursor,
-            None => service.client.get_stream_head(caller.get_member(), 0).await?.into(),
+            None => service.hub.read_end_cursor(&identity.member).await?,
         };
         Ok(Self { service, identity, queue, cursor, replay_end: None })
     }
@@ -65,21 +62,20 @@ impl Subscription {
     pub async fn read_events(&mut self, max_count: usize) -> Result<Vec<Event>> {
         loop {
             let events = match self.replay_end {
-                Some(end) if self.cursor.ledger_sequence < end.event_count => {
+                Some(end) if self.cursor.ledger_sequence < end.ledger_sequence => {
                     self.replay_ledger(&end, max_count).await?
                 }
-                Some(end) if self.cursor.failure_tag < end.last_failure_tag => {
+                Some(end) if self.cursor.failure_tag < end.failure_tag => {
                     self.replay_failures(&end, max_count).await?
                 }
                 Some(end) => {
-                    (self.cursor.live, self.replay_end) = (Some(end.live_cursor), None);
+                    (self.cursor.live, self.replay_end) = (end.live, None);
                     continue;
                 }
                 None => match self.read_live_events(max_count) {
                     Some(events) => return Ok(events),
                     None => {
-                        let end =
-                            self.service.client.get_stream_head(self.identity.member.clone(), 0).await?;
+                        let end = self.service.hub.read_end_cursor(&self.identity.member).await?;
                         (self.cursor.live, self.replay_end) = (None, Some(end));
                         continue;
                     }
@@ -112,7 +108,6 @@ impl Subscription {
         let events: Vec<_> = (self.queue.borrow_and_update().list_events(live)?)
             .filter(|(_, body)| is_new(body))
             .take(max_count)
-            .cloned()
             .collect();
         let pass_event = |(sequence, body)| {
             self.cursor.live = Some(EventCursor { sequence: sequence + 1, ..live });
@@ -121,7 +116,7 @@ impl Subscription {
         Some(events.into_iter().map(pass_event).collect())
     }
 
-    async fn replay_ledger(&mut self, end: &StreamHead, max_count: usize) -> Result<Vec<Event>> {
+    async fn replay_ledger(&mut self, end: &Cursor, max_count: usize) -> Result<Vec<Event>> {
         let member = &self.identity.member;
         let read = self.service.client.list_trade_updates(member.clone(), self.cursor.ledger_sequence);
         let page = self.service.read_history(member, read).await?;
@@ -130,25 +125,25 @@ impl Subscription {
         let payments = page.payments.into_iter().map(|update| EventBody::from_payment(market, update));
         let mut bodies: Vec<_> = trades
             .chain(payments)
-            .filter(|body| body.get_ledger_sequence() < Some(end.event_count))
+            .filter(|body| body.get_ledger_sequence() < Some(end.ledger_sequence))
             .collect();
         bodies.sort_by_key(EventBody::get_ledger_sequence);
         let next_sequence = bodies.get(max_count).and_then(EventBody::get_ledger_sequence);
         let events = bodies.into_iter().take(max_count).map(|body| self.pass_event(Arc::new(body))).collect();
-        self.cursor.ledger_sequence = next_sequence.unwrap_or(page.next_sequence.min(end.event_count));
+        self.cursor.ledger_sequence = next_sequence.unwrap_or(page.next_sequence.min(end.ledger_sequence));
         Ok(events)
     }
 
-    async fn replay_failures(&mut self, end: &StreamHead, max_count: usize) -> Result<Vec<Event>> {
+    async fn replay_failures(&mut self, end: &Cursor, max_count: usize) -> Result<Vec<Event>> {
         let orders =
             self.service.client.list_failures(self.identity.member.clone(), self.cursor.failure_tag).await?;
         // The gateway has dropped the failures since the replay started.
         if orders.is_empty() {
-            self.cursor.failure_tag = end.last_failure_tag;
+            self.cursor.failure_tag = end.failure_tag;
         }
         let mut events = Vec::new();
         for order in orders.into_iter().take(max_count) {
-            if self.cursor.failure_tag >= end.last_failure_tag {
+            if self.cursor.failure_tag >= end.failure_tag {
                 break;
             }
             let order = Order::new(&self.service.get_market(), order.into(), None);
