@@ -2,6 +2,7 @@
 
 mod book;
 mod deposits;
+mod distributions;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -15,6 +16,7 @@ use vireo_runtime::Role;
 use self::{
     book::{MovementArguments, SupplyArguments, print_movements, read_supplies, reconcile_supply},
     deposits::{DepositArguments, submit_deposits},
+    distributions::{BondArguments, CouponArguments, announce_distribution, print_distributions},
 };
 use crate::{
     connection::{NetworkArguments, NetworkFiles, get_operator_key_file, read_signing_key},
@@ -38,6 +40,12 @@ pub enum IssuerCommand {
     ApproveWithdrawal(DecisionArguments),
     /// Refund a pending withdrawal to its member
     RejectWithdrawal(DecisionArguments),
+    /// Pay one coupon of a bond to every holder, including those that claim it later
+    PayCoupon(CouponArguments),
+    /// From its maturity on, exchange every holding of a bond for cash at par, and pay its last coupon
+    Redeem(BondArguments),
+    /// Show how far each announced coupon and the redemption of a bond are paid
+    Distributions(BondArguments),
 }
 
 #[derive(clap::Args)]
@@ -109,6 +117,11 @@ pub async fn run_command(command: IssuerCommand) -> Result<ExitCode> {
         IssuerCommand::Movements(arguments) => print_movements(arguments).await?,
         IssuerCommand::ApproveWithdrawal(arguments) => decide_withdrawal(arguments, true).await?,
         IssuerCommand::RejectWithdrawal(arguments) => decide_withdrawal(arguments, false).await?,
+        IssuerCommand::PayCoupon(CouponArguments { date, bond }) => {
+            announce_distribution(bond, Some(date)).await?
+        }
+        IssuerCommand::Redeem(bond) => announce_distribution(bond, None).await?,
+        IssuerCommand::Distributions(bond) => print_distributions(bond).await?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -1,6 +1,7 @@
 //! Payments and the issuer, on real processes.
 
 mod custodian;
+mod distributions;
 #[path = "../http/mod.rs"]
 mod http;
 mod recovery;

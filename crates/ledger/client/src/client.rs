@@ -178,12 +178,13 @@ impl LedgerClient {
         read_id
     }
 
-    /// Sends `query` to every node once, at the next [`Self::advance`], and returns the request id. The caller takes
+    /// Sends `query` to every node once, and returns the request id. The caller takes
     /// the responses from its own messages, and verifies them.
-    pub fn broadcast_query(&mut self, query: Query) -> u64 {
+    pub fn broadcast_query(&mut self, query: Query, outbox: &mut Outbox) -> u64 {
         let (request_id, min_height) = (self.allocate_id(), self.verifier.get_height());
         let request = ReadRequest { request_id, min_height, max_wait_ms: self.options.max_wait_ms, query };
         self.requests.broadcast(self.verifier.configuration.settlement_nodes, &LedgerRequest::Read(request));
+        self.flush_requests(outbox);
         request_id
     }
 

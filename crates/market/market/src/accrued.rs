@@ -106,12 +106,22 @@ impl BondInstrument {
     /// Returns the interest accrued on `quantity` minor units of face, in minor units, rounded half away from zero.
     pub(crate) fn compute_accrued(&self, quantity: u64, settlement_date: Date) -> Result<i64, DecimalError> {
         let Some(accrual) = self.find_accrual(settlement_date) else { return Ok(0) };
-        let Some((numerator, denominator)) = self.compute_year_fraction(&accrual) else { return Ok(0) };
+        Ok(i64::from(accrual.sign)
+            * self.compute_interest(quantity, accrual.start, accrual.end)?.cast_signed())
+    }
+
+    pub(crate) fn compute_interest(
+        &self,
+        quantity: u64,
+        start: civil::Date,
+        end: civil::Date,
+    ) -> Result<u64, DecimalError> {
+        let Some((numerator, denominator)) = self.compute_year_fraction(start, end) else { return Ok(0) };
         let numerator = (u128::from(quantity) * u128::from(self.coupon_percent.0))
             .checked_mul(numerator.into())
             .ok_or(DecimalError::AmountTooLarge)?;
         let denominator = u128::from(CouponRate::HUNDRED_PERCENT) * u128::from(denominator);
-        Ok(i64::from(accrual.sign) * divide_rounding_half_up(numerator, denominator)?.cast_signed())
+        divide_rounding_half_up(numerator, denominator)
     }
 
     /// Returns the days of accrued interest at `settlement_date`, which are negative in an ex-dividend period.
@@ -135,7 +145,7 @@ impl BondInstrument {
     }
 
     /// Returns a numerator and a non-zero denominator.
-    fn compute_year_fraction(&self, &Accrual { start, end, .. }: &Accrual) -> Option<(u64, u64)> {
+    fn compute_year_fraction(&self, start: civil::Date, end: civil::Date) -> Option<(u64, u64)> {
         let days = self.day_count.count_days(start, end).into();
         Some(match self.day_count {
             DayCount::ActualActualIcma => {
@@ -148,7 +158,7 @@ impl BondInstrument {
     }
 
     /// Returns whether fewer than `ex_dividend_days` business days lie strictly between the two dates.
-    fn is_ex_dividend(&self, settlement_date: civil::Date, coupon_date: civil::Date) -> bool {
+    pub(crate) fn is_ex_dividend(&self, settlement_date: civil::Date, coupon_date: civil::Date) -> bool {
         let is_business_day = |&date: &Date| match &self.calendar {
             Some(calendar) => calendar.is_business_day(date),
             None => !date.is_weekend(),

@@ -9,6 +9,7 @@ mod date;
 mod day_count;
 mod decimal;
 mod directory;
+mod distribution;
 mod instrument;
 pub mod messages;
 mod order;
@@ -31,6 +32,7 @@ pub use decimal::{
     DecimalError, MAX_AMOUNT, PRICE_SCALE, PRICE_SCALE_DIGITS, compute_principal, format_amount, parse_amount,
 };
 pub use directory::*;
+pub use distribution::Distribution;
 pub use instrument::{Instrument, InstrumentError, InstrumentKind};
 pub use order::*;
 pub use proposal::MAX_ROLL_DAYS;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{OpeningBatch, PublicKey, impl_redacted_debug};
-use vireo_market::Market;
+use vireo_market::{Distribution, Market};
 use vireo_protocol::{AssetId, Nullifier, PaymentEffects, Payout};
 
 use crate::{
@@ -29,6 +29,10 @@ pub enum Remittance {
     Deposits(Vec<(String, AssetId, u64)>),
     /// A deposit with which an issuer answers `withdrawal`. It refunds the amount unless `is_approved`.
     Decision { withdrawal: Nullifier, is_approved: bool, id: String, reference: String },
+    /// An issuer's deposit of zero to itself, from which on it pays the distribution.
+    Announcement(Distribution),
+    /// The deposit of a coupon on the holding `face`.
+    Coupon { distribution: Distribution, record_time_ms: u64, face: u64, id: String },
 }
 
 impl Remittance {
@@ -36,7 +40,8 @@ impl Remittance {
     pub fn get_labels(&self) -> Option<(&str, &str)> {
         match self {
             Self::Payment { id, reference } | Self::Decision { id, reference, .. } => Some((id, reference)),
-            Self::Deposits(_) => None,
+            Self::Coupon { id, .. } => Some((id, "")),
+            Self::Deposits(_) | Self::Announcement(_) => None,
         }
     }
 }

@@ -15,6 +15,7 @@ use vireo_wallet::{Allocation, Allocator, Funds, GroupId, Wallet};
 
 use crate::{
     api::{ApiError, Controls, ErrorCode, MembersFile},
+    distributions::Entitlements,
     trades::PendingTrade,
 };
 
@@ -45,13 +46,22 @@ pub(crate) struct Account {
     /// Copied on write while a checkpoint shares it.
     pub pending_trades: Arc<BTreeMap<Nullifier, PendingTrade>>,
     pub controls: Controls,
+    pub entitlements: Entitlements,
 }
 
 impl Account {
     fn new(member: Option<MemberId>, seed: &Secret, api_keys: Vec<PublicKey>) -> Self {
         let keys = AccountKeys::from_seed(seed);
         let funds = Funds::new(Wallet::new(keys.get_account()));
-        Self { member, keys, api_keys, funds, pending_trades: Arc::default(), controls: Controls::default() }
+        Self {
+            member,
+            keys,
+            api_keys,
+            funds,
+            pending_trades: Arc::default(),
+            controls: Controls::default(),
+            entitlements: Entitlements::default(),
+        }
     }
 
     pub fn get_funds(&self) -> &Funds<Holder> {

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use vireo_crypto::{Digest, PublicKey, Secret, SigningKey};
+use vireo_crypto::{Digest, PublicKey, Secret, Signature, SigningKey};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_protocol::{
     Configuration, EncodedSubmission, Header, StateKey, Stream, Submission,
-    rpc::{Cursor, Query, ReadCapability},
+    rpc::{Cursor, HoldingQuery, LedgerResponse, Query, ReadCapability, ReadResult},
     wire::{Envelope, Outbox},
 };
 
@@ -30,6 +30,8 @@ pub(crate) struct LedgerClients {
     held_complete: Option<Header>,
     /// That of the latest [`LedgerUpdate::Complete`].
     complete: Option<Header>,
+    /// The unverified answers to [`Self::request_attestations`], each with its sender and its request id.
+    attestations: Vec<(PublicKey, u64, Vec<Signature>)>,
 }
 
 impl LedgerClients {
@@ -48,6 +50,7 @@ impl LedgerClients {
             bond_expiry_ms: 0,
             held_complete: None,
             complete: None,
+            attestations: Vec::new(),
         }
     }
 
@@ -106,6 +109,15 @@ impl LedgerClients {
         }
     }
 
+    /// Asks every settlement node once, and returns the request id.
+    pub fn request_attestations(&mut self, query: HoldingQuery, outbox: &mut Outbox) -> u64 {
+        self.members.broadcast_query(Query::Holdings(query), outbox)
+    }
+
+    pub fn take_attestations(&mut self) -> Vec<(PublicKey, u64, Vec<Signature>)> {
+        std::mem::take(&mut self.attestations)
+    }
+
     pub fn request_audit(&mut self, now_ms: u64) {
         self.members.request_audit(now_ms);
     }
@@ -131,7 +143,9 @@ impl LedgerClients {
     pub fn handle_message(&mut self, now_ms: u64, envelope: &Envelope) -> Vec<LedgerUpdate> {
         let Ok(response) = envelope.decode() else { return Vec::new() };
         let mut updates = Vec::new();
-        if self.members.expects_response(&response) {
+        if let LedgerResponse::Read { request_id, result: ReadResult::Holdings(signatures) } = response {
+            self.attestations.push((envelope.peer, request_id, signatures));
+        } else if self.members.expects_response(&response) {
             updates = self.members.handle_response(now_ms, &envelope.peer, response);
             self.hold_complete(&mut updates);
         } else {

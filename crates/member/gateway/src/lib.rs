@@ -8,6 +8,7 @@ pub mod api;
 mod auctions;
 mod context;
 mod dealers;
+mod distributions;
 mod event_buffer;
 mod failures;
 mod finished;

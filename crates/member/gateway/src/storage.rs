@@ -20,6 +20,7 @@ use vireo_wallet::{Funds, Wallet};
 use crate::{
     api::{Controls, Failure, NewOrder},
     context::{Completed, Completion, Context, SyncAction},
+    distributions::Entitlements,
     failures::FailureLog,
     finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
     orders::{Lifetime, Orders},
@@ -87,6 +88,7 @@ struct StoredAccount {
     wallet: Arc<Wallet>,
     pending_trades: Arc<BTreeMap<Nullifier, PendingTrade>>,
     controls: Controls,
+    entitlements: Entitlements,
 }
 
 /// It shares its large parts with the core, which copies one if it changes it before the checkpoint is dropped.
@@ -185,6 +187,7 @@ fn start_checkpoint(context: &mut Context, orders: &Orders, watcher: &Watcher) {
             .map(|account| StoredAccount {
                 key: account.keys.get_account(),
                 wallet: account.get_funds().share_wallet(),
+                entitlements: account.entitlements.clone(),
                 pending_trades: account.pending_trades.clone(),
                 controls: account.controls.clone(),
             })
@@ -340,9 +343,10 @@ fn restore_checkpoint(
     orders: &mut Orders,
     watcher: &mut Watcher,
 ) {
-    for StoredAccount { key, wallet, pending_trades, controls } in checkpoint.accounts {
+    for StoredAccount { key, wallet, pending_trades, controls, entitlements } in checkpoint.accounts {
         let Some(index) = context.accounts.find_account(&key) else { continue };
         *context.accounts.update_funds(index) = Funds::new(wallet);
+        context.accounts[index].entitlements = entitlements;
         context.accounts[index].pending_trades = pending_trades;
         context.accounts[index].controls = controls;
     }

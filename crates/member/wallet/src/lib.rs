@@ -7,6 +7,7 @@
 mod allocator;
 mod deposit;
 mod funds;
+mod holding;
 mod opening;
 mod pool;
 mod wallet;
@@ -14,5 +15,6 @@ mod wallet;
 pub use allocator::{Allocation, Allocator, Need, Shortfall};
 pub use deposit::split_deposit;
 pub use funds::{Balance, Funds};
+pub use holding::Holding;
 pub use opening::{OpenedEvent, open_account_events, open_events};
 pub use wallet::{EscrowTotals, GroupId, NoteChange, Wallet};

@@ -10,7 +10,7 @@ use vireo_protocol::{
 };
 use vireo_prover::Funding;
 
-use crate::{OpenedEvent, opening::find_party};
+use crate::{Holding, OpenedEvent, opening::find_party};
 
 /// Identifies a group of notes by a prefix of the id of its first note.
 pub type GroupId = u128;
@@ -21,8 +21,8 @@ pub type GroupId = u128;
 /// group that opens as the claim's inputs did.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct NoteGroup {
-    notes: Vec<InputNote>,
-    total: Opening,
+    pub notes: Vec<InputNote>,
+    pub total: Opening,
 }
 
 impl NoteGroup {
@@ -150,6 +150,33 @@ impl Wallet {
             }
         }
         totals
+    }
+
+    pub fn has_escrow(&self, claim: &Nullifier) -> bool {
+        self.escrows.contains_key(claim)
+    }
+
+    /// Returns the holding of each of `assets`, with what pending claims may add to it.
+    pub fn list_holdings(&self, assets: impl Iterator<Item = AssetId>) -> BTreeMap<AssetId, Holding> {
+        let mut holdings: BTreeMap<_, _> = assets.map(|asset| (asset, Holding::default())).collect();
+        if holdings.is_empty() {
+            return holdings;
+        }
+        let outcomes = (self.escrows.iter()).flat_map(|(&claim, escrow)| {
+            [((claim, true), &escrow.settlement), ((claim, false), &escrow.rejection)]
+        });
+        let pending_groups =
+            outcomes.flat_map(|(key, outcome)| outcome.groups.iter().map(move |group| (Some(key), group)));
+        for (key, group) in self.groups.values().map(|group| (None, group)).chain(pending_groups) {
+            match (holdings.get_mut(&group.get_asset()).filter(|_| group.get_amount() > 0), key) {
+                (Some(holding), None) => holding.groups.push(group.clone()),
+                (Some(holding), Some(key)) => {
+                    holding.pending_groups.entry(key).or_default().push(group.clone())
+                }
+                (None, _) => {}
+            }
+        }
+        holdings
     }
 
     pub(crate) fn get_group(&self, group: &GroupId) -> Option<&NoteGroup> {

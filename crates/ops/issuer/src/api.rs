@@ -1,8 +1,8 @@
 //! The issuer's interface for its operator and for members' gateways.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{PublicKey, Signature, impl_redacted_debug};
-use vireo_market::{Asset, MemberId};
+use vireo_crypto::{Blinding, PublicKey, Signature, impl_redacted_debug};
+use vireo_market::{Asset, Distribution, InstrumentId, MemberId};
 use vireo_protocol::{
     AssetId, Nullifier, PaymentAuthorization,
     wire::{Channel, Message},
@@ -10,6 +10,8 @@ use vireo_protocol::{
 
 pub const MAX_OPERATION_ID_BYTES: usize = 128;
 pub const MAX_MOVEMENTS_PER_CALL: usize = 10_000;
+pub const MAX_CLAIMS_PER_CALL: usize = 256;
+pub const MAX_ANNOUNCEMENTS_PER_CALL: usize = 10_000;
 pub const MAX_DEPOSITS_PER_CALL: usize = 10_000;
 
 /// Something that the issuer has received off the ledger, and creates on it.
@@ -35,6 +37,29 @@ pub struct NewDeposit {
     pub amount: u64,
 }
 
+/// Opens the commitment that settlement nodes have attested as a member's holding at a coupon's record time.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CouponClaim {
+    pub distribution: Distribution,
+    pub account: PublicKey,
+    pub face: u64,
+    pub blinding: Blinding,
+    pub signatures: Vec<(PublicKey, Signature)>,
+}
+
+/// How far an announced coupon or redemption is paid, in minor units.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DistributionStatus {
+    pub distribution: Distribution,
+    pub payment_count: u64,
+    pub paid_face: u128,
+    pub paid_amount: u128,
+    /// `None` before the record time, or if this issuer does not know the bond's supply.
+    pub unpaid_face: Option<u128>,
+}
+
+impl_redacted_debug!(CouponClaim);
+impl_redacted_debug!(DistributionStatus);
 impl_redacted_debug!(Issuance);
 impl_redacted_debug!(NewDeposit);
 
@@ -61,6 +86,14 @@ pub enum IssuerCall {
     Deposit { deposits: Vec<NewDeposit>, is_dry_run: bool },
     /// For the operator. A withdrawal is decided once, and a rejection refunds it.
     DecideWithdrawal { withdrawal: Nullifier, is_approved: bool, reference: String },
+    /// For the operator. Authorizes every payment of a coupon or a redemption.
+    Announce(Distribution),
+    /// For the operator.
+    ListDistributions(InstrumentId),
+    /// For members' gateways.
+    ListAnnouncements { first_index: u64 },
+    /// For the holders' gateway, which repeats a claim until the ledger shows its payment. It has no reply.
+    ClaimCoupons(Vec<CouponClaim>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -100,6 +133,11 @@ pub enum MovementKind {
     Withdrawal,
     /// Returns a rejected withdrawal, whose id it has.
     Refund,
+    Coupon,
+    /// The bond of a redemption.
+    Redemption,
+    /// The cash of a redemption.
+    Principal,
 }
 
 #[derive(
@@ -119,6 +157,7 @@ pub struct Movement {
     /// The zero-based position in ledger order, which no restart or restore changes.
     pub index: u64,
     pub height: u64,
+    pub ledger_time_ms: u64,
     pub wall_time_ms: u64,
     pub nullifier: Nullifier,
     pub kind: MovementKind,
@@ -151,6 +190,8 @@ pub enum IssuerReply {
     Countersigned(Signature),
     Reachable,
     Movements(Vec<Movement>),
+    Announcements(Vec<Distribution>),
+    Distributions(Vec<DistributionStatus>),
     /// The answer to a dry run: the number of deposits that the issuer does not know yet.
     Checked {
         new_count: u64,

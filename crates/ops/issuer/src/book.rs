@@ -8,7 +8,8 @@ use std::{
 };
 
 use vireo_crypto::{Digest, PublicKey, hash};
-use vireo_protocol::{AssetId, Header, Nullifier, PaymentEffects};
+use vireo_market::Distribution;
+use vireo_protocol::{AssetId, Header, Nullifier, PaymentEffects, PaymentKind};
 use vireo_prover::{PaymentTerms, Remittance, TermsItem};
 
 use crate::{
@@ -44,6 +45,16 @@ struct AssetTotals {
     opened_outstanding: u128,
 }
 
+/// What the issuer has paid of an announced coupon or redemption.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PaidTotals {
+    /// That of a coupon's first payment.
+    pub record_time_ms: Option<u64>,
+    pub payment_count: u64,
+    pub face: u128,
+    pub amount: u128,
+}
+
 #[derive(Default)]
 pub(crate) struct Book {
     /// By the nullifier that the operation's id gives.
@@ -53,6 +64,9 @@ pub(crate) struct Book {
     movements: Vec<Movement>,
     /// The indexes in `movements` of each withdrawal that has a status.
     withdrawals: BTreeMap<Nullifier, Range<usize>>,
+    /// In ledger order.
+    announcements: Vec<Distribution>,
+    distributions: BTreeMap<Distribution, PaidTotals>,
 }
 
 impl Book {
@@ -92,6 +106,26 @@ impl Book {
         Some(&self.movements[self.withdrawals.get(nullifier)?.clone()])
     }
 
+    pub fn list_announcements(&self) -> &[Distribution] {
+        &self.announcements
+    }
+
+    pub fn find_distribution(&self, distribution: &Distribution) -> Option<PaidTotals> {
+        self.distributions.get(distribution).copied()
+    }
+
+    /// Returns the outstanding amount of `asset` after the blocks up to `ledger_time_ms`, if it is known.
+    pub fn compute_outstanding(&self, asset: &AssetId, ledger_time_ms: u64) -> Option<u128> {
+        (self
+            .movements
+            .iter()
+            .filter(|movement| movement.asset == *asset && movement.ledger_time_ms <= ledger_time_ms))
+        .try_fold(0, |total: u128, movement| match movement.kind {
+            MovementKind::Withdrawal | MovementKind::Redemption => total.checked_sub(movement.amount?.into()),
+            _ => total.checked_add(movement.amount?.into()),
+        })
+    }
+
     pub fn record_top_up(&mut self, nullifier: Nullifier, account: PublicKey, amount: u64, height: u64) {
         let terms = Some(TermsDigest::for_top_up(&account, amount));
         self.operations.insert(nullifier, AppliedOperation { terms, height });
@@ -120,12 +154,7 @@ impl Book {
             key
         };
         let keys = terms.items.chunks(if is_batch { 1 } else { usize::MAX }).map(record_operation).collect();
-        for &TermsItem { asset, amount, .. } in &terms.items {
-            let (totals, amount) = (self.totals.entry(asset).or_default(), amount.map(u128::from));
-            totals.supply.deposited =
-                totals.supply.deposited.zip(amount).map(|(total, amount)| total + amount);
-            totals.opened_outstanding += amount.unwrap_or(0);
-        }
+        self.add_deposited(terms);
         match terms.remittance {
             Some(Remittance::Decision { withdrawal, is_approved: true, .. }) => {
                 self.set_status(&withdrawal, WithdrawalStatus::Approved)
@@ -134,9 +163,34 @@ impl Book {
                 self.set_status(&withdrawal, WithdrawalStatus::Rejected);
                 self.add_movements(MovementKind::Refund, terms.payee, header, effects, terms);
             }
+            Some(Remittance::Announcement(ref distribution)) => {
+                self.announcements.push(distribution.clone());
+                self.distributions.insert(distribution.clone(), PaidTotals::default());
+            }
+            Some(Remittance::Coupon { ref distribution, record_time_ms, face, .. }) => {
+                self.add_paid(distribution, Some(record_time_ms), face, terms.note_amounts.iter().sum());
+                self.add_movements(MovementKind::Coupon, terms.payee, header, effects, terms);
+            }
             _ => self.add_movements(MovementKind::Deposit, terms.payee, header, effects, terms),
         }
         keys
+    }
+
+    fn add_deposited(&mut self, terms: &PaymentTerms) {
+        for &TermsItem { asset, amount, .. } in &terms.items {
+            let (totals, amount) = (self.totals.entry(asset).or_default(), amount.map(u128::from));
+            totals.supply.deposited =
+                totals.supply.deposited.zip(amount).map(|(total, amount)| total + amount);
+            totals.opened_outstanding += amount.unwrap_or(0);
+        }
+    }
+
+    fn add_paid(&mut self, distribution: &Distribution, record_time_ms: Option<u64>, face: u64, amount: u64) {
+        let Some(paid) = self.distributions.get_mut(distribution) else { return };
+        paid.record_time_ms = paid.record_time_ms.or(record_time_ms);
+        paid.payment_count += 1;
+        paid.face += u128::from(face);
+        paid.amount += u128::from(amount);
     }
 
     fn set_status(&mut self, withdrawal: &Nullifier, status: WithdrawalStatus) {
@@ -145,7 +199,13 @@ impl Book {
         }
     }
 
-    pub fn record_withdrawal(&mut self, header: &Header, effects: &PaymentEffects, terms: &PaymentTerms) {
+    pub fn record_withdrawal(
+        &mut self,
+        signer: &Signer,
+        header: &Header,
+        effects: &PaymentEffects,
+        terms: &PaymentTerms,
+    ) {
         for item in &terms.items {
             // The issuer countersigns only a withdrawal that it can open.
             let (totals, amount) =
@@ -153,12 +213,33 @@ impl Book {
             totals.supply.withdrawn += amount;
             totals.opened_outstanding = totals.opened_outstanding.saturating_sub(amount);
         }
+        if effects.kind == PaymentKind::Redemption {
+            return self.record_redemption(signer, header, effects, terms);
+        }
         let first_index = self.movements.len();
         self.add_movements(MovementKind::Withdrawal, effects.sender, header, effects, terms);
         // An earlier withdrawal has been paid out without any decision, so it must not be refunded.
         if matches!(terms.remittance, Some(Remittance::Payment { .. })) {
             self.withdrawals.insert(effects.nullifier, first_index..self.movements.len());
             self.set_status(&effects.nullifier, WithdrawalStatus::Pending);
+        }
+    }
+
+    /// The issuer countersigns only a redemption of one output at par.
+    fn record_redemption(
+        &mut self,
+        signer: &Signer,
+        header: &Header,
+        effects: &PaymentEffects,
+        terms: &PaymentTerms,
+    ) {
+        let (mut proceeds, face) = (terms.clone(), terms.note_amounts.iter().sum());
+        proceeds.items[0].asset = effects.payouts[1].outputs[0].asset;
+        self.add_deposited(&proceeds);
+        self.add_movements(MovementKind::Redemption, effects.sender, header, effects, terms);
+        self.add_movements(MovementKind::Principal, effects.sender, header, effects, &proceeds);
+        if let Some(distribution) = signer.find_redemption(&terms.items[0].asset) {
+            self.add_paid(&distribution, None, face, face);
         }
     }
 
@@ -174,6 +255,7 @@ impl Book {
             self.movements.push(Movement {
                 index: self.movements.len() as u64,
                 height: header.height,
+                ledger_time_ms: header.ledger_time_ms,
                 wall_time_ms: header.wall_time_ms,
                 nullifier: effects.nullifier,
                 kind,

@@ -11,13 +11,13 @@ use std::{
 
 use tokio::{sync::mpsc, task::JoinHandle, time::Instant};
 use vireo_crypto::{PublicKey, SigningKey};
-use vireo_market::{Asset, MemberId};
+use vireo_market::{Asset, Distribution, InstrumentId, MemberId};
 use vireo_protocol::{Nullifier, wire::Envelope};
 use vireo_transport::{Endpoint, EndpointConfig, LocalPeer, TransportError, TransportEvent};
 
 use crate::api::{
-    Issuance, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, Movement, MovementFilter,
-    NewDeposit, Supply,
+    DistributionStatus, Issuance, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse,
+    Movement, MovementFilter, NewDeposit, Supply,
 };
 
 const RESEND_INTERVAL: Duration = Duration::from_secs(5);
@@ -155,6 +155,21 @@ impl IssuerClient {
         reference: String,
     ) -> Result<u64, IssuerClientError> {
         self.call_until_final(IssuerCall::DecideWithdrawal { withdrawal, is_approved, reference }).await
+    }
+
+    /// Returns the height at which the announcement is final. The payments follow as holders' gateways claim them.
+    pub async fn announce_distribution(&self, distribution: Distribution) -> Result<u64, IssuerClientError> {
+        self.call_until_final(IssuerCall::Announce(distribution)).await
+    }
+
+    pub async fn list_distributions(
+        &self,
+        bond: InstrumentId,
+    ) -> Result<Vec<DistributionStatus>, IssuerClientError> {
+        match self.call(IssuerCall::ListDistributions(bond)).await? {
+            IssuerReply::Distributions(statuses) => Ok(statuses),
+            _ => Err(IssuerClientError::UnexpectedReply),
+        }
     }
 
     /// Returns once the issuer's book is complete up to `min_height`, with the height up to which it is.

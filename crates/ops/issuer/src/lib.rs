@@ -3,6 +3,7 @@
 pub mod api;
 mod book;
 mod client;
+mod distributions;
 mod node;
 mod operation;
 mod pending;

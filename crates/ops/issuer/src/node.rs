@@ -10,12 +10,13 @@
 use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
-use vireo_crypto::{PublicKey, Secret};
+use vireo_crypto::{PublicKey, Secret, Signature};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_market::{MAX_AMOUNT, Market};
 use vireo_market_sync::MarketCore;
 use vireo_protocol::{
-    BondChange, Configuration, EncodedSubmission, Event, Header, PaymentKind, Receipt, Stream, check_count,
+    BondChange, Configuration, EncodedSubmission, Event, Header, PaymentAuthorization, PaymentKind, Receipt,
+    Stream, check_count,
     rpc::Cursor,
     wire::{Channel, Envelope},
 };
@@ -24,8 +25,8 @@ use vireo_runtime::{Core, Effects, Input, Priority};
 
 use crate::{
     api::{
-        IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, MAX_DEPOSITS_PER_CALL,
-        NewDeposit,
+        CouponClaim, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse,
+        MAX_ANNOUNCEMENTS_PER_CALL, MAX_CLAIMS_PER_CALL, MAX_DEPOSITS_PER_CALL, NewDeposit,
     },
     book::Book,
     operation::{Operation, sign_operations},
@@ -37,6 +38,8 @@ use crate::{
 
 /// How long after the latest certified header an attempt stays valid. A new attempt follows once it has expired.
 const ATTEMPT_LIFETIME_MS: u64 = 10_000;
+/// A claim is dropped while this many operations are pending, and its gateway repeats it.
+const MAX_OPERATIONS_FOR_CLAIMS: usize = 1 << 16;
 
 type CallResult = Result<Option<IssuerReply>, IssuerError>;
 
@@ -135,12 +138,55 @@ impl IssuerCore {
         Ok(None)
     }
 
+    fn countersign_payment(
+        &mut self,
+        caller: &PublicKey,
+        payment: &PaymentAuthorization,
+    ) -> Result<Signature, IssuerError> {
+        let amounts = self.signer.open_withdrawal(caller, payment, &mut self.rng)?;
+        if payment.kind == PaymentKind::Redemption {
+            self.get_admission().check_redemption(payment, amounts[0])?;
+        }
+        Ok(self
+            .signer
+            .keys
+            .signing_key
+            .sign(&payment.compute_digest(self.signer.configuration.get_network_id())))
+    }
+
+    fn accept_claims(&mut self, caller: &PublicKey, claims: Vec<CouponClaim>) {
+        let can_accept = self.can_sign() && self.pending.count_operations() < MAX_OPERATIONS_FOR_CLAIMS;
+        for claim in claims.into_iter().take(if can_accept { MAX_CLAIMS_PER_CALL } else { 0 }) {
+            let admission = Admission { signer: &self.signer, book: &self.book, pending: &self.pending };
+            if let Some(coupon) = admission.create_coupon(caller, claim, &mut self.rng).map(Arc::new)
+                && admission.check_supply(std::slice::from_ref(&coupon)).is_ok()
+            {
+                self.pending.add_operation(coupon);
+            }
+        }
+    }
+
     fn execute_call(&mut self, caller: Caller, call: IssuerCall) -> CallResult {
         let reply = match (call, self.complete) {
             (IssuerCall::Probe, _) => IssuerReply::Reachable,
-            (IssuerCall::Countersign(payment), _) => IssuerReply::Countersigned(
-                self.signer.countersign_withdrawal(&caller.0, payment, &mut self.rng)?,
-            ),
+            (IssuerCall::Countersign(payment), _) => {
+                IssuerReply::Countersigned(self.countersign_payment(&caller.0, &payment)?)
+            }
+            (IssuerCall::ListAnnouncements { first_index }, _)
+                if self.signer.market.members.iter().any(|member| member.gateway == caller.0) =>
+            {
+                let announcements = self
+                    .book
+                    .list_announcements()
+                    .iter()
+                    .skip(usize::try_from(first_index).unwrap_or(usize::MAX));
+                IssuerReply::Announcements(announcements.take(MAX_ANNOUNCEMENTS_PER_CALL).cloned().collect())
+            }
+            (IssuerCall::ListAnnouncements { .. }, _) => return Err(IssuerError::Unauthorized),
+            (IssuerCall::ClaimCoupons(claims), _) => {
+                self.accept_claims(&caller.0, claims);
+                return Ok(None);
+            }
             _ if !self.operators.contains(&caller.0) => return Err(IssuerError::Unauthorized),
             (_, None) => return Err(IssuerError::Busy),
             (IssuerCall::GetSupply, Some(Header { height, .. })) => {
@@ -161,6 +207,13 @@ impl IssuerCore {
                 let operation =
                     Operation::from_decision(&self.signer, &self.book, withdrawal, is_approved, reference)?;
                 return self.submit_operations(caller, vec![operation.into()]);
+            }
+            (IssuerCall::Announce(distribution), _) => {
+                return self
+                    .submit_operations(caller, self.get_admission().create_announcements(distribution)?);
+            }
+            (IssuerCall::ListDistributions(id), _) => {
+                IssuerReply::Distributions(self.get_admission().list_distributions(&id)?)
             }
             (IssuerCall::Issue { operation_id, issuance }, _) => {
                 let operation = Operation::new(&self.signer, operation_id, &issuance)?;
@@ -183,8 +236,8 @@ impl IssuerCore {
         match *receipt.get_event() {
             Event::PaymentApplied(ref payment) => {
                 let mut terms = PaymentTerms::open(payment, &signer.keys, &signer.market, rng);
-                if payment.kind == PaymentKind::Withdrawal && payment.payouts[0].owner == own_account {
-                    book.record_withdrawal(header, payment, &terms);
+                if payment.kind.returns_to_issuer() && payment.payouts[0].owner == own_account {
+                    book.record_withdrawal(signer, header, payment, &terms);
                 } else if payment.kind == PaymentKind::Deposit && payment.sender == own_account {
                     self.released_log.complete_terms(signer, &payment.nullifier, &mut terms);
                     book.record_deposit(signer, header, payment, &terms)

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::PublicKey;
 use vireo_market::MAX_AMOUNT;
-use vireo_protocol::wire::Outbox;
+use vireo_protocol::{AssetId, wire::Outbox};
 
 use crate::{
     api::{IssuerError, IssuerReply, IssuerResponse},
@@ -66,14 +66,17 @@ impl Admission<'_> {
             })
     }
 
+    pub fn get_supply(&self, asset: &AssetId) -> u128 {
+        self.book.get_opened_outstanding(asset) + self.pending.get_total(asset)
+    }
+
     /// Returns the largest supply that any asset of `new_operations` reaches with them, or fails above the limit.
     ///
     /// The ledger sees only commitments, so only the issuer can enforce that limit.
     pub fn check_supply(&self, new_operations: &[Arc<Operation>]) -> Result<u128, IssuerError> {
         let mut supplies = BTreeMap::new();
         for (asset, total) in new_operations.iter().flat_map(|operation| &operation.totals) {
-            let get_supply = || self.book.get_opened_outstanding(asset) + self.pending.get_total(asset);
-            *supplies.entry(asset).or_insert_with(get_supply) += u128::from(*total);
+            *supplies.entry(asset).or_insert_with(|| self.get_supply(asset)) += u128::from(*total);
         }
         match supplies.into_iter().max_by_key(|(_, supply)| *supply) {
             Some((asset, supply)) if supply > MAX_AMOUNT.into() => {

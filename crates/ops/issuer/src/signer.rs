@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use rand::CryptoRng;
-use vireo_crypto::{Digest, PublicKey, Signature};
-use vireo_market::{Asset, Market};
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{Asset, Distribution, Market};
 use vireo_protocol::{
     AssetId, BondChange, BondOperation, Configuration, Nullifier, PaymentAuthorization, PaymentEffects,
-    PaymentKind, compute_payment_nullifier,
+    compute_payment_nullifier,
 };
 use vireo_prover::{AccountKeys, PaymentTerms};
 
@@ -43,25 +43,35 @@ impl Signer {
         asset_id.ok_or_else(|| IssuerError::Invalid(format!("asset {asset} is not listed under this issuer")))
     }
 
-    pub fn countersign_withdrawal(
+    /// Returns the redemption of `asset`, if that is a bond.
+    pub fn find_redemption(&self, asset: &AssetId) -> Option<Distribution> {
+        let Asset::Bond(instrument) = self.market.get_asset(asset)?.clone() else { return None };
+        Some(Distribution { instrument, coupon_date: None })
+    }
+
+    /// Returns the amount of each output that `payment`, which `caller` has sent, returns to this issuer.
+    pub fn open_withdrawal(
         &self,
         caller: &PublicKey,
-        payment: PaymentAuthorization,
+        payment: &PaymentAuthorization,
         rng: &mut impl CryptoRng,
-    ) -> Result<Signature, IssuerError> {
+    ) -> Result<Vec<u64>, IssuerError> {
         if self.market.get_member_by_account(&payment.sender).is_none_or(|member| member.gateway != *caller) {
             return Err(IssuerError::Unauthorized);
         }
         let network_id = self.configuration.get_network_id();
         let (nullifier, digest) = (payment.compute_nullifier(network_id), payment.compute_digest(network_id));
-        let PaymentAuthorization { kind, sender, payouts, .. } = payment;
+        let PaymentAuthorization { kind, sender, payouts, .. } = payment.clone();
+        let is_own = kind.returns_to_issuer()
+            && payouts.first().is_some_and(|payout| payout.owner == self.keys.get_account());
         let effects = PaymentEffects { kind, nullifier, digest, sender, spent_notes: Vec::new(), payouts };
-        let can_open = kind == PaymentKind::Withdrawal
-            && effects.payouts.first().is_some_and(|payout| payout.owner == self.keys.get_account())
-            && (PaymentTerms::open(&effects, &self.keys, &self.market, rng).items.iter())
-                .all(|item| item.amount.is_some());
-        can_open.then(|| self.keys.signing_key.sign(&digest)).ok_or_else(|| {
-            IssuerError::Invalid("the payment is not a withdrawal that this issuer can open".to_owned())
-        })
+        (is_own.then(|| PaymentTerms::open(&effects, &self.keys, &self.market, rng)))
+            .filter(|terms| {
+                terms.items.iter().all(|item| item.amount.is_some()) && !terms.note_amounts.is_empty()
+            })
+            .map(|terms| terms.note_amounts)
+            .ok_or_else(|| {
+                IssuerError::Invalid("the payment is not a withdrawal that this issuer can open".to_owned())
+            })
     }
 }

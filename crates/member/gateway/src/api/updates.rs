@@ -75,6 +75,8 @@ pub struct PaymentUpdate {
     pub items: Vec<PaymentItem>,
     pub reference: String,
     pub purpose: Option<PaymentPurpose>,
+    /// The coupon that a deposit pays.
+    pub coupon: Option<vireo_market::Distribution>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,6 +85,9 @@ pub enum PaymentPurpose {
     WithdrawalApproved,
     /// The deposit that refunds the withdrawal.
     WithdrawalRejected,
+    Coupon,
+    /// The item is the bond, and the member has received the same amount of its currency.
+    Redemption,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

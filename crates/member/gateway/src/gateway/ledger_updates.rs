@@ -72,6 +72,7 @@ impl GatewayCore {
             match update {
                 LedgerUpdate::Receipt { sequence, .. } => {
                     let ((account, receipt), opened) = opened_events.next().expect("each receipt was opened");
+                    self.distributions.observe_receipt(&mut self.context, *account, receipt);
                     self.apply_receipt(*account, sequence, receipt, &opened);
                 }
                 LedgerUpdate::Withheld { stream, .. } => {
@@ -165,6 +166,9 @@ impl GatewayCore {
             }
             Event::PaymentApplied(ref effects) => {
                 let update = create_payment_update(context, account, receipt).map(Box::new);
+                if let Some(coupon) = update.as_ref().and_then(|update| update.coupon.as_ref()) {
+                    context.accounts[account].entitlements.record_payment(&effects.sender, coupon);
+                }
                 let event = EventKind::Payment { nullifier: effects.nullifier, kind: effects.kind, update };
                 context.emit_event(account, event, Some(receipt.clone()));
                 if effects.sender == own_key {
@@ -196,6 +200,7 @@ impl GatewayCore {
         orders.handle_complete(context, header.ledger_time_ms);
         dealers.handle_complete(context, header.ledger_time_ms);
         payments.handle_complete(context, header.ledger_time_ms);
+        self.distributions.handle_complete(context, header.ledger_time_ms);
         watcher.own_claims.defend_due_claims(context, header.ledger_time_ms);
         for (caller, call) in reads.take_ready_calls(context.now_ms, header.height) {
             self.handle_call(caller, call);

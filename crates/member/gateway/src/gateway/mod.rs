@@ -11,6 +11,7 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
+use vireo_issuer::api::{IssuerReply, IssuerResponse};
 use vireo_ledger_client::LedgerUpdate;
 use vireo_market::{Market, messages::ToMember};
 use vireo_protocol::wire::{Channel, Envelope};
@@ -23,6 +24,7 @@ use crate::{
     auctions::AuctionRecorder,
     context::{Completed, Completion, Context, SyncAction},
     dealers::Dealers,
+    distributions::Distributions,
     event_buffer::EventBuffer,
     ledger_clients::LedgerClients,
     orders::Orders,
@@ -39,6 +41,7 @@ pub struct GatewayCore {
     orders: Orders,
     dealers: Dealers,
     payments: Payments,
+    distributions: Distributions,
     watcher: Watcher,
     reads: Reads,
     /// Verified and not yet applied, oldest first.
@@ -80,8 +83,17 @@ impl GatewayCore {
             context.ledger.follow_account(&account.keys.signing_key, account.get_wallet().get_event_count());
         }
         context.ledger.subscribe_to_changes();
-        let (dealers, payments, reads) = Default::default();
-        Ok(Self { context, orders, dealers, payments, watcher, reads, ledger_updates: VecDeque::new() })
+        let (dealers, payments, distributions, reads) = Default::default();
+        Ok(Self {
+            context,
+            orders,
+            dealers,
+            payments,
+            distributions,
+            watcher,
+            reads,
+            ledger_updates: VecDeque::new(),
+        })
     }
 
     /// Reads and submits for the members under the transport's `anonymous_key`, which no file names.
@@ -128,11 +140,17 @@ impl GatewayCore {
         let result = match envelope.channel {
             Channel::LedgerResponse => {
                 let updates = self.context.ledger.handle_message(self.context.now_ms, envelope);
+                for (node, request_id, signatures) in self.context.ledger.take_attestations() {
+                    self.distributions.handle_attestation(&mut self.context, node, request_id, signatures);
+                }
                 return self.queue_ledger_updates(updates);
             }
             Channel::ToMember => self.handle_venue_message(envelope),
-            Channel::IssuerResponse => (envelope.decode()).map(|response| {
-                self.payments.handle_issuer_response(&mut self.context, &envelope.peer, response)
+            Channel::IssuerResponse => (envelope.decode()).map(|response| match response {
+                IssuerResponse { result: Ok(IssuerReply::Announcements(page)), .. } => self
+                    .distributions
+                    .handle_announcements(&mut self.context, &mut self.payments, envelope.peer, page),
+                response => self.payments.handle_issuer_response(&mut self.context, &envelope.peer, response),
             }),
             _ => envelope.decode().map(|request| self.handle_request(envelope.peer, request)),
         };

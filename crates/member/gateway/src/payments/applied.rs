@@ -75,10 +75,15 @@ pub(crate) fn create_payment_update(
     let Event::PaymentApplied(effects) = receipt.get_event() else { return None };
     let terms = (!is_split(effects)).then(|| open_terms(context, account, effects))?;
     // Only an issuer can sign a deposit, so a member cannot give its transfer a purpose.
-    let purpose = match terms.remittance.as_ref().filter(|_| effects.kind == PaymentKind::Deposit) {
-        Some(Remittance::Decision { is_approved: true, .. }) => Some(PaymentPurpose::WithdrawalApproved),
-        Some(Remittance::Decision { .. }) => Some(PaymentPurpose::WithdrawalRejected),
-        _ => None,
+    let (purpose, coupon) = match terms.remittance.as_ref().filter(|_| effects.kind == PaymentKind::Deposit) {
+        Some(Remittance::Decision { is_approved: true, .. }) => {
+            (Some(PaymentPurpose::WithdrawalApproved), None)
+        }
+        Some(Remittance::Decision { .. }) => (Some(PaymentPurpose::WithdrawalRejected), None),
+        Some(Remittance::Coupon { distribution, .. }) => {
+            (Some(PaymentPurpose::Coupon), Some(distribution.clone()))
+        }
+        _ => ((effects.kind == PaymentKind::Redemption).then_some(PaymentPurpose::Redemption), None),
     };
     let reference = terms.get_reference().to_owned();
     let items = terms.items.into_iter().map(|item| PaymentItem {
@@ -97,6 +102,7 @@ pub(crate) fn create_payment_update(
         items: items.collect(),
         reference,
         purpose,
+        coupon,
     })
 }
 

@@ -33,7 +33,8 @@ use self::{
     index::SentPayment,
     issuer_call::PendingIssuerCall,
     operation::{
-        ATTEMPT_LIFETIME_MS, Attempt, Operation, Purpose, compute_expiry_ms, create_payout, validate_payment,
+        ATTEMPT_LIFETIME_MS, Attempt, Operation, Purpose, compute_expiry_ms, create_payout, find_cash_asset,
+        validate_payment,
     },
 };
 use crate::{
@@ -116,6 +117,33 @@ impl Payments {
         self.operations.insert(operation.compute_nullifier(context), operation);
     }
 
+    /// Starts to redeem all that the account holds of the bond `asset`, and returns the operation's nullifier.
+    ///
+    /// The ledger spends each note once, so the operation needs no fixed nullifier.
+    pub fn start_redemption(
+        &mut self,
+        context: &mut Context,
+        account: AccountIndex,
+        asset: AssetId,
+        id: String,
+    ) -> Option<Nullifier> {
+        let face = u64::try_from(context.accounts[account].get_funds().allocator.get_total(&asset))
+            .ok()
+            .filter(|face| *face > 0)?;
+        let (kind, payee) = (PaymentKind::Redemption, context.market.issuers[asset.get_issuer_index()]);
+        let request =
+            PaymentRequest::new(account, Purpose::Payment { kind, asset, payee, amounts: vec![face] }, id);
+        let operation = Operation::new(request, Digest(context.rng.random()));
+        let nullifier = operation.compute_nullifier(context);
+        self.operations.insert(nullifier, operation);
+        self.retry_operation(context, &nullifier);
+        Some(nullifier)
+    }
+
+    pub fn has_operation(&self, nullifier: &Nullifier) -> bool {
+        self.operations.contains_key(nullifier)
+    }
+
     /// Starts the attempt of a payment that the allocator has funded with `inputs`.
     pub fn start_attempt(&mut self, context: &mut Context, nullifier: &Nullifier, inputs: &[GroupId]) {
         let Some(operation) = self.operations.get_mut(nullifier) else { return };
@@ -123,7 +151,14 @@ impl Payments {
         let account = &context.accounts[operation.request.account];
         let input_total = account.create_funding(inputs).get_totals()[0].get_amount().unwrap_or(0);
         let change = input_total.saturating_sub(amounts.iter().sum());
-        let payouts = if payee == account.keys.address {
+        let payouts = if kind == PaymentKind::Redemption {
+            let cash_asset =
+                find_cash_asset(&context.market, &asset).expect("only a listed bond is redeemed");
+            vec![
+                create_payout(payee, asset, &[input_total]),
+                create_payout(account.keys.address, cash_asset, &[input_total]),
+            ]
+        } else if payee == account.keys.address {
             vec![create_payout(payee, asset, &[amounts, &[change][..]].concat())]
         } else {
             vec![create_payout(payee, asset, amounts), create_payout(account.keys.address, asset, &[change])]
@@ -156,7 +191,7 @@ impl Payments {
             }
         };
         attempt.digest = Some(payment.body.compute_digest(context.configuration.get_network_id()));
-        if payment.body.kind == PaymentKind::Withdrawal {
+        if payment.body.kind.returns_to_issuer() {
             let issuer = payment.body.payouts[0].owner;
             operation.issuer_call = Some(PendingIssuerCall::start(context, issuer, Some(payment)));
         } else {
@@ -378,7 +413,7 @@ impl Payments {
                 let message = format!("nothing moved: {cause} in {MAX_ATTEMPTS} attempts");
                 self.refuse_operation(context, nullifier, ErrorCode::Refused, message);
             }
-            Purpose::Payment { kind: PaymentKind::Withdrawal, payee, .. } => {
+            Purpose::Payment { kind, payee, .. } if kind.returns_to_issuer() => {
                 operation.issuer_call = Some(PendingIssuerCall::start(context, payee.account, None));
             }
             Purpose::Payment { .. } => self.request_notes(context, nullifier),

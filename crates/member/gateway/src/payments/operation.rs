@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::{Address, MAX_AMOUNT};
+use vireo_market::{Address, Asset, MAX_AMOUNT, Market};
 use vireo_protocol::{
     AssetId, BondChange, BondOperation, Nullifier, PaymentKind, check_count, compute_payment_nullifier,
     limits::MAX_OUTPUTS_PER_PAYMENT,
@@ -130,6 +130,11 @@ impl Operation {
 
 pub(super) fn create_payout(payee: Address, asset: AssetId, amounts: &[u64]) -> PayoutDraft {
     PayoutDraft { payee, amounts: amounts.iter().map(|amount| (asset, *amount)).collect() }
+}
+
+pub(super) fn find_cash_asset(market: &Market, bond: &AssetId) -> Option<AssetId> {
+    let Asset::Bond(id) = market.get_asset(bond)? else { return None };
+    market.get_asset_id(&market.get_instrument(id)?.get_cash_asset())
 }
 
 pub(super) fn validate_payment(

@@ -74,7 +74,7 @@ struct StoredAccount {
 
 impl From<StoredAccount> for super::StoredAccount {
     fn from(StoredAccount { key, wallet, pending_trades, controls }: StoredAccount) -> Self {
-        Self { key, wallet, pending_trades, controls: controls.into() }
+        Self { key, wallet, pending_trades, controls: controls.into(), entitlements: Default::default() }
     }
 }
 

@@ -31,7 +31,7 @@ fn commit_change(fixture: &mut Fixture, action: ChangeAction, new_keys: &[Public
 }
 
 /// Commits to `change` on the ledger, and returns the message that holds its plaintext.
-fn commit_update(fixture: &mut Fixture, change: MarketChange) -> MarketMessage {
+pub fn commit_update(fixture: &mut Fixture, change: MarketChange) -> MarketMessage {
     let first_index = fixture.network.market.get_sequence();
     let update = MarketUpdate { salt: hash("test", &first_index), changes: vec![change] };
     commit_change(fixture, ChangeAction::ChangeMarket { digest: update.compute_digest() }, &[]);
@@ -44,7 +44,7 @@ fn commit_update(fixture: &mut Fixture, change: MarketChange) -> MarketMessage {
 }
 
 /// Returns the answers of one decision node to `message` from `sender`.
-fn ask_node(fixture: &mut Fixture, sender: &str, message: &MarketMessage) -> Vec<MarketMessage> {
+pub fn ask_node(fixture: &mut Fixture, sender: &str, message: &MarketMessage) -> Vec<MarketMessage> {
     fixture.simulation.send_message(derive_test_key(sender), Envelope::new(get_decision_node(0, 3), message));
     fixture.run_for(20);
     let envelopes = fixture.simulation.take_messages(derive_test_key(sender));
@@ -61,12 +61,12 @@ fn start_update(fixture: &mut Fixture, change: MarketChange) {
     );
 }
 
-fn change_market(fixture: &mut Fixture, change: MarketChange) {
+pub fn change_market(fixture: &mut Fixture, change: MarketChange) {
     start_update(fixture, change);
     fixture.run_for(3_000);
 }
 
-fn create_roll(fixture: &Fixture, date: &str) -> MarketChange {
+pub fn create_roll(fixture: &Fixture, date: &str) -> MarketChange {
     MarketChange::RollDate {
         previous_date: fixture.network.market.settlement_date,
         settlement_date: parse_date(date),

@@ -143,9 +143,10 @@ impl Fixture {
                 .unwrap()
             });
         }
-        for key in network.configuration.settlement_nodes {
-            let committee = committee.clone();
-            simulation.add_node(key, move |_| committee.create_node());
+        for (index, key) in network.configuration.settlement_nodes.into_iter().enumerate() {
+            let (committee, keys) = (committee.clone(), derive_test_keys(&format!("settlement-{index}")));
+            simulation
+                .add_node(key, move |_| committee.create_node().with_signing_key(keys.signing_key.clone()));
         }
         for name in
             (0..VENUE_COUNT).flat_map(|venue| (0..7).map(move |index| format!("decision-{venue}-{index}")))
@@ -159,7 +160,7 @@ impl Fixture {
                 &secret,
                 configuration.clone(),
                 market.clone(),
-                api_key,
+                derive_test_key("issuer-operator"),
                 &startup.seed,
                 startup.entries,
             );

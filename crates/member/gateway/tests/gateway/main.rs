@@ -6,6 +6,7 @@ mod client;
 mod controls;
 mod deadlines;
 mod dishonest_members;
+mod distributions;
 mod faults;
 mod fixture;
 mod migration;

@@ -11,7 +11,7 @@ use vireo_prover::{
 use crate::fixture::*;
 
 /// Runs an auction, and returns a claim for its losing quote in place of the certified one.
-fn create_false_claim(fixture: &mut Fixture) -> BatchDraft {
+pub fn create_false_claim(fixture: &mut Fixture) -> BatchDraft {
     fixture.is_instructing = false;
     fixture.submit_order(&create_order("a", MILLION, Mode::Optimistic)).unwrap();
     fixture.run_until(|fixture| !fixture.auctions.is_empty());
@@ -21,7 +21,7 @@ fn create_false_claim(fixture: &mut Fixture) -> BatchDraft {
     fixture.network.create_batch_draft(venue, &[auction], Mode::Optimistic).0
 }
 
-fn wait_for_rejection(fixture: &mut Fixture) -> TradeStatus {
+pub fn wait_for_rejection(fixture: &mut Fixture) -> TradeStatus {
     let state = fixture.wait_for_state("a", OrderStatus::is_final);
     let OrderState::Traded(trade) = state else { panic!("the order ended as {state:?}") };
     assert!(matches!(trade.stage, TradeStage::Rejected(_)) && trade.was_challenged, "{trade:?}");

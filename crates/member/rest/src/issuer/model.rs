@@ -55,7 +55,7 @@ pub(super) struct Applied {
     pub height: u64,
 }
 
-mirror_enum!(MovementKind = api::MovementKind { Deposit, Withdrawal, Refund });
+mirror_enum!(MovementKind = api::MovementKind { Deposit, Withdrawal, Refund, Coupon, Redemption, Principal });
 
 /// A change of the supply of one asset. It never changes.
 #[derive(Serialize, ToSchema)]

@@ -31,7 +31,10 @@ impl From<vireo_protocol::PaymentKind> for PaymentKind {
     }
 }
 
-mirror_enum!(PaymentPurpose = vireo_gateway::api::PaymentPurpose { WithdrawalApproved, WithdrawalRejected });
+mirror_enum!(
+    PaymentPurpose =
+        vireo_gateway::api::PaymentPurpose { WithdrawalApproved, WithdrawalRejected, Coupon, Redemption }
+);
 
 /// What every event that the ledger has recorded holds.
 #[derive(Serialize, ToSchema)]
@@ -82,6 +85,7 @@ pub(crate) struct PaymentEvent {
     /// The sender's text for the payee.
     reference: String,
     /// Null for an ordinary payment. An issuer's decision is a deposit with the `payment_id` of its withdrawal.
+    /// A redemption is a withdrawal of the bond that also credits the same amount of its currency.
     #[schema(required)]
     purpose: Option<PaymentPurpose>,
 }
@@ -147,6 +151,7 @@ impl EventBody {
             items,
             reference,
             purpose,
+            ..
         } = update;
         let entry = LedgerEntry { nullifier, sequence, height, time: format_time(wall_time_ms) };
         let items: Vec<_> = items.into_iter().map(|item| PaymentItem::new(market, item)).collect();

@@ -1,0 +1,159 @@
+//! Coupons and redemptions: what a bond's terms owe its holders, and when those holders are recorded.
+//!
+//! The holders of a coupon are those at the date roll from which trades no longer include it. The operators and the
+//! bond's terms thus fix that time, and an issuer cannot ask for holdings at any other.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_protocol::{ChangeAction, Configuration};
+
+use crate::{BondInstrument, Date, Instrument, InstrumentId, InstrumentKind, Market, schedule::Schedule};
+
+/// The encoding is in remittances on the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Distribution {
+    pub instrument: InstrumentId,
+    /// `None` for the redemption at maturity.
+    pub coupon_date: Option<Date>,
+}
+
+impl fmt::Display for Distribution {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.coupon_date {
+            Some(date) => write!(formatter, "coupon-{}-{date}", self.instrument),
+            None => write!(formatter, "redemption-{}", self.instrument),
+        }
+    }
+}
+
+impl Instrument {
+    pub fn get_bond_terms(&self) -> Option<&BondInstrument> {
+        if let InstrumentKind::Bond(bond) = &self.kind { Some(bond) } else { None }
+    }
+}
+
+impl BondInstrument {
+    /// Returns the first coupon date after `date`.
+    pub fn find_next_coupon_date(&self, date: Date) -> Option<Date> {
+        let date = Some(date.max(self.issue_date)).filter(|date| *date < self.maturity_date)?;
+        Some(Date(Schedule::new(self)?.find_coupon_period(date.0)?.1))
+    }
+
+    /// Returns the coupon on `face` minor units, rounded half up, or `None` unless a period ends on `coupon_date`.
+    pub fn compute_coupon(&self, face: u64, coupon_date: Date) -> Option<u64> {
+        let last_day = Date(coupon_date.0.yesterday().ok()?);
+        self.find_next_coupon_date(last_day).filter(|date| *date == coupon_date)?;
+        let (start, end) = Schedule::new(self)?.find_coupon_period(last_day.0)?;
+        self.compute_interest(face, start, end).ok()
+    }
+
+    /// Returns whether the seller keeps the coupon of `coupon_date` in a trade for `settlement_date`.
+    pub fn is_coupon_detached(&self, settlement_date: Date, coupon_date: Date) -> bool {
+        settlement_date >= coupon_date || self.is_ex_dividend(settlement_date.0, coupon_date.0)
+    }
+
+    /// Returns the coupons that the buyer gets in a trade for `previous_date`, and not in one for `settlement_date`.
+    fn list_detached_coupons(
+        &self,
+        previous_date: Date,
+        settlement_date: Date,
+    ) -> impl Iterator<Item = Date> {
+        let is_detached = |date: Date, coupon_date: &Date| self.is_coupon_detached(date, *coupon_date);
+        std::iter::successors(self.find_next_coupon_date(previous_date), |date| {
+            self.find_next_coupon_date(*date)
+        })
+        .take_while(move |coupon_date| is_detached(settlement_date, coupon_date))
+        .filter(move |coupon_date| !is_detached(previous_date, coupon_date))
+    }
+}
+
+/// Returns the ledger time from which gateways record holders, which is that of the adoption of rules 2.
+fn find_first_record_time_ms(configuration: &Configuration) -> u64 {
+    if configuration.get_genesis_spec().get_rules().allows_remittances() {
+        return 0;
+    }
+    let mut changes = configuration.list_changes().iter();
+    let adoption = changes.find(|change| matches!(change.get_change().action, ChangeAction::AdoptRules(_)));
+    adoption.map_or(u64::MAX, |change| change.get_header().ledger_time_ms)
+}
+
+impl Market {
+    /// Returns the record time and the date of each coupon of `bond` that a roll within `times_ms` has recorded.
+    pub fn list_recorded_coupons(
+        &self,
+        configuration: &Configuration,
+        bond: &BondInstrument,
+        times_ms: impl std::ops::RangeBounds<u64>,
+    ) -> Vec<(u64, Date)> {
+        let (rolls, first_time_ms, mut coupons) =
+            (&self.history.rolls, find_first_record_time_ms(configuration), Vec::new());
+        for (index, roll) in rolls.iter().enumerate() {
+            if roll.ledger_time_ms >= first_time_ms && times_ms.contains(&roll.ledger_time_ms) {
+                let settlement_date =
+                    rolls.get(index + 1).map_or(self.settlement_date, |next| next.previous_date);
+                coupons.extend(
+                    bond.list_detached_coupons(roll.previous_date, settlement_date)
+                        .map(|date| (roll.ledger_time_ms, date)),
+                );
+            }
+        }
+        coupons
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CouponFrequency, DayCount};
+
+    fn parse_date(text: &str) -> Date {
+        text.parse().unwrap()
+    }
+
+    /// It has a long first period, and goes ex-dividend seven business days before each coupon.
+    fn create_bond() -> BondInstrument {
+        let (issue_date, maturity_date) = (parse_date("2008-11-14"), parse_date("2011-12-07"));
+        let regular = BondInstrument::new(
+            "3.25".parse().unwrap(),
+            CouponFrequency::Semiannual,
+            DayCount::ActualActualIcma,
+            issue_date,
+            maturity_date,
+        );
+        BondInstrument { first_coupon_date: Some(parse_date("2009-06-07")), ex_dividend_days: 7, ..regular }
+    }
+
+    #[test]
+    fn compute_a_coupon_only_at_the_end_of_a_period() {
+        let dates = [
+            "2008-11-14",
+            "2008-12-07",
+            "2009-06-07",
+            "2009-12-07",
+            "2009-12-08",
+            "2011-12-07",
+            "2012-06-07",
+        ];
+        // The first coupon is 16,250 × (1 + 23/183).
+        let expected_coupons = [None, None, Some(1_829_235), Some(1_625_000), None, Some(1_625_000), None];
+        assert_eq!(
+            dates.map(|date| create_bond().compute_coupon(100_000_000, parse_date(date))),
+            expected_coupons
+        );
+    }
+
+    #[test]
+    fn detach_each_coupon_once_when_the_accrued_interest_turns_negative() {
+        let (bond, mut coupon_count) = (create_bond(), 0);
+        for previous_date in parse_date("2008-01-01").0.series(jiff::Span::new().days(1)).take(1_600) {
+            let [previous_date, date] = [previous_date, previous_date.tomorrow().unwrap()].map(Date);
+            let [previous_accrued, accrued] =
+                [previous_date, date].map(|date| bond.compute_accrued(100_000_000, date).unwrap());
+            let detached_count = bond.list_detached_coupons(previous_date, date).count();
+            assert_eq!(detached_count, usize::from(previous_accrued > 0 && accrued < 0), "{date}");
+            coupon_count += detached_count;
+        }
+        assert_eq!(coupon_count, 6);
+    }
+}

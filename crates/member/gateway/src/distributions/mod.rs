@@ -1,0 +1,160 @@
+//! Claims the hosted accounts' coupons, and redeems their matured bonds.
+//!
+//! An issuer learns a holding only after it has announced the payment, and then only its total.
+
+mod attestations;
+mod entitlements;
+mod redemptions;
+
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+
+use vireo_crypto::{PublicKey, Signature};
+use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest, MAX_CLAIMS_PER_CALL};
+use vireo_market::{Distribution, list_market_commitments};
+use vireo_protocol::Receipt;
+
+pub(crate) use self::entitlements::Entitlements;
+use self::{
+    attestations::Attestations,
+    entitlements::{Entitlement, RecordedCoupon},
+    redemptions::Redemptions,
+};
+use crate::{accounts::AccountIndex, context::Context, payments::Payments};
+
+/// How often an issuer that owes something is asked for its announcements, and sent the unpaid claims.
+const POLL_INTERVAL_MS: u64 = 2_000;
+const MAX_ANNOUNCEMENTS_PER_ISSUER: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct Distributions {
+    /// The coupons that the market changes at each ledger time have recorded.
+    recorded_coupons: BTreeMap<u64, Vec<RecordedCoupon>>,
+    /// By issuer.
+    announcements: BTreeMap<PublicKey, BTreeSet<Distribution>>,
+    next_poll_ms: u64,
+    attestations: Attestations,
+    redemptions: Redemptions,
+}
+
+/// Returns `None` while the market lacks an update from `record_time_ms` or earlier.
+fn list_recorded_coupons(context: &Context, record_time_ms: u64) -> Option<Vec<RecordedCoupon>> {
+    let Context { configuration, market, .. } = context;
+    let missing_update = list_market_commitments(configuration).nth(market.history.updates.len());
+    if missing_update.is_some_and(|(_, time_ms)| time_ms <= record_time_ms) {
+        return None;
+    }
+    let mut coupons = Vec::new();
+    for instrument in market.instruments.iter() {
+        let Some(bond) = instrument.get_bond_terms() else { continue };
+        for (_, date) in market.list_recorded_coupons(configuration, bond, record_time_ms..=record_time_ms) {
+            let [asset, cash_asset] = [instrument.get_traded_asset(), instrument.get_cash_asset()]
+                .map(|asset| market.get_asset_id(&asset).expect("the instrument is listed"));
+            let distribution = Distribution { instrument: instrument.id.clone(), coupon_date: Some(date) };
+            coupons.push(RecordedCoupon {
+                distribution,
+                record_time_ms,
+                asset,
+                issuer: configuration.issuers[cash_asset.get_issuer_index()],
+            });
+        }
+    }
+    Some(coupons)
+}
+
+/// No call needs a request id, since a reply states what it answers.
+fn send_call(context: &mut Context, issuer: PublicKey, call: IssuerCall) {
+    context.effects.outbox.send(issuer, &IssuerRequest { request_id: 0, call });
+}
+
+impl Distributions {
+    /// Must precede the application of `receipt` to the account's wallet.
+    pub fn observe_receipt(&mut self, context: &mut Context, account: AccountIndex, receipt: &Receipt) {
+        self.record_holdings(context, account, receipt.get_header().ledger_time_ms);
+        context.accounts[account].entitlements.finish_claim(receipt.get_event());
+        self.redemptions.observe_event(account, receipt.get_event());
+    }
+
+    /// Records the account's holdings for each coupon whose record time is before `ledger_time_ms`.
+    fn record_holdings(&mut self, context: &mut Context, account: AccountIndex, ledger_time_ms: u64) {
+        let wallet = context.accounts[account].get_funds().share_wallet();
+        context.accounts[account].entitlements.pass_changes(&context.configuration, ledger_time_ms, wallet);
+        while let Some(time_ms) = context.accounts[account].entitlements.get_first_snapshot_time_ms() {
+            let coupons = match self.recorded_coupons.entry(time_ms) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                entry => {
+                    let Some(coupons) = list_recorded_coupons(context, time_ms) else { return };
+                    entry.or_insert(coupons)
+                }
+            };
+            context.accounts[account].entitlements.resolve_snapshot(coupons);
+        }
+    }
+
+    pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        (0..context.complete_account_count)
+            .for_each(|account| self.record_holdings(context, account, ledger_time_ms));
+        self.attestations.request_missing(context);
+        if context.now_ms < self.next_poll_ms {
+            return;
+        }
+        self.next_poll_ms = context.now_ms + POLL_INTERVAL_MS;
+        let coupons = context.accounts.iter().flat_map(|account| &account.entitlements.coupons);
+        let mut issuers: BTreeSet<_> = coupons.map(|entitlement| entitlement.coupon.issuer).collect();
+        let matured_bonds = self.redemptions.update_holdings(context);
+        issuers.extend(
+            matured_bonds.iter().map(|asset| context.configuration.issuers[asset.get_issuer_index()]),
+        );
+        for issuer in issuers {
+            let first_index = self.announcements.entry(issuer).or_default().len() as u64;
+            send_call(context, issuer, IssuerCall::ListAnnouncements { first_index });
+        }
+    }
+
+    pub fn handle_attestation(
+        &mut self,
+        context: &mut Context,
+        node: PublicKey,
+        request_id: u64,
+        signatures: Vec<Signature>,
+    ) {
+        self.attestations.handle_response(context, node, request_id, signatures);
+    }
+
+    /// Claims all that `issuer` has announced and that is due.
+    pub fn handle_announcements(
+        &mut self,
+        context: &mut Context,
+        payments: &mut Payments,
+        issuer: PublicKey,
+        page: Vec<Distribution>,
+    ) {
+        let Some(issuer_index) = context.configuration.issuers.iter().position(|key| *key == issuer) else {
+            return;
+        };
+        let announcements = self.announcements.entry(issuer).or_default();
+        announcements.extend(page.into_iter().take(MAX_ANNOUNCEMENTS_PER_ISSUER - announcements.len()));
+        let mut claims = Vec::new();
+        for account in context.accounts.iter() {
+            for entitlement @ Entitlement { coupon, holding, signatures } in &account.entitlements.coupons {
+                if coupon.issuer == issuer
+                    && announcements.contains(&coupon.distribution)
+                    && coupon.distribution.coupon_date <= Some(context.market.settlement_date)
+                    && entitlement.is_attested(&context.configuration)
+                {
+                    let (_, total) = holding.select_notes();
+                    claims.extend(total.get_amount().map(|face| CouponClaim {
+                        distribution: coupon.distribution.clone(),
+                        account: account.keys.get_account(),
+                        face,
+                        blinding: total.blinding,
+                        signatures: signatures.clone().into_iter().collect(),
+                    }));
+                }
+            }
+        }
+        for chunk in claims.chunks(MAX_CLAIMS_PER_CALL) {
+            send_call(context, issuer, IssuerCall::ClaimCoupons(chunk.to_vec()));
+        }
+        self.redemptions.start_redemptions(context, payments, issuer_index, announcements);
+    }
+}

@@ -1,0 +1,150 @@
+//! Coupons for holdings with pending trades, for absent holders, and for holders that lie.
+
+use std::{cell::RefCell, rc::Rc};
+
+use vireo_gateway::api::*;
+use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest};
+use vireo_market::Distribution;
+use vireo_protocol::{Mode, wire::Envelope};
+use vireo_prover::testing::{BOND_ID, derive_test_key};
+
+use crate::{
+    changes::{ask_node, change_market, commit_update, create_roll},
+    fixture::*,
+    watcher::{create_false_claim, wait_for_rejection},
+};
+
+const COUPON_DATE: &str = "2027-02-15";
+/// Half a year at 3.875%.
+const COUPON_PER_MILLION: u64 = 1_937_500;
+
+/// The issuer finds the fixture's deposits at its start, so it waits as after a restart.
+fn create_fixture(seed: u64) -> Fixture {
+    let mut fixture = Fixture::new_funded(seed);
+    fixture.run_for(12_000);
+    fixture
+}
+
+fn announce_coupon(fixture: &mut Fixture) {
+    let distribution =
+        Distribution { instrument: BOND_ID.parse().unwrap(), coupon_date: COUPON_DATE.parse().ok() };
+    let request = IssuerRequest { request_id: 1, call: IssuerCall::Announce(distribution) };
+    fixture
+        .simulation
+        .send_message(derive_test_key("issuer-operator"), Envelope::new(derive_test_key("issuer"), &request));
+    fixture.run_for(500);
+}
+
+fn roll_to_coupon_date(fixture: &mut Fixture) {
+    let roll = create_roll(fixture, COUPON_DATE);
+    change_market(fixture, roll);
+}
+
+/// Returns the cash of the client and of each dealer, once the issuer has had time to pay.
+fn read_cash(fixture: &mut Fixture) -> [u64; 3] {
+    fixture.run_for(15_000);
+    [CLIENT, DEALERS[0], DEALERS[1]].map(|member| fixture.get_balance(member, "USD")[0])
+}
+
+#[test]
+fn pay_the_buyer_of_a_pending_trade_and_the_seller_of_a_later_one() {
+    let mut fixture = create_fixture(1);
+    announce_coupon(&mut fixture);
+    fixture.submit_order(&create_order("pending", 2 * MILLION, Mode::Optimistic)).unwrap();
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+
+    // The gateways learn that the change was a roll only after the claim has settled.
+    let roll = create_roll(&fixture, COUPON_DATE);
+    let plaintext = commit_update(&mut fixture, roll);
+    let mut cost = fixture.wait_for_settlement("pending", DEALERS[1]).lines[0].cash;
+    ask_node(&mut fixture, "operator-0", &plaintext);
+    fixture.run_for(3_000);
+    fixture.submit_order(&create_order("later", MILLION, Mode::Proven)).unwrap();
+    cost += fixture.wait_for_settlement("later", DEALERS[1]).lines[0].cash;
+
+    let [client_coupon, first_coupon, second_coupon] = [2, 10, 8].map(|face| face * COUPON_PER_MILLION);
+    assert_eq!(
+        read_cash(&mut fixture),
+        [11 * MILLION - cost + client_coupon, first_coupon, cost + second_coupon]
+    );
+}
+
+#[test]
+fn pay_only_the_seller_of_a_pending_claim_that_is_rejected() {
+    let mut fixture = create_fixture(2);
+    let claim = create_false_claim(&mut fixture);
+    fixture.submit_batch(claim);
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+
+    roll_to_coupon_date(&mut fixture);
+    announce_coupon(&mut fixture);
+    wait_for_rejection(&mut fixture);
+
+    assert_eq!(read_cash(&mut fixture), [11 * MILLION, 10 * COUPON_PER_MILLION, 10 * COUPON_PER_MILLION]);
+}
+
+#[test]
+fn pay_each_holder_once_whichever_disks_are_lost() {
+    let mut fixture = create_fixture(3);
+    fixture.simulation.crash_node(get_gateway(DEALERS[0]));
+    roll_to_coupon_date(&mut fixture);
+    let action = PaymentAction::Transfer { payee: parse_member(DEALERS[0]), amount: 10 * MILLION };
+    let payment = NewPayment {
+        payment_id: "all".to_owned(),
+        asset: BOND_ID.parse().unwrap(),
+        action,
+        reference: String::new(),
+    };
+    fixture.send_call(DEALERS[1], Call::SubmitPayment { member: parse_member(DEALERS[1]), payment }).unwrap();
+    announce_coupon(&mut fixture);
+    fixture.run_for(5_000);
+
+    for key in [derive_test_key("issuer"), get_gateway(DEALERS[0]), get_gateway(DEALERS[1])] {
+        fixture.simulation.wipe_node(key);
+        fixture.simulation.restart_node(key);
+    }
+    fixture.run_for(3_000);
+
+    assert_eq!(read_cash(&mut fixture), [11 * MILLION, 10 * COUPON_PER_MILLION, 10 * COUPON_PER_MILLION]);
+}
+
+#[test]
+fn reveal_no_holding_before_the_announcement_and_pay_no_altered_claim() {
+    let (mut fixture, claims) = (create_fixture(4), Rc::new(RefCell::new(Vec::new())));
+    let intercepted_claims = claims.clone();
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        let Ok(IssuerRequest { call: IssuerCall::ClaimCoupons(claims), .. }) = envelope.decode() else {
+            return true;
+        };
+        intercepted_claims.borrow_mut().extend(claims);
+        false
+    });
+    roll_to_coupon_date(&mut fixture);
+    fixture.run_for(5_000);
+    assert!(claims.borrow().is_empty());
+    announce_coupon(&mut fixture);
+    let find_claim =
+        || claims.borrow().iter().find(|claim| claim.account == derive_test_key(DEALERS[0])).cloned();
+    fixture.run_until(|_| find_claim().is_some());
+    let claim = find_claim().unwrap();
+    let send_claim = |fixture: &mut Fixture, member, claim| {
+        let request = IssuerRequest { request_id: 0, call: IssuerCall::ClaimCoupons(vec![claim]) };
+        fixture
+            .simulation
+            .send_message(get_gateway(member), Envelope::new(derive_test_key("issuer"), &request));
+        fixture.run_for(1_000);
+        fixture.committee.list_events().len()
+    };
+    DEALERS.into_iter().for_each(|dealer| fixture.simulation.pause_node(get_gateway(dealer)));
+    fixture.simulation.set_message_filter(|_, _| true);
+    let event_count = fixture.committee.list_events().len();
+
+    for (member, altered_claim) in [
+        (DEALERS[0], CouponClaim { face: claim.face + 1, ..claim.clone() }),
+        (DEALERS[0], CouponClaim { signatures: claim.signatures[..5].repeat(2), ..claim.clone() }),
+        (CLIENT, CouponClaim { account: derive_test_key(CLIENT), ..claim.clone() }),
+    ] {
+        assert_eq!(send_claim(&mut fixture, member, altered_claim), event_count);
+    }
+    assert_eq!([(); 2].map(|()| send_claim(&mut fixture, DEALERS[0], claim.clone())), [event_count + 1; 2]);
+}

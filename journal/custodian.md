@@ -1,0 +1,40 @@
+# Bulk deposits, approvals and coupons
+
+## Deposits from a file
+
+One command for each deposit would take hours for a day's holdings, and one payment for each would need 2,500 proofs a second.
+Payees of one payment see each other's accounts and assets, so a batch has one payee. Its ids are in its remittance, and the ledger
+no longer makes them unique.
+
+A nullifier from a sequence number for each member needs no timer, but after a wipe the same id could still apply for two members.
+The wait after a restart (`payment-ids.md`) covers both cases, so a batch has a random nullifier.
+
+## Approving withdrawals
+
+Approval before the countersignature was the first design. It needs a pending request at the gateway and a decision at the issuer,
+and old disks of both could turn a final rejection into a payment. The member is instead debited at once, and the decision is a
+deposit: zero for an approval and the amount for a rejection, with one nullifier. Nothing is stored outside the ledger.
+
+## Coupons
+
+The issuer must check a past holding without seeing a trade.
+
+| Option | Why not |
+| --- | --- |
+| The holder shows the receipts that created and spent its notes | They name its counterparties. |
+| Believe the holders, and compare the sum with the supply | A liar can take an absent holder's share. |
+| Nodes sum each account's whole stream | The cost of every coupon grows with the history. |
+| An index of balance commitments in the store | It adds curve operations to every trade. |
+| The issuer chooses the record height | It could read any holding at any time, and so every trade. |
+
+None of these was built. The record time is the date roll, the gateway keeps its notes as of then, and a node checks them against
+its last checkpoint and the account's records since. The live note set belongs to the executing thread, which is why the check uses
+the checkpoint. The gateway asks at the roll and not at the payment, because the scan grows with its later trades.
+
+A market change's plaintext can arrive after the receipts that follow it. Holding those back would let an unpublished change stop
+all trading, so the gateway keeps a copy-on-write snapshot of the wallet until it knows whether the change was a roll.
+
+## Redemptions
+
+Letting any withdrawal mint the countersigner's assets needed no new kind. But release 0.1 countersigns a withdrawal after reading
+only its first payout, so a signature collected before the upgrade could have minted after it. `Redemption` is a kind of its own.
