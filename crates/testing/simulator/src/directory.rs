@@ -7,12 +7,16 @@ use std::{
 
 use vireo_crypto::PublicKey;
 use vireo_instruction::{KeyShare, simulate_key_generation};
-use vireo_market::{Market, Member, MemberRole};
+use vireo_market::{
+    Collar, Instrument, InstrumentKind, Market, MarketSpec, Member, MemberRole, ReferencePrice,
+    ReferenceValue,
+};
 use vireo_protocol::{Configuration, Parameters};
 use vireo_prover::{
     AccountKeys,
     testing::{
-        create_genesis_spec, create_market_spec, derive_test_key, derive_test_keys, derive_test_secret,
+        BOND_ID, FX_ID, create_genesis_spec, create_market_spec, derive_test_key, derive_test_keys,
+        derive_test_secret,
     },
 };
 
@@ -27,6 +31,38 @@ pub const ISSUER: &str = "issuer";
 /// The key of the members' applications and of the issuer's operator.
 pub const OPERATOR: &str = "operator";
 pub const CHALLENGER: &str = "challenger";
+
+pub const YEN_FX_ID: &str = "USDJPY";
+pub const ASSETS: [&str; 4] = ["USD", "EUR", "JPY", BOND_ID];
+pub const COLLAR_PERCENT: u64 = 20;
+
+pub struct Listing {
+    instrument: &'static str,
+    /// The currency of the instrument's cash.
+    pub currency: &'static str,
+    /// Encoded.
+    pub reference_price: u64,
+}
+
+const LISTINGS: [Listing; 3] = [
+    Listing { instrument: BOND_ID, currency: "USD", reference_price: 1_000_000_000_000 },
+    Listing { instrument: FX_ID, currency: "USD", reference_price: 1_080_000_000_000 },
+    Listing { instrument: YEN_FX_ID, currency: "JPY", reference_price: 1_500_000_000_000 },
+];
+
+pub struct ListedCurrency {
+    pub code: &'static str,
+    /// In one major unit.
+    pub minor_unit_count: u64,
+    /// The reference value of one major unit, times 10^12.
+    pub scaled_value: u64,
+}
+
+pub const CURRENCIES: [ListedCurrency; 3] = [
+    ListedCurrency { code: "EUR", minor_unit_count: 100, scaled_value: 1_080_000_000_000 },
+    ListedCurrency { code: "JPY", minor_unit_count: 1, scaled_value: 6_666_666_667 },
+    ListedCurrency { code: "USD", minor_unit_count: 100, scaled_value: 1_000_000_000_000 },
+];
 
 pub struct Directory {
     pub configuration: Arc<Configuration>,
@@ -48,8 +84,17 @@ pub fn list_nodes() -> Vec<String> {
     let committees = ["decision-0", "instruction-0", "decision-1", "instruction-1"];
     (list_committee("settlement", 16).into_iter())
         .chain(committees.into_iter().flat_map(|prefix| list_committee(prefix, 7)))
-        .chain(GATEWAYS.into_iter().chain([ISSUER]).map(str::to_owned))
+        .chain(list_single_nodes().map(str::to_owned))
         .collect()
+}
+
+/// Returns the nodes that belong to no committee: the gateways and the issuer.
+pub fn list_single_nodes() -> impl Iterator<Item = &'static str> {
+    GATEWAYS.into_iter().chain([ISSUER])
+}
+
+pub fn get_listing(instrument: &str) -> &'static Listing {
+    LISTINGS.iter().find(|listing| listing.instrument == instrument).expect("the instrument is listed")
 }
 
 pub fn get_keys(name: &str) -> &'static AccountKeys {
@@ -61,11 +106,47 @@ pub fn get_key(name: &str) -> PublicKey {
 }
 
 pub fn get_name(key: &PublicKey) -> &'static str {
-    &DIRECTORY.names[key]
+    find_name(key).expect("the key is that of a participant")
+}
+
+pub fn find_name(key: &PublicKey) -> Option<&'static str> {
+    DIRECTORY.names.get(key).map(String::as_str)
 }
 
 pub fn get_member(name: &str) -> &'static Member {
     DIRECTORY.market.get_member_by_account(&get_key(name)).expect("the name is that of a member")
+}
+
+pub fn parse_literal<T: std::str::FromStr<Err: std::fmt::Debug>>(text: &str) -> T {
+    text.parse().expect("the literal is valid")
+}
+
+fn create_market() -> MarketSpec {
+    let mut market = create_market_spec();
+    market.members.push(Member {
+        id: parse_literal(CLIENTS[1]),
+        role: MemberRole::Client,
+        address: derive_test_keys(CLIENTS[1]).address,
+        gateway: derive_test_key(GATEWAYS[0]),
+        is_suspended: false,
+    });
+    market.instruments.push(Instrument {
+        id: parse_literal(YEN_FX_ID),
+        currency: parse_literal("JPY"),
+        kind: InstrumentKind::Fx { base_currency: parse_literal("USD") },
+    });
+    let collar_percent = Collar::from_percent(COLLAR_PERCENT);
+    for Listing { instrument, reference_price: encoded_price, .. } in LISTINGS {
+        market
+            .reference_data
+            .prices
+            .insert(parse_literal(instrument), ReferencePrice { encoded_price, collar_percent });
+    }
+    for ListedCurrency { code, scaled_value, .. } in CURRENCIES {
+        let value = ReferenceValue::from_scaled(scaled_value).expect("it is positive");
+        market.reference_data.currency_values.insert(parse_literal(code), value);
+    }
+    market
 }
 
 impl Directory {
@@ -82,14 +163,7 @@ impl Directory {
             venue.instruction_key = shares[0].get_group_key();
             key_shares.push(shares);
         }
-        let mut market = create_market_spec();
-        market.members.push(Member {
-            id: CLIENTS[1].parse().expect("the id is valid"),
-            role: MemberRole::Client,
-            address: derive_test_keys(CLIENTS[1]).address,
-            gateway: derive_test_key(GATEWAYS[0]),
-            is_suspended: false,
-        });
+        let market = create_market();
         let others = [OPERATOR, CHALLENGER, "gateway-client-1", "gateway-dealer-3", "venue-0", "venue-1"];
         let names = market.members.iter().map(|member| member.id.as_str()).chain(others).map(str::to_owned);
         let keys: BTreeMap<_, _> =

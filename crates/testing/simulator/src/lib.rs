@@ -6,10 +6,14 @@
 mod adversary;
 mod application;
 mod directory;
+mod network;
+mod old_disks;
 mod oracle;
 mod plan;
 mod report;
 mod settlement;
+#[cfg(test)]
+mod views;
 mod workload;
 mod world;
 

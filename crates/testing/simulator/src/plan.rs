@@ -15,7 +15,7 @@ use vireo_market::messages::get_coordinator_index;
 use vireo_protocol::{VenueId, limits::SETTLEMENT_FAULT_BOUND};
 use vireo_runtime::simulation::Conditions;
 
-use crate::directory::{GATEWAYS, ISSUER, list_committee, list_nodes};
+use crate::directory::{ISSUER, list_committee, list_nodes, list_single_nodes};
 
 /// Faults start, and most orders arrive, in this period after funding.
 pub(crate) const FAULT_PERIOD_MS: u64 = 6_000;
@@ -35,7 +35,7 @@ pub enum Lie {
     ClockSkew,
     StaleRead,
     IncompleteRead,
-    /// A node alters the records or the header of an answer.
+    /// A node alters the records, counts or header of an answer, and confirms only false answers of others.
     ForgedRead,
     /// A coordinator proposes an auction without its best quote, and ignores the objections.
     HiddenBestQuote,
@@ -53,6 +53,12 @@ pub enum Lie {
     /// A member spends one note in several orders, quotes or payments.
     DoubleSpend,
     NonexistentNote,
+    /// A member signs with notes that it creates seconds later. A client then sends its order to both venues again.
+    LateNote,
+    /// The best quote has expired, or expires before it can reach the ledger.
+    ExpiredQuote,
+    /// A dealer quotes far from the reference price, on an order without a limit or on one line of a package.
+    OffMarketPrice,
     /// A challenger challenges correct claims.
     FrivolousChallenge,
 }
@@ -63,6 +69,7 @@ pub enum FaultKind {
     /// A power loss, which may lose any unsynced writes.
     Crash,
     Wipe,
+    /// A gateway or the issuer returns with its disk of any earlier step, and another node with a prefix of its logs.
     Rollback,
     /// Cuts the nodes off from all other nodes, except lying settlement nodes.
     Partition,
@@ -98,6 +105,8 @@ pub struct Plan {
     pub lossy_conditions: Conditions,
     /// Whether a fault can keep a correct dealer's quote from a venue's correct members.
     pub can_lose_quotes: bool,
+    /// Whether a fault beyond the bounds can halt the ledger for long enough that orders expire.
+    pub can_halt_ledger: bool,
 }
 
 /// Returns an independent generator for each `seed` and `purpose`.
@@ -127,7 +136,23 @@ impl Plan {
                 plan.add_network_faults(rng);
             }
         }
+        let rng = &mut create_rng(seed, "members");
+        plan.lies.extend(select_lies(rng, &[Lie::LateNote, Lie::ExpiredQuote, Lie::OffMarketPrice], 0.25));
+        if rng.random_bool(0.3) {
+            plan.add_disk_faults(rng);
+        }
         plan
+    }
+
+    pub fn has_lying_members(&self) -> bool {
+        use Lie::*;
+        [DoubleSpend, NonexistentNote, LateNote, ExpiredQuote, OffMarketPrice]
+            .iter()
+            .any(|lie| self.lies.contains(lie))
+    }
+
+    pub fn list_faults<'a>(&'a self, node: &'a str) -> impl Iterator<Item = &'a Fault> {
+        self.faults.iter().filter(move |fault| fault.nodes.iter().any(|name| name == node))
     }
 
     pub fn has_venue_lie(&self, venue: VenueId, lie: Lie) -> bool {
@@ -183,6 +208,10 @@ impl Plan {
                 nodes.shuffle(rng);
                 let node_count = *[1, 5, 6, 8, nodes.len()].choose(rng).expect("it is not empty");
                 self.add_fault(rng, kind, nodes[..node_count].to_vec(), MAX_LONG_FAULT_MS);
+                self.can_halt_ledger |= self
+                    .faults
+                    .last()
+                    .is_some_and(|fault| fault.period_ms.end - fault.period_ms.start >= MAX_SHORT_FAULT_MS);
             }
         }
     }
@@ -213,6 +242,16 @@ impl Plan {
         }
     }
 
+    fn add_disk_faults(&mut self, rng: &mut ChaCha8Rng) {
+        self.can_lose_quotes = true;
+        for node in list_single_nodes() {
+            let kind = if rng.random_bool(0.8) { FaultKind::Rollback } else { FaultKind::Wipe };
+            if rng.random_bool(0.6) {
+                self.add_fault(rng, kind, vec![node.to_owned()], MAX_SHORT_FAULT_MS);
+            }
+        }
+    }
+
     fn add_network_faults(&mut self, rng: &mut ChaCha8Rng) {
         self.can_lose_quotes = true;
         if rng.random_bool(0.7) {
@@ -234,7 +273,7 @@ impl Plan {
             let nodes = list_nodes().into_iter().filter(|_| rng.random_bool(probability)).collect();
             self.add_fault(rng, FaultKind::Partition, nodes, MAX_SHORT_FAULT_MS);
         }
-        for node in GATEWAYS.into_iter().chain([ISSUER]) {
+        for node in list_single_nodes() {
             let kinds = [FaultKind::Pause, FaultKind::Crash, FaultKind::Crash, FaultKind::Wipe];
             let kind = *kinds[..if node == ISSUER { 3 } else { 4 }].choose(rng).expect("it is not empty");
             if rng.random_bool(0.3) {

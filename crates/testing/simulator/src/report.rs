@@ -31,7 +31,13 @@ pub enum Promise {
     P10,
     /// A wallet equals the ledger, also after it is restored from its seed.
     P11,
-    /// An order has one final outcome, which the ledger agrees with, at the best quote if nothing was lost.
+    /// A trade is the one that was asked for, within its limit and its deadline, at the best quote if none was lost.
+    P12,
+    /// A final answer never changes and agrees with the ledger, whatever disk a gateway or the issuer returns with.
+    P13,
+    /// A lying member neither keeps an order from trading, nor trades on a quote that has ended.
+    P15,
+    /// A valid call succeeds.
     Outcome,
     /// After healing, every order and payment becomes final and every node catches up.
     Liveness,
@@ -70,7 +76,20 @@ pub enum Counter {
     UntradableOrders,
     /// Tradable orders that ended without a trade, because faults beyond the bounds kept the quotes out.
     UnquotedOrders,
+    /// Orders that a cancellation, a kill switch or their deadline ended.
+    EndedOrders,
+    /// Quotes that their dealers were told are lost, late or expired.
+    EndedQuotes,
+    Cancellations,
+    KillSwitches,
+    /// Gateways and issuers that returned with an earlier copy of their disk.
+    RestoredDisks,
+    OrderConflicts,
+    OperationConflicts,
+    SupplyChecks,
     BestQuoteChecks,
+    /// Those of the best-quote checks whose order has cash in two currencies.
+    MultiCurrencyChecks,
     ReceiptChecks,
     BalanceChecks,
     RestoredWallets,

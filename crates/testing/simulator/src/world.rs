@@ -4,15 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use rand::{RngExt, rngs::ChaCha8Rng};
 use vireo_crypto::PublicKey;
-use vireo_decision::DecisionCore;
-use vireo_gateway::{
-    GatewayCore,
-    api::{HostedMember, MembersFile},
-};
-use vireo_instruction::InstructionCore;
-use vireo_issuer::IssuerCore;
 use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
-use vireo_prover::testing::derive_test_secret;
 use vireo_runtime::{Core, simulation::Simulation};
 
 use crate::{
@@ -20,18 +12,18 @@ use crate::{
     adversary::Adversary,
     application::Application,
     directory::{
-        CLIENTS, DEALERS, DIRECTORY, GATEWAYS, ISSUER, LYING_DEALER, OPERATOR, get_key, get_keys, get_member,
-        get_name, list_nodes,
+        CLIENTS, DEALERS, DIRECTORY, GATEWAYS, LYING_DEALER, get_key, get_member, list_nodes,
+        list_single_nodes,
     },
+    network::{STEP_MS, start_settlement_nodes, start_trading_nodes},
+    old_disks::OldDisks,
     oracle::{Oracle, SharedOracle},
     plan::create_rng,
     report::Recorder,
-    settlement::{Consensus, SettlementNode, SharedCommittee},
+    settlement::{Consensus, SharedCommittee},
     workload::Workload,
 };
 
-/// The interval at which consensus, the applications and the adversary act.
-const STEP_MS: u64 = 10;
 /// How long each phase may take once no fault is in force.
 const LIVENESS_TIMEOUT_MS: u64 = 60_000;
 
@@ -45,66 +37,13 @@ pub struct World {
     oracle: SharedOracle,
     recorder: Recorder,
     rng: ChaCha8Rng,
+    old_disks: OldDisks,
     /// The number of faults in force on each node that is paused or down.
     outage_counts: BTreeMap<PublicKey, usize>,
     /// The indexes of the partitions in force among the plan's faults. Only the last one applies.
     partition_indexes: Vec<usize>,
     /// The settlement nodes that are on the smaller side of the partition.
     is_cut_off: [bool; SETTLEMENT_NODE_COUNT],
-}
-
-fn start_trading_nodes(simulation: &mut Simulation) {
-    let (configuration, market, operator) = (&DIRECTORY.configuration, &DIRECTORY.market, get_key(OPERATOR));
-    for (venue, key_shares) in configuration.venues.iter().zip(&DIRECTORY.key_shares) {
-        for key in venue.decision_nodes {
-            simulation.add_node(key, move |startup| {
-                let signing_key = get_keys(get_name(&key)).signing_key.clone();
-                DecisionCore::new(
-                    configuration.clone(),
-                    market.clone(),
-                    signing_key,
-                    &startup.seed,
-                    startup.entries,
-                )
-                .expect("a decision node recovers from its log")
-            });
-        }
-        for (key, key_share) in venue.instruction_nodes.into_iter().zip(key_shares) {
-            simulation.add_node(key, move |startup| {
-                InstructionCore::new(configuration.clone(), key, key_share.clone(), &startup.seed)
-                    .expect("the key share is the node's")
-            });
-        }
-    }
-    simulation.add_node(get_key(ISSUER), move |startup| {
-        let secret = derive_test_secret(ISSUER);
-        IssuerCore::new(
-            &secret,
-            configuration.clone(),
-            market.clone(),
-            operator,
-            &startup.seed,
-            startup.entries,
-        )
-        .expect("the issuer recovers from its log")
-    });
-    for gateway in GATEWAYS {
-        simulation.add_node(get_key(gateway), move |startup| {
-            let members =
-                (market.members.iter().filter(|member| member.gateway == get_key(gateway))).map(|member| {
-                    HostedMember {
-                        id: member.id.clone(),
-                        seed: derive_test_secret(member.id.as_str()),
-                        api_keys: vec![operator],
-                        token_hashes: Vec::new(),
-                        may_challenge: false,
-                    }
-                });
-            let node = startup.into_context(derive_test_secret(gateway), configuration.clone());
-            GatewayCore::new(node, market.clone(), MembersFile::new(members.collect(), Vec::new()))
-                .expect("a gateway recovers from its log")
-        });
-    }
 }
 
 fn find_settlement_index(key: &PublicKey) -> Option<usize> {
@@ -136,39 +75,17 @@ impl World {
                 adversary.borrow_mut().filter_message(sender, envelope, is_new_payload)
             }
         });
-        let start_settlement_node = |(index, key)| {
-            let (plan, committee, oracle, recorder) =
-                (plan.clone(), committee.clone(), oracle.clone(), recorder.clone());
-            simulation.add_node(key, move |startup| {
-                SettlementNode::new(
-                    index,
-                    startup,
-                    &plan,
-                    committee.clone(),
-                    oracle.clone(),
-                    recorder.clone(),
-                )
-            })
-        };
-        let nodes = DIRECTORY
-            .configuration
-            .settlement_nodes
-            .into_iter()
-            .enumerate()
-            .map(start_settlement_node)
-            .collect();
-        start_trading_nodes(&mut simulation);
-        let consensus_rng = create_rng(seed, "consensus");
+        let consensus = start_settlement_nodes(&mut simulation, seed, &plan, &committee, &oracle, &recorder);
+        start_trading_nodes(&mut simulation, &GATEWAYS);
         Self {
-            consensus: Consensus::new(
-                nodes,
-                &plan,
-                committee.clone(),
+            consensus,
+            application: Application::new(
+                workload,
                 oracle.clone(),
                 recorder.clone(),
-                consensus_rng,
+                create_rng(seed, "application"),
             ),
-            application: Application::new(workload, oracle.clone(), recorder.clone()),
+            old_disks: OldDisks::default(),
             rng: create_rng(seed, "faults"),
             outage_counts: BTreeMap::new(),
             partition_indexes: Vec::new(),
@@ -188,6 +105,7 @@ impl World {
         self.check_wallets()?;
         self.trade_under_faults()?;
         self.wait_for_calls("trading")?;
+        self.run_until("the lying members", |world| !world.adversary.borrow().has_delayed_messages())?;
         self.run_until("the claims' deadlines", |world| !world.oracle.borrow().has_open_claims())?;
         self.application.is_quiescent = true;
         self.check_wallets()?;
@@ -195,17 +113,24 @@ impl World {
         self.run_until("every settlement node's copy of every receipt", |world| {
             world.committee.borrow().disks.iter().all(|disk| disk.get_certified_height() >= height)
         })?;
-        for gateway in GATEWAYS.map(get_key) {
-            self.simulation.wipe_node(gateway);
-            self.simulation.restart_node(gateway);
-        }
-        // A member that has only its seed knows no height, and must still get its current balances.
+        // A member that has an old disk or only its seed knows no later height, and must still get its current balances.
         self.application.min_balance_height = height;
-        self.application.read_all_balances(0);
-        self.wait_for_calls("restoring the wallets")?;
+        self.replace_disks(FaultKind::Rollback)?;
+        self.replace_disks(FaultKind::Wipe)?;
         self.recorder.add_count(Counter::RestoredWallets, CLIENTS.len() + DEALERS.len());
-        self.recorder.report_result(self.oracle.borrow().check_failed_orders());
+        self.recorder.report_result(self.oracle.borrow().check_final_answers());
         Some(())
+    }
+
+    /// Restarts the gateways and the issuer on old or empty disks, and repeats every finished id and every read.
+    fn replace_disks(&mut self, kind: FaultKind) -> Option<()> {
+        self.recorder.append_log(format_args!("{kind:?} of the gateways and the issuer"));
+        for key in list_single_nodes().map(get_key) {
+            self.stop_node(key, kind);
+            self.release_node(key);
+        }
+        self.application.read_all_balances(0);
+        self.wait_for_calls(&format!("the recovery from a {kind:?}"))
     }
 
     fn check_wallets(&mut self) -> Option<()> {
@@ -253,19 +178,20 @@ impl World {
                 self.partition_indexes.retain(|other_index| *other_index != index);
                 self.apply_partition();
             }
-            _ => {
-                fault
-                    .nodes
-                    .iter()
-                    .for_each(|name| *self.outage_counts.entry(get_key(name)).or_default() -= 1);
-                for (key, _) in self.outage_counts.extract_if(.., |_, count| *count == 0) {
-                    if self.simulation.is_running(key) {
-                        self.simulation.resume_node(key);
-                    } else {
-                        self.simulation.restart_node(key);
-                    }
-                }
-            }
+            _ => fault.nodes.iter().for_each(|name| self.release_node(get_key(name))),
+        }
+    }
+
+    /// Ends one fault of a node, which runs again if it has no other.
+    fn release_node(&mut self, key: PublicKey) {
+        let count = self.outage_counts.remove(&key).expect("the node has a fault") - 1;
+        if count > 0 {
+            self.outage_counts.insert(key, count);
+        } else if self.simulation.is_running(key) {
+            self.simulation.resume_node(key);
+        } else {
+            self.simulation.restart_node(key);
+            self.application.repeat_ids(key);
         }
     }
 
@@ -291,8 +217,17 @@ impl World {
             }
             self.consensus.handle_crash(index, kept_fraction.is_some());
         } else if let Some(fraction) = kept_fraction {
-            let entry_count = self.simulation.list_synced_entries(key).len();
-            self.simulation.roll_back_node(key, (fraction * entry_count as f64) as usize);
+            self.oracle.borrow_mut().nodes_with_lost_disks.insert(key);
+            match self.old_disks.select_copy(&key, &mut self.rng).filter(|_| kind == FaultKind::Rollback) {
+                Some(copy) => {
+                    self.recorder.increment_counter(Counter::RestoredDisks);
+                    self.simulation.restore_disk(key, copy);
+                }
+                None => {
+                    let entry_count = self.simulation.list_synced_entries(key).len();
+                    self.simulation.roll_back_node(key, (fraction * entry_count as f64) as usize);
+                }
+            }
         }
     }
 
@@ -347,6 +282,7 @@ impl World {
         let messages = self.adversary.borrow_mut().run_step(requests);
         messages.into_iter().for_each(|(sender, envelope)| self.simulation.send_message(sender, envelope));
         self.simulation.run_for(STEP_MS);
+        self.old_disks.copy_changed_disks(&self.simulation);
         self.recorder.set_time_ms(self.simulation.get_time_ms());
         (!self.recorder.has_violation()).then_some(())
     }

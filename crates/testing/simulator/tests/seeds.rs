@@ -37,6 +37,9 @@ fn keep_every_promise_under_every_kind_of_fault_and_lie() {
         ForgedTrade,
         DoubleSpend,
         NonexistentNote,
+        LateNote,
+        ExpiredQuote,
+        OffMarketPrice,
         FrivolousChallenge,
     ];
     let faults = [Pause, Crash, Wipe, Rollback, Partition, SettlementPartition, LossyNetwork];
@@ -48,7 +51,16 @@ fn keep_every_promise_under_every_kind_of_fault_and_lie() {
         RejectedClaims,
         DuplicateNullifierRefusals,
         SpentInputRefusals,
+        EndedOrders,
+        EndedQuotes,
+        Cancellations,
+        KillSwitches,
+        RestoredDisks,
+        OrderConflicts,
+        OperationConflicts,
+        SupplyChecks,
         BestQuoteChecks,
+        MultiCurrencyChecks,
         RestoredWallets,
         PlaintextAtVenues,
     ];

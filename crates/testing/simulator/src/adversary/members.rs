@@ -1,24 +1,74 @@
-//! A client and a dealer that spend a note twice, or name notes that do not exist.
+//! A client and a dealer that spend a note twice, name notes that do not exist, or sign expired quotes.
 
-use rand::RngExt;
-use vireo_crypto::{Digest, Opening};
+use rand::{CryptoRng, RngExt, seq::IteratorRandom};
+use vireo_crypto::{Digest, Opening, PublicKey};
+use vireo_gateway::api::NewOrder;
 use vireo_market::{
-    Response,
+    Order, Response,
     messages::{ToMember, ToVenue, get_coordinator_index},
 };
-use vireo_protocol::{InputNote, Mode, PaymentEffects, PaymentKind, Submission, wire::Envelope};
+use vireo_protocol::{
+    InputNote, Mode, Payment, PaymentEffects, PaymentKind, Submission, VenueId, wire::Envelope,
+};
 use vireo_prover::{
     DraftLine, Funding, OrderDraft, PaymentDraft, PayoutDraft, create_order, create_payment, create_quote,
     open_payout_memo,
 };
 
-use super::Adversary;
+use super::{Adversary, list_submission_messages};
 use crate::{
     Lie,
     directory::{DEALERS, DIRECTORY, LYING_CLIENT, LYING_DEALER, get_key, get_keys, get_member, get_name},
 };
 
 pub type OwnedNote = (InputNote, Opening);
+
+/// How long the ledger honours the lying client's orders, which outlasts the creation of any late note.
+const ORDER_LIFETIME_MS: u64 = 10_000;
+const MAX_NOTE_DELAY_MS: u64 = 4_000;
+/// The lying client sends each order to all its venues again after these delays. The last one follows its expiry.
+const REPETITION_DELAYS_MS: [u64; 3] = [3_000, MAX_NOTE_DELAY_MS + 1_000, ORDER_LIFETIME_MS + 1_000];
+
+fn sum_notes(notes: impl IntoIterator<Item = OwnedNote>) -> Funding {
+    let mut funding = Funding::default();
+    notes.into_iter().for_each(|(note, opening)| funding.add_notes(&[note], opening));
+    funding
+}
+
+/// Signs `order` as a modified gateway of `client` would at `ledger_time_ms`.
+pub fn sign_order(
+    client: &str,
+    order: &NewOrder,
+    venues: Vec<VenueId>,
+    funding: Funding,
+    ledger_time_ms: u64,
+    rng: &mut impl CryptoRng,
+) -> Order {
+    let keys = get_keys(client);
+    let lines = order.lines.iter().map(|line| DraftLine {
+        instrument: line.instrument.clone(),
+        side: line.side,
+        quantity: line.quantity,
+        limit_price: line.limit_price,
+    });
+    let draft = OrderDraft {
+        currency_values: Vec::new(),
+        order_tag: keys.viewing_key.derive_order_tag(&order.order_id),
+        attempt: 0,
+        reference: order.reference.clone(),
+        lines: lines.collect(),
+        dealers: order.dealers.iter().map(|dealer| get_key(dealer.as_str())).collect(),
+        venues,
+        min_quote_expiry_ms: 0,
+        is_claim_allowed: order.mode == Mode::Optimistic,
+        expiry_ms: ledger_time_ms + ORDER_LIFETIME_MS,
+        funding,
+    };
+    let (order, _) =
+        create_order(keys, DIRECTORY.configuration.get_network_id(), &DIRECTORY.market, draft, rng)
+            .expect("the instruments are listed");
+    order
+}
 
 impl Adversary {
     /// Schedules the lying client's orders, whose times count from `start_ms`.
@@ -39,18 +89,68 @@ impl Adversary {
         }
     }
 
-    /// Returns the member's whole deposit, spent or not, or else copies of its notes that were never created.
+    /// Returns the member's whole deposit, spent or not, or else notes that exist only later or never.
     fn create_funding(&mut self, member: &str) -> Funding {
-        let has_lie = |lie| self.plan.lies.contains(&lie);
-        let is_real =
-            has_lie(Lie::DoubleSpend) && (!has_lie(Lie::NonexistentNote) || self.rng.random_bool(0.7));
-        self.recorder.record_lie(if is_real { Lie::DoubleSpend } else { Lie::NonexistentNote });
-        let mut funding = Funding::default();
-        for &(mut note, opening) in &self.notes[&get_key(member)] {
-            note.origin.output_index += if is_real { 0 } else { 100 };
-            funding.add_notes(&[note], opening);
+        let lies = [Lie::DoubleSpend, Lie::DoubleSpend, Lie::NonexistentNote, Lie::LateNote];
+        let lie = lies.into_iter().filter(|lie| self.plan.lies.contains(lie)).choose(&mut self.rng);
+        let (lie, mut notes) = (lie.unwrap_or(Lie::DoubleSpend), self.notes[&get_key(member)].clone());
+        self.recorder.record_lie(lie);
+        match lie {
+            Lie::NonexistentNote => notes.iter_mut().for_each(|(note, _)| note.origin.output_index += 100),
+            Lie::LateNote => notes = self.schedule_note_creation(member),
+            _ => {}
         }
-        funding
+        sum_notes(notes)
+    }
+
+    /// Returns a transfer of the amounts in the deposit of `member`.
+    fn create_transfer(&mut self, member: &str, payee: &str, funding: Funding) -> Payment {
+        let notes = self.notes[&get_key(member)].iter();
+        let amounts = notes.filter_map(|(note, opening)| Some((note.asset, opening.get_amount()?))).collect();
+        let draft = PaymentDraft {
+            kind: PaymentKind::Transfer,
+            payment_tag: Digest(self.rng.random()),
+            funding,
+            payouts: vec![PayoutDraft { payee: get_member(payee).address, amounts }],
+            expiry_ms: self.get_expiry_ms(),
+        };
+        create_payment(get_keys(member), &DIRECTORY.configuration, draft, &mut self.rng)
+            .expect("the transfer balances")
+    }
+
+    /// Returns the notes of a transfer from `member` to itself, which it submits after a delay.
+    fn schedule_note_creation(&mut self, member: &str) -> Vec<OwnedNote> {
+        let payment = self.create_transfer(member, member, sum_notes(self.notes[&get_key(member)].clone()));
+        let (payout, origin) = (
+            &payment.body.payouts[0],
+            payment.body.compute_nullifier(DIRECTORY.configuration.get_network_id()),
+        );
+        let openings =
+            open_payout_memo(&payout.memo, &get_keys(member).viewing_key).expect("the memo is the member's");
+        let notes = payout
+            .outputs
+            .iter()
+            .enumerate()
+            .map(|(index, output)| output.create_note(payout.owner, origin, index).body);
+        let notes = notes.zip(openings).collect();
+        let delay_ms = self.rng.random_range(500..MAX_NOTE_DELAY_MS);
+        self.send_later(
+            delay_ms,
+            list_submission_messages(get_member(member).gateway, &Submission::Payment(payment)),
+        );
+        notes
+    }
+
+    fn send_later(&mut self, delay_ms: u64, messages: impl IntoIterator<Item = (PublicKey, Envelope)>) {
+        self.delayed_messages.entry(self.recorder.get_time_ms() + delay_ms).or_default().extend(messages);
+    }
+
+    fn select_quote_expiry_ms(&mut self) -> u64 {
+        if !self.plan.lies.contains(&Lie::ExpiredQuote) {
+            return self.get_expiry_ms();
+        }
+        self.recorder.record_lie(Lie::ExpiredQuote);
+        self.oracle.borrow().get_header().ledger_time_ms.saturating_add_signed(self.quote_lifetime_ms)
     }
 
     pub(super) fn answer_request(&mut self, envelope: &Envelope) {
@@ -58,8 +158,12 @@ impl Adversary {
         let order_digest =
             request.authorization.body.compute_digest(DIRECTORY.configuration.get_network_id());
         if !self.responses.contains_key(&order_digest) {
-            let prices = self.workload.orders[&request.terms.reference].quotes[0].1.clone();
-            let (funding, expiry_ms) = (self.create_funding(LYING_DEALER), self.get_expiry_ms());
+            let planned = &self.workload.orders[&request.terms.reference];
+            if planned.has_off_market_quote {
+                self.recorder.record_lie(Lie::OffMarketPrice);
+            }
+            let prices = planned.get_prices(LYING_DEALER).expect("the dealer is named").clone();
+            let (funding, expiry_ms) = (self.create_funding(LYING_DEALER), self.select_quote_expiry_ms());
             let quote = create_quote(
                 get_keys(LYING_DEALER),
                 &order_digest,
@@ -76,52 +180,27 @@ impl Adversary {
 
     /// Sends the lying client's orders to alternate venues, and at times a transfer, all at once.
     pub(super) fn send_lying_orders(&mut self) {
-        let (configuration, keys, gateway) =
-            (&DIRECTORY.configuration, get_keys(LYING_CLIENT), get_member(LYING_CLIENT).gateway);
-        let workload = self.workload.clone();
+        let (configuration, gateway) = (&DIRECTORY.configuration, get_member(LYING_CLIENT).gateway);
+        let (workload, has_late_notes) = (self.workload.clone(), self.plan.lies.contains(&Lie::LateNote));
         let orders = workload.orders.values().filter(|planned| planned.client == LYING_CLIENT);
         for (venue, order) in [0, 1].into_iter().cycle().zip(orders.map(|planned| &planned.order)) {
-            let lines = order.lines.iter().map(|line| DraftLine {
-                instrument: line.instrument.clone(),
-                side: line.side,
-                quantity: line.quantity,
-                limit_price: line.limit_price,
-            });
-            let draft = OrderDraft {
-                currency_values: Vec::new(),
-                order_tag: keys.viewing_key.derive_order_tag(&order.order_id),
-                attempt: 0,
-                reference: order.reference.clone(),
-                lines: lines.collect(),
-                dealers: DEALERS.map(get_key).into(),
-                venues: vec![venue],
-                min_quote_expiry_ms: 0,
-                is_claim_allowed: order.mode == Mode::Optimistic,
-                expiry_ms: self.get_expiry_ms(),
-                funding: self.create_funding(LYING_CLIENT),
-            };
-            let (order, _) =
-                create_order(keys, configuration.get_network_id(), &DIRECTORY.market, draft, &mut self.rng)
-                    .expect("the instruments are listed");
+            let venues = if has_late_notes { vec![0, 1] } else { vec![venue] };
+            let (funding, ledger_time_ms) =
+                (self.create_funding(LYING_CLIENT), self.oracle.borrow().get_header().ledger_time_ms);
+            let order = sign_order(LYING_CLIENT, order, venues, funding, ledger_time_ms, &mut self.rng);
             let coordinator =
                 configuration.venues[usize::from(venue)].decision_nodes[get_coordinator_index(venue)];
-            let message = ToVenue::Order { order, age_ms: 0, is_escalated: false };
+            let message = ToVenue::Order { order: order.clone(), age_ms: 0, is_escalated: false };
             self.outgoing.push((gateway, Envelope::new(coordinator, &message)));
+            for delay_ms in REPETITION_DELAYS_MS.into_iter().filter(|_| has_late_notes) {
+                let nodes = configuration.venues.iter().flat_map(|venue| venue.decision_nodes);
+                let message = ToVenue::Order { order: order.clone(), age_ms: 0, is_escalated: true };
+                self.send_later(delay_ms, nodes.map(|node| (gateway, Envelope::new(node, &message))));
+            }
         }
         if self.rng.random() {
             let funding = self.create_funding(LYING_CLIENT);
-            let notes = self.notes[&keys.get_account()].iter();
-            let amounts =
-                notes.filter_map(|(note, opening)| Some((note.asset, opening.get_amount()?))).collect();
-            let draft = PaymentDraft {
-                kind: PaymentKind::Transfer,
-                payment_tag: Digest(self.rng.random()),
-                funding,
-                payouts: vec![PayoutDraft { payee: get_member(DEALERS[0]).address, amounts }],
-                expiry_ms: self.get_expiry_ms(),
-            };
-            let payment =
-                create_payment(keys, configuration, draft, &mut self.rng).expect("the transfer balances");
+            let payment = self.create_transfer(LYING_CLIENT, DEALERS[0], funding);
             self.submit_to_ledger(gateway, &Submission::Payment(payment));
         }
     }

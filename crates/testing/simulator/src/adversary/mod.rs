@@ -12,7 +12,7 @@ use std::{
     rc::Rc,
 };
 
-use rand::{RngExt, rngs::ChaCha8Rng};
+use rand::{RngExt, rngs::ChaCha8Rng, seq::IndexedRandom};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Response, messages::CertifiedBatch};
 use vireo_protocol::{
@@ -22,6 +22,8 @@ use vireo_protocol::{
 };
 
 use self::members::OwnedNote;
+#[cfg(test)]
+pub use self::members::sign_order;
 use crate::{
     Lie, Plan,
     directory::{CHALLENGER, DIRECTORY, get_key, get_keys},
@@ -56,8 +58,12 @@ pub struct Adversary {
     notes: BTreeMap<PublicKey, Vec<OwnedNote>>,
     /// The lying dealer's answer to each order digest.
     responses: BTreeMap<Digest, Response>,
+    /// The expiry of an expired quote, relative to the latest block. The longest can win, and then expire in a slow view.
+    quote_lifetime_ms: i64,
     /// When the lying client sends its orders.
     lying_order_time_ms: Option<u64>,
+    /// What the lying members send later, by time.
+    delayed_messages: BTreeMap<u64, Vec<(PublicKey, Envelope)>>,
     /// The claims to challenge, by time.
     challenges: BTreeMap<u64, Vec<Nullifier>>,
     /// What the adversary sends in this step, each with its sender.
@@ -86,7 +92,9 @@ impl Adversary {
             block_count: 0,
             notes: BTreeMap::new(),
             responses: BTreeMap::new(),
+            quote_lifetime_ms: *[-5_000, 0, 200, 1_500].choose(&mut rng).expect("it is not empty"),
             lying_order_time_ms: None,
+            delayed_messages: BTreeMap::new(),
             challenges: BTreeMap::new(),
             outgoing: Vec::new(),
             plan,
@@ -115,7 +123,14 @@ impl Adversary {
             let claims = entry.remove();
             self.challenge_claims(claims);
         }
+        self.outgoing.extend(
+            self.delayed_messages.extract_if(..=now_ms, |_, _| true).flat_map(|(_, messages)| messages),
+        );
         std::mem::take(&mut self.outgoing)
+    }
+
+    pub fn has_delayed_messages(&self) -> bool {
+        !self.delayed_messages.is_empty()
     }
 
     fn handle_event(&mut self, now_ms: u64, event: &Event) {
@@ -139,12 +154,7 @@ impl Adversary {
 
     fn challenge_claims(&mut self, claims: Vec<Nullifier>) {
         claims.iter().for_each(|_| self.recorder.record_lie(Lie::FrivolousChallenge));
-        let body =
-            ChallengeBatch { challenger: get_key(CHALLENGER), claims, expiry_ms: self.get_expiry_ms() };
-        let signature = get_keys(CHALLENGER)
-            .signing_key
-            .sign(&body.compute_digest(DIRECTORY.configuration.get_network_id()));
-        self.submit_to_ledger(get_key(CHALLENGER), &Submission::Challenges(Signed { body, signature }));
+        self.outgoing.extend(list_challenge_messages(claims, self.get_expiry_ms()));
     }
 
     fn get_expiry_ms(&self) -> u64 {
@@ -152,11 +162,22 @@ impl Adversary {
     }
 
     fn submit_to_ledger(&mut self, sender: PublicKey, submission: &Submission) {
-        let mut outbox = Outbox::default();
-        outbox.broadcast(
-            DIRECTORY.configuration.settlement_nodes,
-            &LedgerRequest::Submit(EncodedSubmission::new(submission)),
-        );
-        self.outgoing.extend(outbox.envelopes.into_iter().map(|envelope| (sender, envelope)));
+        self.outgoing.extend(list_submission_messages(sender, submission));
     }
+}
+
+pub fn list_challenge_messages(claims: Vec<Nullifier>, expiry_ms: u64) -> Vec<(PublicKey, Envelope)> {
+    let body = ChallengeBatch { challenger: get_key(CHALLENGER), claims, expiry_ms };
+    let signature =
+        get_keys(CHALLENGER).signing_key.sign(&body.compute_digest(DIRECTORY.configuration.get_network_id()));
+    list_submission_messages(get_key(CHALLENGER), &Submission::Challenges(Signed { body, signature }))
+}
+
+fn list_submission_messages(sender: PublicKey, submission: &Submission) -> Vec<(PublicKey, Envelope)> {
+    let mut outbox = Outbox::default();
+    outbox.broadcast(
+        DIRECTORY.configuration.settlement_nodes,
+        &LedgerRequest::Submit(EncodedSubmission::new(submission)),
+    );
+    outbox.envelopes.into_iter().map(|envelope| (sender, envelope)).collect()
 }

@@ -1,7 +1,9 @@
 //! Checks the promises against a model that knows every secret and shares no rule with the ledger.
 
 mod claims;
+mod exposure;
 mod notes;
+mod operations;
 mod outcomes;
 mod privacy;
 
@@ -22,12 +24,12 @@ use vireo_protocol::{
 };
 use vireo_settlement::{Block, MAX_CLOCK_SKEW_MS};
 
-use self::{claims::Claims, notes::Notes, privacy::Scanner};
+use self::{claims::Claims, exposure::Exposure, notes::Notes, privacy::Scanner};
 use crate::{
     Counter, Plan,
-    directory::{DIRECTORY, get_name},
+    directory::{DIRECTORY, get_member, get_name},
     report::{CheckResult, Recorder, require},
-    workload::Workload,
+    workload::{Operation, Workload},
 };
 
 pub type SharedOracle = Rc<RefCell<Oracle>>;
@@ -48,7 +50,12 @@ pub struct Oracle {
     /// For each account, the height of each event of its stream and its holdings after that event.
     account_histories: BTreeMap<PublicKey, Vec<(u64, notes::Holdings)>>,
     /// The final state that each order's client was told, by order id.
-    outcomes: BTreeMap<String, vireo_gateway::api::OrderState>,
+    pub outcomes: BTreeMap<String, vireo_gateway::api::OrderState>,
+    /// The terms on which each deposit or payment was reported as applied, by id.
+    pub applied_operations: BTreeMap<String, Operation>,
+    pub exposure: Exposure,
+    /// The nodes that have been wiped or rolled back so far.
+    pub nodes_with_lost_disks: BTreeSet<PublicKey>,
     /// The trades that a corrupt quorum or venue has made up.
     pub forged_trades: BTreeSet<Digest>,
     /// The trades of every certified batch that a decision node has sent, whether or not it arrived.
@@ -66,6 +73,9 @@ impl Oracle {
             blocks: Vec::new(),
             account_histories: BTreeMap::new(),
             outcomes: BTreeMap::new(),
+            applied_operations: BTreeMap::new(),
+            exposure: Exposure::default(),
+            nodes_with_lost_disks: BTreeSet::new(),
             forged_trades: BTreeSet::new(),
             certified_trades: BTreeSet::new(),
             plan,
@@ -86,18 +96,34 @@ impl Oracle {
         self.claims.has_open_claims()
     }
 
-    /// Learns the plaintext of orders and quotes, and scans what goes to settlement nodes for it.
-    pub fn check_message(&mut self, sender: &PublicKey, envelope: &Envelope) -> CheckResult {
+    pub fn has_lost_disk(&self, member: &str) -> bool {
+        self.nodes_with_lost_disks.contains(&get_member(member).gateway)
+    }
+
+    /// Checks that the ledger has contradicted no final answer since it was given.
+    pub fn check_final_answers(&self) -> CheckResult {
+        self.check_failed_orders()?;
+        self.check_ended_quotes()?;
+        self.check_operation_counts()
+    }
+
+    /// Learns the plaintext of orders and quotes, and which trades are certified.
+    pub fn record_message(&mut self, envelope: &Envelope) -> CheckResult {
         match envelope.channel {
             Channel::ToVenue => match envelope.decode() {
                 Ok(ToVenue::Order { order, .. }) => {
-                    let is_found = self.scanner.find_plaintext(&envelope.payload).is_some();
-                    require!(P8, is_found, "the scanner finds nothing in an order to a decision node");
-                    self.recorder.increment_counter(Counter::PlaintextAtVenues);
-                    self.notes.record_order(order);
+                    let order_id = order.request.terms.reference.clone();
+                    if self.notes.record_order(order) {
+                        self.check_new_attempt(&order_id)?;
+                    }
                 }
                 Ok(ToVenue::Response { order_digest, response }) => {
-                    self.notes.record_response(order_digest, response)
+                    let quoting_dealer = response.as_quote().map(|_| get_name(response.get_dealer()));
+                    if self.notes.record_response(order_digest, response)
+                        && let Some(dealer) = quoting_dealer
+                    {
+                        self.check_new_quote(dealer)?;
+                    }
                 }
                 _ => {}
             },
@@ -115,6 +141,20 @@ impl Oracle {
                     self.certified_trades.extend(certified.map(|proved| proved.decision.trade_digest));
                 }
             }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Records a message, and scans what goes to settlement nodes for plaintext.
+    pub fn check_message(&mut self, sender: &PublicKey, envelope: &Envelope) -> CheckResult {
+        self.record_message(envelope)?;
+        if let Ok(ToVenue::Order { .. }) = envelope.decode() {
+            let is_found = self.scanner.find_plaintext(&envelope.payload).is_some();
+            require!(P8, is_found, "the scanner finds nothing in an order to a decision node");
+            self.recorder.increment_counter(Counter::PlaintextAtVenues);
+        }
+        match envelope.channel {
             // Settlement nodes learn nothing except through these, so the scan covers what they store and relay.
             Channel::LedgerRequest => {
                 let offset = self.scanner.find_plaintext(&envelope.payload);
@@ -201,15 +241,17 @@ impl Oracle {
                 let (kind, sender) = (effects.kind, get_name(&effects.sender));
                 self.recorder.append_log(format_args!("block {}: {kind:?} of {sender}", header.height));
                 self.recorder.increment_counter(Counter::Payments);
-                return self.notes.apply_payment(effects);
+                return self.notes.apply_payment(header.height, effects);
             }
             Event::TradeSettled(effects) => {
                 self.notes.apply_trade(header, effects, false)?;
+                self.check_requested_terms(header, &effects.reference.nullifier)?;
                 self.notes.release_escrow(&effects.reference, false)?;
                 (Counter::ProvenTrades, &effects.reference)
             }
             Event::ClaimAccepted { effects, .. } => {
                 self.notes.apply_trade(header, effects, true)?;
+                self.check_requested_terms(header, &effects.reference.nullifier)?;
                 (Counter::Claims, &effects.reference)
             }
             Event::ClaimChallenged { reference, .. } => (Counter::Challenges, reference),
@@ -230,6 +272,11 @@ impl Oracle {
                 reference,
                 ..
             } => (Counter::SpentInputRefusals, reference),
+            Event::InstructionRefused { refusal, reference, .. } => {
+                let order_id = self.notes.get_order_id(&reference.nullifier);
+                self.recorder.append_log(format_args!("block {}: {refusal:?} {order_id}", header.height));
+                return Ok(());
+            }
             _ => return Ok(()),
         };
         self.recorder.increment_counter(counter);
@@ -242,6 +289,7 @@ impl Oracle {
             reference.venue,
             get_name(&reference.dealer),
         ));
+        self.check_failed_orders()?;
         self.check_dispute(header, event)
     }
 

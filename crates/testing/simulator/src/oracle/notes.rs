@@ -10,6 +10,7 @@ use vireo_protocol::{
 };
 use vireo_prover::{derive_trade, open_payout_memo};
 
+use super::operations::AppliedPayment;
 use crate::{
     Promise,
     directory::{DIRECTORY, ISSUER, get_keys, get_name},
@@ -24,6 +25,8 @@ pub type Holdings = BTreeMap<AssetId, u128>;
 /// A trade that the ledger has accepted.
 pub struct AcceptedTrade {
     pub reference: TradeReference,
+    /// Names the attempt.
+    pub order_digest: Digest,
     pub prices: Vec<u64>,
     pub cash: Vec<u64>,
     /// `None` while the legs are in escrow.
@@ -43,20 +46,23 @@ pub struct Notes {
     /// The nullifiers of all applied orders and payments, and of all notes that ever existed.
     used_nullifiers: BTreeSet<Nullifier>,
     pub trades: BTreeMap<Nullifier, AcceptedTrade>,
+    pub payments: Vec<AppliedPayment>,
 }
 
 impl Notes {
-    pub fn record_order(&mut self, order: Order) {
+    /// Returns whether the attempt is new.
+    pub fn record_order(&mut self, order: Order) -> bool {
         let (network_id, body) = (DIRECTORY.configuration.get_network_id(), order.get_authorization());
         let attempts = self.orders.entry(body.compute_nullifier(network_id)).or_default();
-        attempts.entry(body.compute_digest(network_id)).or_insert(order);
+        attempts.insert(body.compute_digest(network_id), order).is_none()
     }
 
-    pub fn record_response(&mut self, order_digest: Digest, response: Response) {
+    /// Returns whether the response is new.
+    pub fn record_response(&mut self, order_digest: Digest, response: Response) -> bool {
         let responses = self.responses.entry(order_digest).or_default();
-        if !responses.contains(&response) {
-            responses.push(response);
-        }
+        let is_new = !responses.contains(&response);
+        responses.extend(is_new.then_some(response));
+        is_new
     }
 
     pub fn get_order_id(&self, nullifier: &Nullifier) -> &str {
@@ -120,7 +126,7 @@ impl Notes {
         self.consume_nullifier(id)
     }
 
-    pub fn apply_payment(&mut self, effects: &PaymentEffects) -> CheckResult {
+    pub fn apply_payment(&mut self, height: u64, effects: &PaymentEffects) -> CheckResult {
         self.consume_nullifier(effects.nullifier)?;
         let mut residues = self.spend_notes(&effects.sender, &effects.spent_notes)?;
         let open_payout = |payout: &vireo_protocol::Payout| {
@@ -129,11 +135,21 @@ impl Notes {
                 format!("{} cannot open the memo of a payout", get_name(&payout.owner)),
             ))
         };
+        let mut outputs = Vec::new();
         for payout in &effects.payouts {
             for (output, opening) in payout.outputs.iter().zip(open_payout(payout)?) {
                 *residues.entry(output.asset).or_default() -= opening;
+                let asset = DIRECTORY.market.get_asset(&output.asset).expect("the asset is listed");
+                outputs.push((payout.owner, asset.clone(), opening.value as u64));
             }
         }
+        self.payments.push(AppliedPayment {
+            height,
+            nullifier: effects.nullifier,
+            kind: effects.kind,
+            sender: effects.sender,
+            outputs,
+        });
         let is_balanced = match effects.kind {
             PaymentKind::Deposit => get_name(&effects.sender) == ISSUER,
             _ => residues.values().all(|residue| residue.value == 0),
@@ -193,6 +209,7 @@ impl Notes {
         );
         let mut trade = AcceptedTrade {
             reference,
+            order_digest: signed.compute_digest(DIRECTORY.configuration.get_network_id()),
             prices: quote.terms.prices.clone(),
             cash: Vec::new(),
             was_refunded: None,

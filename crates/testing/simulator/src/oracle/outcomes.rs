@@ -6,37 +6,93 @@ use vireo_protocol::compute_order_nullifier;
 use super::{Oracle, notes::Holdings};
 use crate::{
     Counter, Promise,
-    directory::{DIRECTORY, LYING_DEALER, get_key, get_keys, get_name},
+    directory::{DIRECTORY, LYING_DEALER, YEN_FX_ID, get_key, get_keys, get_name},
     report::{CheckResult, require},
     workload::PlannedOrder,
 };
 
 impl Oracle {
-    pub fn has_outcome(&self, order_id: &str) -> bool {
-        self.outcomes.contains_key(order_id)
-    }
-
-    /// Checks a final status against the ledger so far.
+    /// Checks a final status against the ledger so far, and against the order's earlier final status.
     pub fn check_outcome(&mut self, status: &OrderStatus) -> CheckResult {
-        let OrderStatus { order_id, nullifier, state, .. } = status;
+        let OrderStatus { order_id, state, .. } = status;
+        let planned = &self.workload.orders[order_id];
         if let Some(first_state) = self.outcomes.get(order_id) {
-            require!(Outcome, first_state == state, "{order_id} ended as {first_state:?} and as {state:?}");
+            // The reason of a failure is only on the gateway's disk.
+            let has_lost_reason = self.has_lost_disk(planned.client)
+                && [first_state, state]
+                    .iter()
+                    .all(|state| matches!(state, OrderState::Failed { is_final: true, .. }));
+            require!(
+                P13,
+                first_state == state || has_lost_reason,
+                "{order_id} ended as {first_state:?} and as {state:?}"
+            );
             return Ok(());
         }
         self.outcomes.insert(order_id.clone(), state.clone());
-        let planned = &self.workload.orders[order_id];
         let counter = match state {
             OrderState::Traded(trade) => self.check_trade(planned, trade)?,
-            OrderState::Failed { failure: Failure::NoTrade, .. } if planned.find_best_dealer().is_none() => {
-                Counter::UntradableOrders
+            OrderState::Failed { failure, .. } => {
+                self.check_failed_orders()?;
+                self.check_failure(planned, *failure)?
             }
-            OrderState::Failed { failure: Failure::NoTrade, .. } if !planned.is_undisturbed => {
-                Counter::UnquotedOrders
-            }
-            _ => return Err((Promise::Outcome, format!("{order_id} ({nullifier:.8}) ended as {state:?}"))),
+            _ => unreachable!("the status is final"),
         };
         self.recorder.increment_counter(counter);
         Ok(())
+    }
+
+    /// Checks the answer that `order_id` conflicts with its own terms. Unknown terms never count as equal, and the
+    /// memo of a forged trade may not open.
+    pub fn check_unreadable_order(&self, order_id: &str) -> CheckResult {
+        let is_forged = self.notes.trades.iter().any(|(nullifier, trade)| {
+            self.notes.get_order_id(nullifier) == order_id
+                && self.forged_trades.contains(&trade.reference.trade_digest)
+        });
+        let has_lost_disk = self.has_lost_disk(self.workload.orders[order_id].client);
+        require!(P13, is_forged && has_lost_disk, "{order_id} conflicts with its own terms");
+        Ok(())
+    }
+
+    /// Returns whether no fault of the plan can keep a quote out of the auction.
+    fn is_undisturbed(&self, planned: &PlannedOrder) -> bool {
+        planned.is_after_healing || !self.plan.can_lose_quotes
+    }
+
+    /// Returns whether `dealer` is correct and certain to answer the request of `planned`.
+    fn is_reliable(&self, dealer: &str, planned: &PlannedOrder) -> bool {
+        dealer != LYING_DEALER && !self.workload.has_kill_switch(dealer, planned)
+    }
+
+    fn check_failure(&self, planned: &PlannedOrder, failure: Failure) -> CheckResult<Counter> {
+        let is_tradable = planned.list_eligible_dealers().any(|dealer| self.is_reliable(dealer, planned));
+        let is_stopped =
+            planned.cancel_delay_ms.is_some() || self.workload.has_kill_switch(planned.client, planned);
+        let (is_disturbed, has_lying_dealer) =
+            (!self.is_undisturbed(planned), planned.get_prices(LYING_DEALER).is_some());
+        let can_expire =
+            planned.order.lifetime_ms.is_some() || (self.plan.can_halt_ledger && !planned.is_after_healing);
+        Ok(match failure {
+            Failure::NoTrade if !is_tradable => Counter::UntradableOrders,
+            Failure::QuoteTimeout
+                if !is_tradable && (planned.silent_dealer.is_some() || has_lying_dealer) =>
+            {
+                Counter::UntradableOrders
+            }
+            Failure::QuoteTimeout if is_disturbed => Counter::UnquotedOrders,
+            Failure::Cancelled if is_stopped => Counter::EndedOrders,
+            Failure::Expired if is_disturbed || can_expire => Counter::EndedOrders,
+            _ => {
+                let promise = if has_lying_dealer { Promise::P15 } else { Promise::P12 };
+                return Err((
+                    promise,
+                    format!(
+                        "{} failed as {failure:?}, with is_tradable {is_tradable}",
+                        planned.order.order_id
+                    ),
+                ));
+            }
+        })
     }
 
     fn check_trade(&self, planned: &PlannedOrder, status: &TradeStatus) -> CheckResult<Counter> {
@@ -55,18 +111,21 @@ impl Oracle {
         let is_accurate = reported.eq(expected)
             && planned.get_prices(dealer) == Some(&trade.prices)
             && status.counterparty.as_ref().is_some_and(|counterparty| counterparty.as_str() == dealer);
-        require!(Outcome, is_accurate, "the status of {order_id} differs from its order, quote or trade");
-        if planned.is_undisturbed && !self.forged_trades.contains(&trade.reference.trade_digest) {
+        require!(P13, is_accurate, "the status of {order_id} differs from its order, quote or trade");
+        self.check_trade_time(order_id, status.accepted.ledger_time_ms)?;
+        if self.is_undisturbed(planned) && !self.forged_trades.contains(&trade.reference.trade_digest) {
             self.recorder.increment_counter(Counter::BestQuoteChecks);
-            let best_dealer = planned.find_best_dealer();
-            let is_best = dealer == LYING_DEALER || best_dealer == Some(dealer);
-            require!(Outcome, is_best, "{dealer} won {order_id}, expected {best_dealer:?}");
+            let has_yen_line = planned.order.lines.iter().any(|line| line.instrument.as_str() == YEN_FX_ID);
+            self.recorder.add_count(Counter::MultiCurrencyChecks, has_yen_line.into());
+            let mut better_dealers = planned.list_eligible_dealers().take_while(|other| *other != dealer);
+            let better_dealer = better_dealers.find(|other| self.is_reliable(other, planned));
+            require!(P12, better_dealer.is_none(), "{dealer} won {order_id}, expected {better_dealer:?}");
         }
         Ok(Counter::SettledOrders)
     }
 
     /// Checks that no order has traded although its client was told that it had finally failed.
-    pub fn check_failed_orders(&self) -> CheckResult {
+    pub(super) fn check_failed_orders(&self) -> CheckResult {
         for (order_id, _) in
             self.outcomes.iter().filter(|(_, state)| matches!(state, OrderState::Failed { .. }))
         {
@@ -78,7 +137,7 @@ impl Oracle {
                 &order_tag,
             );
             require!(
-                Outcome,
+                P13,
                 !self.notes.trades.contains_key(&nullifier),
                 "{order_id} has finally failed, and traded"
             );

@@ -1,8 +1,9 @@
 //! Finds the workload's prices, quantities, limits, deposits and names in a message.
 
-use vireo_issuer::api::Issuance;
-
-use crate::{directory::DIRECTORY, workload::Workload};
+use crate::{
+    directory::DIRECTORY,
+    workload::{Operation, Workload},
+};
 
 const PATTERN_BYTES: usize = 8;
 const FILTER_BITS: u32 = 16;
@@ -32,7 +33,7 @@ impl Scanner {
             numbers.extend(planned.quotes.iter().flat_map(|(_, prices)| prices));
         }
         for deposit in &workload.opening_deposits {
-            if let Issuance::Deposit { notes, .. } = deposit {
+            if let Operation::Deposit { notes, .. } = deposit {
                 numbers.extend(notes.iter().map(|(_, amount)| amount));
             }
         }

@@ -6,7 +6,8 @@ use rand::{RngExt, rngs::ChaCha8Rng, seq::IndexedRandom};
 use vireo_crypto::{Digest, SigningKey};
 use vireo_mock_settlement::History;
 use vireo_protocol::{
-    rpc::{ReadRequest, ReadResult},
+    StateValue,
+    rpc::{BlockRecords, Cursor, Query, ReadRequest, ReadResult},
     wire::{Channel, Envelope},
 };
 use vireo_settlement::{Block, NodeIndex, PeerMessage, ReplicaMessage};
@@ -70,13 +71,38 @@ impl FaultyBehavior {
         }
         let mut result = history.answer_read(request, is_due)?;
         match &mut result {
+            ReadResult::Records { blocks, counts: Some(state) }
+                if !blocks.is_empty() && self.draw_lie(Lie::ForgedRead, 0.5) =>
+            {
+                // The node omits every record, and states the counts that agree with that.
+                let Query::Records { cursors, .. } = &request.query else {
+                    unreachable!("the result has records")
+                };
+                blocks.clear();
+                let create_count = |cursor: &Cursor| {
+                    (cursor.sequence > 0).then_some(StateValue::RecordCount(cursor.sequence))
+                };
+                state.values = cursors.iter().map(create_count).collect();
+            }
             ReadResult::Records { blocks, .. } if !blocks.is_empty() => {
                 let index = self.rng.random_range(0..blocks.len());
                 if self.draw_lie(Lie::IncompleteRead, 0.4) {
                     blocks.truncate(index);
+                } else if blocks[index].records.is_empty() {
+                    blocks[index].withheld.retain(|_| !self.draw_lie(Lie::IncompleteRead, 0.6));
                 } else if self.draw_lie(Lie::IncompleteRead, 0.6) {
-                    let records = &mut blocks[index].records;
-                    records.remove(self.rng.random_range(0..records.len()));
+                    let BlockRecords { records, withheld, .. } = &mut blocks[index];
+                    let omitted = records.remove(self.rng.random_range(0..records.len())).record;
+                    // The node may declare the record as withheld, which leaves no gap in the reader's sequence.
+                    if let Query::Records { cursors, .. } = &request.query
+                        && self.rng.random()
+                    {
+                        let positions =
+                            omitted.list_positions().map(|(stream, sequence)| Cursor { stream, sequence });
+                        withheld.extend(positions.filter(|position| {
+                            cursors.iter().any(|cursor| cursor.stream == position.stream)
+                        }));
+                    }
                 } else if self.draw_lie(Lie::ForgedRead, 0.4) {
                     blocks[index].records[0].record.sequences[0] += 1;
                 } else if self.draw_lie(Lie::ForgedRead, 0.6) {
@@ -87,6 +113,14 @@ impl FaultyBehavior {
                 if self.draw_lie(Lie::ForgedRead, 0.3) =>
             {
                 state.certificate.header.ledger_time_ms += 60_000;
+            }
+            ReadResult::Records { counts: Some(state), .. } | ReadResult::State(state)
+                if self.draw_lie(Lie::ForgedRead, 0.3) =>
+            {
+                state.values.fill(None);
+            }
+            ReadResult::Confirmed(is_confirmed) if self.draw_lie(Lie::ForgedRead, 1.0) => {
+                *is_confirmed ^= true
             }
             ReadResult::Blocks(blocks) if !blocks.is_empty() && self.draw_lie(Lie::IncompleteRead, 0.8) => {
                 let index = self.rng.random_range(0..blocks.len());

@@ -1,0 +1,114 @@
+//! All that one party receives, in a form that two runs can compare.
+//!
+//! Each message is split into the fields of its encoding. A number, a text, or a key or asset id of the directory is
+//! kept. A digest, commitment, signature, proof or ciphertext differs between any two histories, so only its length and
+//! its equality to earlier values are kept. The comparison therefore assumes that the cryptography hides its inputs.
+
+use std::{collections::HashMap, io};
+
+use borsh::BorshSerialize;
+use vireo_crypto::PublicKey;
+use vireo_gateway::api::{GatewayRequest, GatewayResponse};
+use vireo_issuer::api::{IssuerRequest, IssuerResponse};
+use vireo_market::messages::{CertificateRequest, CertifiedBatch, ToMember, ToVenue};
+use vireo_protocol::{
+    rpc::{LedgerRequest, LedgerResponse},
+    wire::{Envelope, Message},
+};
+
+use crate::directory::{ASSETS, DIRECTORY, find_name, get_name, parse_literal};
+
+/// A shorter field is a number or a text.
+const MIN_OPAQUE_BYTES: usize = 16;
+
+#[derive(Default)]
+pub struct View {
+    /// One for each message: its time, sender, recipient, channel, size and fields.
+    pub lines: Vec<String>,
+    /// The opaque values so far, numbered in order of first appearance.
+    opaque_indexes: HashMap<Vec<u8>, usize>,
+}
+
+impl View {
+    pub fn add_message(&mut self, time_ms: u64, sender: &PublicKey, envelope: &Envelope) {
+        let (sender, recipient, byte_count) =
+            (get_name(sender), get_name(&envelope.peer), envelope.payload.len());
+        // The digest of a batch selects its prover.
+        let sender =
+            if sender.starts_with("instruction-") { sender.rsplit_once('-').unwrap().0 } else { sender };
+        self.lines.push(format!(
+            "{time_ms} {sender} to {recipient}, {:?} of {byte_count} bytes:",
+            envelope.channel
+        ));
+        if let (Ok(LedgerRequest::Submit(encoded)), _)
+        | (_, Ok(vireo_settlement::PeerMessage::Submission(encoded))) =
+            (envelope.decode(), envelope.decode())
+        {
+            return encoded.decode().unwrap().serialize(self).unwrap();
+        }
+        let decoders = [
+            Self::add_fields::<LedgerRequest>,
+            Self::add_fields::<LedgerResponse>,
+            Self::add_fields::<vireo_settlement::PeerMessage>,
+            Self::add_fields::<ToVenue>,
+            Self::add_fields::<ToMember>,
+            Self::add_fields::<vireo_decision::peer::PeerMessage>,
+            Self::add_fields::<CertifiedBatch>,
+            Self::add_fields::<CertificateRequest>,
+            Self::add_fields::<vireo_instruction::messages::PeerMessage>,
+            Self::add_fields::<GatewayRequest>,
+            Self::add_fields::<GatewayResponse>,
+            Self::add_fields::<IssuerRequest>,
+            Self::add_fields::<IssuerResponse>,
+        ];
+        assert!(
+            decoders.iter().any(|add_fields| add_fields(self, envelope)),
+            "no decoder for {:?}",
+            envelope.channel
+        );
+    }
+
+    /// Returns whether `envelope` holds an `M`.
+    fn add_fields<M: Message>(&mut self, envelope: &Envelope) -> bool {
+        envelope.decode::<M>().is_ok_and(|message| message.serialize(self).is_ok())
+    }
+
+    fn describe_field(&mut self, bytes: &[u8]) -> String {
+        let name = bytes.try_into().ok().and_then(|bytes| find_name(&PublicKey(bytes)));
+        let is_asset = |asset: &&str| {
+            DIRECTORY.market.get_asset_id(&parse_literal(asset)).is_some_and(|id| id.0 == bytes)
+        };
+        let text =
+            str::from_utf8(bytes).ok().filter(|text| text.len() > 4 && !text.contains(char::is_control));
+        // A 128-bit amount has a sign extension, which tells it from a salt.
+        let is_amount = bytes.len() == 16 && (bytes.ends_with(&[0; 6]) || bytes.ends_with(&[0xff; 6]));
+        if let Some(text) = name.or(ASSETS.into_iter().find(is_asset)).or(text) {
+            text.to_owned()
+        } else if bytes.len() < MIN_OPAQUE_BYTES || is_amount {
+            bytes.iter().rfold(0, |number, byte| number << 8 | u128::from(*byte)).to_string()
+        } else {
+            let next_index = self.opaque_indexes.len();
+            format!("#{}", self.opaque_indexes.entry(bytes.to_vec()).or_insert(next_index))
+        }
+    }
+
+    /// Describes the first message in which the views differ.
+    pub fn find_difference(&self, other: &Self) -> Option<String> {
+        let mut pairs = (0..self.lines.len().max(other.lines.len()))
+            .map(|index| [self, other].map(|view| view.lines.get(index)));
+        pairs.find(|[left, right]| left != right).map(|[left, right]| format!("{left:?}\n{right:?}"))
+    }
+}
+
+/// Borsh writes each field with one call.
+impl io::Write for View {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let field = self.describe_field(bytes);
+        self.lines.last_mut().expect("a message is in progress").extend([" ", &field]);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
