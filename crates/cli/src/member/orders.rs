@@ -275,7 +275,7 @@ impl OrderTracker {
         if let Some(events) = events {
             self.wait_until_final(events).await?;
         }
-        format.print_table(create_status_table(&self.results, market), &["nullifier"])?;
+        format.print_table(create_status_table(&self.results, market), &[])?;
         let is_success = self
             .results
             .iter()

@@ -2,6 +2,10 @@
 
 /** @typedef {Node | string | null | false} Child */
 /** @typedef {Record<string, string | number>} Attributes */
+/**
+ * @template Row
+ * @typedef {{title: string, isNumeric?: boolean, createCell: (row: Row) => Child | Child[]}} Column
+ */
 
 const SVG_TAGS = new Set(["svg", "path", "line", "text"]);
 
@@ -79,7 +83,7 @@ export function createHeading(title, ...children) {
 /**
  * @template Row
  * @param {Row[]} rows
- * @param {{title: string, isNumeric?: boolean, createCell: (row: Row) => Child | Child[]}[]} columns
+ * @param {Column<Row>[]} columns
  */
 export function createTable(rows, columns) {
   const getAttributes = (/** @type {{title: string, isNumeric?: boolean}} */ column) => ({
@@ -102,13 +106,34 @@ export function createTable(rows, columns) {
 }
 
 /**
+ * Returns a function that shows its rows in element `id`. They do not change under the pointer or the keyboard focus,
+ * and the heading is marked for that time.
+ * @template Row
+ * @param {{id: string, title: string, emptyText: string, columns: Column<Row>[]}} options
+ */
+export function createLiveTable({ id, title, emptyText, columns }) {
+  /** @type {Row[]} */
+  let shownRows = [];
+  return (/** @type {Row[]} */ rows) => {
+    const isPaused = getElement(id).querySelector("tbody:hover, tbody :focus-visible") !== null;
+    if (!isPaused) shownRows = rows;
+    updateChildren(
+      id,
+      createHeading(title, isPaused && createBadge("gray", "Paused")),
+      shownRows.length > 0 ? createTable(shownRows, columns) : createNote(emptyText),
+    );
+  };
+}
+
+/**
  * Returns the resource at `path`, or throws the server's error message.
  * @param {string} path
  * @param {AbortSignal} signal
  */
 export async function fetchJson(path, signal) {
   const response = await fetch(path, { signal });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
-  return body;
+  if (response.ok) return response.json();
+  // A reverse proxy's error page is not JSON.
+  const body = await response.json().catch(() => null);
+  throw new Error(body?.error ?? `the server answered with HTTP status ${response.status}`);
 }

@@ -1,22 +1,21 @@
 // The receipt explorer. The URL's fragment selects what it shows: `#block/HEIGHT[/INDEX]` or `#nullifier/HEX`.
 
 /** @import { BlockPage, NullifierSearch, RecordSummary } from "./api.js" */
-/** @import { Child } from "./dom.js" */
+/** @import { Child, Column } from "./dom.js" */
 import {
   createBadge,
   createElement,
   createHeading,
+  createLiveTable,
   createNote,
-  createTable,
   fetchJson,
   getElement,
-  updateChildren,
 } from "./dom.js";
 import { ABSENT, abbreviateHex, formatCount, formatName, formatTime } from "./format.js";
 
 const SETTLEMENT_NODE_COUNT = 16;
 const RECORDS_PER_PAGE = 20;
-const LOOKUP_TIMEOUT_MS = 30_000;
+const LOOKUP_TIMEOUT_MS = 15_000;
 const REFRESH_INTERVAL_MS = 2000;
 /** @type {Record<string, string>} */
 const KIND_TONES = {
@@ -50,7 +49,7 @@ function createNullifierLink({ nullifier }) {
     : ABSENT;
 }
 
-/** @type {{title: string, isNumeric?: boolean, createCell: (record: RecordSummary) => Child}[]} */
+/** @type {Column<RecordSummary>[]} */
 export const RECORD_COLUMNS = [
   { title: "Record", createCell: createKindBadge },
   { title: "Nullifier", createCell: createNullifierLink },
@@ -60,25 +59,17 @@ export const RECORD_COLUMNS = [
     isNumeric: true,
     createCell: ({ height, index }) => createElement("a", { href: `#block/${height}/${index}` }, formatCount(height)),
   },
-  { title: "Time", isNumeric: true, createCell: (record) => formatTime(record.wall_time_ms) },
 ];
 
-/** @type {RecordSummary[]} */
-let shownRecords = [];
-
-/** @param {RecordSummary[]} records */
-export function renderRecentRecords(records) {
-  // The rows must not change under the pointer or the keyboard focus.
-  const isPaused = getElement("records").querySelector("tbody:hover, tbody :focus-visible") !== null;
-  if (!isPaused) shownRecords = records;
-  updateChildren(
-    "records",
-    createHeading("Recent records", isPaused && createBadge("gray", "Paused")),
-    shownRecords.length > 0
-      ? createTable(shownRecords, RECORD_COLUMNS)
-      : createNote("The recent blocks have no records."),
-  );
-}
+export const renderRecentRecords = createLiveTable({
+  id: "records",
+  title: "Recent records",
+  emptyText: "The recent blocks have no records.",
+  columns: [
+    ...RECORD_COLUMNS,
+    { title: "Time", isNumeric: true, createCell: (record) => formatTime(record.wall_time_ms) },
+  ],
+});
 
 /**
  * Lists every field of `value`, whatever its shape.
@@ -232,9 +223,9 @@ async function showNullifier(nullifier, signal, previous) {
  */
 function showFailure(error, signal) {
   if (signal.aborted) return;
-  renderDetail(
-    createElement("p", { class: "alert red" }, `Lookup failed: ${error instanceof Error ? error.message : error}`),
-  );
+  const { name, message } = error instanceof Error ? error : new Error(String(error));
+  const reason = name === "TimeoutError" ? `the console did not answer within ${LOOKUP_TIMEOUT_MS / 1000} s` : message;
+  renderDetail(createElement("p", { class: "alert red", role: "alert" }, `Lookup failed: ${reason}`));
 }
 
 /** @param {(signal: AbortSignal) => Promise<void>} show */

@@ -35,6 +35,11 @@ export function formatTime(unixTimeMs) {
   return new Date(unixTimeMs).toISOString().slice(11, 19);
 }
 
+/** @param {number} unixTimeMs */
+export function formatDateTime(unixTimeMs) {
+  return new Date(unixTimeMs).toISOString().slice(0, 19).replace("T", " ");
+}
+
 /** @param {string} snakeCaseName */
 export function formatName(snakeCaseName) {
   return snakeCaseName.charAt(0).toUpperCase() + snakeCaseName.slice(1).replaceAll("_", " ");

@@ -55,10 +55,28 @@ function countReady(nodes) {
   return nodes.filter((node) => node.state === "ready").length;
 }
 
+/**
+ * Returns how many more nodes may fail, which is negative without a quorum. A lagging node counts, because a venue's
+ * nodes lag while their reads time out at absent settlement nodes, and still sign.
+ * @param {Committee} committee
+ */
+function computeFaultMargin({ nodes, threshold }) {
+  return nodes.filter(({ state }) => state === "ready" || state === "lagging").length - threshold;
+}
+
+/**
+ * A lagging settlement node does not vote on the latest block. Returns null until every node's state is known.
+ * @param {Overview} overview
+ */
+function computeSettlementMargin({ settlement }) {
+  return getTone(settlement) === "gray" ? null : countReady(settlement.nodes) - settlement.threshold;
+}
+
 /** @param {Committee} committee */
-function getTone({ nodes, threshold }) {
+function getTone(committee) {
+  const { nodes } = committee;
   if (nodes.some((node) => node.state === "unknown")) return "gray";
-  if (countReady(nodes) < threshold) return "red";
+  if (computeFaultMargin(committee) < 0) return "red";
   return countReady(nodes) < nodes.length ? "amber" : "green";
 }
 
@@ -86,10 +104,17 @@ function isHalted(overview) {
 }
 
 /** @param {Overview} overview */
+function isAtRisk(overview) {
+  const margin = computeSettlementMargin(overview);
+  return margin !== null && margin <= 0 && !isHalted(overview);
+}
+
+/** @param {Overview} overview */
 function renderStatus(overview) {
   const selectBadge = () => {
     if (overview.height === null) return createBadge("gray", "Connecting");
     if (isHalted(overview)) return createBadge("red", "Halted");
+    if (isAtRisk(overview)) return createBadge("amber", "At risk");
     return overview.is_synchronized ? createBadge("green", "Live") : createBadge("blue", "Synchronizing");
   };
   const nodes = listNodes(overview);
@@ -118,10 +143,7 @@ function renderAlerts(overview) {
   )) {
     alerts.push(["red", `Committee ${name} has ${countReady(nodes)} ready nodes, and needs ${threshold}.`]);
   }
-  if (
-    getTone(overview.settlement) === "amber" &&
-    countReady(overview.settlement.nodes) === overview.settlement.threshold
-  )
+  if (computeSettlementMargin(overview) === 0)
     alerts.push(["amber", "One more failure of a settlement node halts the ledger."]);
   const unhealthyNodes = listNodes(overview).filter((node) => node.state !== "ready" && node.state !== "unknown");
   for (const state of new Set(unhealthyNodes.map((node) => node.state))) {
@@ -222,7 +244,9 @@ function renderCharts({ series }) {
 }
 
 /** @param {Overview} overview */
-function renderSettlement({ settlement }) {
+function renderSettlement(overview) {
+  const { settlement } = overview;
+  const margin = computeSettlementMargin(overview);
   const createTile = (/** @type {NamedNode} */ node, /** @type {number} */ index) =>
     createElement(
       "div",
@@ -241,6 +265,9 @@ function renderSettlement({ settlement }) {
       "Settlement committee",
       createNote(`${threshold} sign each block and see no plaintext. Lag is in blocks.`),
       createBadge(getTone(settlement), `${countReady(nodes)} of ${nodes.length} ready`),
+      margin !== null &&
+        margin >= 0 &&
+        createBadge(getTone(settlement), `Tolerates ${margin} more ${margin === 1 ? "failure" : "failures"}`),
     ),
     createElement("div", { class: "tiles" }, ...addNames("settlement", nodes).map(createTile)),
   );
@@ -270,6 +297,13 @@ function createVenueBadge({ is_retired, decision, instruction, collateral }) {
 }
 
 /** @param {Venue} venue */
+function formatVenueMargin({ is_retired, decision, instruction }) {
+  const margin = Math.min(computeFaultMargin(decision), computeFaultMargin(instruction));
+  const isKnown = !is_retired && getTone(decision) !== "gray" && getTone(instruction) !== "gray";
+  return formatCount(isKnown && margin >= 0 ? margin : null);
+}
+
+/** @param {Venue} venue */
 function createBondCell({ collateral }) {
   if (!collateral) return ABSENT;
   const { free_claims, locked_claims } = collateral;
@@ -295,6 +329,7 @@ function renderVenues(overview) {
       title: `Instruction quorum, ${overview.venues[0]?.instruction.threshold} sign`,
       createCell: (venue) => createCommitteeCell(venue, "instruction"),
     },
+    { title: "Fault margin", isNumeric: true, createCell: formatVenueMargin },
     { title: "Pending", isNumeric: true, createCell: (venue) => formatClaims(venue.claims.pending) },
     { title: "Challenged", isNumeric: true, createCell: (venue) => formatClaims(venue.claims.challenged) },
     {

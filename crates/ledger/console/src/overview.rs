@@ -64,7 +64,7 @@ pub(crate) struct Overview {
 }
 
 pub(crate) fn create_overview(session: &Session) -> Overview {
-    let NetworkState { configuration, head, venues, ledger, disputes, reports } = &*session.state.lock();
+    let NetworkState { configuration, head, venues, ledger, reports } = &*session.state.lock();
     let (now_ms, is_synchronized) = (SystemClock.get_unix_time_ms(), *session.is_synchronized.borrow());
     let list_health = |keys: &[PublicKey]| keys.iter().map(|key| reports.get_health(*key, ledger)).collect();
     let (claims, venue_claims) = ledger.count_claims(configuration.venues.len());
@@ -102,7 +102,7 @@ pub(crate) fn create_overview(session: &Session) -> Overview {
         },
         venues: (0..=VenueId::MAX).zip(&configuration.venues).zip(venue_claims).map(create_venue).collect(),
         other_nodes: list_health(&list_other_keys(configuration, &session.addresses)),
-        disputes: disputes.list_disputes(&configuration.parameters),
+        disputes: session.disputes.lock().list_disputes(&configuration.parameters),
         records: ledger.list_recent_records(),
     }
 }

@@ -16,6 +16,7 @@ use vireo_protocol::{Configuration, Nullifier};
 use vireo_transport::AddressBook;
 
 use crate::{
+    disputes::Disputes,
     explorer::{BlockPage, NullifierSearch, read_block_page, search_nullifier},
     overview::{Overview, create_overview},
     session::{LedgerUnavailable, Session},
@@ -64,6 +65,7 @@ struct Console {
     addresses: AddressBook,
     /// The session, and the latest configuration that it has verified, with which the next one starts.
     current: Mutex<(Weak<Session>, Arc<Configuration>)>,
+    disputes: Arc<parking_lot::Mutex<Disputes>>,
     lookup_permits: Semaphore,
 }
 
@@ -74,7 +76,8 @@ impl Console {
             *configuration = session.state.lock().configuration.clone();
             return Ok(session);
         }
-        let session = Session::start(configuration.clone(), self.addresses.clone()).await;
+        let session =
+            Session::start(configuration.clone(), self.addresses.clone(), self.disputes.clone()).await;
         let session =
             session.map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
         *current = Arc::downgrade(&session);
@@ -93,8 +96,12 @@ impl Console {
 
 pub(crate) fn create_router(configuration: Arc<Configuration>, addresses: AddressBook) -> Router {
     let lookup_permits = Semaphore::new(MAX_CONCURRENT_LOOKUPS);
-    let console =
-        Arc::new(Console { addresses, current: Mutex::new((Weak::new(), configuration)), lookup_permits });
+    let console = Arc::new(Console {
+        addresses,
+        current: Mutex::new((Weak::new(), configuration)),
+        disputes: Arc::default(),
+        lookup_permits,
+    });
     let mut router = Router::new()
         .route("/api/overview", get(serve_overview))
         .route("/api/blocks/{height}", get(serve_block))

@@ -46,7 +46,6 @@ pub(crate) struct NetworkState {
     /// By venue id.
     pub venues: Vec<(BondBalance, VenueStatus)>,
     pub ledger: LedgerView,
-    pub disputes: Disputes,
     pub reports: NodeReports,
 }
 
@@ -55,6 +54,8 @@ pub(crate) struct Session {
     /// Whether the view has reached the head.
     pub is_synchronized: watch::Sender<bool>,
     pub addresses: AddressBook,
+    /// Passes from one session to the next, so that a process reads each stream once.
+    pub disputes: Arc<Mutex<Disputes>>,
     reads: mpsc::Sender<Read>,
     used_at: Mutex<Instant>,
 }
@@ -64,6 +65,7 @@ impl Session {
     pub async fn start(
         configuration: Arc<Configuration>,
         addresses: AddressBook,
+        disputes: Arc<Mutex<Disputes>>,
     ) -> anyhow::Result<Arc<Self>> {
         let secret = Secret::generate(&mut rand::rng());
         let config = EndpointConfig::new(SigningKey::from_secret(&secret));
@@ -72,11 +74,12 @@ impl Session {
         endpoint.add_changed_peers(&configuration);
         let client = LedgerClient::new(configuration.clone(), &secret, CLIENT_OPTIONS);
         let (reads, read_receiver) = mpsc::channel(MAX_QUEUED_READS);
-        let (venues, ledger, disputes, reports) = Default::default();
+        let (venues, ledger, reports) = Default::default();
         let session = Arc::new(Self {
-            state: Mutex::new(NetworkState { configuration, head: None, venues, ledger, disputes, reports }),
+            state: Mutex::new(NetworkState { configuration, head: None, venues, ledger, reports }),
             is_synchronized: watch::Sender::new(false),
             addresses,
+            disputes,
             reads,
             used_at: Mutex::new(Instant::now()),
         });
@@ -88,6 +91,7 @@ impl Session {
                 () = session.follow_blocks() => {}
                 () = session.follow_venues() => {}
                 () = session.follow_disputes() => {}
+                () = session.backfill_disputes() => {}
             }
         });
         Ok(result)
@@ -261,15 +265,35 @@ impl Session {
         let keys = venues.clone().map(|venue| StateKey::RecordCount(Stream::Disputes(venue)));
         for (venue, value) in venues.zip(self.read_state(keys.collect()).await?.1) {
             let Some(StateValue::RecordCount(record_count)) = value else { continue };
-            let Some(first_sequence) = self.state.lock().disputes.find_unread_sequence(venue, record_count)
-            else {
+            let Some(first_sequence) = self.disputes.lock().find_unread_sequence(venue, record_count) else {
                 continue;
             };
-            let selection = Selection::Disputes { venue, first_sequence };
-            let page = self.read_page(PublicQuery { selection, max_height: u64::MAX }).await?;
-            self.state.lock().disputes.add_page(venue, &page);
+            let page = self.read_dispute_page(venue, first_sequence).await?;
+            self.disputes.lock().add_page(venue, first_sequence, &page);
         }
         Ok(())
+    }
+
+    async fn backfill_disputes(&self) {
+        loop {
+            let backfill = self.disputes.lock().find_backfill();
+            if let Some((venue, first_sequence)) = backfill
+                && let Ok(page) = self.read_dispute_page(venue, first_sequence).await
+            {
+                self.disputes.lock().add_backfill_page(venue, &page);
+            } else {
+                sleep(STATE_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn read_dispute_page(
+        &self,
+        venue: VenueId,
+        first_sequence: u64,
+    ) -> Result<PublicPage, LedgerUnavailable> {
+        let selection = Selection::Disputes { venue, first_sequence };
+        self.read_page(PublicQuery { selection, max_height: u64::MAX }).await
     }
 
     async fn follow_venues(&self) {

@@ -1,89 +1,45 @@
-// Drives the console of a small network of real processes in headless Chromium, while a replay trades on it.
-// VIREO_EXECUTABLE names the program. With VIREO_SCREENSHOT_DIRECTORY, the tests leave pictures there.
+// Drives the console while a replay trades on the network, and while nodes and the console itself fail.
 
-/** @import { Page } from "playwright-core" */
+/** @import { AddressInfo } from "node:net" */
 /** @import { Overview } from "../assets/api.js" */
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
-import { tmpdir } from "node:os";
+import { readFile } from "node:fs/promises";
+import { createServer, get } from "node:http";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { promisify } from "node:util";
-import { chromium } from "playwright-core";
+import {
+  checkLayout,
+  directory,
+  generateWorkload,
+  NARROW_SCREEN,
+  pauseNodes,
+  releaseResources,
+  runVireo,
+  startConsole,
+  submitQuery,
+  WIDE_SCREEN,
+  withPage,
+} from "./support.js";
 
-const TIMEOUT_MS = 180_000;
-const WIDE_SCREEN = { width: 1360, height: 900 };
-const NARROW_SCREEN = { width: 360, height: 740 };
 const MARKUP = '<img src=x onerror="document.title=1">';
 
-const runProgram = promisify(execFile);
-const executable = process.env.VIREO_EXECUTABLE ?? "vireo";
-const directory = await mkdtemp(join(tmpdir(), "vireo-console-"));
-const browser = await chromium.launch({ executablePath: (await runProgram("which", ["chromium"])).stdout.trim() });
 let consoleUrl = "";
 
-/** @param {string} commandLine */
-async function runVireo(commandLine) {
-  return (await runProgram(executable, commandLine.split(" "), { cwd: directory })).stdout;
-}
-
-/**
- * Runs `usePage`, and fails if the page throws, breaks its security policy or requests another origin.
- * @param {{width: number, height: number}} viewport
- * @param {(page: Page) => Promise<void>} usePage
- */
-async function withPage(viewport, usePage, url = consoleUrl) {
-  const page = await browser.newPage({ viewport });
-  /** @type {string[]} */
-  const problems = [];
-  page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => problems.push(error.message));
-  page.on("console", (message) => /Content Security Policy/.test(message.text()) && problems.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(url) || problems.push(request.url()));
-  await page.goto(url);
-  await usePage(page);
-  await page.close();
-  assert.deepEqual(problems, []);
-}
-
-/**
- * @param {Page} page
- * @param {string} name
- */
-async function checkLayout(page, name) {
-  const outputDirectory = process.env.VIREO_SCREENSHOT_DIRECTORY;
-  if (outputDirectory) await page.screenshot({ path: join(outputDirectory, `${name}.png`), fullPage: true });
-  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), page.viewportSize()?.width);
-}
-
-/**
- * @param {Page} page
- * @param {string} query
- */
-async function submitQuery(page, query) {
-  await page.getByRole("searchbox").fill(query);
-  await page.keyboard.press("Enter");
-}
-
 before(async () => {
-  await runVireo(
-    "workload generate workload --rate 30 --seconds 6 --dealers 3 --clients 4 --instruments 5 --challenge-window-ms 5000",
-  );
+  await generateWorkload("--rate 30 --seconds 6 --challenge-window-ms 5000");
   const output = await runVireo("network up --directory network --workload workload");
   consoleUrl = JSON.parse(await readFile(join(directory, "network/endpoints.json"), "utf8")).console_url;
   assert.ok(output.includes(`Console: ${consoleUrl}`), output);
 });
 
 after(async () => {
-  await browser.close();
   await runVireo("network down --directory network");
-  await rm(directory, { recursive: true });
+  await releaseResources();
 });
 
 test("show pending claims during a replay, and none after it", () =>
-  withPage(WIDE_SCREEN, async (page) => {
+  withPage(consoleUrl, WIDE_SCREEN, async (page) => {
     await page.getByText("49 of 49 nodes ready").waitFor();
     await page.getByText("Live", { exact: true }).waitFor();
     const findFigure = (/** @type {string} */ label, /** @type {RegExp} */ hasText) =>
@@ -99,7 +55,7 @@ test("show pending claims during a replay, and none after it", () =>
   }));
 
 test("follow a claim from the recent records, and find it by its nullifier and its height", () =>
-  withPage(WIDE_SCREEN, async (page) => {
+  withPage(consoleUrl, WIDE_SCREEN, async (page) => {
     const detail = page.locator("#detail");
     await page.getByText("Live", { exact: true }).waitFor();
     await page.locator("#records tr", { hasText: "Claim settled" }).first().getByRole("link").first().click();
@@ -130,13 +86,15 @@ test("follow a claim from the recent records, and find it by its nullifier and i
 
 test("fit 243 nodes and an open record on a wide and a narrow screen, and keep text as text", async () => {
   for (const viewport of [WIDE_SCREEN, NARROW_SCREEN]) {
-    await withPage(viewport, async (page) => {
+    await withPage(consoleUrl, viewport, async (page) => {
       await page.getByText("Live", { exact: true }).waitFor();
       /** @type {Overview} */
       const overview = await (await page.request.get(`${consoleUrl}api/overview`)).json();
       const json = {
         ...overview,
         network_id: MARKUP,
+        height: 123_456_789,
+        series: overview.series.map((sample) => ({ ...sample, trades: 12_345 })),
         venues: Array.from({ length: 12 }, (_, id) => ({ ...overview.venues[0], id })),
         other_nodes: Array.from({ length: 59 }, () => overview.other_nodes[0]),
       };
@@ -154,6 +112,12 @@ test("fit 243 nodes and an open record on a wide and a narrow screen, and keep t
       await submitQuery(page, overview.records.find((record) => record.nullifier)?.nullifier ?? "");
       await page.locator("#detail .block").first().waitFor();
       await checkLayout(page, `full-${viewport.width}`);
+      const clippedTexts = await page
+        .locator(".value, .status, #venues td, #disputes td, #records td")
+        .evaluateAll((elements) =>
+          elements.filter((element) => element.scrollWidth > element.clientWidth).map((element) => element.textContent),
+        );
+      assert.deepEqual(clippedTexts, []);
       await page.getByText("Every node").click();
       assert.equal(await page.locator("#nodes tbody tr").count(), 243);
       assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), viewport.width);
@@ -161,31 +125,89 @@ test("fit 243 nodes and an open record on a wide and a narrow screen, and keep t
   }
 });
 
-test("report a halt and the paused nodes from a console of its own, and then the loss of that console", async (context) => {
-  const options = "console --genesis network/genesis.json --addresses network/addresses.json --listen 127.0.0.1:0";
-  const server = spawn(executable, options.split(" "), { cwd: directory });
-  context.after(() => server.kill());
-  const url = String(await once(server.stdout, "data"))
-    .replace("Console: ", "")
-    .trim();
-  const status = await runVireo("network status --directory network");
-  const processIds = [...status.matchAll(/^settlement-[0-5] +ready +(\d+)/gm)].map((match) => Number(match[1]));
-  const signalNodes = (/** @type {string} */ signal) => processIds.map((id) => process.kill(id, signal));
-  await withPage(
-    WIDE_SCREEN,
-    async (page) => {
-      await page.getByText("49 of 49 nodes ready").waitFor();
-      signalNodes("SIGSTOP");
-      await page.getByText("Halted", { exact: true }).waitFor();
-      await page.getByText("Committee settlement has 10 ready nodes, and needs 11.").waitFor();
-      await page.locator('[data-node="settlement-5"].unreachable').waitFor();
-      await checkLayout(page, "halted");
-      signalNodes("SIGCONT");
-      await page.getByText("Live", { exact: true }).waitFor();
-      await page.getByText("49 of 49 nodes ready").waitFor();
-      server.kill();
-      await page.getByText("Console unreachable").waitFor();
-    },
-    url,
-  );
+test("mark the rows as paused under the keyboard focus, and focus the result of a lookup", () =>
+  withPage(consoleUrl, WIDE_SCREEN, async (page) => {
+    await page.getByText("Live", { exact: true }).waitFor();
+    await page.locator("#records a").first().waitFor();
+    await page.getByRole("button", { name: "Look up" }).focus();
+    await page.keyboard.press("Tab");
+    await page.locator("#records").getByText("Paused").waitFor();
+    await page.keyboard.press("Enter");
+    await page.locator("#detail:focus .block").first().waitFor();
+    await page.locator("#records").getByText("Paused").waitFor({ state: "detached" });
+  }));
+
+test("work under the path prefix of a reverse proxy, and explain a damaged link and the proxy's error", async (context) => {
+  const prefix = "/tools/vireo/";
+  let isUpstreamDown = false;
+  const proxy = createServer((request, response) => {
+    if (isUpstreamDown || !request.url?.startsWith(prefix)) return response.writeHead(502).end("<h1>Bad Gateway</h1>");
+    return get(consoleUrl + request.url.slice(prefix.length), (upstream) =>
+      upstream.pipe(response.writeHead(upstream.statusCode ?? 502, upstream.headers)),
+    ).on("error", () => response.destroy());
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(() => proxy.close().closeAllConnections());
+  const url = `http://127.0.0.1:${/** @type {AddressInfo} */ (proxy.address()).port}${prefix}`;
+  await withPage(url, WIDE_SCREEN, async (page) => {
+    await page.getByText("Live", { exact: true }).waitFor();
+    await page.locator("#records a").first().click();
+    await page.locator("#detail").getByText("Verified").first().waitFor();
+    await page.goto(page.url().slice(0, -1));
+    await page.getByRole("alert").getByText("names no block or nullifier").waitFor();
+    isUpstreamDown = true;
+    await submitQuery(page, "1");
+    await page.getByRole("alert").getByText("HTTP status 502").waitFor();
+  });
 });
+
+test("time out on a hung console, and recover with it", async (context) => {
+  const { server, url } = await startConsole(context, "network");
+  await withPage(url, WIDE_SCREEN, async (page) => {
+    await page.getByText("Live", { exact: true }).waitFor();
+    server.kill("SIGSTOP");
+    await submitQuery(page, "1");
+    await page.getByText("Console unreachable").waitFor();
+    await page.getByRole("alert").getByText("the console did not answer within").waitFor();
+    server.kill("SIGCONT");
+    await page.getByText("Live", { exact: true }).waitFor();
+  });
+});
+
+test("report the fault margin, a halt and the paused nodes from a console of its own, and then the loss of that console", async (context) => {
+  const { server, url } = await startConsole(context, "network");
+  const status = await runVireo("network status --directory network");
+  await withPage(url, WIDE_SCREEN, async (page) => {
+    await page.getByText("49 of 49 nodes ready").waitFor();
+    await page.getByText("Tolerates 5 more failures").waitFor();
+    const resumeFirstNodes = pauseNodes(context, /^settlement-[0-4]$/, status);
+    await page.getByText("One more failure of a settlement node halts the ledger.").waitFor();
+    await page.getByText("At risk", { exact: true }).waitFor();
+    await checkLayout(page, "at-risk");
+    const resumeLastNode = pauseNodes(context, /^settlement-5$/, status);
+    await page.getByText("Halted", { exact: true }).waitFor();
+    await page.getByText("Committee settlement has 10 ready nodes, and needs 11.").waitFor();
+    await page.locator('[data-node="settlement-5"].unreachable').waitFor();
+    await checkLayout(page, "halted");
+    resumeFirstNodes();
+    resumeLastNode();
+    await page.getByText("Live", { exact: true }).waitFor();
+    await page.getByText("49 of 49 nodes ready").waitFor();
+    server.kill();
+    await page.getByText("Console unreachable").waitFor();
+  });
+});
+
+test("raise no quorum alarm for a venue whose nodes only lag", () =>
+  withPage(consoleUrl, WIDE_SCREEN, async (page) => {
+    await page.getByText("49 of 49 nodes ready").waitFor();
+    await page.route("**/api/overview", async (route) => {
+      /** @type {Overview} */
+      const json = await (await route.fetch()).json();
+      for (const node of json.venues.flatMap((venue) => venue.decision.nodes)) node.state = "lagging";
+      await route.fulfill({ json });
+    });
+    await page.getByText("Lagging: decision-0-0").waitFor();
+    assert.equal(await page.getByText(/No quorum|Committee decision/).count(), 0);
+    await page.unrouteAll({ behavior: "wait" });
+  }));
