@@ -9,6 +9,10 @@ no longer makes them unique.
 A nullifier from a sequence number for each member needs no timer, but after a wipe the same id could still apply for two members.
 The wait after a restart (`payment-ids.md`) covers both cases, so a batch has a random nullifier.
 
+One run on profile `small`, with the test build, took 24 s for 150,000 shuffled deposits to 3,000 members. A coupon for those members took
+13 s from the proposal of the roll, without any trading. Other jobs kept the load average of the 32 cores between 30 and 70, so these
+figures are not timing results.
+
 ## Approving withdrawals
 
 Approval before the countersignature was the first design. It needs a pending request at the gateway and a decision at the issuer,
