@@ -25,5 +25,12 @@ only seconds ago. A copy that was first sent before the process started is there
 But the check found a wrong answer beside it. The gateway's client repeats a call after 3 s. If the core refused the first copy and accepted
 the second, any API reported a refusal of an order that then traded. A refusal now counts only if it answers the last copy that was sent.
 
-A rejection is not recorded outside the FIX log. A copy of the disk from the milliseconds between an order's sync and its rejection submits
-that order again, and it could trade if the copy starts within the order's lifetime and the cause of the refusal is gone.
+**A rejection on an old disk.** A rejection is recorded only in the FIX log. A copy of the disk from between an order's sync and its rejection
+submitted that order again, and it traded if the cause of the refusal was gone. So did a copy from before the cancellation of an order that the
+gateway had not accepted.
+
+| Option | Finding |
+| --- | --- |
+| Delay every rejection until no copy can start the order | Each mistyped order would wait 18 s for its answer |
+| Start no order after a restart | An acknowledged order would no longer survive a kill |
+| **Start only acknowledged orders after a restart, and delay only their final reports** | Chosen. An acknowledgement is synced before it is sent, so no copy can start an order that never had one. Only an order that is refused between its check and its submission waits. |

@@ -181,7 +181,7 @@ impl Member {
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        [self.session.get_next_deadline_ms(), self.orders.retry_ms, self.trades.retry_ms]
+        [self.session.get_next_deadline_ms(), self.orders.get_next_deadline_ms(), self.trades.retry_ms]
             .into_iter()
             .flatten()
             .min()

@@ -6,6 +6,9 @@
 //! The acceptor's log thus makes an order durable by itself, and its acknowledgement needs the gateway's consent but
 //! not the gateway's sync. A check, which stores nothing and can therefore start at once, obtains that consent while
 //! the order is being synced. See `journal/fix-session.md`.
+//!
+//! A refusal leaves no record at the gateway, and a restart may be on an older disk. So a restart starts only an
+//! acknowledged order within its lease, and such an order is rejected only after that lease. See `journal/fix-terms.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,6 +39,8 @@ struct OpenOrder {
     call_id: Option<u64>,
     /// Whether the last cancellation found no such order at the gateway.
     is_unknown: bool,
+    /// Whether the record is from an earlier process, which may have reported the order's end.
+    is_restored: bool,
 }
 
 #[derive(Default)]
@@ -45,7 +50,9 @@ pub(super) struct Orders {
     unsubmitted: Vec<Nullifier>,
     /// The open orders whose last submission met an overload. New orders are refused meanwhile, which bounds them.
     deferred: BTreeSet<Nullifier>,
-    pub retry_ms: Option<u64>,
+    retry_ms: Option<u64>,
+    /// The monotonic times at which to submit again the orders whose final reports wait for their leases.
+    lease_ends: BTreeSet<(u64, Nullifier)>,
     /// The open orders that the gateway reports as traded. Each awaits its fill, or else repeats an old order.
     traded: BTreeMap<Nullifier, OrderState>,
 }
@@ -59,15 +66,19 @@ impl Orders {
         self.open.len() >= MAX_OPEN_ORDERS
     }
 
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.lease_ends.first().map(|(end_ms, _)| *end_ms).into_iter().chain(self.retry_ms).min()
+    }
+
     pub fn get_order(&self, nullifier: &Nullifier) -> Option<&StoredOrder> {
         self.open.get(nullifier).map(|open| &*open.stored.value)
     }
 
     pub fn restore_order(&mut self, nullifier: Nullifier, stored: Option<Logged<StoredOrder>>) {
         match stored {
-            Some(stored) => {
-                self.open.insert(nullifier, OpenOrder { stored, call_id: None, is_unknown: false })
-            }
+            Some(stored) => self
+                .open
+                .insert(nullifier, OpenOrder { stored, call_id: None, is_unknown: false, is_restored: true }),
             None => self.open.remove(&nullifier),
         };
     }
@@ -132,6 +143,12 @@ impl Member {
 
     /// An order waits for the member's trade cursor, which must precede its fill.
     pub(super) fn submit_orders(&mut self, context: &mut Context) {
+        while let Some(&(_, nullifier)) =
+            self.orders.lease_ends.first().filter(|(end_ms, _)| *end_ms <= context.time.monotonic_ms)
+        {
+            self.orders.lease_ends.pop_first();
+            self.orders.unsubmitted.push(nullifier);
+        }
         self.orders.retry_ms.take_if(|retry_ms| *retry_ms <= context.time.monotonic_ms);
         if self.orders.retry_ms.is_some() || !self.trades.has_cursor() {
             return;
@@ -141,10 +158,11 @@ impl Member {
                 continue;
             };
             let (member, stored) = (self.identity.member.clone(), open.stored.value.clone());
-            let call = match (stored.order.clone(), &stored.cancellation_id) {
-                (Some(order), None) => Call::SubmitOrder { member, order },
+            let has_expired = open.is_restored && stored.compute_remaining_lease_ms(context) == 0;
+            let call = match stored.order.clone() {
+                Some(order) if !stored.is_stopped() && !has_expired => Call::SubmitOrder { member, order },
                 // The gateway records it as failed, so a delayed copy of the first submission cannot trade.
-                (Some(order), Some(_)) if open.is_unknown => Call::SubmitOrder {
+                Some(order) if stored.cancellation_id.is_none() || open.is_unknown => Call::SubmitOrder {
                     member,
                     order: NewOrder { received_unix_ms: Some(STALE_RECEIPT_TIME_MS), ..order },
                 },
@@ -153,11 +171,9 @@ impl Member {
             let submission_id = self.start_call(context, Purpose::Order(nullifier), call);
             self.orders.open.entry(nullifier).and_modify(|open| open.call_id = Some(submission_id));
             if let StoredOrder {
-                order: Some(order),
-                phase: Phase::Unacknowledged,
-                cancellation_id: None,
-                ..
+                order: Some(order), phase: Phase::Unacknowledged, cancellation_id: None, ..
             } = &*stored
+                && !has_expired
             {
                 let call = Call::CheckOrder { member: self.identity.member.clone(), order: order.clone() };
                 self.start_call(context, Purpose::Check { nullifier, submission_id }, call);
@@ -224,7 +240,9 @@ impl Member {
                 } else {
                     OrderRejectReason::Other
                 };
-                self.reject_order(context, nullifier, reason, &message);
+                if !self.delay_final_report(context, nullifier, &stored) {
+                    self.reject_order(context, nullifier, reason, &message);
+                }
             }
             // A repeated copy of the call may yet be accepted, so the order cannot be reported as rejected.
             _ => {
@@ -237,6 +255,25 @@ impl Member {
     fn repeat_submission(&mut self, context: &Context, nullifier: Nullifier) {
         self.orders.unsubmitted.push(nullifier);
         self.orders.retry_ms.get_or_insert(context.time.monotonic_ms + SUBMISSION_RETRY_DELAY_MS);
+    }
+
+    /// Returns whether a copy of the disk could still start the order. If so, reports only a provisional failure.
+    fn delay_final_report(
+        &mut self,
+        context: &mut Context,
+        nullifier: Nullifier,
+        stored: &StoredOrder,
+    ) -> bool {
+        let remaining_ms = stored.compute_remaining_lease_ms(context);
+        if remaining_ms > 0 {
+            self.orders.lease_ends.insert((context.time.monotonic_ms + remaining_ms, nullifier));
+            self.update_order(
+                context,
+                nullifier,
+                OrderState::Failed { failure: Failure::Refused, is_final: false },
+            );
+        }
+        remaining_ms > 0
     }
 
     /// Reports what has changed if the order is open, and the gateway has it in `state`.
@@ -253,7 +290,14 @@ impl Member {
                 self.orders.traded.insert(nullifier, state);
                 return self.trades.require_ledger_read();
             }
-            (OrderState::Failed { is_final: true, .. }, _) => {
+            (&OrderState::Failed { failure, is_final: true }, _) => {
+                // The gateway gives no lease to an order that was submitted as stale.
+                if failure == Failure::Expired
+                    && stored.is_stopped()
+                    && self.delay_final_report(context, nullifier, &stored)
+                {
+                    return;
+                }
                 return self.finish_order(context, nullifier, &state);
             }
             (_, Phase::Cancelling) => return,
@@ -419,7 +463,7 @@ impl Member {
         self.orders
             .open
             .entry(nullifier)
-            .insert_entry(OpenOrder { stored, call_id, is_unknown: false })
+            .insert_entry(OpenOrder { stored, call_id, is_unknown: false, is_restored: false })
             .into_mut()
     }
 }

@@ -1,7 +1,7 @@
 //! The log's record of an order whose final report is still to come.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_gateway::api::{Failure, NewOrder, NewOrderV1};
+use vireo_gateway::api::{Failure, NewOrder, NewOrderV1, get_lease_duration_ms};
 use vireo_protocol::Nullifier;
 
 use crate::{
@@ -10,6 +10,9 @@ use crate::{
     order_entry::STALE_RECEIPT_TIME_MS,
     reports::{OrderReporter, Status, Subject, describe_failure},
 };
+
+/// How far the gateway's estimate of Unix time can trail the acceptor's clock.
+const CLOCK_MARGIN_MS: u64 = 3_000;
 
 /// What the member has last been told.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +42,20 @@ impl StoredOrder {
     pub(super) fn is_stale(&self) -> bool {
         self.order.as_ref().is_some_and(|order| order.received_unix_ms == Some(STALE_RECEIPT_TIME_MS))
             && self.phase == Phase::Unacknowledged
+    }
+
+    /// Returns how much longer a restart could start this order, on this disk or on an earlier copy of it.
+    pub(super) fn compute_remaining_lease_ms(&self, context: &Context) -> u64 {
+        let order = self.order.as_ref().filter(|_| self.phase != Phase::Unacknowledged);
+        order.and_then(|order| order.received_unix_ms).map_or(0, |received_ms| {
+            (received_ms + get_lease_duration_ms(&context.market) + CLOCK_MARGIN_MS)
+                .saturating_sub(context.time.utc.0)
+        })
+    }
+
+    /// Returns whether the acceptor submits the order only as stale, so that a gateway which lacks it records a failure.
+    pub(super) fn is_stopped(&self) -> bool {
+        self.cancellation_id.is_some() || self.phase == Phase::Failing(Failure::Refused)
     }
 
     /// The times of an order differ with each of its copies, and are no terms.

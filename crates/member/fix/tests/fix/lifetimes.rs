@@ -3,7 +3,10 @@
 use vireo_fix::codec::UtcTimestamp;
 use vireo_gateway::api::{Call, ErrorCode, Failure, NewOrder, OrderState};
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    orders::{acknowledge_unsubmitted_order, confirm_reports},
+};
 
 const CANCELLED: OrderState = OrderState::Failed { failure: Failure::Cancelled, is_final: false };
 
@@ -63,14 +66,16 @@ fn count_the_lifetime_from_the_first_arrival_across_copies_and_restarts() {
     let mut client = fixture.start_session(CLIENT);
     let (arrival, order) =
         (fixture.time.utc, format!("{BOND_ORDER}|11=A1|59=6|126={}", offset_time(&fixture, 60_000)));
-    fixture.gateway.order_error = Some(ErrorCode::Overloaded);
     fixture.send_message(&mut client, &order);
-    fixture.run_until_idle();
+    // The check succeeds, and the submission does not.
+    assert!(fixture.answer_call(fixture.calls.len() - 1));
+    fixture.gateway.order_error = Some(ErrorCode::Overloaded);
+    fixture.expect_messages(&client, &["150=0|11=A1"]);
     fixture.advance_time(1_500);
     fixture.restart_process();
     fixture.gateway.order_error = None;
     fixture.log_on(&mut client, "");
-    fixture.expect_messages(&client, &["35=A", "150=0|11=A1"]);
+    fixture.expect_messages(&client, &["35=A"]);
     fixture.send_message(&mut client, &order);
     fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2|59=6"));
     fixture.expect_messages(&client, &["150=I|39=0|11=A1", "35=3|371=126|373=1"]);
@@ -176,4 +181,61 @@ fn continue_the_open_orders_of_a_version_1_log() {
     fixture.gateway.fail_order("accepted", Failure::NoTrade, true);
     fixture.log_on(&mut client, "");
     fixture.expect_messages(&client, &["35=A", "150=4|11=accepted|38=100.00|58=no_trade"]);
+}
+
+/// Restarts on `log` with a gateway that has lost its orders and accepts any, and checks that A1 starts no auction.
+#[track_caller]
+fn check_old_disk(fixture: &mut Fixture, log: Vec<(u64, Vec<u8>)>) {
+    (fixture.log, fixture.gateway.order_error) = (log, None);
+    fixture.gateway.orders.clear();
+    fixture.restart_process();
+    fixture.run_until_idle();
+    let expected = OrderState::Failed { failure: Failure::Expired, is_final: true };
+    assert_eq!(fixture.gateway.get_status("A1").state, expected);
+}
+
+#[test]
+fn trade_no_rejected_order_from_a_disk_that_was_copied_before_its_rejection() {
+    for code in [ErrorCode::Refused, ErrorCode::InvalidArgument, ErrorCode::Conflict] {
+        let mut fixture = Fixture::new();
+        let mut client = fixture.start_session(CLIENT);
+        fixture.gateway.order_error = Some(code);
+        fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+        while let Some(actions) = fixture.sync_command() {
+            fixture.perform_actions(actions);
+        }
+        let log = fixture.log.clone();
+        fixture.expect_messages(&client, &["150=8|11=A1"]);
+
+        check_old_disk(&mut fixture, log);
+    }
+}
+
+#[test]
+fn end_an_acknowledged_order_that_the_gateway_lacks_only_once_no_disk_can_submit_it() {
+    for (is_cancelled, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut fixture = Fixture::new();
+        let mut client = fixture.start_session(CLIENT);
+        acknowledge_unsubmitted_order(&mut fixture, &mut client);
+        let log = fixture.log.clone();
+        if is_cancelled {
+            fixture.calls.pop_back();
+            fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+        } else {
+            fixture.gateway.order_error = Some(ErrorCode::Refused);
+        }
+        fixture.expect_messages(&client, &["150=6"]);
+        if is_restarted {
+            fixture.restart_process();
+            fixture.log_on(&mut client, "");
+            fixture.expect_messages(&client, &["35=A"]);
+        }
+
+        confirm_reports(&mut fixture, &mut client);
+        fixture.advance_time(13_000);
+        fixture.expect_messages(&client, &[]);
+        fixture.advance_time(5_000);
+        fixture.expect_messages(&client, &[if is_cancelled { "150=4|41=A1" } else { "150=8|11=A1" }]);
+        check_old_disk(&mut fixture, log);
+    }
 }

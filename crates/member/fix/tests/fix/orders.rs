@@ -273,7 +273,7 @@ fn retry_accepted_orders_and_refuse_new_ones_under_overload() {
 }
 
 /// Sends order A1, and returns once it is acknowledged. Its submission is then the last unanswered call.
-fn acknowledge_unsubmitted_order(fixture: &mut Fixture, client: &mut Peer) {
+pub fn acknowledge_unsubmitted_order(fixture: &mut Fixture, client: &mut Peer) {
     fixture.send_message(client, &format!("{BOND_ORDER}|11=A1|20001=O"));
     assert!(matches!(fixture.calls.back(), Some((_, Call::CheckOrder { .. }))));
     assert!(fixture.answer_call(fixture.calls.len() - 1));
@@ -283,6 +283,13 @@ fn acknowledge_unsubmitted_order(fixture: &mut Fixture, client: &mut Peer) {
     }
     assert!(matches!(&fixture.take_messages(client)[..], [report] if report.matches_pattern("150=0|11=A1")));
     assert!(fixture.gateway.orders.is_empty());
+}
+
+/// Answers the TestRequest that follows unconfirmed reports after 2 s.
+pub fn confirm_reports(fixture: &mut Fixture, client: &mut Peer) {
+    fixture.advance_time(2_000);
+    let request = fixture.expect_messages(client, &["35=1"]).remove(0);
+    fixture.send_message(client, &format!("35=0|112={}", request.get_value(112)));
 }
 
 #[test]
@@ -307,6 +314,9 @@ fn reject_an_acknowledged_order_that_is_refused_after_its_check() {
 
     fixture.gateway.order_error = Some(ErrorCode::Refused);
 
+    fixture.expect_messages(&client, &["150=6|11=A1|58=refused"]);
+    confirm_reports(&mut fixture, &mut client);
+    fixture.advance_time(18_000);
     fixture.expect_messages(&client, &["150=8|39=8|11=A1|58=not accepted"]);
 }
 

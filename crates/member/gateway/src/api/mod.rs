@@ -21,3 +21,5 @@ pub use events::*;
 pub use members::*;
 pub use status::*;
 pub use updates::*;
+
+pub use crate::orders::get_lease_duration_ms;

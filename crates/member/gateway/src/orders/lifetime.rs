@@ -19,7 +19,8 @@ const LEASE_MARGIN_MS: u64 = 14_000;
 /// No attempt starts unless it can outlive the quote timeout by this much.
 const MIN_ATTEMPT_MARGIN_MS: u64 = 1_000;
 
-pub(super) fn get_lease_duration_ms(market: &Market) -> u64 {
+/// Also the age since its `received_unix_ms` at which a new order expires without an attempt.
+pub fn get_lease_duration_ms(market: &Market) -> u64 {
     market.quote_timeout_ms + LEASE_MARGIN_MS
 }
 

@@ -22,6 +22,7 @@ use attempt::Attempt;
 pub(crate) use calls::{compare_with_trade, list_order_ids};
 use funding::compute_needs;
 pub(crate) use lifetime::Lifetime;
+pub use lifetime::get_lease_duration_ms;
 use lifetime::{AttemptBounds, WallClock};
 use retry::RetryHistory;
 pub(crate) use signing::{AttemptId, SignedAttempt};
