@@ -106,6 +106,13 @@ fn start_backdated_nodes(
     list_settlement_nodes().map(spawn_node).collect()
 }
 
+fn settle_challenged_claim(test: &TestNetwork, order_id: &str) {
+    submit_order(test, order_id, "--mode optimistic --no-wait");
+    wait_until(|| read_order(test, order_id)["status"] == "pending");
+    test.run_vireo(&format!("trade challenge {}", read_order(test, order_id)["nullifier"].as_str().unwrap()));
+    wait_until(|| read_order(test, order_id)["status"] == "settled");
+}
+
 /// Leaves one record of each common kind, and the claim of the order `pending` in escrow.
 fn create_history(test: &TestNetwork) {
     log_on_to_fix(test, 1);
@@ -121,13 +128,7 @@ fn create_history(test: &TestNetwork) {
     }
     test.run_vireo("change submit change.json");
     submit_order(test, "proven", "--mode proven");
-    submit_order(test, "defended", "--mode optimistic --no-wait");
-    wait_until(|| read_order(test, "defended")["status"] == "pending");
-    test.run_vireo(&format!(
-        "trade challenge {}",
-        read_order(test, "defended")["nullifier"].as_str().unwrap()
-    ));
-    wait_until(|| read_order(test, "defended")["status"] == "settled");
+    settle_challenged_claim(test, "defended");
     transfer_cash(test);
     for command in [
         "receipt export --order proven --output receipt.json",
@@ -274,6 +275,25 @@ async fn check_spent_nullifiers(test: &TestNetwork) {
     ledger.wait_for_events(order_ids.len(), is_duplicate).await;
 }
 
+/// Adopts the latest rules while a claim is pending, and then uses each kind of proof.
+fn check_adopted_rules(test: &TestNetwork) {
+    submit_order(test, "straddling", "--mode optimistic --no-wait");
+    wait_until(|| read_order(test, "straddling")["status"] == "pending");
+    apply_change(test, "adopt-rules");
+    apply_change(test, "change-calendar --time-zone America/New_York");
+
+    assert_eq!(submit_order(test, "adopted", "--mode proven")["status"], "settled");
+    settle_challenged_claim(test, "adopted-claim");
+    wait_until(|| read_order(test, "straddling")["status"] == "settled");
+    test.run_vireo("issuer deposit --id adopted --to client-2 --asset USD --amount 20");
+    test.run_vireo("wallet transfer --id adopted --to client-2 --asset USD --amount 3");
+    transfer_cash(test);
+    assert_eq!(test.read_json("wallet balances --member client-2", 0)[0]["available"], "123.00");
+
+    test.run_vireo("history export --output adopted.bin");
+    assert_eq!(test.read_json(&format!("audit adopted.bin {GENESIS}"), 0)["trade_count"], 7);
+}
+
 #[test]
 fn open_the_stored_network_and_continue_trading() {
     let directory = TestDirectory::for_member(CLIENT);
@@ -294,6 +314,8 @@ fn open_the_stored_network_and_continue_trading() {
     transfer_cash(&test);
     let stored_order = read_order(&test, "proven");
     assert_eq!(submit_order(&test, "proven", "--mode proven"), stored_order);
+    let order = format!("order submit --id new --instrument {BOND} --side buy --quantity 1000");
+    assert!(test.read_json(&order, 1)[0]["detail"].as_str().unwrap().contains("no reference_price"));
     publish_first_prices(&test);
     assert_eq!(submit_order(&test, "new", "--mode proven")["status"], "settled");
     check_balances(&test, "5910.92", "4000.00");
@@ -302,7 +324,6 @@ fn open_the_stored_network_and_continue_trading() {
     assert_eq!(test.read_json(&format!("audit continued.bin {GENESIS}"), 0)["trade_count"], 4);
     test.runtime.block_on(check_spent_nullifiers(&test));
 
-    apply_change(&test, "adopt-rules");
-    assert_eq!(submit_order(&test, "adopted", "--mode proven")["status"], "settled");
+    check_adopted_rules(&test);
     test.network.check_processes().unwrap();
 }
