@@ -185,3 +185,36 @@ fn expose_the_seed_of_a_signing_key_only_on_request() {
     assert_eq!(key.expose_seed(), [9; 32]);
     assert_eq!(format!("{key:?}"), "SigningKey(<redacted>)");
 }
+
+/// A round verifies several batches of 512 instructions together, so the libraries use their widest windows.
+#[test]
+fn agree_with_the_reference_in_batches_of_thousands() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(3);
+    let create_torsion_item = |rng: &mut ChaCha20Rng| {
+        let [secret, mut nonce] = [(); 2].map(|()| Scalar::random(rng));
+        if rng.random_bool(0.1) {
+            nonce = Scalar::ZERO;
+        }
+        let [key_bytes, nonce_bytes] = [secret, nonce].map(|scalar| {
+            (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[rng.random_range(0..8)]).compress().0
+        });
+        let (public_key, digest) = (PublicKey(key_bytes), Digest(rng.random()));
+        let response = nonce + compute_challenge(&nonce_bytes, &public_key, &digest) * secret;
+        (public_key, digest, Signature([nonce_bytes, response.to_bytes()].as_flattened().try_into().unwrap()))
+    };
+    let valid_items: Vec<Item> = (0..8_200usize)
+        .map(|index| if index % 2 == 0 { create_torsion_item(rng) } else { create_item(index as u8) })
+        .collect();
+    for item_count in (1..70).chain([127, 128, 129, 511, 512, 513, 1_023, 1_024, 1_025, 2_049, 4_097, 8_200])
+    {
+        let items = &valid_items[..item_count];
+        assert!(is_batch_valid(items), "item_count {item_count}");
+        for index in [0, item_count - 1, rng.random_range(0..item_count), rng.random_range(0..item_count)] {
+            let mut items = items.to_vec();
+            let (public_key, digest, signature) = &mut items[index];
+            let mut bytes = public_key.0.iter_mut().chain(&mut digest.0).chain(&mut signature.0);
+            *bytes.nth(rng.random_range(0..128)).unwrap() ^= 1 << rng.random_range(0..8);
+            assert_eq!(is_batch_valid(&items), verify_with_reference(items[index]).is_some());
+        }
+    }
+}

@@ -529,3 +529,66 @@ fn isolate_each_invalid_submission_of_a_group() {
         }
     }
 }
+
+/// Every byte of a submission is covered by a signature, the proof or a comparison.
+#[test]
+fn refuse_a_proven_package_with_any_byte_changed() {
+    let mut network = TestNetwork::default();
+    let lines = vec![
+        network.create_line(BOND_ID, Side::Buy, "1000000", None),
+        network.create_line(FX_ID, Side::Sell, "250000", Some("1.05")),
+        network.create_line(BOND_ID, Side::Sell, "500000", None),
+    ];
+    let draft = network.create_order_draft("package", lines, 2);
+    let package = network.create_auction(draft, &[&["99.5", "1.08", "99.4"], &["99.6", "1.09", "99.3"]]);
+    let (draft, defences) = network.create_batch_draft(0, &[package], Mode::Proven);
+    let evidence = create_evidence_batch(&network.configuration, &defences, &mut network.rng).unwrap();
+    let submissions = [
+        Submission::Instructions(network.complete_batch(draft)),
+        Submission::Evidence(evidence),
+        Submission::Payment(create_client_payment(&mut network, PaymentKind::Transfer, "client-1")),
+    ];
+    for submission in submissions {
+        assert!(verify_submission(&mut network, submission.clone()).is_ok());
+        let bytes = borsh::to_vec(&submission).unwrap();
+        for offset in 0..bytes.len() {
+            let mut changed = bytes.clone();
+            changed[offset] ^= 1;
+            if let Ok(changed) = borsh::from_slice(&changed) {
+                assert!(verify_submission(&mut network, changed).is_err(), "offset {offset}");
+            }
+        }
+    }
+}
+
+/// All signers collude, so only the ledger's own rules apply.
+#[test]
+fn conserve_each_asset_although_everyone_signs_other_assets_or_inputs() {
+    let mut network = TestNetwork::default();
+    let auction = network.create_bond_auction("order");
+    let euro = network.get_asset_id("EUR");
+    let mut chain = create_funded_chain(&mut network);
+    type Case<'a> = (&'a str, &'a dyn Fn(&mut Trade));
+    let cases: [Case; 6] = [
+        ("leg of another asset", &|trade| trade.order.body.lines[0].assets.cash_asset = euro),
+        ("input and leg of another asset", &|trade| {
+            trade.order.body.lines[0].assets.cash_asset = euro;
+            trade.order.body.inputs[0].asset = euro;
+        }),
+        ("equal traded and cash asset", &|trade| {
+            let assets = &mut trade.order.body.lines[0].assets;
+            assets.traded_asset = assets.cash_asset;
+        }),
+        ("repeated input", &|trade| trade.order.body.inputs.extend_from_within(..)),
+        ("input of the counterparty", &|trade| {
+            trade.quote.body.inputs[0].origin = trade.order.body.inputs[0].origin
+        }),
+        ("self-trade", &|trade| trade.quote.body.dealer = trade.order.body.client),
+    ];
+    for (name, change_trade) in cases {
+        let batch = forge_claim(&mut network, &auction, true, change_trade);
+        if let Ok(verified) = verify_submission(&mut network, Submission::Instructions(batch)) {
+            assert_eq!(list_refusals(&chain.execute_verified(0, &[Arc::new(verified)])).len(), 1, "{name}");
+        }
+    }
+}

@@ -1,9 +1,13 @@
 //! One dishonest client or dealer among production cores gets no free option, and stops nobody from trading.
 
+use vireo_crypto::Digest;
 use vireo_gateway::api::*;
 use vireo_market::messages::ToMember;
-use vireo_protocol::{Mode, Submission, rpc::SubmitStatus, wire::Envelope};
-use vireo_prover::testing::{BOND_ID, derive_test_key};
+use vireo_protocol::{Mode, PaymentKind, Submission, rpc::SubmitStatus, wire::Envelope};
+use vireo_prover::{
+    Funding, PaymentDraft, PayoutDraft, create_payment, open_payout_memo,
+    testing::{BOND_ID, derive_test_key, derive_test_keys},
+};
 
 use crate::fixture::*;
 
@@ -255,4 +259,36 @@ fn trade_before_the_deadline_although_a_known_dealer_keeps_winning_on_missing_no
     fixture.submit_order(&order).unwrap();
 
     fixture.wait_for_settlement("b", DEALERS[0]);
+}
+
+#[test]
+fn bound_the_zero_notes_that_a_key_without_funds_can_add_to_a_wallet() {
+    let mut fixture = Fixture::new_funded(9);
+    let (keys, asset) = (derive_test_keys("not-a-member"), fixture.network.get_asset_id("USD"));
+    let mut funding = fixture.network.create_funding("not-a-member", vec![(asset, 0)]);
+    fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
+    for index in 0..10 {
+        let payouts = vec![
+            PayoutDraft { payee: keys.address, amounts: vec![(asset, 0)] },
+            PayoutDraft { payee: derive_test_keys(CLIENT).address, amounts: vec![(asset, 0); 2_900] },
+        ];
+        let (kind, payment_tag, network) = (PaymentKind::Transfer, Digest([index; 32]), &mut fixture.network);
+        let draft = PaymentDraft { kind, payment_tag, funding, payouts, expiry_ms: 600_000 };
+        let payment = create_payment(&keys, &network.configuration, draft, &mut network.rng).unwrap();
+        let (payout, nullifier) = (
+            &payment.body.payouts[0],
+            payment.body.compute_nullifier(network.configuration.get_network_id()),
+        );
+        funding = Funding::default();
+        funding.add_notes(
+            &[payout.outputs[0].create_note(payout.owner, nullifier, 0).body],
+            open_payout_memo(&payout.memo, &keys.viewing_key).unwrap()[0],
+        );
+        assert_eq!(fixture.committee.submit(&Submission::Payment(payment)), SubmitStatus::Stored);
+        fixture.run_for(100);
+    }
+    fixture.run_for(10_000);
+
+    let note_count = fixture.get_balances(CLIENT).assets[0].note_count;
+    assert!(note_count < 10_000, "note_count is {note_count}");
 }
