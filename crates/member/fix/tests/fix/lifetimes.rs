@@ -235,7 +235,7 @@ fn end_an_acknowledged_order_that_the_gateway_lacks_only_once_no_disk_can_submit
         fixture.advance_time(13_000);
         fixture.expect_messages(&client, &[]);
         fixture.advance_time(5_000);
-        fixture.expect_messages(&client, &[if is_cancelled { "150=4|41=A1" } else { "150=8|11=A1" }]);
+        fixture.expect_messages(&client, &[if is_cancelled { "150=4|41=A1" } else { "150=8|11=A1" }, "35=1"]);
         check_old_disk(&mut fixture, log);
     }
 }

@@ -317,7 +317,7 @@ fn reject_an_acknowledged_order_that_is_refused_after_its_check() {
     fixture.expect_messages(&client, &["150=6|11=A1|58=refused"]);
     confirm_reports(&mut fixture, &mut client);
     fixture.advance_time(18_000);
-    fixture.expect_messages(&client, &["150=8|39=8|11=A1|58=not accepted"]);
+    fixture.expect_messages(&client, &["150=8|39=8|11=A1|58=not accepted", "35=1"]);
 }
 
 #[test]
