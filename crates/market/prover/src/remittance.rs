@@ -9,7 +9,7 @@ use vireo_market::{Distribution, Market};
 use vireo_protocol::{AssetId, Nullifier, PaymentEffects, Payout};
 
 use crate::{
-    AccountKeys,
+    AccountKeys, ViewingKey,
     memo::{PayoutMemo, open_received_memo, open_sent_memo},
 };
 
@@ -115,17 +115,27 @@ impl PaymentTerms {
         market: &Market,
         rng: &mut impl CryptoRng,
     ) -> Self {
-        let payouts = select_payouts(effects, keys.get_account());
+        Self::open_with_viewing_key(effects, keys.get_account(), &keys.viewing_key, market, rng)
+    }
+
+    pub fn open_with_viewing_key(
+        effects: &PaymentEffects,
+        account: PublicKey,
+        viewing_key: &ViewingKey,
+        market: &Market,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let payouts = select_payouts(effects, account);
         let open_payout = |payout: &&Payout| {
-            let memo = if payout.owner == keys.get_account() {
-                open_received_memo(&payout.memo, &keys.viewing_key)?
+            let memo = if payout.owner == account {
+                open_received_memo(&payout.memo, viewing_key)?
             } else {
                 let member = market.get_member_by_account(&payout.owner).map(|member| &member.address);
                 let payee =
                     member.or_else(|| market.issuers.iter().find(|issuer| issuer.account == payout.owner))?;
-                open_sent_memo(payout, &effects.nullifier, &keys.viewing_key, &payee.encryption_key)?
+                open_sent_memo(payout, &effects.nullifier, viewing_key, &payee.encryption_key)?
             };
-            let is_valid = effects.sender == keys.get_account() || opens_commitments(&memo, payout, rng);
+            let is_valid = effects.sender == account || opens_commitments(&memo, payout, rng);
             let amounts: Option<Vec<_>> = memo.openings.iter().map(|opening| opening.get_amount()).collect();
             Some((amounts.filter(|_| is_valid)?, memo.remittance))
         };

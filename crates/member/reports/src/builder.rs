@@ -15,10 +15,12 @@ use vireo_market::{Asset, Market};
 use vireo_protocol::{
     AssetId, Event, Mode, Nullifier, Party, PaymentEffects, PaymentKind, Receipt, Stream, TradeEffects,
 };
+use vireo_prover::PaymentTerms;
 use vireo_wallet::{GroupId, NoteChange, OpenedEvent, Wallet, open_account_events};
 
 use crate::{
-    BlockTime, Checkpoint, Holding, Movement, MovementKind, Statement, Trade, TradeLine, TradeState, Viewer,
+    BlockTime, Checkpoint, Holding, Movement, MovementKind, PaymentLabels, Statement, Trade, TradeLine,
+    TradeState, Viewer,
 };
 
 /// The number of events whose openings share one batch verification, and so one thread.
@@ -65,6 +67,7 @@ pub struct StatementBuilder<'a> {
     /// Each with the position of its acceptance in the account's stream.
     final_trades: Vec<(u64, Trade)>,
     movements: Vec<Movement>,
+    payment_labels: BTreeMap<Nullifier, PaymentLabels>,
 }
 
 fn open_receipts<'a>(
@@ -108,6 +111,7 @@ impl<'a> StatementBuilder<'a> {
             pending_claims: BTreeMap::new(),
             final_trades: Vec::new(),
             movements: Vec::new(),
+            payment_labels: BTreeMap::new(),
         })
     }
 
@@ -198,6 +202,7 @@ impl<'a> StatementBuilder<'a> {
             holdings,
             trades: trades.into_iter().map(|(_, trade)| trade).collect(),
             movements: self.movements,
+            payment_labels: self.payment_labels,
             unreadable_note_count: self.wallet.get_unreadable_note_count(),
         })
     }
@@ -348,6 +353,23 @@ impl<'a> StatementBuilder<'a> {
         }
     }
 
+    fn open_labels(&self, effects: &PaymentEffects) -> PaymentLabels {
+        let Viewer { account, viewing_key, .. } = self.viewer;
+        let terms = PaymentTerms::open_with_viewing_key(
+            effects,
+            *account,
+            viewing_key,
+            self.market,
+            &mut rand::rng(),
+        );
+        let first_id = terms.items.first().and_then(|item| item.id.clone());
+        let is_common = terms.items.iter().all(|item| item.id == first_id);
+        PaymentLabels {
+            payment_id: first_id.filter(|_| is_common),
+            reference: terms.get_reference().to_owned(),
+        }
+    }
+
     /// A split has no delta, and so no movement.
     fn record_payment(&mut self, effects: &PaymentEffects, block: BlockTime, deltas: NoteDeltas) {
         let account = self.viewer.account;
@@ -362,6 +384,9 @@ impl<'a> StatementBuilder<'a> {
             PaymentKind::Withdrawal | PaymentKind::Transfer => MovementKind::Transfer,
         };
         let nullifier = effects.nullifier;
+        if deltas.keys().any(|asset| matches!(self.market.get_asset(asset), Some(Asset::Currency(_)))) {
+            self.payment_labels.insert(nullifier, self.open_labels(effects));
+        }
         self.movements.extend(deltas.into_iter().map(|(asset, amount)| Movement {
             kind: get_kind(amount),
             block,

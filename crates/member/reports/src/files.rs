@@ -54,7 +54,7 @@ pub fn write_statement_files(
     if iso20022::has_cash_holdings(statement, market) {
         files.push((
             "camt.053.xml".into(),
-            Box::new(|file| iso20022::write_cash_statement(statement, market, file)),
+            Box::new(|file| iso20022::write_cash_statement(statement, market, order_ids, file)),
         ));
     }
     if with_confirmations {
@@ -73,7 +73,7 @@ pub fn write_statement_files(
             files.push((
                 format!("camt.054-{}.xml", format_reference(&movements[0].nullifier, None)),
                 Box::new(|file| {
-                    iso20022::write_cash_notification(&statement.account, movements, market, file)
+                    iso20022::write_cash_notification(statement, movements, market, order_ids, file)
                 }),
             ));
         }

@@ -150,6 +150,14 @@ pub struct Movement {
     pub amount: i128,
 }
 
+/// What the sender of a payment wrote for its payee.
+#[derive(Clone, PartialEq, Eq)]
+pub struct PaymentLabels {
+    /// `None` for a batch of deposits with several ids, and for a payment that was signed under rules 1.
+    pub payment_id: Option<String>,
+    pub reference: String,
+}
+
 /// `opening + credits - debits` equals `closing`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Holding {
@@ -183,6 +191,8 @@ pub struct Statement {
     pub trades: Vec<Trade>,
     /// In ledger order. The movements of one trade or payment are adjacent.
     pub movements: Vec<Movement>,
+    /// Of each payment in `movements` that moved cash.
+    pub payment_labels: BTreeMap<Nullifier, PaymentLabels>,
     /// The number of notes that no holding includes, because their memos do not open them.
     pub unreadable_note_count: u64,
 }
@@ -191,3 +201,4 @@ impl_redacted_debug!(Pricing);
 impl_redacted_debug!(TradeLine);
 impl_redacted_debug!(Movement);
 impl_redacted_debug!(Holding);
+impl_redacted_debug!(PaymentLabels);

@@ -9,10 +9,12 @@ use vireo_crypto::{PublicKey, hash};
 use vireo_market::{Asset, Market};
 use vireo_protocol::AssetId;
 
-use super::{compute_statement_id, format_account_id, get_direction_code, writer::XmlWriter};
+use super::{
+    compute_statement_id, format_account_id, format_owner_reference, get_direction_code, writer::XmlWriter,
+};
 use crate::{
-    AssetFormat, BlockTime, Movement, MovementKind, Statement, format::format_reference, format_time,
-    get_account_name,
+    AssetFormat, BlockTime, Movement, MovementKind, OrderIds, Statement, format::format_reference,
+    format_time, get_account_name,
 };
 
 fn is_currency(market: &Market, asset: &AssetId) -> bool {
@@ -43,7 +45,12 @@ fn group_by_currency<'a>(
 }
 
 /// Writes a camt.053.001.14 with one `Stmt` for each currency. It requires [`has_cash_holdings`].
-pub fn write_cash_statement(statement: &Statement, market: &Market, output: impl Write) -> io::Result<()> {
+pub fn write_cash_statement(
+    statement: &Statement,
+    market: &Market,
+    order_ids: &OrderIds,
+    output: impl Write,
+) -> io::Result<()> {
     let Statement { opening, closing, .. } = *statement;
     XmlWriter::write_document(output, "camt.053.001.14", "BkToCstmrStmt", |writer| {
         write_group_header(writer, &compute_statement_id(statement, "camt.053"), closing)?;
@@ -66,7 +73,9 @@ pub fn write_cash_statement(statement: &Statement, market: &Market, output: impl
                     write_total(writer, "TtlCdtNtries", credit_count, &currency, holding.credits)?;
                     write_total(writer, "TtlDbtNtries", debit_count, &currency, holding.debits)
                 })?;
-                movements.iter().try_for_each(|movement| write_entry(writer, &currency, movement))?;
+                movements.iter().try_for_each(|movement| {
+                    write_entry(writer, statement, market, order_ids, &currency, movement)
+                })?;
                 let period = format!("Ledger heights after {} up to {}", opening.height, closing.height);
                 writer.write_text("AddtlStmtInf", &period)
             })?;
@@ -77,11 +86,13 @@ pub fn write_cash_statement(statement: &Statement, market: &Market, output: impl
 
 /// Writes a camt.054.001.14 for the `movements` of one trade or payment, of which at least one must be in cash.
 pub fn write_cash_notification(
-    account: &PublicKey,
+    statement: &Statement,
     movements: &[Movement],
     market: &Market,
+    order_ids: &OrderIds,
     output: impl Write,
 ) -> io::Result<()> {
+    let account = &statement.account;
     let Movement { nullifier, block, .. } = movements[0];
     let compute_id =
         |subject: &str| format!("{:.32}", hash("vireo/notification-id", &(account, nullifier, subject)));
@@ -92,7 +103,9 @@ pub fn write_cash_notification(
             writer.write_group("Ntfctn", |writer| {
                 writer.write_text("Id", &compute_id(&currency.name))?;
                 write_account(writer, market, account, &currency)?;
-                movements.iter().try_for_each(|movement| write_entry(writer, &currency, movement))
+                movements.iter().try_for_each(|movement| {
+                    write_entry(writer, statement, market, order_ids, &currency, movement)
+                })
             })?;
         }
         Ok(())
@@ -155,6 +168,9 @@ fn write_total(
 /// The amount is unsigned, and `CdtDbtInd` gives its direction from the account owner's side.
 fn write_entry(
     writer: &mut XmlWriter<impl Write>,
+    statement: &Statement,
+    market: &Market,
+    order_ids: &OrderIds,
     currency: &AssetFormat,
     movement: &Movement,
 ) -> io::Result<()> {
@@ -168,6 +184,10 @@ fn write_entry(
         MovementKind::Unreadable => ["ACMT", "MDOP", "ADJT"],
     };
     let time = format_time(movement.block.wall_time_ms);
+    let reference = format_reference(&movement.nullifier, movement.line_number);
+    let labels = statement.payment_labels.get(&movement.nullifier);
+    let owner_id = labels.map_or(order_ids.get(&movement.nullifier), |labels| labels.payment_id.as_ref());
+    let remittance = labels.map(|labels| &labels.reference).filter(|text| !text.is_empty()).or(owner_id);
     writer.write_group("Ntry", |writer| {
         writer.write_amount(currency, movement.amount.unsigned_abs())?;
         writer.write_text("CdtDbtInd", get_direction_code(is_credit))?;
@@ -177,7 +197,7 @@ fn write_entry(
             Some(date) => writer.write_text("ValDt/Dt", &date.to_string())?,
             None => writer.write_text("ValDt/DtTm", &time)?,
         }
-        writer.write_text("AcctSvcrRef", &format_reference(&movement.nullifier, movement.line_number))?;
+        writer.write_text("AcctSvcrRef", &reference)?;
         writer.write_group("BkTxCd/Domn", |writer| {
             writer.write_text("Cd", domain)?;
             writer.write_group("Fmly", |writer| {
@@ -185,6 +205,33 @@ fn write_entry(
                 writer.write_text("SubFmlyCd", subfamily)
             })
         })?;
+        writer.write_group("NtryDtls/TxDtls", |writer| {
+            writer.write_group("Refs", |writer| {
+                writer.write_text("AcctSvcrRef", &reference)?;
+                let end_to_end_id = owner_id.and_then(|id| format_owner_reference(id));
+                writer.write_name("EndToEndId", end_to_end_id.as_deref().unwrap_or("NOTPROVIDED"))
+            })?;
+            writer.write_amount(currency, movement.amount.unsigned_abs())?;
+            writer.write_text("CdtDbtInd", get_direction_code(is_credit))?;
+            write_parties(writer, market, &statement.account, movement)?;
+            remittance.map_or(Ok(()), |text| writer.write_free_text("RmtInf/Ustrd", text))
+        })?;
         writer.write_text("AddtlNtryInf", &hex::encode(movement.nullifier.0))
+    })
+}
+
+fn write_parties(
+    writer: &mut XmlWriter<impl Write>,
+    market: &Market,
+    owner: &PublicKey,
+    movement: &Movement,
+) -> io::Result<()> {
+    let accounts =
+        if movement.amount > 0 { [&movement.counterparty, owner] } else { [owner, &movement.counterparty] };
+    writer.write_group("RltdPties", |writer| {
+        ["Dbtr", "Cdtr"].into_iter().zip(accounts).try_for_each(|(role, account)| {
+            writer.write_name(&format!("{role}/Pty/Nm"), &get_account_name(market, account))?;
+            writer.write_text(&format!("{role}Acct/Id/Othr/Id"), &format_account_id(account))
+        })
     })
 }

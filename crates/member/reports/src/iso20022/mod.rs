@@ -14,6 +14,16 @@ use crate::Statement;
 
 /// The issuer of the proprietary identifiers.
 const SCHEME_NAME: &str = "VIREO";
+const MAX_REFERENCE_CHARACTERS: usize = 35;
+
+/// Returns `id` as a `Max35Text`, if it fits one. A UUID has 36 characters, and fits without its hyphens.
+fn format_owner_reference(id: &str) -> Option<String> {
+    let is_uuid = id.split('-').map(str::len).eq([8, 4, 4, 4, 12])
+        && id.bytes().all(|byte| byte == b'-' || byte.is_ascii_hexdigit());
+    let text = if is_uuid { id.replace('-', "") } else { id.to_owned() };
+    ((1..=MAX_REFERENCE_CHARACTERS).contains(&text.chars().count()) && !text.contains(char::is_control))
+        .then_some(text)
+}
 
 /// Abbreviates an account key to fit the 34 characters of an account identification.
 fn format_account_id(account: &PublicKey) -> String {

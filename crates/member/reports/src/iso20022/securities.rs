@@ -7,7 +7,7 @@ use vireo_market::{Asset, Market};
 use vireo_protocol::{AssetId, Side};
 
 use super::{
-    SCHEME_NAME, compute_statement_id, format_account_id, get_direction_code,
+    SCHEME_NAME, compute_statement_id, format_account_id, format_owner_reference, get_direction_code,
     writer::{XmlWriter, count_digits},
 };
 use crate::{
@@ -15,7 +15,6 @@ use crate::{
     format_time,
 };
 
-const MAX_REFERENCE_CHARACTERS: usize = 35;
 /// The `totalDigits` of a percentage price.
 const MAX_PRICE_DIGITS: usize = 11;
 /// Stands for a mandatory reference that the account owner did not supply.
@@ -23,10 +22,6 @@ const NO_REFERENCE: &str = "NONREF";
 
 fn is_bond(market: &Market, asset: &AssetId) -> bool {
     matches!(market.get_asset(asset), Some(Asset::Bond(_)))
-}
-
-fn is_valid_reference(text: &str) -> bool {
-    (1..=MAX_REFERENCE_CHARACTERS).contains(&text.chars().count()) && !text.contains(char::is_control)
 }
 
 /// Writes a semt.002.001.12 of the settled bond holdings at the closing height.
@@ -113,13 +108,14 @@ pub fn write_settlement_confirmation(
     let is_buyer = line.get_side(trade.party) == Side::Buy;
     let (seller, buyer) =
         if is_buyer { (&trade.counterparty, account) } else { (account, &trade.counterparty) };
-    let order_id = order_ids.get(&trade.nullifier).filter(|order_id| is_valid_reference(order_id));
+    let order_id = order_ids.get(&trade.nullifier);
+    let owner_reference = order_id.and_then(|order_id| format_owner_reference(order_id));
     let price = (market.get_instrument_by_assets(&line.assets).zip(line.pricing))
         .map(|(instrument, pricing)| instrument.format_price(pricing.price))
         .filter(|price| count_digits(price) <= MAX_PRICE_DIGITS);
     XmlWriter::write_document(output, "sese.025.001.13", "SctiesSttlmTxConf", |writer| {
         writer.write_group("TxIdDtls", |writer| {
-            writer.write_name("AcctOwnrTxId", order_id.map_or(NO_REFERENCE, String::as_str))?;
+            writer.write_name("AcctOwnrTxId", owner_reference.as_deref().unwrap_or(NO_REFERENCE))?;
             writer.write_text("AcctSvcrTxId", &settlement.get_reference())?;
             writer.write_text("SctiesMvmntTp", if is_buyer { "RECE" } else { "DELI" })?;
             writer.write_text("Pmt", "APMT")
@@ -128,11 +124,16 @@ pub fn write_settlement_confirmation(
             writer.write_text("TradDt/Dt/DtTm", &format_time(trade.accepted.wall_time_ms))?;
             writer.write_text("SttlmDt/Dt/Dt", &line.settlement_date.to_string())?;
             writer.write_text("FctvSttlmDt/Dt/DtTm", &format_time(settled.wall_time_ms))?;
-            let Some(price) = &price else { return Ok(()) };
-            writer.write_group("DealPric", |writer| {
-                writer.write_text("Tp/Yldd", "false")?;
-                writer.write_text("Val/Rate", price)
-            })
+            if let Some(price) = &price {
+                writer.write_group("DealPric", |writer| {
+                    writer.write_text("Tp/Yldd", "false")?;
+                    writer.write_text("Val/Rate", price)
+                })?;
+            }
+            match order_id.filter(|_| owner_reference.as_ref() != order_id) {
+                Some(order_id) => writer.write_free_text("SttlmInstrPrcgAddtlDtls", order_id),
+                None => Ok(()),
+            }
         })?;
         write_instrument(writer, &bond, &line.assets.traded_asset)?;
         writer.write_group("QtyAndAcctDtls", |writer| {

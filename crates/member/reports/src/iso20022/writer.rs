@@ -7,10 +7,11 @@ use quick_xml::{
     events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event},
 };
 
-use crate::AssetFormat;
+use crate::{AssetFormat, table::escape_controls};
 
 /// The `totalDigits` of every amount type of the schemas.
 const MAX_AMOUNT_DIGITS: usize = 18;
+const MAX_FREE_TEXT_CHARACTERS: usize = 140;
 
 /// Returns the number of digits of a decimal that count towards an XML schema's `totalDigits`.
 pub(super) fn count_digits(decimal: &str) -> usize {
@@ -57,6 +58,12 @@ impl<W: Write> XmlWriter<W> {
     /// Writes an identifier that a user chose. It has no control character, but may have the two that XML excludes.
     pub fn write_name(&mut self, path: &str, name: &str) -> io::Result<()> {
         self.write_text(path, &name.replace(['\u{fffe}', '\u{ffff}'], "\u{fffd}"))
+    }
+
+    /// Writes any `text` as a `Max140Text`, or nothing if it is empty.
+    pub fn write_free_text(&mut self, path: &str, text: &str) -> io::Result<()> {
+        let text: String = escape_controls(text).chars().take(MAX_FREE_TEXT_CHARACTERS).collect();
+        if text.is_empty() { Ok(()) } else { self.write_name(path, &text) }
     }
 
     /// Writes `amount` minor units without a currency.

@@ -3,6 +3,7 @@
 mod account;
 mod controls;
 mod dealers;
+mod event_schemas;
 mod events;
 mod market;
 mod orders;
@@ -105,7 +106,9 @@ pub(crate) fn complete_router<S: Clone + Send + Sync + 'static>(
 ) -> serde_json::Result<Router> {
     let (router, mut document) = router.split_for_parts();
     complete_document(&mut document);
-    let document = Bytes::from(document.to_pretty_json()?);
+    let mut document = serde_json::to_value(document)?;
+    event_schemas::name_event_schemas(&mut document);
+    let document = Bytes::from(serde_json::to_vec_pretty(&document)?);
     let router = router
         .route("/openapi.json", get(async move || ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], document)))
         .fallback(async |uri: Uri| {
