@@ -17,12 +17,21 @@ from vireo import Client
 
 
 def test_read_each_type_of_event_with_a_generated_client(
-    sandbox: Sandbox, client: Client, dealer: Client, order_id: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    sandbox: Sandbox,
+    client: Client,
+    dealer: Client,
+    order_id: str,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     (tmp_path / "config.yml").write_text("post_hooks: []")
     url = f"{client.url}/openapi.json"
-    options = f"generate --url {url} --meta none --output-path generated --config config.yml --fail-on-warning"
-    subprocess.run([sys.executable, "-m", "openapi_python_client", *options.split()], cwd=tmp_path, check=True)
+    options = (
+        f"generate --url {url} --meta none --output-path generated --config config.yml --fail-on-warning"
+    )
+    subprocess.run(
+        [sys.executable, "-m", "openapi_python_client", *options.split()], cwd=tmp_path, check=True
+    )
     monkeypatch.syspath_prepend(tmp_path)
     generated, models, list_events = (
         importlib.import_module(f"generated{name}") for name in ["", ".models", ".api.events.list_events"]
@@ -55,13 +64,22 @@ def test_book_a_statement_with_a_public_importer(
 ) -> None:
     member, order_id = connect("client-3"), UUID("0b9f5c1e-7a34-4d2b-9c6e-5f8a1d3e7b20")
     trade = settle_order(member, str(order_id)).trade
-    connect("client-2").submit_transfer("invoice-7", "client-3", "USD", "12.34", reference="Fees <March> & tax")
+    connect("client-2").submit_transfer(
+        "invoice-7", "client-3", "USD", "12.34", reference="Fees <March> & tax"
+    )
     options = ["--member", "client-3", "--gateway-orders", "--confirmations", "--output", tmp_path]
     sandbox.run_vireo("statement", "--network", sandbox.directory, *options)
 
     importer = Camt053Parser.from_file(tmp_path / "camt.053.xml")
     entries = [entry for entry in importer.get_transactions() if entry["Currency"] == "USD"]
-    fields = ["EndToEndId", "CreditDebitIndicator", "Amount", "DebtorName", "CreditorName", "RemittanceInformation"]
+    fields = [
+        "EndToEndId",
+        "CreditDebitIndicator",
+        "Amount",
+        "DebtorName",
+        "CreditorName",
+        "RemittanceInformation",
+    ]
     assert [[entry[field] for field in fields] for entry in entries[-2:]] == [
         [order_id.hex, "DBIT", str(trade.lines[0].net), "client-3", trade.counterparty, str(order_id)],
         ["invoice-7", "CRDT", "12.34", "client-2", "client-3", "Fees <March> & tax"],

@@ -24,6 +24,9 @@ MODELS = [
         models.PaymentItem,
         models.Trade,
         models.TradeLine,
+        models.TradeReport,
+        models.Disclosure,
+        models.Statement,
     ),
 ]
 
@@ -67,7 +70,7 @@ def test_find_no_server_error(sandbox, connect, tmp_path):
         member.set_limits(Limits())
 
     assert result.returncode == 0, result.stdout + result.stderr
-    assert "Tested: 22" in result.stdout
+    assert "Tested: 26" in result.stdout
 
 
 @pytest.mark.parametrize("name", ["DeclineReason", "OrderStatus", "PaymentPurpose", "QuoteStatus", "Reason"])

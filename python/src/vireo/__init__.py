@@ -6,6 +6,7 @@ from vireo.models import (
     Balance,
     Balances,
     Controls,
+    Disclosure,
     Event,
     Heartbeat,
     Instrument,
@@ -21,10 +22,12 @@ from vireo.models import (
     Receipt,
     RequestEvent,
     RequestLine,
+    Statement,
     Status,
     Trade,
     TradeEvent,
     TradeLine,
+    TradeReport,
 )
 from vireo.stream import EventStream
 
@@ -34,6 +37,7 @@ __all__ = [
     "Balances",
     "Client",
     "Controls",
+    "Disclosure",
     "ErrorCode",
     "Event",
     "EventStream",
@@ -51,8 +55,10 @@ __all__ = [
     "Receipt",
     "RequestEvent",
     "RequestLine",
+    "Statement",
     "Status",
     "Trade",
     "TradeEvent",
     "TradeLine",
+    "TradeReport",
 ]

@@ -17,6 +17,7 @@ from vireo.errors import ApiError
 from vireo.models import (
     Balances,
     Controls,
+    Disclosure,
     Event,
     Exact,
     Instrument,
@@ -27,7 +28,9 @@ from vireo.models import (
     OrderLine,
     Quote,
     Receipt,
+    Statement,
     Status,
+    TradeReport,
     format_exact,
 )
 from vireo.retry import RECONNECT_DELAY_MS, retry_operation
@@ -246,6 +249,37 @@ class Client:
     def iterate_receipts(self) -> Iterator[Receipt]:
         return map(self._parse_receipt, self._iterate_items("/v1/receipts"))
 
+    def iterate_orders(self) -> Iterator[Order]:
+        """Yields the open, the traded and then the failed orders. One that ends meanwhile appears again."""
+        return map(self._parse_order, self._iterate_items("/v1/orders"))
+
+    def iterate_trades(self, *, first_sequence: int = 0, with_quotes: bool = False) -> Iterator[TradeReport]:
+        """Yields each trade with its current status, oldest first."""
+        for item in self._iterate_items("/v1/trades", str(first_sequence), with_quotes=with_quotes):
+            report = TradeReport.model_validate(item)
+            self._record_height(report.trade.accepted.height)
+            yield report
+
+    def get_disclosure(self, sequence: int, *, with_quotes: bool = True) -> Disclosure:
+        """Opens the trade with the `sequence` of a `TradeReport` to a third party."""
+        path = f"/v1/trades/{sequence:d}/disclosure"
+        return Disclosure.model_validate(self._read(path, with_quotes=with_quotes))
+
+    def get_statement(
+        self, *, after_height: int = 0, height: int | None = None, with_confirmations: bool = False
+    ) -> Statement:
+        """Returns the files for the blocks after `after_height`, up to `height` or else the latest."""
+        statement = Statement.model_validate(
+            self._read(
+                "/v1/statements",
+                after_height=after_height,
+                height=height,
+                with_confirmations=with_confirmations,
+            )
+        )
+        self._record_height(statement.closing_height)
+        return statement
+
     def challenge_claims(self, nullifiers: Sequence[str]) -> None:
         """Stakes the gateway's bond against each claim. Returns once the challenges are stored."""
         self._send_request("POST", "/v1/challenges", {"claims": nullifiers})
@@ -283,10 +317,9 @@ class Client:
             self._record_height(order.receipt.height if order.receipt else order.trade.accepted.height)
         return order
 
-    def _iterate_items(self, path: str) -> Iterator[object]:
-        cursor = None
+    def _iterate_items(self, path: str, cursor: str | None = None, **parameters: bool) -> Iterator[object]:
         while True:
-            page = self._read(path, cursor=cursor, limit=_PAGE_LIMIT)
+            page = self._read(path, cursor=cursor, limit=_PAGE_LIMIT, **parameters)
             yield from page["items"]
             if (cursor := page["next_cursor"]) is None:
                 return

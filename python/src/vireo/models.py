@@ -218,6 +218,29 @@ class Order(_Progress):
     receipt: Receipt | None = None
 
 
+class TradeReport(_Progress):
+    sequence: int
+    order_id: str | None
+    trade: Trade
+    quotes: list[DealerQuote] | None = None
+
+
+class Disclosure(_Output):
+    """`vireo trade verify` checks a file that holds its `model_dump_json()`."""
+
+    version: int
+    disclosure: str = Field(repr=False)
+    changes: list[str] = Field(repr=False)
+
+
+class Statement(_Output):
+    opening_height: int
+    closing_height: int
+    closing_time: datetime
+    unreadable_note_count: int
+    files: dict[str, str] = Field(repr=False)
+
+
 class Quote(_Output):
     request_id: str
     status: QuoteStatus

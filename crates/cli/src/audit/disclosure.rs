@@ -10,7 +10,7 @@ use vireo_audit::{
 };
 use vireo_gateway::{AUCTION_DIRECTORY, find_match_notices};
 use vireo_market::Market;
-use vireo_protocol::{Event, Party};
+use vireo_protocol::{Event, Party, TradeEffects};
 use vireo_reports::{
     AssetFormat, OrderIds, Trade, TradeState, create_blotter_table, format_time, get_account_name,
     table::{
@@ -100,7 +100,7 @@ fn add_auction(
     else {
         return result;
     };
-    for (certificate, notice) in find_match_notices(&directory, effects)? {
+    for (certificate, notice) in find_match_notices(&directory, [effects as &TradeEffects])? {
         let auction = Some(CertifiedAuction::new(certificate, notice));
         let candidate = Disclosure { auction, ..disclosure.clone() };
         match candidate.verify(&network.configuration, market) {

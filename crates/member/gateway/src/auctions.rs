@@ -138,12 +138,13 @@ impl Archive {
     }
 }
 
-/// Returns the unverified notices of one trade from the archive of a running or stopped gateway, or from a copy.
-pub fn find_match_notices(
+/// Returns the unverified notices of `trades` from the archive of a running or stopped gateway, or from a copy.
+pub fn find_match_notices<'a>(
     directory: &Path,
-    trade: &TradeEffects,
+    trades: impl IntoIterator<Item = &'a TradeEffects>,
 ) -> anyhow::Result<Vec<(DecisionCertificate, MatchNotice)>> {
-    open_notices(directory, &trade.reference.trade_digest, &NoticeKey::from_effects(trade))
+    let keys = trades.into_iter().map(|trade| (trade.reference.trade_digest, NoticeKey::from_effects(trade)));
+    open_notices(directory, &keys.collect())
 }
 
 /// A notice in an entry of version 1: the order digest, the decision and the quotes in plaintext.
@@ -151,22 +152,25 @@ type NoticeV1 = (Digest, ProvedDecision, Vec<QuotedPrices>);
 
 fn open_notices(
     directory: &Path,
-    trade_digest: &Digest,
-    key: &NoticeKey,
+    keys_by_trade_digest: &HashMap<Digest, NoticeKey>,
 ) -> anyhow::Result<Vec<(DecisionCertificate, MatchNotice)>> {
     let mut found = Vec::new();
-    let is_selected = |proved: &ProvedDecision| proved.decision.trade_digest == *trade_digest;
+    let find_key = |proved: &ProvedDecision| keys_by_trade_digest.get(&proved.decision.trade_digest);
     LogReader::default().scan_directory(directory, |entry| {
         if let Ok((ARCHIVE_VERSION, certificate, notices)) =
             borsh::from_slice::<(u32, DecisionCertificate, Vec<SealedNotice>)>(&entry.bytes)
         {
-            let notices = notices.iter().filter(|notice| is_selected(&notice.decision));
-            found.extend(notices.filter_map(|notice| Some((certificate.clone(), open_notice(notice, key)?))));
+            found.extend(
+                notices
+                    .iter()
+                    .filter_map(|notice| open_notice(notice, find_key(&notice.decision)?))
+                    .map(|notice| (certificate.clone(), notice)),
+            );
         } else if let Ok((1, certificate, notices)) =
             borsh::from_slice::<(u32, DecisionCertificate, Vec<NoticeV1>)>(&entry.bytes)
         {
             for (order_digest, decision, quotes) in
-                notices.into_iter().filter(|notice| is_selected(&notice.1))
+                notices.into_iter().filter(|notice| find_key(&notice.1).is_some())
             {
                 let notice = MatchNotice {
                     order_digest,
@@ -225,7 +229,9 @@ mod tests {
 
         let directory = tempfile::tempdir().unwrap();
         Archive::open(directory.path(), None).unwrap().append_entries(&receiver).unwrap();
-        let found = open_notices(directory.path(), &decision.proved.decision.trade_digest, &key).unwrap();
+        let found =
+            open_notices(directory.path(), &[(decision.proved.decision.trade_digest, key.clone())].into())
+                .unwrap();
         let expected = MatchNotice {
             order_digest: Digest([1; 32]),
             decision: decision.proved,
@@ -234,7 +240,7 @@ mod tests {
             padding_salt: Secret::from_bytes([0; 32]),
         };
         assert_eq!(found, vec![((*decision.certificate).clone(), expected); 2]);
-        assert_eq!(open_notices(directory.path(), &Digest::default(), &key).unwrap(), []);
+        assert_eq!(open_notices(directory.path(), &[(Digest::default(), key)].into()).unwrap(), []);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use vireo_crypto::PublicKey;
 use vireo_ledger_client::{ReadError, VerifiedRead};
 use vireo_protocol::{
     BondBalance, Receipt, StateKey, StateValue, Stream, VenueId, VenueStatus,
-    rpc::{Cursor, Query},
+    rpc::{Cursor, PublicQuery, Query},
 };
 use vireo_wallet::{Balance, EscrowTotals, open_events};
 
@@ -33,6 +33,7 @@ const MAX_DEFERRAL_MS: u64 = 10_000;
 enum Purpose {
     Bond,
     Venue,
+    BlockTime,
     /// The event of an id that a call repeats.
     Payment(PaymentRequest),
     Receipts {
@@ -151,6 +152,16 @@ impl Reads {
         self.start_read(context, caller, Query::State { keys }, Purpose::Venue)
     }
 
+    pub fn read_block_time(&mut self, context: &mut Context, caller: Caller, height: u64) -> CallResult {
+        let max_height = context.complete.unwrap_or_default().height;
+        if !(1..=max_height).contains(&height) {
+            return Err(create_argument_error(format!(
+                "height must be from 1 to {max_height}, got {height}"
+            )));
+        }
+        self.start_read(context, caller, Query::Public(PublicQuery::for_block(height)), Purpose::BlockTime)
+    }
+
     pub fn read_payment(
         &mut self,
         context: &mut Context,
@@ -246,7 +257,10 @@ impl Reads {
                 Ok(Some(create_state_reply(&purpose, (&header).into(), &values)))
             }
             Ok(VerifiedRead::Records(records)) => self.handle_records(context, caller, purpose, records),
-            Ok(VerifiedRead::Blocks(_) | VerifiedRead::Public(_) | VerifiedRead::Locate { .. }) => Ok(None),
+            Ok(VerifiedRead::Public(page)) => (page.blocks.first())
+                .map(|block| Some(Reply::BlockTime { wall_time_ms: block.certificate.header.wall_time_ms }))
+                .ok_or_else(|| ApiError::new(ErrorCode::NotFound, "no certified block has this height")),
+            Ok(VerifiedRead::Blocks(_) | VerifiedRead::Locate { .. }) => Ok(None),
             Err(error) => Err(ApiError::new(ErrorCode::Unavailable, error.to_string())),
         };
         if let Some(result) = result.transpose() {
@@ -303,7 +317,9 @@ impl Reads {
                 return Ok(Some(Reply::TradeUpdates(page)));
             }
             Purpose::Payment(request) => return request.create_reply(context, receipt).map(Some),
-            Purpose::Bond | Purpose::Venue => unreachable!("a state query returns no receipts"),
+            Purpose::Bond | Purpose::Venue | Purpose::BlockTime => {
+                unreachable!("the query returns no receipts")
+            }
         };
         let status = match status {
             Some(mut status) => {

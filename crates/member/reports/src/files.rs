@@ -24,7 +24,7 @@ pub struct WriteError {
     pub source: io::Error,
 }
 
-type WriteContent<'a> = Box<dyn Fn(&mut BufWriter<File>) -> io::Result<()> + Send + Sync + 'a>;
+type WriteContent<'a, W = BufWriter<File>> = Box<dyn Fn(&mut W) -> io::Result<()> + Send + Sync + 'a>;
 
 /// Creates `output_directory` with mode 0700 and all its files, or nothing. It must be absent or empty.
 ///
@@ -37,7 +37,18 @@ pub fn write_statement_files(
     with_confirmations: bool,
     output_directory: &Path,
 ) -> Result<usize, WriteError> {
-    let mut files: Vec<(String, WriteContent)> = vec![
+    let files = list_statement_files(statement, market, order_ids, with_confirmations);
+    write_directory(output_directory, &files).map(|()| files.len())
+}
+
+/// Returns the name of each file, with the function that writes it.
+pub fn list_statement_files<'a, W: Write>(
+    statement: &'a Statement,
+    market: &'a Market,
+    order_ids: &'a OrderIds,
+    with_confirmations: bool,
+) -> Vec<(String, WriteContent<'a, W>)> {
+    let mut files: Vec<(String, WriteContent<W>)> = vec![
         // A spreadsheet would read a price such as 9-16 as a date.
         (
             "blotter.csv".into(),
@@ -78,7 +89,7 @@ pub fn write_statement_files(
             ));
         }
     }
-    write_directory(output_directory, &files).map(|()| files.len())
+    files
 }
 
 fn write_directory(output_directory: &Path, files: &[(String, WriteContent)]) -> Result<(), WriteError> {

@@ -8,6 +8,7 @@ mod admission;
 mod error;
 mod events;
 mod extract;
+mod history;
 mod issuer;
 mod model;
 mod routes;
@@ -36,8 +37,9 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 
 /// Serves the API until the future is dropped.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
-    let FrontEnd { listener, client, directory, configuration, .. } = front_end;
-    let router = routes::create_router(Arc::new(Service::new(client, directory, configuration)))?;
+    let FrontEnd { listener, client, directory, configuration, data_directory, .. } = front_end;
+    let router =
+        routes::create_router(Arc::new(Service::new(client, directory, configuration, data_directory)))?;
     serve_router(listener, router).await
 }
 

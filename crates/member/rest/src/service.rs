@@ -1,6 +1,6 @@
 //! The state that all requests share.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -26,6 +26,8 @@ const MAX_REQUESTS_PER_MEMBER: usize = 2048;
 const MAX_STREAMS_PER_MEMBER: usize = 256;
 /// A page of history takes several MiB before its response can be charged. Further reads wait.
 const MAX_HISTORY_READS_PER_MEMBER: usize = 4;
+/// Bounds the threads that the reports of all members take from trading. Further jobs wait.
+const MAX_REPORT_JOBS: usize = 2;
 
 #[derive(Clone)]
 struct Quota {
@@ -39,6 +41,8 @@ pub(crate) struct Service {
     pub client: GatewayClient,
     pub directory: watch::Receiver<Directory>,
     pub configuration: Arc<Configuration>,
+    pub data_directory: PathBuf,
+    report_jobs: Semaphore,
     pub hub: Arc<Hub>,
     pub budget: ByteBudget,
     /// For each hosted member that has made a request.
@@ -56,6 +60,7 @@ impl Service {
         client: GatewayClient,
         directory: watch::Receiver<Directory>,
         configuration: Arc<Configuration>,
+        data_directory: PathBuf,
     ) -> Self {
         let client = client.with_call_timeout(CALL_TIMEOUT);
         let hub = Arc::new(Hub::new(client.clone(), directory.clone()));
@@ -63,6 +68,8 @@ impl Service {
             client,
             directory,
             configuration,
+            data_directory,
+            report_jobs: Semaphore::new(MAX_REPORT_JOBS),
             hub,
             budget: ByteBudget::default(),
             quotas: Mutex::default(),
@@ -94,6 +101,12 @@ impl Service {
     pub async fn read_history<T>(&self, member: &MemberId, read: impl Future<Output = T>) -> T {
         let _permit = self.get_quota(member).history_reads.acquire_owned().await;
         read.await
+    }
+
+    /// Runs `job`, which computes or reads the disk, without delaying other requests.
+    pub async fn run_report_job<T>(&self, job: impl FnOnce() -> T) -> T {
+        let _permit = self.report_jobs.acquire().await;
+        tokio::task::block_in_place(job)
     }
 
     /// Returns once the gateway is complete at `min_height`, after which no read predates that block.

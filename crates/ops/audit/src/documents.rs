@@ -55,11 +55,20 @@ enum ReceiptField {
 }
 
 #[derive(Serialize, Deserialize)]
-struct DisclosureFile {
-    version: u32,
-    disclosure: String,
+pub struct DisclosureFile {
+    pub version: u32,
+    pub disclosure: String,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    changes: Vec<ChangeReceipt>,
+    pub changes: Vec<ChangeReceipt>,
+}
+
+impl DisclosureFile {
+    pub fn new(disclosure: &Disclosure, configuration: &Configuration) -> Self {
+        let last_receipt = disclosure.final_receipt.as_ref().unwrap_or(&disclosure.first_receipt);
+        let changes = list_changes(configuration, last_receipt.get_header().change_count);
+        let disclosure = BASE64_STANDARD.encode(encode(disclosure));
+        Self { version: DISCLOSURE_VERSION, disclosure, changes }
+    }
 }
 
 fn decode_field<T: BorshDeserialize>(path: &Path, field: &str, text: &str) -> Result<T, FileError> {
@@ -120,8 +129,5 @@ pub fn write_disclosure_file(
     disclosure: &Disclosure,
     configuration: &Configuration,
 ) -> Result<(), FileError> {
-    let last_receipt = disclosure.final_receipt.as_ref().unwrap_or(&disclosure.first_receipt);
-    let changes = list_changes(configuration, last_receipt.get_header().change_count);
-    let disclosure = BASE64_STANDARD.encode(encode(disclosure));
-    write_secret_json(path, &DisclosureFile { version: DISCLOSURE_VERSION, disclosure, changes })
+    write_secret_json(path, &DisclosureFile::new(disclosure, configuration))
 }

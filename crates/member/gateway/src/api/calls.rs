@@ -27,6 +27,7 @@ pub const MAX_LIFETIME_MS: u64 = 3_600_000;
 pub const MAX_CALLS_PER_MESSAGE: usize = 256;
 pub const MAX_FAILURES_PER_CALL: usize = 1024;
 pub const MAX_NULLIFIERS_PER_CALL: usize = 4096;
+pub const MAX_ORDERS_PER_CALL: usize = 1024;
 pub const MAX_RECEIPTS_PER_CALL: u32 = 1024;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -236,6 +237,13 @@ pub enum Call {
         member: MemberId,
         venues: Vec<VenueId>,
     },
+    GetBlockTime {
+        height: u64,
+    },
+    ListOpenOrders {
+        member: MemberId,
+        after_nullifier: Option<Nullifier>,
+    },
 }
 
 impl_redacted_debug!(Call);
@@ -285,6 +293,10 @@ pub enum Reply {
         is_new: bool,
     },
     Venues(Vec<VenueId>),
+    BlockTime {
+        wall_time_ms: u64,
+    },
+    OpenOrders(Vec<OrderStatus>),
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id that the caller chooses.

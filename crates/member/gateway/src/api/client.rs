@@ -279,6 +279,20 @@ impl GatewayClient {
         call!(self, Call::GetVenue { venue, min_height }, Reply::Venue(report) => report)
     }
 
+    /// Returns the Unix time of the certified block at `height`.
+    pub async fn get_block_time_ms(&self, height: u64) -> Result<u64, ApiError> {
+        call!(self, Call::GetBlockTime { height }, Reply::BlockTime { wall_time_ms } => wall_time_ms)
+    }
+
+    /// Returns a page of the member's orders that have neither traded nor finally failed, in order of nullifier.
+    pub async fn list_open_orders(
+        &self,
+        member: MemberId,
+        after_nullifier: Option<Nullifier>,
+    ) -> Result<Vec<super::OrderStatus>, ApiError> {
+        call!(self, Call::ListOpenOrders { member, after_nullifier }, Reply::OpenOrders(orders) => orders)
+    }
+
     /// Returns once the member's events are certified complete at `min_height` or later.
     pub async fn get_stream_head(&self, member: MemberId, min_height: u64) -> Result<StreamHead, ApiError> {
         call!(self, Call::GetStreamHead { member, min_height }, Reply::StreamHead(head) => head)

@@ -8,6 +8,7 @@ mod connection;
 mod credentials;
 mod listener;
 mod slots;
+mod trades;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
@@ -17,6 +18,7 @@ pub use credentials::{Credentials, Identity};
 pub use listener::Listener;
 pub use slots::ConnectionSlot;
 use tokio::sync::watch;
+pub use trades::TradeReceipts;
 use vireo_market::Market;
 use vireo_protocol::Configuration;
 

@@ -26,6 +26,7 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         | Call::GetBalances { member, .. }
         | Call::GetStreamHead { member, .. }
         | Call::ListFailures { member, .. }
+        | Call::ListOpenOrders { member, .. }
         | Call::ListOrderIds { member, .. }
         | Call::ListRequestInstruments { member, .. }
         | Call::GetVenues { member }
@@ -41,6 +42,7 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         }
         Call::GetBond { .. }
         | Call::GetVenue { .. }
+        | Call::GetBlockTime { .. }
         | Call::PollEvents(_)
         | Call::GetPricePublication { .. }
         | Call::ListMarketUpdates { .. } => accounts.authorize_reader(key).map(|()| BOND_ACCOUNT),
@@ -115,6 +117,10 @@ impl GatewayCore {
             Call::ListFailures { after_tag, .. } => {
                 let client = context.accounts[account].keys.get_account();
                 Ok(Some(Reply::Failures(context.failures.list_failures(&client, after_tag))))
+            }
+            Call::GetBlockTime { height } => reads.read_block_time(context, caller, height),
+            Call::ListOpenOrders { after_nullifier, .. } => {
+                orders.list_open_orders(context, caller, account, after_nullifier)
             }
             Call::ListOrderIds { nullifiers, .. } => list_order_ids(context, account, &nullifiers),
             Call::SubmitPayment { payment, .. } => {

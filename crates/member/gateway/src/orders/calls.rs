@@ -1,5 +1,7 @@
 //! The API calls that submit and look up orders.
 
+use std::ops::Bound;
+
 use std::sync::Arc;
 
 use vireo_protocol::{Nullifier, Receipt, check_count};
@@ -9,8 +11,8 @@ use super::{Lifetime, Orders, compute_nullifier, terms::validate_hosted_order};
 use crate::{
     accounts::AccountIndex,
     api::{
-        ApiError, ErrorCode, Failure, MAX_NULLIFIERS_PER_CALL, NewOrder, OrderReport, OrderState,
-        OrderStatus, Reply,
+        ApiError, ErrorCode, Failure, MAX_NULLIFIERS_PER_CALL, MAX_ORDERS_PER_CALL, NewOrder, OrderReport,
+        OrderState, OrderStatus, Reply,
     },
     context::{CallResult, Caller, Context, SyncAction, check_id, create_argument_error},
     finished::{Finished, Outcome},
@@ -94,6 +96,24 @@ impl Orders {
         let nullifier = compute_nullifier(context, account, &order_id);
         self.fail_order(context, nullifier, Failure::Cancelled);
         self.get_order(context, reads, caller, account, order_id)
+    }
+
+    /// Replies after a sync, so that a crash undoes nothing that the reply shows.
+    pub fn list_open_orders(
+        &self,
+        context: &mut Context,
+        caller: Caller,
+        account: AccountIndex,
+        after_nullifier: Option<Nullifier>,
+    ) -> CallResult {
+        let client = context.accounts[account].keys.get_account();
+        let range = (after_nullifier.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let statuses = (self.orders.range(range))
+            .filter(|(_, order)| order.stored.client == client)
+            .take(MAX_ORDERS_PER_CALL)
+            .map(|(nullifier, order)| order.create_status(*nullifier));
+        context.log.run_after_sync(SyncAction::Reply(caller, Reply::OpenOrders(statuses.collect())));
+        Ok(None)
     }
 
     pub fn check_order(&self, context: &Context, account: AccountIndex, order: &NewOrder) -> CallResult {

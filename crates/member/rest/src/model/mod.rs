@@ -8,6 +8,7 @@ mod events;
 mod market;
 mod orders;
 mod quotes;
+mod reports;
 
 pub(crate) use account::*;
 pub(crate) use controls::*;
@@ -15,6 +16,7 @@ pub(crate) use events::*;
 pub(crate) use market::*;
 pub(crate) use orders::*;
 pub(crate) use quotes::*;
+pub(crate) use reports::*;
 use serde::Serialize;
 use utoipa::ToSchema;
 use vireo_gateway::api;

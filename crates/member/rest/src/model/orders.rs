@@ -279,9 +279,9 @@ impl Trade {
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct DealerQuote {
-    dealer: String,
+    pub dealer: String,
     /// One for each line.
-    prices: Vec<Price>,
+    pub prices: Vec<Price>,
 }
 
 #[derive(Serialize, ToSchema)]

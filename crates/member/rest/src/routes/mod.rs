@@ -6,8 +6,11 @@ mod dealers;
 mod event_schemas;
 mod events;
 mod market;
+mod order_list;
 mod orders;
 pub(crate) mod parameters;
+mod statements;
+mod trades;
 
 use std::sync::Arc;
 
@@ -77,7 +80,10 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
         .routes(routes!(market::get_status))
         .routes(routes!(market::list_instruments))
         .routes(routes!(market::list_members))
-        .routes(routes!(orders::submit_order))
+        .routes(routes!(orders::submit_order, order_list::list_orders))
+        .routes(routes!(trades::list_trades))
+        .routes(routes!(trades::get_disclosure))
+        .routes(routes!(statements::get_statement))
         .routes(routes!(orders::get_order))
         .routes(routes!(orders::cancel_order))
         .routes(routes!(dealers::submit_answers))

@@ -51,10 +51,10 @@ pub(crate) struct ReadParameters {
 #[into_params(parameter_in = Query)]
 pub(crate) struct PageParameters {
     /// The `next_cursor` of the previous page.
-    cursor: Option<String>,
+    pub cursor: Option<String>,
     /// The default is 100.
     #[param(minimum = 1, maximum = 1000)]
-    limit: Option<usize>,
+    pub limit: Option<usize>,
     /// The answer reflects at least this block.
     pub min_height: Option<u64>,
 }
