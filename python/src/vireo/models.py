@@ -20,7 +20,7 @@ Reason = Literal[
     "quote_timeout",
     "challenge_upheld",
 ]
-PaymentPurpose = Literal["withdrawal_approved", "withdrawal_rejected"]
+PaymentPurpose = Literal["withdrawal_approved", "withdrawal_rejected", "coupon", "redemption"]
 QuoteStatus = Literal["waiting", "sent", "declined", "matched", "lost", "late", "expired"]
 DeclineReason = Literal[
     "dealer",
