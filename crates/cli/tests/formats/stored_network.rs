@@ -232,6 +232,13 @@ fn publish_first_prices(test: &TestNetwork) {
     test.run_vireo("market publish-prices --prices prices.csv");
 }
 
+/// Removes the lines of each `NtryDtls` element, which the stored camt.053 lacks.
+fn remove_entry_details(text: &str) -> String {
+    let mut parts = text.split("\t\t\t\t<NtryDtls>\n");
+    let first_part = parts.next();
+    first_part.into_iter().chain(parts.map(|part| part.split_once("</NtryDtls>\n").unwrap().1)).collect()
+}
+
 fn check_statements(test: &TestNetwork) {
     let stored: Value = serde_json::from_str(&test.read_file("statement.json")).unwrap();
     let height = &stored["closing_height"];
@@ -240,7 +247,7 @@ fn check_statements(test: &TestNetwork) {
         assert_eq!(test.read_file(&format!("repeated/{file}")), test.read_file(&format!("statement/{file}")));
     }
     assert_eq!(
-        test.read_file("repeated/camt.053.xml"),
+        remove_entry_details(&test.read_file("repeated/camt.053.xml")),
         convert_value_dates(&test.read_file("statement/camt.053.xml"))
     );
     // The claim was pending when the network stopped.
