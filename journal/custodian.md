@@ -35,6 +35,10 @@ None of these was built. The record time is the date roll, the gateway keeps its
 its last checkpoint and the account's records since. The live note set belongs to the executing thread, which is why the check uses
 the checkpoint. The gateway asks at the roll and not at the payment, because the scan grows with its later trades.
 
+The first version took the checkpoint's height from the permanent tree, which is written before the notes. During a checkpoint it
+skipped the records in between, so it could refuse a held note or attest a spent one. The test against a full replay caught the
+refusal, on a loaded machine only.
+
 A market change's plaintext can arrive after the receipts that follow it. Holding those back would let an unpublished change stop
 all trading, so the gateway keeps a copy-on-write snapshot of the wallet until it knows whether the change was a roll.
 

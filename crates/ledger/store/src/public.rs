@@ -8,7 +8,7 @@ use vireo_protocol::{CertifiedHeader, Nullifier, Record, rpc::Cursor};
 
 use crate::{
     StoreError, StoreReader,
-    checkpoint::Extent,
+    checkpoint::{CheckpointSummary, Extent, SUMMARY_KEY},
     error::{Result, decode},
     tables::Table,
 };
@@ -30,7 +30,9 @@ impl CertifiedLedger for StoreReader {
 
     fn remove_checkpointed_notes(&self, note_ids: &mut BTreeSet<Nullifier>) -> Result<u64> {
         let tables = &self.shared.tables;
-        let height = Extent::load(tables)?.map_or(0, |extent| extent.height);
+        // The summary is written atomically with the notes, while `Extent` can be one checkpoint ahead of them.
+        let summary: Option<CheckpointSummary> = tables.get_row(Table::Summary, &SUMMARY_KEY)?;
+        let height = summary.map_or(0, |summary| summary.certificate.header.height);
         for id in note_ids.clone() {
             if tables.contains_id(Table::Notes, &id)? {
                 note_ids.remove(&id);
