@@ -96,6 +96,10 @@ impl Schedule {
         }
     }
 
+    pub fn list_own_batches(&self) -> BTreeSet<BatchId> {
+        self.own_turns.iter().map(|(_, id)| *id).collect()
+    }
+
     /// Returns the oldest batch that this member should propose.
     pub fn get_ready_batch(&self) -> Option<BatchId> {
         self.ready.first().copied()

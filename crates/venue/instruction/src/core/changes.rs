@@ -56,7 +56,10 @@ impl InstructionCore {
         let revision = self.configuration.get_revisions(self.venue_id).instruction;
         if revision != previous_revision {
             tracing::info!(revision, has_slot = self.has_slot(), "the instruction quorum has changed");
-            for id in self.submitter.cancel_unsigned_batches() {
+            // A batch under expired keys has no event, so one that is already signed is proposed again too.
+            let mut ids = self.schedule.list_own_batches();
+            ids.extend(self.submitter.cancel_unsigned_batches());
+            for id in ids {
                 self.backlog.clear_drafts(id);
                 self.schedule.renew_turn(self.get_time(now_ms), id);
             }
