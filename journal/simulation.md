@@ -44,5 +44,42 @@ took one node's old state as current. A client that holds no header now asks 11 
 That build preceded the mean allowance of claim windows, the decision members' stall handling, and the dispute reserves.
 With those, seeds 10,000 to 10,999 had no failure either.
 
+## Dishonest members and old disks
+
+The oracles for P12, P13 and P15 were written from the promises, apart from the product's fixes. The oracle ranks a package with its own
+arithmetic. Truncating a log does not give every old disk, because it cannot bring back pruned entries, so each gateway's disk is copied
+in every step in which it changes. On the fixed product, 400 seeds found four more faults.
+
+| seed | report | cause |
+| --- | --- | --- |
+| 5 | A dealer was told `expired` for a quote that had traded. | Its gateway restarted, and a venue asked again after the trade. |
+| 143 | An order with three honest quotes expired. | A dealer that had traded once won six attempts on spent notes, which outlasted the order. |
+| 261 | A quote left after the kill switch was acknowledged. | Its signing job was slower than the switch's sync. |
+| 296 | The second best quote won. | The best dealer's split was ordered after its trade. It had not yet traded through that gateway, so one refusal excluded it. |
+
+Three reports were errors of the oracle. It took a gateway's own split of a payment's amount for a second application of a member's split.
+It expected a repeated id to be recognized after a false claim had destroyed its memo. It expected an order to outlast a halt that was
+longer than its lifetime.
+
+Broken builds are patches, because a Cargo feature would put each fault into the product's source, one flag from a release. The first
+patch for P13 reported provisional failures as final. The simulator caught it, but a replay with two halts of 11 s had no failure at all,
+so `vireo check` is tested with a status that misstates the cash. A replay repeats no id on other terms; only the simulator does.
+
+## Comparing views
+
+Two histories differ in every digest, so their bytes cannot be compared, and sizes alone would miss a plaintext number. A view therefore
+keeps each short field of a message's encoding, and replaces each long one with the index of its first appearance. Four harmless
+differences had to be removed from the runs:
+
+| difference | remedy |
+| --- | --- |
+| A deposit shuffles its outputs by its terms, so equal notes have other indexes. | Each note has its own deposit and amount. |
+| Unrelated timers reorder messages within a millisecond, which changes the nodes that a reader prefers. | Messages are delivered in the order of their keys. |
+| A gateway's linger adds 0 or 15 ms, by the phase of its polls. | Messages are delivered every 20 ms. |
+| The prover differs from batch to batch. | A view names only its venue. |
+
+Listing what a reader can ask showed that a proof of absence returned the neighbouring leaf, and so any account's record count. The
+comparisons then showed the counterparty's record count in a receipt, and the match of an order on notes that do not exist.
+
 The simulator has no CPU contention and no configuration changes. The bugs that need a starved process were found by the
 [fault runs](fault-runs.md).
