@@ -1,7 +1,7 @@
 //! The outcomes of execution. Events determine the whole state, so a node can rebuild it from them alone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Commitment, Digest, PublicKey, hash};
+use vireo_crypto::{Commitment, Digest, PublicKey};
 
 use crate::{
     BondBalance, BondChange, LineAssets, Memo, Note, Nullifier, Output, Party, PaymentEffects, Ranking,
@@ -296,25 +296,5 @@ impl Event {
         streams.sort_unstable();
         streams.dedup();
         streams
-    }
-}
-
-/// An event with its position in each of its streams: a leaf of a block's record tree.
-///
-/// The positions are certified with the event, so a reader detects any omitted event as a gap.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Record {
-    pub event: Event,
-    /// Zero-based, in the order of [`Event::list_streams`].
-    pub sequences: Vec<u64>,
-}
-
-impl Record {
-    pub fn compute_digest(&self) -> Digest {
-        hash("vireo/record", self)
-    }
-
-    pub fn list_positions(&self) -> impl Iterator<Item = (Stream, u64)> {
-        self.event.list_streams().into_iter().zip(self.sequences.iter().copied())
     }
 }

@@ -48,7 +48,7 @@ pub struct PaymentBudget {
 
 /// Returns the value of [`StateKey::Salt`] after a block whose last record is `last_record`.
 pub fn derive_state_salt(previous: Option<StateValue>, last_record: &crate::Record) -> StateValue {
-    StateValue::Salt(hash("vireo/state-salt", &(previous, last_record)))
+    StateValue::Salt(hash("vireo/state-salt", &(previous, &last_record.event)))
 }
 
 impl StateKey {

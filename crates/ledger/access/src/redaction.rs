@@ -42,22 +42,22 @@ pub trait CertifiedLedger {
 }
 
 /// Returns one block's part of the answer to `cursors`. Each of `records` that only a challenger's stream selects is
-/// replaced by its position.
+/// replaced by its position, and the others hide the sequences of other accounts.
 pub fn create_block_records(
     cursors: &[Cursor],
     certificate: CertifiedHeader,
     mut records: Vec<ProvedRecord>,
 ) -> BlockRecords {
-    let (mut withheld, mut streams) = (Vec::new(), None);
+    let (mut withheld, streams) =
+        (Vec::new(), BTreeSet::from_iter(cursors.iter().map(|cursor| cursor.stream)));
     records.retain(|ProvedRecord { record, .. }| {
         let Some(position) = record.find_withheld_position() else { return true };
-        let streams =
-            streams.get_or_insert_with(|| BTreeSet::from_iter(cursors.iter().map(|cursor| cursor.stream)));
         let is_readable =
             record.list_positions().any(|(stream, _)| stream != position.stream && streams.contains(&stream));
         withheld.extend((!is_readable).then_some(position));
         is_readable
     });
+    records.iter_mut().for_each(|proved| proved.record.hide_sequences(|stream| streams.contains(stream)));
     BlockRecords { certificate, records, withheld }
 }
 

@@ -56,7 +56,9 @@ impl Subscription {
                 self.next_sequences.insert(stream, sequence + 1);
                 updates.push(match withheld_position == Some(Cursor { stream, sequence }) {
                     true => LedgerUpdate::Withheld { stream, sequence },
-                    false => LedgerUpdate::Receipt { stream, sequence, receipt: receipt.clone() },
+                    false => {
+                        LedgerUpdate::Receipt { stream, sequence, receipt: restrict_receipt(receipt, stream) }
+                    }
                 });
                 self.skip_withheld(stream, withheld, updates);
             }
@@ -105,6 +107,20 @@ impl Subscription {
     }
 }
 
+/// Hides the sequences of other accounts, which a node leaves visible if one gateway follows both parties.
+fn restrict_receipt(receipt: &Arc<Receipt>, stream: Stream) -> Arc<Receipt> {
+    let mut receipt = receipt.clone();
+    if receipt
+        .proved
+        .record
+        .list_positions()
+        .any(|(other, _)| other != stream && matches!(other, Stream::Account(_)))
+    {
+        Arc::make_mut(&mut receipt).proved.record.hide_sequences(|other| *other == stream);
+    }
+    receipt
+}
+
 /// Returns the content of [`crate::VerifiedRead::Records`] for a read from `cursors` on.
 pub(crate) fn list_records(
     cursors: &[Cursor],
@@ -117,8 +133,9 @@ pub(crate) fn list_records(
     let select_receipt =
         |update| if let LedgerUpdate::Receipt { receipt, .. } = update { Some(receipt) } else { None };
     let mut records: Vec<_> = updates.into_iter().map(select_receipt).collect();
+    let locate_record = |receipt: &Receipt| (receipt.get_header().height, receipt.proved.path.index);
     records.dedup_by(
-        |left, right| matches!((left, right), (Some(left), Some(right)) if Arc::ptr_eq(left, right)),
+        |left, right| matches!((left, right), (Some(left), Some(right)) if locate_record(left) == locate_record(right)),
     );
     Ok(records)
 }

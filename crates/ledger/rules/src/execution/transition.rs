@@ -6,7 +6,7 @@ use vireo_crypto::{Digest, MerkleTree, PublicKey};
 use vireo_protocol::{
     BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, PaymentBudget,
     PaymentEffects, Record, Refusal, StateKey, StateValue, Stream, TradeEffects, TradeReference, VenueId,
-    VenueStatus, build_record_tree, derive_state_salt, list_leg_notes,
+    VenueStatus, append_sequence_salts, build_record_tree, derive_state_salt, list_leg_notes,
 };
 
 use super::{Ledger, LedgerError, LedgerState};
@@ -113,7 +113,12 @@ impl<'a, S: Storage> Transition<'a, S> {
     pub fn apply_event(&mut self, event: &Event) -> Result<Vec<u64>, LedgerError<S::Error>> {
         self.change_state(event)
             .map_err(|cause| LedgerError::Diverged { height: self.header.height, cause })?;
-        Ok(event.list_streams().into_iter().map(|stream| self.allocate_sequence(stream)).collect())
+        let streams = event.list_streams();
+        let mut sequences = streams.iter().map(|stream| self.allocate_sequence(*stream)).collect();
+        if self.get_rules_version() >= 2 {
+            append_sequence_salts(&mut sequences, &streams, self.get_value(StateKey::Salt));
+        }
+        Ok(sequences)
     }
 
     fn allocate_sequence(&mut self, stream: Stream) -> u64 {

@@ -158,10 +158,13 @@ impl Model {
             record.find_withheld_position().filter(|position| queried == [position.stream])
         };
         assert_eq!(withheld, Vec::from_iter(expected[..read_count].iter().filter_map(find_withheld)));
-        let prefix: Vec<_> = expected[..read_count]
+        let mut prefix: Vec<_> = expected[..read_count]
             .iter()
             .map(|record| find_withheld(record).is_none().then(|| record.clone()))
             .collect();
+        for record in prefix.iter_mut().flatten() {
+            record.hide_sequences(|stream| cursors.iter().any(|cursor| cursor.stream == *stream));
+        }
         assert!(prefix.iter().flatten().eq(&records));
         prefix
     }

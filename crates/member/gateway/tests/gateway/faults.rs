@@ -147,7 +147,8 @@ fn apply_a_response_of_several_slices_in_order() {
     assert_eq!(fixture.get_balance(CLIENT, "USD"), [(1..=DEPOSIT_COUNT).sum(), 0, 0, 0]);
     fixture.run_for(100);
     let receipts = fixture.events.iter().filter_map(|event| event.receipt.as_ref());
-    let sequences: Vec<_> = receipts.map(|receipt| receipt.proved.record.sequences[0]).collect();
+    let sequences: Vec<_> =
+        receipts.map(|receipt| receipt.proved.record.list_positions().next().unwrap().1).collect();
     assert_eq!(sequences, Vec::from_iter(0..DEPOSIT_COUNT));
 }
 

@@ -319,7 +319,8 @@ impl<'a> Demo<'a> {
 
     fn check_receipt(&self, receipt: &Receipt, stored_receipts: &[Receipt]) {
         let is_stored = |stored: &Receipt| {
-            (stored.get_header(), &stored.proved) == (receipt.get_header(), &receipt.proved)
+            (stored.get_header(), &stored.proved.path, stored.proved.record.compute_digest())
+                == (receipt.get_header(), &receipt.proved.path, receipt.proved.record.compute_digest())
         };
         self.show_check(
             receipt.verify(&self.configuration, &mut rand::rng()).is_ok()

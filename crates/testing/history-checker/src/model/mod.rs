@@ -135,7 +135,7 @@ impl<'a> LedgerModel<'a> {
         require!(
             context,
             P6,
-            sequences == record.sequences,
+            record.list_positions().map(|(_, sequence)| sequence).eq(sequences),
             "a stream has a gap or a repetition at height {height}"
         );
         match record.event {

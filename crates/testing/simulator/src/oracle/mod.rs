@@ -315,7 +315,10 @@ impl Oracle {
         self.check_certificate(&receipt.certificate)?;
         let header = receipt.get_header();
         let is_included = receipt.proved.check_inclusion(header).is_ok()
-            && self.blocks[header.height as usize - 1].records.contains(&receipt.proved.record);
+            && self.blocks[header.height as usize - 1]
+                .records
+                .get(receipt.proved.path.index as usize)
+                .is_some_and(|record| record.compute_digest() == receipt.proved.record.compute_digest());
         require!(P1, is_included, "the record of a receipt is not in block {}", header.height);
         Ok(())
     }
