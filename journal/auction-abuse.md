@@ -16,7 +16,7 @@ reasoned through, not built.
 | The order carries the receipts of its notes | A header certificate for each note, and it shows the venue the counterparties of trades elsewhere. |
 
 So the ledger stays the only check. The notice is sealed under the cash commitments, which an accepted trade's event has and a refusal lacks. One
-bit remains: whether the order matched.
+bit remains: whether the order matched. [Note checks](note-checks.md) later closed it for notes that do not exist.
 
 ## Bounding that bit
 

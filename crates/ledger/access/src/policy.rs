@@ -16,6 +16,7 @@ use crate::grants::{Grant, Grants, Signer};
 /// | --- | --- |
 /// | any | headers, changes, bonds, venues' totals, the public feed, and the stream of its own account |
 /// | a venue's node | that venue's streams |
+/// | a current decision node | whether a note is unspent, given its id |
 /// | a current settlement node, or a listed auditor | everything |
 #[derive(Default)]
 pub struct ReadPolicy {
@@ -85,6 +86,7 @@ impl ReadPolicy {
             Query::Records { cursors, .. } => cursors.iter().all(permits_cursor),
             Query::State { keys } => keys.iter().all(permits_key),
             Query::Holdings(query) => permits_stream(&Stream::Account(query.account)),
+            Query::Notes(_) => configuration.venues.iter().any(|venue| venue.decision_nodes.contains(reader)),
             Query::Blocks { .. } => false,
             Query::Public(_) | Query::Locate(_) => true,
             Query::Confirm(assertion) => {

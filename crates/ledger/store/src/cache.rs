@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use parking_lot::RwLock;
 use vireo_ledger_rules::{Claim, Storage, VerifiedSubmission};
 use vireo_protocol::Nullifier;
 
@@ -83,52 +84,16 @@ impl Changes {
     }
 }
 
-/// A lookup tries the active changes, then those of the latest checkpoint, then the tables.
-pub(crate) struct Cache {
+/// What the tables may lack. Readers share it with execution.
+#[derive(Default)]
+pub(crate) struct RecentChanges {
     active: Changes,
     frozen: Arc<Changes>,
-    tables: Tables,
-    claims: Arc<OpenClaims>,
-    prefetched_notes: Prefetch,
-    prefetched_nullifiers: Prefetch,
 }
 
-impl Cache {
-    pub fn new(tables: Tables, claims: Arc<OpenClaims>) -> Self {
-        let (active, frozen, prefetched_notes, prefetched_nullifiers) = Default::default();
-        Self { active, frozen, tables, claims, prefetched_notes, prefetched_nullifiers }
-    }
-
-    /// Looks up the orders and input notes of the next block on other threads, while this one finalizes the due claims.
-    ///
-    /// The results hold until [`Self::finish_prefetch`], since the tables change only in rows of `frozen` meanwhile.
-    pub fn start_prefetch(&mut self, submissions: &[Arc<VerifiedSubmission>]) {
-        let trades = || submissions.iter().flat_map(|submission| submission.list_trades());
-        let nullifiers = trades().map(|trade| trade.reference.nullifier).collect();
-        self.prefetched_nullifiers = Prefetch::start(&self.tables, Table::Nullifiers, nullifiers);
-        let notes =
-            trades().flat_map(|trade| trade.client.spent_notes.iter().chain(&trade.dealer.spent_notes));
-        let stored_notes = notes.filter(|id| self.get_presence(|changes| &changes.notes, id).is_none());
-        self.prefetched_notes = Prefetch::start(&self.tables, Table::Notes, stored_notes.copied().collect());
-    }
-
-    pub fn finish_prefetch(&mut self) {
-        (self.prefetched_notes, self.prefetched_nullifiers) = Default::default();
-    }
-
-    pub fn count_changed_rows(&self) -> usize {
-        self.active.notes.0.len() + self.active.nullifiers.0.len() + self.active.claims.0.len()
-    }
-
-    /// Returns the active changes for a checkpoint, and those of the previous one, which must be complete.
-    pub fn freeze_changes(&mut self) -> (Arc<Changes>, Arc<Changes>) {
-        let Changes { notes, nullifiers, claims } = &mut self.active;
-        let changes = Arc::new(Changes {
-            notes: notes.take_rows(),
-            nullifiers: nullifiers.take_rows(),
-            claims: claims.take_rows(),
-        });
-        (changes.clone(), std::mem::replace(&mut self.frozen, changes))
+impl RecentChanges {
+    pub fn get_note_presence(&self, id: &Nullifier) -> Option<bool> {
+        self.get_presence(|changes| &changes.notes, id)
     }
 
     /// Returns whether the row `id` is present, or `None` if only the tables know.
@@ -141,31 +106,85 @@ impl Cache {
     }
 }
 
+/// A lookup tries the active changes, then those of the latest checkpoint, then the tables.
+pub(crate) struct Cache {
+    changes: Arc<RwLock<RecentChanges>>,
+    tables: Tables,
+    claims: Arc<OpenClaims>,
+    prefetched_notes: Prefetch,
+    prefetched_nullifiers: Prefetch,
+}
+
+impl Cache {
+    pub fn new(tables: Tables, claims: Arc<OpenClaims>, changes: Arc<RwLock<RecentChanges>>) -> Self {
+        let (prefetched_notes, prefetched_nullifiers) = Default::default();
+        Self { changes, tables, claims, prefetched_notes, prefetched_nullifiers }
+    }
+
+    /// Looks up the orders and input notes of the next block on other threads, while this one finalizes the due claims.
+    ///
+    /// The results hold until [`Self::finish_prefetch`], since the tables change only in rows of `frozen` meanwhile.
+    pub fn start_prefetch(&mut self, submissions: &[Arc<VerifiedSubmission>]) {
+        let trades = || submissions.iter().flat_map(|submission| submission.list_trades());
+        let nullifiers = trades().map(|trade| trade.reference.nullifier).collect();
+        self.prefetched_nullifiers = Prefetch::start(&self.tables, Table::Nullifiers, nullifiers);
+        let notes =
+            trades().flat_map(|trade| trade.client.spent_notes.iter().chain(&trade.dealer.spent_notes));
+        let stored_notes = notes.filter(|id| self.changes.read().get_note_presence(id).is_none());
+        self.prefetched_notes = Prefetch::start(&self.tables, Table::Notes, stored_notes.copied().collect());
+    }
+
+    pub fn finish_prefetch(&mut self) {
+        (self.prefetched_notes, self.prefetched_nullifiers) = Default::default();
+    }
+
+    pub fn count_changed_rows(&self) -> usize {
+        let Changes { notes, nullifiers, claims } = &self.changes.read().active;
+        notes.0.len() + nullifiers.0.len() + claims.0.len()
+    }
+
+    /// Returns the active changes for a checkpoint, and those of the previous one, which must be complete.
+    pub fn freeze_changes(&mut self) -> (Arc<Changes>, Arc<Changes>) {
+        let RecentChanges { active: Changes { notes, nullifiers, claims }, frozen } =
+            &mut *self.changes.write();
+        let changes = Arc::new(Changes {
+            notes: notes.take_rows(),
+            nullifiers: nullifiers.take_rows(),
+            claims: claims.take_rows(),
+        });
+        (changes.clone(), std::mem::replace(frozen, changes))
+    }
+}
+
 impl Storage for Cache {
     type Error = lsm_tree::Error;
 
     fn has_note(&self, id: &Nullifier) -> lsm_tree::Result<bool> {
-        self.get_presence(|changes| &changes.notes, id)
+        self.changes
+            .read()
+            .get_note_presence(id)
             .or_else(|| self.prefetched_notes.get_presence(id))
             .map_or_else(|| self.tables.contains_id(Table::Notes, id), Ok)
     }
 
     fn insert_note(&mut self, id: Nullifier) {
-        self.active.notes.insert(id, ());
+        self.changes.write().active.notes.insert(id, ());
     }
 
     fn remove_note(&mut self, id: &Nullifier) {
-        self.active.notes.remove(*id);
+        self.changes.write().active.notes.remove(*id);
     }
 
     fn has_nullifier(&self, nullifier: &Nullifier) -> lsm_tree::Result<bool> {
-        self.get_presence(|changes| &changes.nullifiers, nullifier)
+        self.changes
+            .read()
+            .get_presence(|changes| &changes.nullifiers, nullifier)
             .or_else(|| self.prefetched_nullifiers.get_presence(nullifier))
             .map_or_else(|| self.tables.contains_id(Table::Nullifiers, nullifier), Ok)
     }
 
     fn insert_nullifier(&mut self, nullifier: Nullifier) {
-        self.active.nullifiers.insert(nullifier, ());
+        self.changes.write().active.nullifiers.insert(nullifier, ());
     }
 
     fn get_claim(&self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
@@ -173,18 +192,18 @@ impl Storage for Cache {
     }
 
     fn insert_claim(&mut self, claim: Arc<Claim>) {
-        self.active.claims.insert(claim.reference.nullifier, claim.clone());
+        self.changes.write().active.claims.insert(claim.reference.nullifier, claim.clone());
         self.claims.insert(claim);
     }
 
     fn remove_claim(&mut self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
         let claim = self.claims.remove(nullifier)?;
-        self.active.claims.remove(*nullifier);
+        self.changes.write().active.claims.remove(*nullifier);
         Some(claim)
     }
 
     fn update_claim(&mut self, claim: Arc<Claim>) {
-        self.active.claims.remove(claim.reference.nullifier);
+        self.changes.write().active.claims.remove(claim.reference.nullifier);
         self.insert_claim(claim);
     }
 

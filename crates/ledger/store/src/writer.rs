@@ -14,7 +14,7 @@ use vireo_runtime::LogPosition;
 
 use crate::{
     StoreOptions,
-    cache::{Cache, Changes},
+    cache::{Cache, Changes, RecentChanges},
     checkpoint::{Checkpoint, CheckpointSummary, Extent, LoadedCheckpoint},
     entry::Format,
     error::{Result, StoreError},
@@ -31,6 +31,7 @@ pub(crate) struct SharedState {
     pub tables: Tables,
     pub history: RwLock<History>,
     pub claims: Arc<OpenClaims>,
+    pub changes: Arc<RwLock<RecentChanges>>,
     pub record_counts: parking_lot::Mutex<crate::metrics::RecordCounts>,
     /// The header and the state tree of the latest executed block.
     pub executed: RwLock<(Header, StateTree)>,
@@ -93,13 +94,18 @@ impl Writer {
                 state.tree.clone(),
             )),
             claims: Arc::new(OpenClaims::new(claims)),
+            changes: Arc::default(),
             snapshot_height: backfill.snapshot_height,
             backfilled_height: backfill.indexed_height.into(),
             executed: RwLock::new((state.header, state.tree.clone())),
         });
         Self {
             checkpoint: (state.header.height, stored_tree),
-            ledger: Ledger::restore(configuration, Cache::new(tables, shared.claims.clone()), state),
+            ledger: Ledger::restore(
+                configuration,
+                Cache::new(tables, shared.claims.clone(), shared.changes.clone()),
+                state,
+            ),
             shared,
             options,
             uncertified_blocks: VecDeque::new(),

@@ -149,6 +149,11 @@ impl Auction {
         self.responses.len() == self.order.terms.dealers.len()
     }
 
+    /// Returns what the client is told if the auction has no trade.
+    pub fn get_verdict(&self) -> Unmatched {
+        if self.is_complete() { Unmatched::NoTrade } else { Unmatched::Timeout }
+    }
+
     /// Returns whether [`Self::select_winner`] finds a winner, without deriving any opening.
     pub fn has_winner(&self) -> bool {
         !self.rank_quotes().is_empty()
@@ -188,8 +193,7 @@ impl Auction {
             .collect();
         let mut candidates =
             self.rank_quotes().into_iter().map(|quote| quote.into_candidate(order, &order_values));
-        let verdict = if self.is_complete() { Unmatched::NoTrade } else { Unmatched::Timeout };
-        Ok(Match { winner: candidates.next().ok_or(verdict)?, rivals: candidates.collect() })
+        Ok(Match { winner: candidates.next().ok_or(self.get_verdict())?, rivals: candidates.collect() })
     }
 }
 

@@ -70,6 +70,11 @@ impl<H: Copy + Ord> Funds<H> {
         Some(funding)
     }
 
+    /// Returns whether the ledger has created all of `groups`, and has spent none.
+    pub fn are_on_ledger(&self, groups: &[GroupId]) -> bool {
+        groups.iter().all(|group| self.wallet.get_group(group).is_some())
+    }
+
     /// Returns the balance of each asset that is in a note or an escrow. It counts no expected note.
     pub fn list_balances(&self) -> BTreeMap<AssetId, Balance> {
         let mut balances = BTreeMap::new();

@@ -69,7 +69,7 @@ impl History {
                 let Ok(page) = read_public_page(self, query);
                 (is_due || page.is_some()).then_some(ReadResult::Public(page))
             }
-            Query::Holdings(_) => Some(ReadResult::Unavailable),
+            Query::Holdings(_) | Query::Notes(_) => Some(ReadResult::Unavailable),
             Query::Locate(_) => Some(ReadResult::Located { first_height: 1 }),
             Query::Confirm(assertion) => {
                 Some(ReadResult::Confirmed(check_assertion(self, assertion) == Ok(true)))

@@ -10,9 +10,11 @@ use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 
 use vireo_crypto::{Digest, PublicKey, SigningKey, hash};
 use vireo_ledger_access::{Grant, ReadPolicy, attest_holdings};
-use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, VerifiedSubmission, verify_submissions};
+use vireo_ledger_rules::{
+    BlockInput, Ledger, MemoryStorage, Storage, VerifiedSubmission, verify_submissions,
+};
 use vireo_protocol::{
-    CertifiedBlock, Configuration, EncodedSubmission, Event, GenesisSpec, Submission,
+    CertifiedBlock, Configuration, EncodedSubmission, Event, GenesisSpec, Nullifier, Submission,
     rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus},
 };
 use vireo_prover::testing::TestNetwork;
@@ -21,6 +23,11 @@ use vireo_runtime::{Core, Effects, Input};
 pub use self::{chain::TestChain, history::History};
 
 pub const BLOCK_INTERVAL_MS: u64 = 100;
+
+/// Answers [`Query::Notes`].
+pub fn read_notes(ledger: &Ledger<MemoryStorage>, note_ids: &[Nullifier]) -> ReadResult {
+    ReadResult::Notes(note_ids.iter().map(|id| ledger.get_storage().has_note(id) == Ok(true)).collect())
+}
 
 struct Chain {
     network: TestNetwork,
@@ -195,6 +202,7 @@ impl Core for MemoryNode {
                     attest_holdings(&chain.history, chain.network.configuration.get_network_id(), key, query)
                         .ok()
                 }
+                (Query::Notes(note_ids), _) => Some(read_notes(&chain.ledger, note_ids)),
                 _ => chain.history.answer_read(request, now_ms >= *due_ms),
             };
             let Some(result) = result else { return true };

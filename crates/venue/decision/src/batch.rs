@@ -8,10 +8,10 @@ use vireo_crypto::{Commitment, Digest, MerkleTree, Opening, OpeningBatch, Public
 use vireo_market::{
     Auction, CurrencyValue, Match, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
 };
-use vireo_protocol::Decision;
+use vireo_protocol::{Decision, Nullifier};
 use vireo_prover::{RankingWitness, derive_matched_trade};
 
-use crate::committee::Committee;
+use crate::{committee::Committee, peer::MissingNotes};
 
 /// One signed part of an auction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +97,8 @@ pub(crate) struct VerifiedAuction {
     pub auction: Arc<Auction>,
     /// The winning dealer, or why there is none.
     pub outcome: Result<PublicKey, Unmatched>,
+    /// See [`MissingNotes`].
+    pub missing_note: Option<Nullifier>,
 }
 
 pub(crate) struct InvalidPart {
@@ -120,6 +122,7 @@ pub(crate) fn verify_batch(
     committee: &Committee,
     entries: Vec<BatchEntry>,
     proposed_cash: &[Commitment],
+    missing_notes: &MissingNotes,
     rng: &mut impl CryptoRng,
 ) -> VerifiedBatch {
     let parts: Vec<_> = entries
@@ -130,7 +133,12 @@ pub(crate) fn verify_batch(
     find_invalid_parts(committee, &parts, rng, &mut invalid_parts);
 
     let valid_entries = entries.iter().filter(|entry| is_valid_entry(entry, &invalid_parts));
-    let mut outcomes: Vec<_> = valid_entries.map(|entry| (entry, entry.auction.select_winner())).collect();
+    let mut outcomes: Vec<_> = valid_entries
+        .map(|entry| {
+            let is_funded = !missing_notes.contains_key(&entry.order_digest);
+            (entry, if is_funded { entry.auction.select_winner() } else { Err(entry.auction.get_verdict()) })
+        })
+        .collect();
     let parts: Vec<_> = outcomes
         .iter()
         .flat_map(|(entry, outcome)| list_funding_parts(entry, outcome.as_ref().ok()))
@@ -152,9 +160,21 @@ pub(crate) fn verify_batch(
             order_digest: entry.order_digest,
             auction: entry.auction.clone(),
             outcome,
+            missing_note: missing_notes.get(&entry.order_digest).copied(),
         });
     }
     VerifiedBatch { auctions, root: build_decision_tree(&trades).get_root(), trades, invalid_parts }
+}
+
+/// Marks the order of each entry as verified, unless it is invalid.
+pub(crate) fn verify_orders(committee: &Committee, entries: &mut [BatchEntry], rng: &mut impl CryptoRng) {
+    let unverified = entries.iter().filter(|entry| entry.unverified_parts.contains(&Part::Order));
+    let parts: Vec<_> = unverified.map(|entry| (entry, Part::Order)).collect();
+    let mut invalid_parts = Vec::new();
+    find_invalid_parts(committee, &parts, rng, &mut invalid_parts);
+    for entry in entries.iter_mut().filter(|entry| is_valid_entry(entry, &invalid_parts)) {
+        entry.unverified_parts.retain(|part| *part != Part::Order);
+    }
 }
 
 fn is_valid_entry(entry: &BatchEntry, invalid_parts: &[InvalidPart]) -> bool {

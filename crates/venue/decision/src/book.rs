@@ -11,6 +11,7 @@ use vireo_market::{Auction, Response, Unmatched, messages::VERDICT_DELAY_PERCENT
 
 use crate::{
     batch::{BatchEntry, Part},
+    funding::FundingState,
     quotas::MemoryShares,
     takeover::Watch,
 };
@@ -45,6 +46,7 @@ pub(crate) struct TrackedAuction {
     pub asked_ms: Option<u64>,
     /// The verdict that this member has sent to the client.
     pub verdict: Option<Unmatched>,
+    pub funding: FundingState,
     pub watch: Watch,
     /// Whether this member is or was the coordinator.
     pub is_coordinated: bool,
@@ -66,6 +68,14 @@ impl TrackedAuction {
         self.timer_ms
     }
 
+    pub fn get_verdict_ms(&self) -> u64 {
+        self.verdict_ms
+    }
+
+    fn has_funded_winner(&self) -> bool {
+        self.funding == FundingState::Confirmed && self.entry.auction.has_winner()
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
@@ -81,7 +91,7 @@ impl TrackedAuction {
     /// Returns the time from which a response is late. A client can bring `deadline_ms` forward, but must not thereby
     /// tell a quote that waits for notes from a decline.
     pub fn get_response_deadline_ms(&self) -> u64 {
-        let is_extended = self.deadline_ms < self.verdict_ms && !self.entry.auction.has_winner();
+        let is_extended = self.deadline_ms < self.verdict_ms && !self.has_funded_winner();
         if is_extended { self.verdict_ms } else { self.deadline_ms }
     }
 
@@ -90,7 +100,7 @@ impl TrackedAuction {
     pub fn find_early_close_ms(&self, now_ms: u64) -> Option<u64> {
         if !self.is_complete() {
             None
-        } else if self.entry.auction.has_winner() {
+        } else if self.has_funded_winner() {
             Some(now_ms)
         } else {
             (now_ms <= self.verdict_ms).then_some(self.verdict_ms)
@@ -168,6 +178,7 @@ impl Book {
             charges: Vec::new(),
             asked_ms: None,
             verdict: None,
+            funding: FundingState::Unchecked,
             watch: Watch::default(),
             is_coordinated: false,
             excluded_dealers: Vec::new(),
@@ -219,9 +230,12 @@ impl Book {
         deadline_ms: u64,
     ) {
         let verified = BatchEntry { order_digest, auction: auction.clone(), unverified_parts: Vec::new() };
-        let Some(TrackedAuction { entry, .. }) = self.auctions.get_mut(&order_digest) else {
+        let Some(TrackedAuction { entry, funding, .. }) = self.auctions.get_mut(&order_digest) else {
             return self.insert(now_ms, verified, deadline_ms);
         };
+        if *funding == FundingState::InvalidOrder {
+            *funding = FundingState::Unchecked;
+        }
         if entry.auction == *auction {
             *entry = verified;
             return;

@@ -26,6 +26,7 @@ use crate::{
     batch::{BatchEntry, InvalidPart, Part, VerifiedAuction, VerifiedBatch},
     book::Duty,
     committee::{Committee, HONEST_WITNESS_COUNT, MemberIndex, MemberSet, Signatures},
+    funding::FundingState,
     machine::Effects,
     peer::{MAX_AUCTIONS_PER_BATCH, Objection, PeerMessage},
 };
@@ -149,7 +150,15 @@ impl Proposal {
             members.iter().for_each(|member| self.asked.insert(*member));
             let auctions = self.auctions.iter().map(|verified| verified.auction.clone()).collect();
             let keys = members.into_iter().map(|member| committee.get_key(member));
-            outbox.broadcast(keys, &PeerMessage::Proposal { batch_id, auctions, cash: self.cash.clone() });
+            let missing_notes = self
+                .auctions
+                .iter()
+                .filter_map(|verified| Some((verified.order_digest, verified.missing_note?)))
+                .collect();
+            outbox.broadcast(
+                keys,
+                &PeerMessage::Proposal { batch_id, auctions, cash: self.cash.clone(), missing_notes },
+            );
         }
     }
 
@@ -261,17 +270,31 @@ impl DecisionCore {
     fn start_batch(
         &mut self,
         now_ms: u64,
-        entries: Vec<BatchEntry>,
+        mut entries: Vec<BatchEntry>,
         is_contested: bool,
         effects: &mut Effects,
     ) {
+        // A response that another member has supplied can give a closed auction its first winner.
+        entries.retain(|entry| !self.defer_until_checked(entry.order_digest));
+        let find_missing_note = |entry: &BatchEntry| match self.book.get(&entry.order_digest)?.funding {
+            FundingState::Missing(note_id) => Some((entry.order_digest, note_id)),
+            _ => None,
+        };
+        let missing_notes = entries.iter().filter_map(find_missing_note).collect();
         if !entries.is_empty() {
             let batch_id = self.coordinator.next_batch_id;
             self.coordinator.next_batch_id += 1;
             self.coordinator
                 .batches
                 .insert(batch_id, Batch { started_ms: now_ms, is_contested, proposal: None });
-            self.spawn_verification(self.committee.own_index, batch_id, entries, Vec::new(), effects);
+            self.spawn_verification(
+                self.committee.own_index,
+                batch_id,
+                entries,
+                Vec::new(),
+                missing_notes,
+                effects,
+            );
         }
     }
 

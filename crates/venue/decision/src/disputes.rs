@@ -16,7 +16,7 @@ use vireo_market::messages::CertificateRequest;
 use vireo_protocol::{
     DecisionCertificate, Stream,
     limits::VENUE_COMMITTEE_SIZE,
-    rpc::Cursor,
+    rpc::{Cursor, LedgerResponse},
     wire::{Envelope, encode},
 };
 use vireo_prover::{DefenceBatch, DefenceResult, Defender};
@@ -29,6 +29,7 @@ use crate::{
     committee::{Committee, MemberIndex},
     log_entry::LogEntry,
     machine::{Completion, CompletionKind, Effects},
+    note_reads::MIN_REQUEST_ID,
     peer::PeerMessage,
 };
 
@@ -278,8 +279,16 @@ impl DecisionCore {
     }
 
     pub(crate) fn handle_ledger_message(&mut self, now_ms: u64, envelope: &Envelope, effects: &mut Effects) {
-        let updates = self.disputes.ledger.handle_message(now_ms, envelope);
-        self.apply_ledger_updates(now_ms, updates, effects);
+        match envelope.decode() {
+            Ok(LedgerResponse::Read { request_id, result }) if request_id >= MIN_REQUEST_ID => {
+                self.handle_note_result(now_ms, &envelope.peer, request_id, result, effects);
+            }
+            Ok(response) => {
+                let updates = self.disputes.ledger.handle_response(now_ms, &envelope.peer, response);
+                self.apply_ledger_updates(now_ms, updates, effects);
+            }
+            Err(_) => {}
+        }
     }
 
     pub(crate) fn advance_disputes(&mut self, now_ms: u64, effects: &mut Effects) {

@@ -245,6 +245,7 @@ impl DecisionCore {
     }
 
     pub(crate) fn handle_new_response(&mut self, now_ms: u64, order_digest: Digest) {
+        self.check_funding(order_digest);
         let Some(tracked) = self.book.get(&order_digest) else { return };
         match tracked.get_duty() {
             Duty::Collecting if tracked.is_complete() => self.collect_responses(now_ms, order_digest),
@@ -267,7 +268,18 @@ impl DecisionCore {
     }
 
     pub(crate) fn close_auction(&mut self, now_ms: u64, order_digest: Digest) {
-        self.book.set_duty(&order_digest, Duty::Proposing, None);
-        self.coordinator.enqueue_auction(now_ms, order_digest);
+        if !self.defer_until_checked(order_digest) {
+            self.book.set_duty(&order_digest, Duty::Proposing, None);
+            self.coordinator.enqueue_auction(now_ms, order_digest);
+        }
+    }
+
+    /// Returns whether the auction cannot be proposed yet. It then closes when the check of its funding ends.
+    pub(crate) fn defer_until_checked(&mut self, order_digest: Digest) -> bool {
+        let is_checking = self.check_funding(order_digest);
+        if is_checking {
+            self.book.set_duty(&order_digest, Duty::Collecting, None);
+        }
+        is_checking
     }
 }

@@ -20,9 +20,11 @@ use crate::{
     committee::{Committee, MemberIndex},
     coordinator::Coordinator,
     disputes::Disputes,
+    funding::FundingChecks,
     losses::Losses,
     metrics::{self, Metrics},
-    peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage},
+    note_reads::NoteReads,
+    peer::{MAX_AUCTIONS_PER_BATCH, MissingNotes, PeerMessage},
     quotas::{WorkQuotas, estimate_gateway_cost, estimate_peer_cost},
     signer::Signer,
     store::Store,
@@ -35,6 +37,7 @@ pub struct Completion(pub(crate) CompletionKind);
 
 pub(crate) enum CompletionKind {
     Verified { coordinator: MemberIndex, batch_id: u64, batch: VerifiedBatch },
+    OrdersVerified(Vec<BatchEntry>),
     Synced { root: Digest },
     Defended(DefenceResult),
 }
@@ -48,6 +51,7 @@ pub struct DecisionCore {
     pub(crate) store: Store,
     pub(crate) coordinator: Coordinator,
     pub(crate) signer: Signer,
+    pub(crate) funding: FundingChecks,
     pub(crate) losses: Losses,
     pub(crate) quotas: WorkQuotas,
     pub(crate) disputes: Disputes,
@@ -69,8 +73,10 @@ impl DecisionCore {
     ) -> Result<Self, StartError> {
         let committee = Arc::new(Committee::new(configuration, market, signing_key)?);
         let mut rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/decision", &()).expose_bytes());
+        let book = Book::new(committee.market.quote_timeout_ms);
         let mut core = Self {
-            book: Book::new(committee.market.quote_timeout_ms),
+            funding: FundingChecks::new(NoteReads::new(book.get_retention_ms(), &mut rng)),
+            book,
             store: Store::new(committee.configuration.parameters.clone()),
             coordinator: Coordinator::new(&committee, &mut rng),
             signer: Signer::default(),
@@ -104,11 +110,12 @@ impl DecisionCore {
         batch_id: u64,
         entries: Vec<BatchEntry>,
         proposed_cash: Vec<Commitment>,
+        missing_notes: MissingNotes,
         effects: &mut Effects,
     ) {
         let (committee, mut rng) = (self.committee.clone(), ChaCha12Rng::from_rng(&mut self.rng));
         effects.spawn_job(Priority::Normal, move || {
-            let batch = verify_batch(&committee, entries, &proposed_cash, &mut rng);
+            let batch = verify_batch(&committee, entries, &proposed_cash, &missing_notes, &mut rng);
             Completion(CompletionKind::Verified { coordinator, batch_id, batch })
         });
     }
@@ -150,6 +157,7 @@ impl DecisionCore {
             PeerMessage::Certificate { order_digests, .. }
             | PeerMessage::Inquiry { order_digests }
             | PeerMessage::Pending { order_digests } => order_digests.len(),
+            PeerMessage::SuspectedNotes { notes } => notes.len(),
             _ => 0,
         };
         if item_count > MAX_AUCTIONS_PER_BATCH {
@@ -160,8 +168,18 @@ impl DecisionCore {
             // One of the two members has yet to read a change. The request is repeated until both have.
             PeerMessage::Endorsement { revision, .. } | PeerMessage::RootSignature { revision, .. }
                 if revision != self.committee.get_revision() => {}
-            PeerMessage::Proposal { batch_id, auctions, cash } => {
-                self.handle_proposal(now_ms, (sender, batch_id), auctions, cash, byte_count, effects);
+            PeerMessage::Proposal { batch_id, auctions, cash, missing_notes } => {
+                self.handle_proposal(
+                    now_ms,
+                    (sender, batch_id),
+                    auctions,
+                    (cash, missing_notes),
+                    byte_count,
+                    effects,
+                );
+            }
+            PeerMessage::SuspectedNotes { notes } => {
+                notes.into_iter().for_each(|note| _ = self.funding.reads.start_tally(now_ms, note));
             }
             PeerMessage::Endorsement { batch_id, signature, .. } => {
                 self.handle_endorsement(now_ms, sender, batch_id, signature, effects);
@@ -193,6 +211,7 @@ impl DecisionCore {
                     self.handle_verified_proposal(now_ms, coordinator, batch_id, batch, effects);
                 }
             }
+            CompletionKind::OrdersVerified(entries) => self.handle_verified_orders(now_ms, entries),
             CompletionKind::Synced { root } => self.handle_synced_batch(now_ms, root, effects),
             CompletionKind::Defended(result) => self.disputes.submit_evidence(now_ms, result, effects),
         }
@@ -219,6 +238,7 @@ impl DecisionCore {
             self.book.get_next_timer_ms(),
             self.signer.get_next_deadline_ms(),
             self.coordinator.get_next_deadline_ms(),
+            self.funding.get_next_deadline_ms(),
             self.disputes.get_next_deadline_ms(),
         ];
         deadlines.into_iter().flatten().min()
@@ -248,6 +268,7 @@ impl Core for DecisionCore {
         self.handle_auction_timers(now_ms, effects);
         self.advance_signer(now_ms, effects);
         self.advance_coordinator(now_ms, effects);
+        self.advance_funding_checks(now_ms, effects);
         self.advance_disputes(now_ms, effects);
         self.clock.set_deadline(self.find_deadline_ms());
     }

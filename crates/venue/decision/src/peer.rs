@@ -1,17 +1,20 @@
 //! Messages between the members of one decision committee.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Digest, Signature};
 use vireo_market::{Auction, Response};
 use vireo_protocol::{
-    DecisionCertificate, Revision,
+    DecisionCertificate, Nullifier, Revision,
     wire::{Channel, Message},
 };
 
 /// Also bounds every list of digests or objections in a [`PeerMessage`].
 pub const MAX_AUCTIONS_PER_BATCH: usize = 256;
+
+/// By order digest, an input note of the client that is spent or does not exist. Such an auction has no winner.
+pub type MissingNotes = BTreeMap<Digest, Nullifier>;
 
 /// Why a member does not sign one auction of a proposal.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,7 +25,7 @@ pub enum Objection {
     Omitted(Vec<Response>),
     /// The member holds a certificate for the order, or has reported the winning quote as lost.
     Decided,
-    /// The auction fails verification, or its order has expired or expires too late.
+    /// The auction fails verification, its order has expired or expires too late, or its missing note exists.
     Invalid,
 }
 
@@ -32,7 +35,14 @@ pub enum PeerMessage {
     ///
     /// `cash` lists the cash commitments of their trades, line by line. Checking them costs a quarter of computing
     /// them, which a member does only if they are wrong.
-    Proposal { batch_id: u64, auctions: Vec<Arc<Auction>>, cash: Vec<Commitment> },
+    Proposal {
+        batch_id: u64,
+        auctions: Vec<Arc<Auction>>,
+        cash: Vec<Commitment>,
+        missing_notes: MissingNotes,
+    },
+    /// Notes that the sender expects to propose as missing, by order digest, so that no signer checks them only then.
+    SuspectedNotes { notes: Vec<(Digest, Nullifier)> },
     /// The signature over the root that the sender has derived from a proposal and synced.
     Endorsement { batch_id: u64, revision: Revision, signature: Signature },
     /// Objections by order digest. The sender would sign the rest of the proposal.

@@ -13,6 +13,8 @@ const WORK_BUDGET: Budget = Budget { capacity: 400_000, period_ms: 1_000 };
 const MESSAGE_COST: usize = 4;
 const BYTES_PER_TOKEN: usize = 256;
 const CLAIM_COST: usize = 4;
+/// The cost of asking all settlement nodes for one note.
+const TALLY_COST: usize = 50;
 /// The cost of verifying one response, signature or certificate by itself.
 pub(crate) const VERIFICATION_COST: usize = 200;
 /// The cost of finding one forged part of a proposal by bisection.
@@ -65,6 +67,7 @@ pub(crate) fn estimate_peer_cost(message: &PeerMessage) -> usize {
             order_digests.len()
         }
         PeerMessage::Refusal { objections, .. } => objections.len(),
+        PeerMessage::SuspectedNotes { notes } => TALLY_COST * notes.len(),
         _ => VERIFICATION_COST,
     }
 }

@@ -16,9 +16,10 @@ use crate::{
     DecisionCore,
     batch::{BatchEntry, VerifiedAuction, VerifiedBatch, is_valid_response},
     committee::MemberIndex,
+    funding::{FundingState, has_input},
     log_entry::LogEntry,
     machine::{Completion, CompletionKind, Effects},
-    peer::{Objection, PeerMessage},
+    peer::{MissingNotes, Objection, PeerMessage},
     quotas::FORGERY_COST,
 };
 
@@ -96,7 +97,7 @@ impl DecisionCore {
         now_ms: u64,
         (coordinator, batch_id): ProposalId,
         auctions: Vec<Arc<Auction>>,
-        cash: Vec<Commitment>,
+        (cash, missing_notes): (Vec<Commitment>, MissingNotes),
         byte_count: usize,
         effects: &mut Effects,
     ) {
@@ -127,7 +128,7 @@ impl DecisionCore {
             entry
         };
         let entries = auctions.into_iter().map(create_entry).collect();
-        self.spawn_verification(coordinator, batch_id, entries, cash, effects);
+        self.spawn_verification(coordinator, batch_id, entries, cash, missing_notes, effects);
     }
 
     pub(crate) fn handle_verified_proposal(
@@ -147,9 +148,22 @@ impl DecisionCore {
         self.quotas.add_cost(now_ms, self.committee.get_key(coordinator), FORGERY_COST * forgeries.count());
         // A coordinator's word on an auction's age counts for nothing, so an unknown one starts now.
         let deadline_ms = now_ms.saturating_add(self.committee.market.quote_timeout_ms);
-        for VerifiedAuction { order_digest, auction, .. } in &batch.auctions {
+        for VerifiedAuction { order_digest, auction, outcome, missing_note } in &batch.auctions {
             if self.check_expiry(&auction.order).is_ok() {
                 self.book.merge_verified(now_ms, *order_digest, auction, deadline_ms);
+                if let Some(tracked) = self.book.get_mut(order_digest) {
+                    let is_missing =
+                        |id: &_| self.funding.reads.is_missing(&(*order_digest, *id)) == Some(true);
+                    tracked.funding = match missing_note.filter(is_missing) {
+                        _ if outcome.is_ok() => FundingState::Confirmed,
+                        Some(note_id)
+                            if tracked.funding == FundingState::Unchecked && has_input(auction, &note_id) =>
+                        {
+                            FundingState::Missing(note_id)
+                        }
+                        _ => tracked.funding,
+                    };
+                }
                 self.handle_new_response(now_ms, *order_digest);
                 if !auction.is_complete() {
                     self.ask_dealers(now_ms, order_digest, effects);
@@ -177,7 +191,7 @@ impl DecisionCore {
             batch.invalid_parts.iter().map(|invalid| (invalid.order_digest, Objection::Invalid)).collect();
         let mut last_deadline_ms = now_ms;
         for verified in &batch.auctions {
-            match self.review_auction(verified, &batch.root) {
+            match self.review_auction(now_ms, verified, &batch.root) {
                 Ok(deadline_ms) => {
                     last_deadline_ms = last_deadline_ms.max(deadline_ms);
                     if deadline_ms > now_ms + MAX_SILENT_WAIT_MS {
@@ -204,7 +218,12 @@ impl DecisionCore {
     }
 
     /// Returns the time from which this member may sign the auction, if nothing changes until then.
-    fn review_auction(&mut self, verified: &VerifiedAuction, root: &Digest) -> Result<u64, Objection> {
+    fn review_auction(
+        &mut self,
+        now_ms: u64,
+        verified: &VerifiedAuction,
+        root: &Digest,
+    ) -> Result<u64, Objection> {
         let VerifiedAuction { order_digest, auction, .. } = verified;
         self.check_expiry(&auction.order).map_err(|_| Objection::Invalid)?;
         if self
@@ -215,6 +234,7 @@ impl DecisionCore {
             return Err(Objection::Decided);
         }
         let deadline_ms = if auction.is_complete() { 0 } else { self.review_omissions(verified)? };
+        let deadline_ms = deadline_ms.max(self.review_missing_note(now_ms, verified)?);
         if self.losses.has_winner_lost(verified) { Err(Objection::Decided) } else { Ok(deadline_ms) }
     }
 
@@ -254,7 +274,7 @@ impl DecisionCore {
     ) {
         let VerifiedBatch { auctions, trades, root, .. } = batch;
         let mut matched_auctions = Vec::with_capacity(trades.len());
-        for &VerifiedAuction { order_digest, ref auction, ref outcome } in &auctions {
+        for &VerifiedAuction { order_digest, ref auction, ref outcome, .. } in &auctions {
             self.postpone_takeover(&order_digest);
             match outcome.clone() {
                 Err(verdict) => self.send_to_client(

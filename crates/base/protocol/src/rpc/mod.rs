@@ -19,6 +19,8 @@ use crate::{
     wire::{Channel, Message},
 };
 
+pub const MAX_NOTES_PER_QUERY: usize = 4_096;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LedgerRequest {
     Submit(EncodedSubmission),
@@ -85,6 +87,8 @@ pub enum Query {
     Confirm(Box<Assertion>),
     /// The node's signatures over an account's past holdings.
     Holdings(HoldingQuery),
+    /// Whether each of at most [`MAX_NOTES_PER_QUERY`] notes is unspent after the last block that the node has executed.
+    Notes(Vec<Nullifier>),
 }
 
 impl Query {
@@ -111,7 +115,8 @@ impl Query {
             | Self::State { .. }
             | Self::Locate(_)
             | Self::Confirm(_)
-            | Self::Holdings(_) => ReadResult::Unavailable,
+            | Self::Holdings(_)
+            | Self::Notes(_) => ReadResult::Unavailable,
         }
     }
 }
@@ -204,6 +209,8 @@ pub enum ReadResult {
     Confirmed(bool),
     /// Signs the [`HoldingStatement`] of each asset, in ascending order of asset.
     Holdings(Vec<vireo_crypto::Signature>),
+    /// The node's uncertified word on whether each note is unspent.
+    Notes(Vec<bool>),
 }
 
 impl ReadResult {

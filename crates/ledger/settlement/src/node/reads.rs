@@ -39,6 +39,7 @@ impl Read {
         match &self.request.query {
             Query::Records { cursors, .. } => size_of_val(&cursors[..]),
             Query::Holdings(query) => size_of_val(&query.notes[..]),
+            Query::Notes(note_ids) => size_of_val(&note_ids[..]),
             Query::State { keys } => size_of_val(&keys[..]),
             Query::Confirm(assertion) => {
                 size_of_val(&assertion.entries[..]) + size_of_val(&assertion.withheld[..])
@@ -80,7 +81,9 @@ impl ReadServices {
             _ if !is_known_reader => &self.unknown,
             Query::Blocks { .. } | Query::Public(_) | Query::Locate(_) => &self.known_blocks,
             Query::Confirm(assertion) if assertion.page.is_some() => &self.known_blocks,
-            Query::Records { .. } | Query::State { .. } | Query::Confirm(_) => &self.known_records,
+            Query::Records { .. } | Query::State { .. } | Query::Confirm(_) | Query::Notes(_) => {
+                &self.known_records
+            }
         };
         let max_wait = Duration::from_millis(read.request.max_wait_ms.into()).min(MAX_WAIT);
         service.submit_job(Job::Read { deadline: Instant::now() + max_wait, read, is_permitted: false });

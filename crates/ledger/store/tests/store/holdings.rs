@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use vireo_ledger_access::attest_holdings;
+use vireo_ledger_rules::{Ledger, MemoryStorage, Storage};
 use vireo_protocol::{
     Event, Note, Nullifier, Party, TradeEffects, list_leg_notes,
-    rpc::{HoldingQuery, ReadResult},
+    rpc::{HoldingQuery, Query, ReadResult},
 };
 use vireo_prover::testing::derive_test_keys;
 use vireo_store::{Store, StoreOptions};
@@ -92,5 +93,24 @@ fn attest_exactly_the_notes_that_were_held_at_the_record_time() {
             *note,
             1
         )));
+    }
+}
+
+#[test]
+fn report_exactly_the_unspent_notes_after_every_block() {
+    let (model, directory) = (Model::new(5, 60), tempfile::tempdir().unwrap());
+    let (mut store, reader) =
+        Store::open_with(directory.path(), model.configuration.clone(), SMALL_OPTIONS).unwrap();
+    let mut ledger = Ledger::new(model.configuration.clone(), MemoryStorage::default());
+    let note_ids: Vec<_> = classify_notes(&model, 0).into_keys().collect();
+    for (_, block) in &model.blocks {
+        store.apply_block(block).and_then(|()| store.sync()).unwrap();
+        ledger.apply_block(block).unwrap();
+
+        let expected = note_ids.iter().map(|id| ledger.get_storage().has_note(id).unwrap()).collect();
+        assert_eq!(
+            reader.answer_query(&Query::Notes(note_ids.clone())).unwrap(),
+            Some(ReadResult::Notes(expected))
+        );
     }
 }

@@ -43,6 +43,7 @@ impl ClientLimits {
             && !self.refusals.is_excluded(context.now_ms, &pair)
     }
 
+    /// A request counts from its arrival, so that the budget does not show whether or when the dealer declined it.
     pub fn record_unfilled_request(&mut self, context: &Context, pair: Pair) {
         self.unfilled_requests.spend_tokens(context.now_ms, pair, get_unfilled_budget(context, pair.0), 1);
     }
@@ -72,7 +73,7 @@ impl ClientLimits {
 
     /// Returns whether the client may be shown whether `holding` covers `need`.
     ///
-    /// A client with notes that do not exist learns that from whether its order matches. It may learn the holding's
+    /// A client that spends its notes after a match learns that without trading. It may learn the holding's
     /// power of two. A need of the same power is a boundary request, and reveals one more bit.
     pub fn admit_need(
         &mut self,

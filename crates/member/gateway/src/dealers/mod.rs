@@ -22,6 +22,7 @@ pub(crate) use requests::VerifiedAsks;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Request, Response, messages::ToVenue};
 use vireo_protocol::{Nullifier, VenueId};
+use vireo_runtime::Budgets;
 use vireo_wallet::Need;
 
 use crate::{
@@ -103,6 +104,8 @@ pub(crate) struct Dealers {
     quote_expiries: BTreeSet<(u64, Digest, AccountIndex)>,
     /// When each waiting quote stops waiting and shares notes.
     share_times: BTreeSet<(u64, Digest, AccountIndex)>,
+    /// The forged requests that each decision node may still send in the name of each client.
+    forgery_budgets: Budgets<(PublicKey, PublicKey)>,
     exposures: Exposures,
     client_limits: ClientLimits,
     traded_requests: TradedRequests,

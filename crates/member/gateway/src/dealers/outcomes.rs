@@ -247,11 +247,10 @@ impl Dealers {
     }
 
     /// Frees the quote's notes, and answers every later request for it with a decline.
-    fn withdraw_quote(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
+    pub(super) fn withdraw_quote(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
         if let Some(answer) = self.find_answer(digest, dealer).filter(|answer| !answer.is_withdrawn) {
             (answer.is_withdrawn, answer.is_matched) = (true, false);
             self.release_notes(context, digest, dealer);
-            self.client_limits.record_unfilled_request(context, self.get_pair(digest, dealer));
         }
     }
 

@@ -210,8 +210,14 @@ impl Dealers {
         });
     }
 
+    /// Sends the quote, unless the kill switch was turned on while it was being signed.
     pub fn handle_signed_quote(&mut self, context: &mut Context, quote: SignedQuote) {
-        self.publish_response(context, &quote.digest, quote.dealer, quote.response);
+        let SignedQuote { digest, dealer, mut response } = quote;
+        if context.accounts[dealer].controls.is_kill_switch_on {
+            self.withdraw_quote(context, &digest, dealer);
+            response = create_decline(&context.accounts[dealer].keys, &digest);
+        }
+        self.publish_response(context, &digest, dealer, response);
     }
 
     pub fn handle_shortfall(
@@ -243,11 +249,6 @@ impl Dealers {
         dealer: AccountIndex,
         reason: DeclineReason,
     ) {
-        if !matches!(reason, DeclineReason::KillSwitch | DeclineReason::Suspended)
-            && self.requests.contains_key(digest)
-        {
-            self.client_limits.record_unfilled_request(context, self.get_pair(digest, dealer));
-        }
         let response = create_decline(&context.accounts[dealer].keys, digest);
         self.publish_response(context, digest, dealer, response);
         self.finish_waiting(context, digest, dealer, QuoteState::Declined(reason));

@@ -5,6 +5,7 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Market, Request, VerificationError, Verifier, check_request, messages::ToVenue};
 use vireo_protocol::{Configuration, VenueId};
 use vireo_prover::create_decline;
+use vireo_runtime::Budget;
 
 use super::{Answer, Ask, Dealers, OpenRequest, VenueReports};
 use crate::{
@@ -23,17 +24,22 @@ const EXPIRY_TOLERANCE_MS: u64 = 3_000;
 const MIN_EXPIRY_MARGIN_MS: u64 = 2_000;
 /// The requests of one job, which share a batch of signatures and openings.
 const MAX_ASKS_PER_JOB: usize = 64;
+/// A correct node forwards orders unverified, so its budget is for each client: no client can use up another's.
+const FORGERY_BUDGET: Budget = Budget { capacity: 8, period_ms: 60_000 };
 
 /// The valid ones of the `ask_count` asks of one job.
 pub(crate) struct VerifiedAsks {
     ask_count: usize,
     valid_asks: Vec<Ask>,
+    forged_asks: Vec<Ask>,
 }
 
 struct VerificationInputs<'a> {
     configuration: &'a Configuration,
     market: &'a Market,
     rng: &'a mut ChaCha12Rng,
+    /// Collects the asks whose errors no market update can explain.
+    forged_asks: Vec<Ask>,
 }
 
 fn verify_asks(inputs: &mut VerificationInputs, asks: &[Ask]) -> Result<(), VerificationError> {
@@ -54,6 +60,9 @@ fn select_valid_asks(inputs: &mut VerificationInputs, mut asks: Vec<Ask>) -> Vec
         Ok(()) => asks,
         Err(error) if asks.len() == 1 => {
             tracing::debug!(sender = %asks[0].sender, %error, "dropping an invalid request");
+            if matches!(error, VerificationError::InvalidSignature | VerificationError::InvalidOpening) {
+                inputs.forged_asks.append(&mut asks);
+            }
             Vec::new()
         }
         Err(_) => {
@@ -106,7 +115,9 @@ impl Dealers {
         let is_live =
             context.complete.is_some_and(|complete| complete.ledger_time_ms < authorization.expiry_ms);
         let is_self_trade = authorization.client == context.accounts[dealer].keys.get_account();
-        if !is_live || is_self_trade || !authorization.venues.contains(&venue) {
+        let has_budget =
+            self.forgery_budgets.has_token(context.now_ms, &(sender, authorization.client), FORGERY_BUDGET);
+        if !is_live || is_self_trade || !has_budget || !authorization.venues.contains(&venue) {
             return;
         }
         let digest = authorization.compute_digest(context.configuration.get_network_id());
@@ -148,16 +159,26 @@ impl Dealers {
         let (configuration, market) = (context.configuration.clone(), context.market.clone());
         context.spawn_jobs(&mut self.unverified_asks, MAX_ASKS_PER_JOB, move |asks, rng| {
             let ask_count = asks.len();
-            let mut inputs = VerificationInputs { configuration: &configuration, market: &market, rng };
+            let mut inputs = VerificationInputs {
+                configuration: &configuration,
+                market: &market,
+                rng,
+                forged_asks: Vec::new(),
+            };
             Completed::VerifiedAsks(VerifiedAsks {
                 ask_count,
                 valid_asks: select_valid_asks(&mut inputs, asks),
+                forged_asks: inputs.forged_asks,
             })
         });
     }
 
     pub fn handle_verified_asks(&mut self, context: &mut Context, asks: VerifiedAsks) {
         self.verifying_ask_count -= asks.ask_count;
+        for Ask { sender, request, .. } in asks.forged_asks {
+            let key = (sender, request.authorization.body.client);
+            self.forgery_budgets.spend_tokens(context.now_ms, key, FORGERY_BUDGET, 1);
+        }
         asks.valid_asks.into_iter().for_each(|ask| self.add_ask(context, ask));
     }
 
@@ -209,6 +230,8 @@ impl Dealers {
             if context.accounts[dealer].controls.is_kill_switch_on {
                 return self.decline_request(context, &digest, dealer, DeclineReason::KillSwitch);
             }
+            self.client_limits
+                .record_unfilled_request(context, (dealer, open.request.authorization.body.client));
             return context.emit_event(dealer, open.create_event(context, digest), None);
         };
         // A client that holds an order back from its second venue must not get a later look at the same quote.

@@ -14,6 +14,7 @@ mod retry;
 mod revocation;
 mod signing;
 mod terms;
+mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -60,6 +61,8 @@ enum Phase {
     /// Waits for a worker's signature, and for the sync of the attempt's expiry.
     Signing(Box<Signing>),
     Attempting(Box<Attempt>),
+    /// Has a verdict, and keeps its notes until the gateway has read the ledger up to this ledger time.
+    Unmatched(Failure, u64),
     /// Waits for the end of its lease.
     Failed,
 }
@@ -100,7 +103,12 @@ impl OpenOrder {
         match &self.phase {
             Phase::Delayed(due_ms) => Some(*due_ms),
             Phase::Attempting(attempt) => attempt.due_ms,
-            Phase::Queued | Phase::Reserving | Phase::Signing(_) | Phase::Failed | Phase::Restored => None,
+            Phase::Queued
+            | Phase::Reserving
+            | Phase::Signing(_)
+            | Phase::Unmatched(..)
+            | Phase::Failed
+            | Phase::Restored => None,
         }
     }
 }
@@ -352,6 +360,9 @@ impl Orders {
                     }
                     self.admission.record_congestion(context.now_ms);
                     self.retry_order(context, nullifier, 0);
+                }
+                &Phase::Unmatched(failure, verdict_ms) if verdict_ms <= ledger_time_ms => {
+                    self.apply_verdict(context, nullifier, failure)
                 }
                 Phase::Signing(signing) if signing.expiry_ms <= ledger_time_ms => {
                     self.retry_order(context, nullifier, 0)

@@ -13,10 +13,11 @@ use crate::{
 };
 
 /// A dealer is left out after the ledger has refused this many of its winning quotes. A correct dealer's quote is
-/// refused when it shared its notes, and then deserves to win the next attempt. Sharing takes a trade, so one that has
-/// not traded through this gateway is left out after the first refusal.
+/// refused when it shared its notes, and then deserves to win the next attempt.
 const MAX_DEALER_REFUSALS: usize = 6;
-/// Once less than this remains of an order's lifetime beyond the quote timeout, a dealer that has been refused for it
+/// The same for a dealer that has not traded through this gateway since it started, or near the deadline.
+const MIN_DEALER_REFUSALS: usize = 2;
+/// Once less than this remains of an order's lifetime beyond the quote timeout, a dealer that has been refused twice
 /// is excluded, so that the other dealers' quotes still have time to trade.
 const MIN_REPEAT_MARGIN_MS: u64 = 6_000;
 const MAX_INVALID_OUTCOMES: u32 = 3;
@@ -34,6 +35,8 @@ const MAX_BACKOFF_MS: u64 = 2_000;
 pub(super) struct RetryHistory {
     /// Whether the latest attempt lacked funds. That alone decides between [`Failure::Unfunded`] and the others.
     pub is_unfunded: bool,
+    /// Whether the latest attempt spent the output of a split that the ledger had yet to execute.
+    pub has_expected_inputs: bool,
     /// The dealer of each quote that the ledger has refused.
     refused_dealers: Vec<PublicKey>,
     invalid_count: u32,
@@ -57,16 +60,19 @@ impl RetryHistory {
         refusals: &RefusalHistory<PublicKey>,
         stored: &StoredOrder,
     ) -> Vec<PublicKey> {
+        let count_refusals =
+            |account: &PublicKey| self.refused_dealers.iter().filter(|other| *other == account).count();
         let has_attempts_left = |account: &PublicKey| {
-            let refusal_count = self.refused_dealers.iter().filter(|other| *other == account).count();
-            refusal_count == 0 || (refusal_count < MAX_DEALER_REFUSALS && refusals.has_traded(account))
+            let refusal_count = count_refusals(account);
+            refusal_count < MIN_DEALER_REFUSALS
+                || (refusal_count < MAX_DEALER_REFUSALS && refusals.has_traded(account))
         };
         let is_deadline_near =
             context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_REPEAT_MARGIN_MS
                 > stored.lifetime.deadline_ms;
         let is_excluded = |account: &PublicKey| {
             refusals.is_excluded(context.now_ms, account)
-                || (is_deadline_near && self.refused_dealers.contains(account))
+                || (is_deadline_near && count_refusals(account) >= MIN_DEALER_REFUSALS)
         };
         let (excluded, admitted): (Vec<_>, Vec<_>) =
             list_open_dealers(&context.market, &stored.client, &stored.order)
@@ -122,7 +128,7 @@ impl Orders {
                 history.disrupted_count += 1;
                 if !(is_timeout && was_disrupted) || history.disrupted_count > MAX_DISRUPTED_RETRIES {
                     let failure = history.select_failure(is_timeout);
-                    return self.fail_order(context, nullifier, failure);
+                    return self.defer_verdict(context, nullifier, failure);
                 }
             }
             AttemptOutcome::Invalid => {

@@ -89,6 +89,7 @@ impl Orders {
             expiry_ms,
             funding: account.create_funding(inputs),
         };
+        history.has_expected_inputs = !account.get_funds().are_on_ledger(inputs);
         history.is_unfunded = !is_funded(&context.market, order, limits, &draft.funding);
         self.unsigned_attempts.push(UnsignedAttempt {
             nullifier,

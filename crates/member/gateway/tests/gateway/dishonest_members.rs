@@ -97,6 +97,7 @@ fn withdraw_the_notes_of_an_order_that_gets_only_expired_quotes() {
 fn execute_no_quote_after_the_ledger_has_refused_its_order() {
     for delay_ms in [700, 3_000, 9_000] {
         let mut fixture = Fixture::with_instruction_nodes(3).fund_members();
+        fixture.pass_note_checks();
         let (split, funding) = fixture.create_unsubmitted_split(2 * MILLION);
         let order = fixture.sign_order(MILLION, "110", &DEALERS, &funding);
         fixture.send_to_coordinator(0, &order, 0);
@@ -118,18 +119,19 @@ fn exclude_a_dealer_whose_input_notes_never_existed() {
     fixture.change_quotes(DEALERS[1], |quote| quote.authorization.body.inputs[0].origin.output_index = 9_999);
 
     check_winner(&mut fixture, "a", MILLION, DEALERS[0]);
-    assert_eq!(fixture.count_refusals(), 1);
+    assert_eq!(fixture.count_refusals(), 2);
     for index in 0..6 {
         fixture.run_for(2_000);
         check_winner(&mut fixture, &format!("order-{index}"), MILLION, DEALERS[0]);
     }
 
-    assert_eq!((fixture.count_refusals(), list_requests(&fixture, DEALERS[1]).len()), (3, 3));
+    assert_eq!((fixture.count_refusals(), list_requests(&fixture, DEALERS[1]).len()), (5, 5));
 }
 
 #[test]
-fn exclude_a_client_whose_input_notes_never_existed() {
+fn exclude_a_client_whose_input_notes_the_ledger_refuses() {
     let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+    fixture.pass_note_checks();
     let (_, funding) = fixture.create_unsubmitted_split(2 * MILLION);
 
     for _ in 0..8 {
@@ -146,6 +148,7 @@ fn exclude_a_client_whose_input_notes_never_existed() {
 fn keep_the_best_quote_while_an_unfunded_order_matches_the_whole_inventory() {
     for delay_ms in (550..=850).chain(1_550..=1_850).step_by(10) {
         let mut fixture = Fixture::with_instruction_nodes(8).fund_members();
+        fixture.pass_note_checks();
         let (_, funding) = fixture.create_unsubmitted_split(20 * MILLION);
         let order = fixture.sign_order(10 * MILLION, "110", &[DEALERS[1], "dealer-2"], &funding);
         fixture.send_to_coordinator(0, &order, 0);

@@ -10,6 +10,7 @@ mod distributions;
 mod faults;
 mod fixture;
 mod migration;
+mod missing_notes;
 mod modified_gateway;
 mod oracles;
 mod order_ids;

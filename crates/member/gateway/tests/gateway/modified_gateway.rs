@@ -7,7 +7,11 @@ use vireo_market::{
     Order, Quote, Response,
     messages::{ToMember, ToVenue},
 };
-use vireo_protocol::{Event, Payment, PaymentKind, Side, Submission, VenueId, wire::Envelope};
+use vireo_protocol::{
+    Event, Payment, PaymentKind, Side, Submission, VenueId,
+    rpc::{LedgerResponse, ReadResult},
+    wire::Envelope,
+};
 use vireo_prover::{
     DraftLine, Funding, OrderDraft, PaymentDraft, PayoutDraft, create_payment, create_quote,
     open_payout_memo, testing::*,
@@ -21,6 +25,19 @@ pub const FAULTY_CLIENT: &str = "client-1";
 impl Fixture {
     pub fn count_refusals(&self) -> usize {
         self.count_events(|event| matches!(event, Event::InstructionRefused { .. }))
+    }
+
+    /// Makes venues find every note, as they do if its owner spends it just after their check.
+    pub fn pass_note_checks(&mut self) {
+        self.simulation.set_message_filter(|_, envelope| {
+            if let Ok(LedgerResponse::Read { request_id, result: ReadResult::Notes(answers) }) =
+                envelope.decode()
+            {
+                let result = ReadResult::Notes(vec![true; answers.len()]);
+                *envelope = Envelope::new(envelope.peer, &LedgerResponse::Read { request_id, result });
+            }
+            true
+        });
     }
 
     /// Makes `dealer` sign each quote anew, with the prices, inputs and expiry that `change_quote` gives it.

@@ -2,7 +2,7 @@
 
 use vireo_gateway::api::*;
 use vireo_market::messages::ToMember;
-use vireo_protocol::{Mode, wire::encode};
+use vireo_protocol::{Mode, Submission, wire::encode};
 use vireo_prover::testing::BOND_ID;
 
 use crate::fixture::*;
@@ -16,7 +16,9 @@ const MAX_TIME_DIFFERENCE_MS: u64 = 30;
 fn record_view(holding: u64, limit: &str, cash: u64, age_ms: u32) -> Vec<(Vec<u8>, u64)> {
     let mut fixture = Fixture::with_instruction_nodes(1);
     fixture.deposit_notes(DEALERS[1], BOND_ID, &[holding]);
-    let (_, funding) = fixture.create_unsubmitted_split(cash);
+    let (split, funding) = fixture.create_unsubmitted_split(cash);
+    fixture.committee.submit(&Submission::Payment(split));
+    fixture.run_for(200);
     for venue in 0..2 {
         let order = fixture.sign_order(MILLION, limit, &[DEALERS[1]], &funding);
         fixture.send_to_coordinator(venue, &order, age_ms);
@@ -53,10 +55,11 @@ fn show_the_same_verdicts_at_the_same_times_whatever_the_dealer_answers() {
 }
 
 #[test]
-fn hide_the_quotes_of_an_order_whose_notes_do_not_exist() {
+fn hide_the_quotes_of_an_order_whose_notes_the_ledger_refuses() {
     let byte_counts =
         [(MILLION, "99.75"), (MILLION, "111"), (1, "99.75")].map(|(rival_holding, rival_price)| {
             let mut fixture = Fixture::with_instruction_nodes(2);
+            fixture.pass_note_checks();
             fixture.deposit_notes(DEALERS[0], BOND_ID, &[rival_holding]);
             fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION]);
             fixture.prices.insert(DEALERS[0], rival_price);
@@ -96,9 +99,10 @@ fn show_only_the_losing_quotes_within_the_limit() {
     }
 }
 
-/// Returns the largest quantity for which an order on notes that do not exist matches, by bisection.
+/// Returns the largest quantity for which an order that never trades matches, by bisection.
 fn measure_holding(holding: u64) -> u64 {
     let mut fixture = Fixture::new(4);
+    fixture.pass_note_checks();
     // No refusal reaches the dealer, as if every order preceded the first one.
     fixture.is_instructing = false;
     fixture.deposit_notes(DEALERS[1], BOND_ID, &[holding]);

@@ -59,6 +59,12 @@ impl FaultyBehavior {
         self.draw_lie(Lie::Censorship, 1.0)
     }
 
+    /// At times reports all of `note_count` notes as unspent, or all as missing.
+    pub fn forge_notes(&mut self, note_count: usize) -> Option<ReadResult> {
+        self.draw_lie(Lie::ForgedRead, 0.8)
+            .then(|| ReadResult::Notes(vec![self.rng.random_bool(0.2); note_count]))
+    }
+
     pub fn answer_read(
         &mut self,
         history: &History,

@@ -6,11 +6,11 @@ use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use vireo_crypto::PublicKey;
 use vireo_ledger_access::{Grant, ReadPolicy};
 use vireo_ledger_rules::{BlockInput, ClaimSummary, ExecutedBlock, Ledger, MemoryStorage, StateTree};
-use vireo_mock_settlement::History;
+use vireo_mock_settlement::{History, read_notes};
 use vireo_protocol::{
     BondBalance, CertifiedHeader, EncodedSubmission, Nullifier,
     limits::SETTLEMENT_FAULT_BOUND,
-    rpc::{LedgerRequest, LedgerResponse, ReadRequest, ReadResult, SubmitStatus},
+    rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus},
     wire::{Channel, Envelope, Outbox},
 };
 use vireo_runtime::{Core, Effects, Priority, simulation::Startup};
@@ -280,6 +280,12 @@ impl SettlementNode {
     ) -> bool {
         let result = if !self.is_ready() && !DIRECTORY.configuration.settlement_nodes.contains(&reader) {
             Some(ReadResult::Unavailable)
+        } else if let Query::Notes(note_ids) = &request.query
+            && self.store.history.get_height() >= request.min_height
+        {
+            let forged =
+                self.faulty_behavior.as_mut().and_then(|behavior| behavior.forge_notes(note_ids.len()));
+            Some(forged.unwrap_or_else(|| read_notes(&self.store.ledger, note_ids)))
         } else if let Some(faulty_behavior) = &mut self.faulty_behavior {
             faulty_behavior.answer_read(&self.store.history, request, is_due)
         } else {

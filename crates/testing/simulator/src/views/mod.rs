@@ -194,7 +194,7 @@ fn hide_why_an_auction_had_no_trade_from_a_client_with_a_modified_gateway() {
 }
 
 #[test]
-fn hide_all_but_the_match_from_a_client_whose_notes_do_not_exist() {
+fn hide_the_match_from_a_client_whose_notes_do_not_exist() {
     let create_history = |price, other_price| {
         let auction = Auction::new("client-1", [("dealer-0", Some(price)), ("dealer-1", Some(other_price))]);
         History::new([OrderWithoutNotes { auction, cash_amount: NOTE_AMOUNT }])
@@ -202,9 +202,10 @@ fn hide_all_but_the_match_from_a_client_whose_notes_do_not_exist() {
     let histories = [
         create_history(PAR, PAR + 1),
         create_history(98 * PERCENT, 110 * PERCENT).with_note_amount(&DEALERS, OTHER_NOTE_AMOUNT),
+        create_history(PAR, PAR + 1).with_note_amount(&DEALERS, SMALL_NOTE_AMOUNT),
+        create_history(110 * PERCENT, 110 * PERCENT),
     ];
-    // Such a client does learn whether any quote was within its limit.
-    let control = create_history(PAR, PAR + 1).with_note_amount(&DEALERS, SMALL_NOTE_AMOUNT);
+    let control = History::new([Order(create_trade("client-1", "dealer-0"))]);
     check_views(&["client-1", "gateway-client-1"], &histories, 0, &control);
 }
 

@@ -30,8 +30,10 @@ fn refuse_invalid_orders_without_delaying_their_batch() {
     let invalid_digests: Vec<_> =
         invalid_auctions.iter().map(|auction| fixture.submit_order(auction, PROMPT_DEALERS)).collect();
     let valid_digests: Vec<_> = (0..5).map(|_| fixture.submit_bond_order(PROMPT_DEALERS)).collect();
-    fixture.wait_for_outcomes(150);
+    // An earlier refusal would show that a quote was within the limit.
+    fixture.wait_for_outcomes(700);
 
+    assert!(valid_digests.iter().all(|order_digest| fixture.orders[order_digest].latency_ms <= Some(150)));
     for order_digest in invalid_digests {
         assert!(matches!(fixture.orders[&order_digest].refusal, Some(OrderRefusal::Invalid { .. })));
     }

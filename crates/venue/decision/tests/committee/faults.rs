@@ -126,7 +126,12 @@ fn sign_the_derived_root_whatever_cash_commitments_are_proposed() {
         auctions.iter().flat_map(|auction| derive_trade(auction).unwrap().trade.cash).collect();
     let variants = [Vec::new(), cash.clone(), cash.iter().rev().copied().collect(), cash[..2].to_vec()];
     for (batch_id, cash) in (0..).zip(variants) {
-        let proposal = PeerMessage::Proposal { batch_id, auctions: auctions.clone(), cash };
+        let proposal = PeerMessage::Proposal {
+            batch_id,
+            auctions: auctions.clone(),
+            cash,
+            missing_notes: Default::default(),
+        };
         fixture.send(get_member_key(0), 1, &proposal);
         fixture.run_for(30);
     }
@@ -232,6 +237,7 @@ fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) 
             batch_id: 1,
             auctions: vec![Arc::new(omit_response(&auction, "dealer-1"))],
             cash: Vec::new(),
+            missing_notes: Default::default(),
         },
     ];
     lies.extend(

@@ -16,6 +16,7 @@ use vireo_market::{
 use vireo_mock_settlement::MemoryCommittee;
 use vireo_protocol::{
     Decision, DecisionCertificate, Parameters,
+    rpc::{LedgerResponse, ReadResult},
     wire::{Channel, Envelope, Message},
 };
 use vireo_prover::{
@@ -131,6 +132,13 @@ impl Fixture {
             if let Ok(message) = envelope.decode() {
                 recorded_messages.borrow_mut().push((*sender, envelope.peer, message));
             }
+            // The scripted orders' deposits are not submitted, so the settlement nodes are scripted to have them.
+            if let Ok(LedgerResponse::Read { request_id, result: ReadResult::Notes(answers) }) =
+                envelope.decode()
+            {
+                let result = ReadResult::Notes(vec![true; answers.len()]);
+                *envelope = Envelope::new(envelope.peer, &LedgerResponse::Read { request_id, result });
+            }
             current_tamper.borrow_mut()(sender, envelope)
         });
         let client_gateway = get_gateway_key("client-0");
@@ -199,6 +207,7 @@ impl Fixture {
             batch_id,
             auctions: auctions.iter().cloned().map(Arc::new).collect(),
             cash: Vec::new(),
+            missing_notes: Default::default(),
         };
         for member in (0..7).filter(|member| *member != coordinator) {
             self.send(get_member_key(coordinator), member, &proposal);

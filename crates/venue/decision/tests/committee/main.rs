@@ -5,5 +5,6 @@ mod certification;
 mod defence;
 mod faults;
 mod fixture;
+mod funding;
 mod losses;
 mod quotas;

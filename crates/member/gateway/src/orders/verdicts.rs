@@ -1,0 +1,32 @@
+//! Accepts a venue's verdict only if the attempt's notes were on the ledger throughout its auction.
+//!
+//! A venue gives an order with a missing note the same verdict as one without a quote, so only the wallet tells them apart.
+
+use vireo_protocol::Nullifier;
+
+use super::{Orders, Phase, terms::validate_hosted_order};
+use crate::{api::Failure, context::Context};
+
+impl Orders {
+    pub(super) fn defer_verdict(&mut self, context: &Context, nullifier: Nullifier, failure: Failure) {
+        let verdict_ms = context.estimate_ledger_time_ms();
+        self.replace_phase(nullifier, Phase::Unmatched(failure, verdict_ms));
+        self.expiries.insert((verdict_ms, nullifier));
+    }
+
+    pub(super) fn apply_verdict(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
+        let order = &self.orders[&nullifier];
+        let are_unspent = context.accounts[order.account].get_funds().are_on_ledger(&order.inputs);
+        if are_unspent && !order.history.has_expected_inputs {
+            self.fail_order(context, nullifier, failure);
+        } else if are_unspent
+            && validate_hosted_order(context, order.account, &order.stored.order)
+                .is_ok_and(|limits| limits == order.limits)
+        {
+            // Other notes could be those of another split in progress.
+            self.start_attempt(context, nullifier, &order.inputs.clone());
+        } else {
+            self.retry_order(context, nullifier, 0);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Faulty nodes cannot end a funded order by calling its notes missing.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use vireo_decision::peer::PeerMessage;
+use vireo_protocol::{
+    Nullifier,
+    limits::SETTLEMENT_FAULT_BOUND,
+    list_input_nullifiers,
+    rpc::{LedgerResponse, ReadResult},
+    wire::Envelope,
+};
+
+use crate::fixture::*;
+
+#[test]
+fn send_no_verdict_on_a_coordinators_word_that_a_note_is_missing() {
+    let mut fixture = Fixture::new(1);
+    fixture.silence_member(0);
+    let auction = fixture.create_auction();
+    let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
+    let order = auction.order.get_authorization();
+    let note_ids = list_input_nullifiers(order.client, &order.inputs).chain([Nullifier([1; 32])]);
+    for (batch_id, note_id) in (0..).zip(note_ids) {
+        let (auctions, missing_notes) = (vec![Arc::new(auction.clone())], [(order_digest, note_id)].into());
+        let proposal = PeerMessage::Proposal { batch_id, auctions, cash: Vec::new(), missing_notes };
+        (1..7).for_each(|member| fixture.send(get_member_key(0), member, &proposal));
+    }
+
+    fixture.wait_for_outcomes(1_000);
+
+    assert!(fixture.orders[&order_digest].verdicts.is_empty());
+    fixture.assert_best_quote_won(order_digest);
+}
+
+#[test]
+fn match_although_the_first_five_settlement_nodes_to_answer_deny_the_notes_or_are_silent() {
+    for is_delivered in [true, false] {
+        let (mut fixture, mut faulty_nodes) = (Fixture::new(2), BTreeSet::new());
+        fixture.set_tamper(move |sender, envelope| {
+            let Ok(LedgerResponse::Read { request_id, result: ReadResult::Notes(answers) }) =
+                envelope.decode()
+            else {
+                return true;
+            };
+            faulty_nodes.extend((faulty_nodes.len() < SETTLEMENT_FAULT_BOUND).then_some(*sender));
+            let is_correct = !faulty_nodes.contains(sender);
+            let result = ReadResult::Notes(vec![is_correct; answers.len()]);
+            *envelope = Envelope::new(envelope.peer, &LedgerResponse::Read { request_id, result });
+            is_correct || is_delivered
+        });
+        let order_digest = fixture.submit_bond_order(PROMPT_DEALERS);
+
+        fixture.wait_for_outcomes(500);
+
+        fixture.assert_best_quote_won(order_digest);
+    }
+}
