@@ -1,5 +1,8 @@
 //! A settlement node is replaced, and every node restarts, while a replay trades on real processes.
 
+#[path = "reconfiguration/bond_conventions.rs"]
+mod bond_conventions;
+mod http;
 #[path = "reconfiguration/market.rs"]
 mod market;
 #[path = "reconfiguration/reference_data.rs"]

@@ -119,6 +119,8 @@ class BondTerms(_Output):
     first_coupon_date: date | None
     penultimate_coupon_date: date | None
     ex_dividend_days: int
+    min_denomination: Decimal | None
+    denomination_increment: Decimal | None
 
 
 class Instrument(_Output):

@@ -122,7 +122,8 @@ impl UpdateDescriber<'_> {
     }
 }
 
-fn describe_instrument(Instrument { id, currency, kind }: &Instrument) -> String {
+fn describe_instrument(instrument: &Instrument) -> String {
+    let Instrument { id, currency, kind } = instrument;
     let BondInstrument {
         coupon_percent,
         coupon_frequency,
@@ -132,6 +133,8 @@ fn describe_instrument(Instrument { id, currency, kind }: &Instrument) -> String
         first_coupon_date,
         penultimate_coupon_date,
         ex_dividend_days,
+        min_denomination,
+        denomination_increment,
         calendar: _,
     } = match kind {
         InstrumentKind::Fx { base_currency } => return format!("{id}: {base_currency} against {currency}"),
@@ -141,6 +144,9 @@ fn describe_instrument(Instrument { id, currency, kind }: &Instrument) -> String
         first_coupon_date.map(|date| format!(", first coupon on {date}")),
         penultimate_coupon_date.map(|date| format!(", penultimate coupon on {date}")),
         (*ex_dividend_days > 0).then(|| format!(", ex-dividend for {ex_dividend_days} business days")),
+        min_denomination.map(|face| format!(", minimum face {}", instrument.format_quantity(face.get()))),
+        denomination_increment
+            .map(|face| format!(", in increments of {}", instrument.format_quantity(face.get()))),
     ];
     format!(
         "{id}: {coupon_percent}% bond in {currency}, {coupon_frequency} coupons a year, {day_count}, from {issue_date} \

@@ -172,6 +172,7 @@ fn parse_row(row: &Row, market: &Market, client: &MemberId) -> Result<(NewOrder,
             row.parse_number(column, |text| instrument.parse_price(text))
         })?,
     };
+    instrument.check_denomination(line.quantity).map_err(|error| row.create_value_error(QUANTITY, error))?;
     let dealers = select_dealers(market, client, &split_names(market, row.get_cell(DEALERS)))
         .map_err(|reason| row.create_error(DEALERS, reason))?;
     let mode = row.parse_optional(MODE, |column| row.parse_keyword(column))?.unwrap_or(Mode::Proven);

@@ -22,7 +22,9 @@ pub fn describe_state(state: &OrderState) -> (&'static str, String) {
         OrderState::Failed { failure, is_final } => {
             let (name, cause) = match failure {
                 Failure::NoTrade => ("no_trade", "no quote within the limit"),
-                Failure::Unfunded => ("unfunded", "the settled holdings do not cover the order"),
+                Failure::Unfunded => {
+                    ("unfunded", "the settled holdings do not cover the order, whose lines are not netted")
+                }
                 Failure::Refused => ("refused", "the venues refused every attempt"),
                 Failure::Duplicate => ("duplicate", "an earlier order with this id has traded"),
                 Failure::Expired => ("expired", "the lifetime ended before an auction had an outcome"),

@@ -47,7 +47,7 @@ pub struct SubmitArguments {
     /// buy or sell
     #[arg(long, value_parser = Side::parse_keyword)]
     side: Side,
-    /// A bond's ISIN or instrument id, or a currency pair
+    /// A bond's ISIN, CUSIP or instrument id, or a currency pair
     #[arg(long, value_name = "ID")]
     instrument: String,
     /// A bond's face, or an amount of the base currency
@@ -183,6 +183,9 @@ fn parse_order(
             .map_err(|error| InvalidArgument::new("--quantity", error))?,
         limit_price: limit_price.map_err(|error| InvalidArgument::new("--limit", error))?,
     };
+    instrument
+        .check_denomination(line.quantity)
+        .map_err(|error| InvalidArgument::new("--quantity", error))?;
     let names: Vec<_> = arguments.dealers.iter().map(String::as_str).collect();
     let dealers =
         select_dealers(market, member, &names).map_err(|reason| InvalidArgument::new("--dealer", reason))?;

@@ -1,7 +1,7 @@
 //! Resolves the names and amounts that a user types against the market file.
 
 use vireo_gateway::api::MAX_ID_BYTES;
-use vireo_market::{Asset, Instrument, Market, Member, MemberId, MemberRole, parse_amount};
+use vireo_market::{Asset, Instrument, LookupError, Market, Member, MemberId, MemberRole, parse_amount};
 use vireo_protocol::limits::MAX_QUOTES_PER_ORDER;
 use vireo_tables::normalize_id;
 
@@ -17,18 +17,18 @@ fn find_ignoring_case<'a, T>(items: &'a [T], text: &str, get_name: impl Fn(&T) -
 }
 
 fn find_instrument<'a>(market: &'a Market, text: &str) -> Result<&'a Instrument, String> {
-    let exact_match = text.parse().ok().and_then(|id| market.get_instrument(&id));
-    let instrument =
-        exact_match.or_else(|| find_ignoring_case(&market.instruments, text, |item| item.id.as_str()));
-    instrument.ok_or_else(|| match isin::parse_loose(text) {
+    let instrument = (market.resolve_instrument(text))
+        .or_else(|error| find_ignoring_case(&market.instruments, text, |item| item.id.as_str()).ok_or(error));
+    instrument.map_err(|lookup_error| match isin::parse_loose(text) {
         Err(error) if text.len() == ISIN_LENGTH && text.is_ascii() => {
             format!("it is not a valid ISIN ({error})")
         }
-        _ => "it is not listed in the market file".to_owned(),
+        _ if lookup_error == LookupError::NotListed => "it is not listed in the market file".to_owned(),
+        _ => format!("it {lookup_error}"),
     })
 }
 
-/// Refuses an unlisted or suspended instrument, an invalid ISIN and a matured bond.
+/// Refuses an unlisted or suspended instrument, an invalid ISIN or CUSIP, and a matured bond.
 pub fn find_tradable_instrument<'a>(market: &'a Market, text: &str) -> Result<&'a Instrument, String> {
     let instrument = find_instrument(market, text)?;
     market.check_tradable(instrument, market.settlement_date).map_err(|error| error.to_string())?;
@@ -78,7 +78,7 @@ pub fn parse_id(text: &str) -> Result<String, String> {
 
 #[derive(clap::Args)]
 pub struct AmountArguments {
-    /// A currency code, or a bond's ISIN or instrument id
+    /// A currency code, or a bond's ISIN, CUSIP or instrument id
     #[arg(long)]
     asset: String,
     /// In major units, or a bond's face, without a thousands separator

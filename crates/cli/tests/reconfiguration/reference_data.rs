@@ -17,7 +17,7 @@ const HEADER: &str = "instrument_id,kind,currency,coupon_percent,coupon_frequenc
 const BOND: &str = "ZZ0000000032";
 const CLIENT_GATEWAY: &str = "gateway-client-0";
 
-fn start_sandbox(extra_instrument_count: usize) -> TestNetwork {
+pub fn start_sandbox(extra_instrument_count: usize) -> TestNetwork {
     let (directory, mut spec) = (TestDirectory::for_member("client-1"), create_sandbox_spec(Profile::Small));
     let bond = spec.instruments[0].clone();
     let create_bond = |index| Instrument { id: format!("NOTE-{index}").parse().unwrap(), ..bond.clone() };

@@ -1,6 +1,6 @@
 //! Bond terms and accrued interest. The year fraction is exact, and the amount is rounded once.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{fmt, num::NonZeroU64, str::FromStr, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::{ToSpan, civil};
@@ -33,6 +33,12 @@ pub struct BondInstrument {
     /// The seller keeps a coupon if the trade settles this many business days before it, or later. 0 for never.
     #[serde(default)]
     pub ex_dividend_days: u8,
+    /// The smallest face of a trade, in minor units.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_denomination: Option<NonZeroU64>,
+    /// The face of a trade exceeds `min_denomination` by a multiple of this, in minor units.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub denomination_increment: Option<NonZeroU64>,
     /// Not a term: a [`Market`](crate::Market) attaches its own to each bond that has `ex_dividend_days`. Without
     /// one, every weekday is a business day.
     #[serde(skip)]
@@ -65,6 +71,8 @@ impl BondInstrument {
             first_coupon_date: None,
             penultimate_coupon_date: None,
             ex_dividend_days: 0,
+            min_denomination: None,
+            denomination_increment: None,
             calendar: None,
         }
     }

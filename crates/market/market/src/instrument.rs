@@ -34,6 +34,7 @@ impl InstrumentKind {
     const BOND_TAG: u8 = 0;
     const FX_TAG: u8 = 1;
     const BOND_WITH_SCHEDULE_TAG: u8 = 2;
+    const BOND_WITH_DENOMINATION_TAG: u8 = 3;
 }
 
 impl BorshSerialize for InstrumentKind {
@@ -45,6 +46,13 @@ impl BorshSerialize for InstrumentKind {
         let terms =
             (bond.coupon_percent, bond.coupon_frequency, bond.day_count, bond.issue_date, bond.maturity_date);
         let schedule = (bond.first_coupon_date, bond.penultimate_coupon_date, bond.ex_dividend_days);
+        let denomination = (bond.min_denomination, bond.denomination_increment);
+        if denomination != (None, None) {
+            return borsh::to_writer(
+                writer,
+                &(Self::BOND_WITH_DENOMINATION_TAG, terms, schedule, denomination),
+            );
+        }
         match bond.find_schedule_field() {
             None => borsh::to_writer(writer, &(Self::BOND_TAG, terms)),
             Some(_) => borsh::to_writer(writer, &(Self::BOND_WITH_SCHEDULE_TAG, terms, schedule)),
@@ -56,14 +64,22 @@ impl BorshDeserialize for InstrumentKind {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
             Self::FX_TAG => Ok(Self::Fx { base_currency: Currency::deserialize_reader(reader)? }),
-            tag @ (Self::BOND_TAG | Self::BOND_WITH_SCHEDULE_TAG) => {
+            tag @ (Self::BOND_TAG | Self::BOND_WITH_SCHEDULE_TAG | Self::BOND_WITH_DENOMINATION_TAG) => {
                 let (rate, frequency, day_count, issue_date, maturity_date) =
                     BorshDeserialize::deserialize_reader(reader)?;
                 let mut bond = BondInstrument::new(rate, frequency, day_count, issue_date, maturity_date);
-                if tag == Self::BOND_WITH_SCHEDULE_TAG {
+                if tag != Self::BOND_TAG {
                     (bond.first_coupon_date, bond.penultimate_coupon_date, bond.ex_dividend_days) =
                         BorshDeserialize::deserialize_reader(reader)?;
+                }
+                if tag == Self::BOND_WITH_SCHEDULE_TAG {
                     bond.find_schedule_field().ok_or(io::ErrorKind::InvalidData)?;
+                } else if tag == Self::BOND_WITH_DENOMINATION_TAG {
+                    (bond.min_denomination, bond.denomination_increment) =
+                        BorshDeserialize::deserialize_reader(reader)?;
+                    bond.min_denomination
+                        .or(bond.denomination_increment)
+                        .ok_or(io::ErrorKind::InvalidData)?;
                 }
                 Ok(Self::Bond(bond))
             }
@@ -97,7 +113,7 @@ pub enum InstrumentError {
     NeedsCoupons { field: &'static str },
     #[error("instrument_id {id} is a number that a spreadsheet has rounded; format the column as text")]
     IdIsRoundedNumber { id: InstrumentId },
-    #[error("instrument_id {id} has the form of an ISIN, but a wrong check digit")]
+    #[error("instrument_id {id} has the form of an ISIN or a CUSIP, but a wrong check digit")]
     WrongCheckDigit { id: InstrumentId },
 }
 

@@ -8,6 +8,7 @@ mod currency;
 mod date;
 mod day_count;
 mod decimal;
+mod denomination;
 mod directory;
 mod distribution;
 mod instrument;
@@ -19,6 +20,7 @@ mod quote;
 mod ranking;
 mod reference;
 mod schedule;
+mod security_id;
 mod verifier;
 
 pub use accrued::{BondInstrument, CouponFrequency, CouponRate, MAX_EX_DIVIDEND_DAYS};
@@ -31,6 +33,7 @@ pub use day_count::DayCount;
 pub use decimal::{
     DecimalError, MAX_AMOUNT, PRICE_SCALE, PRICE_SCALE_DIGITS, compute_principal, format_amount, parse_amount,
 };
+pub use denomination::DenominationError;
 pub use directory::*;
 pub use distribution::Distribution;
 pub use instrument::{Instrument, InstrumentError, InstrumentKind};
@@ -40,6 +43,7 @@ pub use publication::PricePublication;
 pub use quote::*;
 pub use ranking::{CurrencyValue, RankedLine, open_scores, pad_scores};
 pub use reference::*;
+pub use security_id::{LookupError, is_cusip};
 pub use text_encoding::ParseError;
 pub use verifier::*;
 use vireo_identity::text_encoding;

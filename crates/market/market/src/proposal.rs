@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use crate::{
     Asset, Calendar, CommittedUpdate, CouponFrequency, CouponRate, Instrument, InstrumentError,
     InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, UpdateError, is_scientific_notation,
+    security_id::is_mistyped_cusip,
 };
 
 /// The longest roll of the date. Every mistyped month or year exceeds it.
@@ -22,6 +23,10 @@ impl Instrument {
         }
         let InstrumentKind::Bond(bond) = &self.kind else { return Ok(()) };
         if let Err(isin::Error::IncorrectCheckDigit { .. }) = isin::parse_loose(id.as_str()) {
+            return Err(InstrumentError::WrongCheckDigit { id });
+        }
+        // Nine digits may also be a Euroclear common code, which has another check digit.
+        if is_mistyped_cusip(id.as_str()) && id.as_str().contains(char::is_alphabetic) {
             return Err(InstrumentError::WrongCheckDigit { id });
         }
         if bond.coupon_frequency == CouponFrequency::Zero && bond.coupon_percent != CouponRate::default() {

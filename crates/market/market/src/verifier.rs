@@ -33,6 +33,10 @@ pub enum VerificationError {
     InvalidInstrument(usize),
     #[error("line index {0} has a zero quantity or the wrong accrued interest")]
     InvalidAmounts(usize),
+    #[error(
+        "line index {0} has a quantity that breaks the bond's min_denomination or denomination_increment"
+    )]
+    InvalidDenomination(usize),
     #[error("currency_values does not list the currency of each line of the package")]
     InvalidCurrencyValues,
     #[error("a price is zero, or the total cash exceeds the largest amount")]
@@ -77,6 +81,9 @@ pub fn check_request(market: &Market, request: &Request, venue: VenueId) -> Resu
             .ok_or(VerificationError::InvalidInstrument(index))?;
         let is_accrued_exact = instrument.compute_accrued(line.quantity, date) == Ok(line.accrued);
         ensure(line.quantity > 0 && is_accrued_exact, VerificationError::InvalidAmounts(index))?;
+        instrument
+            .check_denomination(line.quantity)
+            .or(Err(VerificationError::InvalidDenomination(index)))?;
     }
     Ok(())
 }

@@ -1,10 +1,10 @@
 //! Reads an instrument file.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, num::NonZeroU64, path::Path};
 
 use vireo_market::{
-    BondInstrument, Collar, CouponFrequency, CouponRate, DayCount, Instrument, InstrumentError, InstrumentId,
-    InstrumentKind, MAX_EX_DIVIDEND_DAYS, ReferencePrice,
+    BondInstrument, Collar, CouponFrequency, CouponRate, Currency, DayCount, DecimalError, Instrument,
+    InstrumentError, InstrumentId, InstrumentKind, MAX_EX_DIVIDEND_DAYS, ReferencePrice, parse_amount,
 };
 
 use crate::{
@@ -25,7 +25,9 @@ const MATURITY_DATE: Column = Column::optional("maturity_date", ColumnKind::Date
 const FIRST_COUPON_DATE: Column = Column::optional("first_coupon_date", ColumnKind::Date);
 const PENULTIMATE_COUPON_DATE: Column = Column::optional("penultimate_coupon_date", ColumnKind::Date);
 const EX_DIVIDEND_DAYS: Column = Column::optional("ex_dividend_days", ColumnKind::Amount);
-const BOND_COLUMNS: [Column; 8] = [
+const MIN_DENOMINATION: Column = Column::optional("min_denomination", ColumnKind::Amount);
+const DENOMINATION_INCREMENT: Column = Column::optional("denomination_increment", ColumnKind::Amount);
+const BOND_COLUMNS: [Column; 10] = [
     COUPON_PERCENT,
     COUPON_FREQUENCY,
     DAY_COUNT,
@@ -34,9 +36,11 @@ const BOND_COLUMNS: [Column; 8] = [
     FIRST_COUPON_DATE,
     PENULTIMATE_COUPON_DATE,
     EX_DIVIDEND_DAYS,
+    MIN_DENOMINATION,
+    DENOMINATION_INCREMENT,
 ];
 pub const INSTRUMENTS_FILE: &str = "instruments.csv";
-pub const INSTRUMENT_COLUMNS: [Column; 14] = [
+pub const INSTRUMENT_COLUMNS: [Column; 16] = [
     INSTRUMENT_ID,
     KIND,
     CURRENCY,
@@ -51,6 +55,8 @@ pub const INSTRUMENT_COLUMNS: [Column; 14] = [
     EX_DIVIDEND_DAYS,
     REFERENCE_PRICE,
     COLLAR_PERCENT,
+    MIN_DENOMINATION,
+    DENOMINATION_INCREMENT,
 ];
 
 /// The values of the `kind` column.
@@ -179,6 +185,12 @@ fn parse_bond(row: &Row<'_>) -> Result<BondInstrument, InputError> {
     let ex_dividend_days = row.parse_optional(EX_DIVIDEND_DAYS, |column| {
         row.parse_integer(column, 0..=MAX_EX_DIVIDEND_DAYS.into())
     })?;
+    let minor_digits = row.parse_value::<Currency>(CURRENCY)?.get_minor_digits();
+    let parse_face = |column| {
+        row.parse_number(column, |text| {
+            NonZeroU64::new(parse_amount(text, minor_digits)?).ok_or(DecimalError::Zero)
+        })
+    };
     Ok(BondInstrument {
         coupon_percent: coupon_percent.unwrap_or_default(),
         coupon_frequency,
@@ -189,6 +201,8 @@ fn parse_bond(row: &Row<'_>) -> Result<BondInstrument, InputError> {
         penultimate_coupon_date: row
             .parse_optional(PENULTIMATE_COUPON_DATE, |column| row.parse_date(column))?,
         ex_dividend_days: ex_dividend_days.unwrap_or(0) as u8,
+        min_denomination: row.parse_optional(MIN_DENOMINATION, parse_face)?,
+        denomination_increment: row.parse_optional(DENOMINATION_INCREMENT, parse_face)?,
         calendar: None,
     })
 }

@@ -44,7 +44,10 @@ pub fn load_reference_prices(
     let schema = [INSTRUMENT_ID, Column { is_required: true, ..REFERENCE_PRICE }, COLLAR_PERCENT];
     let mut prices = BTreeMap::new();
     Table::open_with_options(path, &schema, options)?.visit_rows(|row| {
-        let instrument = &market.instruments[ids.resolve_id(row, INSTRUMENT_ID)? as usize];
+        let instrument = match market.resolve_instrument(row.get_cell(INSTRUMENT_ID)) {
+            Ok(instrument) => instrument,
+            Err(_) => &market.instruments[ids.resolve_id(row, INSTRUMENT_ID)? as usize],
+        };
         let stated = StatedPrice::parse_row(row, instrument)?;
         let current_collar = market.get_reference_price(&instrument.id).map(|price| price.collar_percent);
         let price = ReferencePrice {

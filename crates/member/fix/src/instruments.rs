@@ -3,7 +3,7 @@
 use std::{collections::HashMap, fmt::Display};
 
 use jiff::civil;
-use vireo_market::{Instrument, InstrumentId, InstrumentKind, Market};
+use vireo_market::{Instrument, InstrumentId, InstrumentKind, LookupError, Market, is_cusip};
 use vireo_protocol::Side;
 
 use crate::codec::{Body, tag};
@@ -67,10 +67,10 @@ impl Instruments {
         Self { pairs }
     }
 
-    /// `name` is an instrument id or a currency pair.
-    pub fn find_instrument<'a>(&self, market: &'a Market, name: &str) -> Option<&'a Instrument> {
-        let listed = name.parse().ok().and_then(|id| market.get_instrument(&id));
-        listed.or_else(|| market.get_instrument(self.pairs.get(name)?.as_ref()?))
+    /// `name` is an instrument id, a CUSIP or a currency pair.
+    pub fn find_instrument<'a>(&self, market: &'a Market, name: &str) -> Result<&'a Instrument, LookupError> {
+        let find_pair = || market.get_instrument(self.pairs.get(name)?.as_ref()?);
+        market.resolve_instrument(name).or_else(|error| find_pair().ok_or(error))
     }
 }
 
@@ -78,8 +78,12 @@ impl Body {
     /// Names the instrument `id`, also if the market no longer lists it.
     pub(crate) fn add_instrument(self, market: &Market, tags: InstrumentTags, id: &InstrumentId) -> Self {
         let pair = market.get_instrument(id).and_then(format_pair);
-        // The sources are ISIN and exchange symbol.
-        let source = if isin::validate(id.as_str()).is_ok() { '4' } else { '8' };
+        // The sources are ISIN, CUSIP and exchange symbol.
+        let source = match id.as_str() {
+            id if isin::validate(id).is_ok() => '4',
+            id if pair.is_none() && is_cusip(id) => '1',
+            _ => '8',
+        };
         self.add_field(tags[0], pair.as_deref().unwrap_or(NO_SYMBOL))
             .add_field(tags[1], id)
             .add_field(tags[2], source)

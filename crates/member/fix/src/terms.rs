@@ -149,12 +149,22 @@ pub(crate) fn decode_instrument<'a>(
     let [symbol_tag, id_tag, source_tag] = tags.instrument;
     let name =
         fields.get_identifier(if fields.find_text(id_tag)?.is_some() { id_tag } else { symbol_tag })?;
-    let instrument = (context.instruments.find_instrument(&context.market, name)).ok_or_else(|| {
-        TermsError::Refused(OrderRejectReason::UnknownSymbol, format!("instrument {name} is not listed"))
+    let is_cusip = fields.find_text(source_tag)? == Some("1");
+    let find_instrument = |name| context.instruments.find_instrument(&context.market, name);
+    let instrument = if is_cusip { context.market.resolve_cusip(name) } else { find_instrument(name) };
+    let instrument = instrument.map_err(|error| {
+        TermsError::Refused(OrderRejectReason::UnknownSymbol, format!("instrument {name} {error}"))
     })?;
     let (id, pair) = (instrument.id.as_str(), format_pair(instrument));
-    check_value(fields, symbol_tag, &Vec::from_iter(pair.as_deref().into_iter().chain([id, NO_SYMBOL])))?;
-    check_value(fields, source_tag, if isin::validate(id).is_ok() { &["4", "8"] } else { &["8"] })?;
+    if fields
+        .find_text(symbol_tag)?
+        .is_some_and(|symbol| symbol != NO_SYMBOL && find_instrument(symbol) != Ok(instrument))
+    {
+        check_value(fields, symbol_tag, &Vec::from_iter(pair.as_deref().into_iter().chain([id, NO_SYMBOL])))?;
+    }
+    if !is_cusip {
+        check_value(fields, source_tag, if isin::validate(id).is_ok() { &["4", "8"] } else { &["8"] })?;
+    }
     check_value(fields, tags.currency, &[get_dealt_currency(instrument)])?;
     check_value(fields, tags.price_type, &[get_price_type(instrument)])?;
     match &instrument.kind {

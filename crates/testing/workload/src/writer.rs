@@ -106,10 +106,18 @@ impl Workload {
                 (bond.issue_date, bond.maturity_date, bond.first_coupon_date, bond.penultimate_coupon_date),
                 (bond.ex_dividend_days > 0).then_some(bond.ex_dividend_days),
                 price_cells,
+                [bond.min_denomination, bond.denomination_increment]
+                    .map(|face| face.map(|face| instrument.format_quantity(face.get()))),
             )),
-            InstrumentKind::Fx { base_currency } => {
-                writer.serialize((id, Kind::Fx.get_keyword(), currency, base_currency, [""; 8], price_cells))
-            }
+            InstrumentKind::Fx { base_currency } => writer.serialize((
+                id,
+                Kind::Fx.get_keyword(),
+                currency,
+                base_currency,
+                [""; 8],
+                price_cells,
+                [""; 2],
+            )),
         }
     }
 }

@@ -1,4 +1,5 @@
 mod codec;
+mod conventions;
 mod dictionary;
 mod faults;
 mod fixture;

@@ -104,6 +104,7 @@ fn validate_line(configuration: &Configuration, market: &Market, line: &NewOrder
     if !(1..=MAX_AMOUNT).contains(&line.quantity) {
         return Err(format!("quantity must be from 1 to {MAX_AMOUNT} minor units"));
     }
+    instrument.check_denomination(line.quantity).map_err(|error| error.to_string())?;
     if line.limit_price == Some(0) {
         return Err("limit_price must be positive".to_owned());
     }

@@ -28,8 +28,8 @@ pub(super) struct NewDeposit {
 
 impl NewDeposit {
     pub fn parse(self, market: &Market) -> Result<api::NewDeposit> {
-        let amount = parse_asset_amount(market, &self.asset, &self.amount)?;
-        Ok(api::NewDeposit { deposit_id: self.deposit_id, member: self.member_id, asset: self.asset, amount })
+        let (asset, amount) = parse_asset_amount(market, &self.asset, &self.amount)?;
+        Ok(api::NewDeposit { deposit_id: self.deposit_id, member: self.member_id, asset, amount })
     }
 }
 

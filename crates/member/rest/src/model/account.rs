@@ -52,11 +52,14 @@ impl Balances {
     }
 }
 
-pub(crate) fn parse_asset_amount(market: &Market, asset: &Asset, text: &str) -> Result<u64> {
+/// Returns the listed asset that `name` names, and `text` in its minor units.
+pub(crate) fn parse_asset_amount(market: &Market, name: &Asset, text: &str) -> Result<(Asset, u64)> {
+    let asset =
+        market.resolve_asset(name).map_err(|error| Error::for_field("asset", format!("{name} {error}")))?;
     let minor_digits = market
-        .get_minor_digits(asset)
+        .get_minor_digits(&asset)
         .ok_or_else(|| Error::for_field("asset", format!("{asset} is not listed")))?;
-    parse_amount(text, minor_digits).map_err(|error| Error::for_field("amount", error))
+    Ok((asset, parse_amount(text, minor_digits).map_err(|error| Error::for_field("amount", error))?))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -79,9 +82,9 @@ pub(crate) struct NewTransfer {
 
 impl NewTransfer {
     pub fn parse(self, market: &Market) -> Result<NewPayment> {
-        let amount = parse_asset_amount(market, &self.asset, &self.amount)?;
+        let (asset, amount) = parse_asset_amount(market, &self.asset, &self.amount)?;
         let action = PaymentAction::Transfer { payee: self.payee, amount };
-        Ok(NewPayment { payment_id: self.payment_id, asset: self.asset, action, reference: self.reference })
+        Ok(NewPayment { payment_id: self.payment_id, asset, action, reference: self.reference })
     }
 }
 
@@ -103,9 +106,9 @@ pub(crate) struct NewWithdrawal {
 
 impl NewWithdrawal {
     pub fn parse(self, market: &Market) -> Result<NewPayment> {
-        let action =
-            PaymentAction::Withdraw { amount: parse_asset_amount(market, &self.asset, &self.amount)? };
-        Ok(NewPayment { payment_id: self.payment_id, asset: self.asset, action, reference: self.reference })
+        let (asset, amount) = parse_asset_amount(market, &self.asset, &self.amount)?;
+        let action = PaymentAction::Withdraw { amount };
+        Ok(NewPayment { payment_id: self.payment_id, asset, action, reference: self.reference })
     }
 }
 

@@ -78,7 +78,7 @@ impl Limits {
                     entry.max_price.as_deref(),
                 )?,
             };
-            if limits.instruments.insert(entry.instrument, bounds).is_some() {
+            if limits.instruments.insert(instrument.id.clone(), bounds).is_some() {
                 return Err(Error::for_field(field, format!("instrument {} is listed twice", instrument.id)));
             }
         }

@@ -1,5 +1,7 @@
 //! Reference data.
 
+use std::num::NonZeroU64;
+
 use serde::Serialize;
 use utoipa::ToSchema;
 use vireo_market::{InstrumentKind, Market, MemberRole};
@@ -61,6 +63,12 @@ pub(crate) struct BondTerms {
     pub penultimate_coupon_date: Option<String>,
     /// From this many business days before a coupon, the seller keeps it and accrued interest is negative.
     pub ex_dividend_days: u8,
+    /// The smallest face of an order line.
+    #[schema(required)]
+    pub min_denomination: Option<String>,
+    /// The face of an order line must exceed `min_denomination` by a multiple of this.
+    #[schema(required)]
+    pub denomination_increment: Option<String>,
 }
 
 /// A bond has `bond`, and a currency pair has `base_currency`.
@@ -90,6 +98,7 @@ impl Instrument {
         let reference = market.get_reference_price(&instrument.id);
         let (bond, base_currency) = match &instrument.kind {
             InstrumentKind::Bond(bond) => {
+                let format_face = |face: NonZeroU64| instrument.format_quantity(face.get());
                 let terms = BondTerms {
                     coupon_percent: bond.coupon_percent.to_string(),
                     coupons_per_year: bond.coupon_frequency.into(),
@@ -99,6 +108,8 @@ impl Instrument {
                     first_coupon_date: bond.first_coupon_date.map(|date| date.to_string()),
                     penultimate_coupon_date: bond.penultimate_coupon_date.map(|date| date.to_string()),
                     ex_dividend_days: bond.ex_dividend_days,
+                    min_denomination: bond.min_denomination.map(format_face),
+                    denomination_increment: bond.denomination_increment.map(format_face),
                 };
                 (Some(terms), None)
             }

@@ -92,7 +92,8 @@ impl Price {
 }
 
 fn find_instrument<'a>(market: &'a Market, field: &str, id: &InstrumentId) -> Result<&'a ListedInstrument> {
-    market.get_instrument(id).ok_or_else(|| Error::for_field(field, format!("instrument {id} is not listed")))
+    (market.resolve_instrument(id.as_str()))
+        .map_err(|error| Error::for_field(field, format!("instrument {id} {error}")))
 }
 
 fn parse_price(instrument: &ListedInstrument, field: &str, text: Option<&str>) -> Result<Option<u64>> {

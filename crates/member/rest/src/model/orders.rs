@@ -22,6 +22,7 @@ mirror_enum!(Party = vireo_protocol::Party { Client, Dealer });
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct NewOrderLine {
+    /// An instrument id, or a bond's CUSIP.
     #[schema(value_type = String, example = "ZZ0000000016")]
     instrument: InstrumentId,
     side: Side,
@@ -79,7 +80,7 @@ impl NewOrderLine {
         let field = format!("lines[{index}]");
         let instrument = find_instrument(market, &field, &self.instrument)?;
         Ok(api::NewOrderLine {
-            instrument: self.instrument,
+            instrument: instrument.id.clone(),
             side: self.side.into(),
             quantity: (instrument.parse_quantity(&self.quantity))
                 .map_err(|error| Error::for_field(format!("{field}.quantity"), error))?,
@@ -143,7 +144,7 @@ pub(crate) enum OrderStatus {
 }
 
 /// - `no_trade`: every dealer declined, or quoted outside a limit or beyond the client's funds.
-/// - `unfunded`: the client's settled holdings do not cover the order.
+/// - `unfunded`: the client's settled holdings do not cover the order. One line's proceeds cannot fund another line.
 /// - `refused`: the venues refused every attempt.
 /// - `duplicate`: an order with this id traded so long ago that the gateway no longer indexes it.
 /// - `expired`: the order's lifetime ended before an auction had an outcome.
