@@ -162,6 +162,8 @@ fn hide_other_trades_and_the_dealers_holdings_from_a_client() {
         create_history(create_trade("client-0", "dealer-1"), PAR),
         create_history(create_other_trade("client-2", "dealer-2"), PAR)
             .with_note_amount(&DEALERS, OTHER_NOTE_AMOUNT),
+        create_history(create_other_trade("client-0", "dealer-0"), PAR),
+        create_history(create_trade("client-0", "dealer-0"), PAR),
     ];
     check_views(
         &["client-1", "gateway-client-1"],

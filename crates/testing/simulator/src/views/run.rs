@@ -6,9 +6,9 @@ use vireo_crypto::{Blinding, Opening, PublicKey};
 use vireo_gateway::api::{Call, EventCursor, EventKind, EventPoll, GatewayRequest, GatewayResponse, Reply};
 use vireo_market::messages::{ToVenue, get_coordinator_index};
 use vireo_protocol::{
-    Event, Nullifier, Output,
+    Event, Nullifier, Output, PaymentKind,
     limits::SETTLEMENT_NODE_COUNT,
-    rpc::{LedgerRequest, PublicRecord, ReadRequest},
+    rpc::{LedgerRequest, PublicRecord, Query, ReadRequest},
     wire::Envelope,
 };
 use vireo_prover::Funding;
@@ -23,7 +23,7 @@ use crate::{
     Counters, Plan,
     adversary::{list_challenge_messages, sign_order},
     application::Request,
-    directory::{ASSETS, DIRECTORY, GATEWAYS, OPERATOR, get_key, get_member, parse_literal},
+    directory::{ASSETS, DIRECTORY, GATEWAYS, OPERATOR, get_key, get_member, get_name, parse_literal},
     network::{STEP_MS, start_settlement_nodes, start_trading_nodes},
     oracle::{Oracle, SharedOracle},
     plan::create_rng,
@@ -197,13 +197,27 @@ impl Run<'_> {
         if oracle.has_open_claims() {
             messages = list_challenge_messages(claims, header.ledger_time_ms + ACTION_INTERVAL_MS);
         }
+        let deposits = events.iter().filter_map(|event| match event {
+            Event::PaymentApplied(effects) if effects.kind == PaymentKind::Deposit => Some(effects),
+            _ => None,
+        });
+        let notes = deposits.flat_map(|effects| effects.list_payout_notes()).flat_map(|(_, notes)| notes);
+        let notes_query = Query::Notes(notes.map(|note| note.compute_nullifier()).collect());
         drop(oracle);
         messages.push((get_key(OPERATOR), Request::Supply.create_envelope(0)));
-        for (query, request_id) in list_queries(&nullifiers, header.height - 1).into_iter().zip(1 << 62..) {
+        for (query, request_id) in
+            list_queries(&nullifiers, header.height - 1).into_iter().chain([notes_query]).zip(1 << 62..)
+        {
+            // A decision node may ask about any note, but can name only those that members have shown to it.
+            let is_about_notes = matches!(query, Query::Notes(_));
+            let readers = self
+                .observers
+                .iter()
+                .filter(|key| !is_about_notes || !get_name(key).starts_with("decision-"));
             let request =
                 LedgerRequest::Read(ReadRequest { request_id, min_height: 1, max_wait_ms: 0, query });
             let envelope = Envelope::new(DIRECTORY.configuration.settlement_nodes[1], &request);
-            messages.extend(self.observers.iter().map(|key| (*key, envelope.clone())));
+            messages.extend(readers.map(|key| (*key, envelope.clone())));
         }
         messages.into_iter().for_each(|(sender, envelope)| self.simulation.send_message(sender, envelope));
     }

@@ -18,8 +18,8 @@ use vireo_protocol::{
 
 use crate::directory::{ASSETS, DIRECTORY, find_name, get_name, parse_literal};
 
-/// A shorter field is a number or a text.
-const MIN_OPAQUE_BYTES: usize = 16;
+/// No number in a history is longer, apart from its sign extension. A record holds its digests as 64-bit words.
+const MAX_NUMBER_BYTES: usize = 6;
 
 #[derive(Default)]
 pub struct View {
@@ -80,11 +80,12 @@ impl View {
         };
         let text =
             str::from_utf8(bytes).ok().filter(|text| text.len() > 4 && !text.contains(char::is_control));
-        // A 128-bit amount has a sign extension, which tells it from a salt.
-        let is_amount = bytes.len() == 16 && (bytes.ends_with(&[0; 6]) || bytes.ends_with(&[0xff; 6]));
+        let extension = bytes.get(MAX_NUMBER_BYTES..).unwrap_or_default();
+        let is_number = bytes.len() <= size_of::<u128>()
+            && [0, 0xff].iter().any(|sign| extension.iter().all(|byte| byte == sign));
         if let Some(text) = name.or(ASSETS.into_iter().find(is_asset)).or(text) {
             text.to_owned()
-        } else if bytes.len() < MIN_OPAQUE_BYTES || is_amount {
+        } else if is_number {
             bytes.iter().rfold(0, |number, byte| number << 8 | u128::from(*byte)).to_string()
         } else {
             let next_index = self.opaque_indexes.len();
