@@ -19,7 +19,7 @@ use vireo_tables::{
 };
 
 use crate::{
-    change::save_changes,
+    change::{roll_schedule::advance_market, save_changes},
     connection::{MemberArguments, NetworkArguments, NetworkFiles, read_signing_key},
     output::{InvalidArgument, OutputFormat, check_absent, print_text},
 };
@@ -87,7 +87,15 @@ pub async fn run_command(command: MarketCommand) -> Result<()> {
             network.update_configuration().await?;
             save_changes(&network)?;
             let client = network.connect_as_member(&caller.member).await?;
-            let market = client.update_market(network.load_market()?).await?;
+            let market = network.load_market()?;
+            // The gateway's updates come without the scheduled rolls between them.
+            let fetched = client.update_market(market.clone()).await?;
+            let updates = fetched.history.updates[market.history.updates.len()..].iter();
+            let updates: Vec<_> = updates.map(|committed| committed.update.clone()).collect();
+            let market = advance_market(&network, market, &updates).await?;
+            let publication = fetched.history.publication.clone();
+            let market =
+                publication.and_then(|publication| market.apply_publication(publication)).unwrap_or(market);
             UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;
             print_market(&market, format)
         }
@@ -177,10 +185,13 @@ fn print_market(market: &Market, format: OutputFormat) -> Result<()> {
     let suspended_members: Vec<_> =
         market.members.iter().filter(|member| member.is_suspended).map(|member| member.id.as_str()).collect();
     let (update_count, member_count, instrument_count) =
-        (market.get_sequence(), market.members.len(), market.instruments.len());
+        (market.get_update_count(), market.members.len(), market.instruments.len());
     let published_at =
         market.history.publication.as_ref().map(|latest| format_time(latest.published_unix_ms));
+    let next_roll_at = market.get_next_roll_unix_ms().map(format_time);
     let json = json!({
+        "next_roll_at": next_roll_at,
+        "rolls": market.history.rolls,
         "update_count": update_count,
         "settlement_date": market.settlement_date,
         "member_count": member_count,
@@ -197,6 +208,7 @@ fn print_market(market: &Market, format: OutputFormat) -> Result<()> {
     let lines = [
         ("Updates:", update_count.to_string()),
         ("Settlement date:", market.settlement_date.to_string()),
+        ("Next roll:", next_roll_at.unwrap_or("not scheduled".to_owned())),
         ("Instruments:", instrument_count.to_string()),
         ("Members:", member_count.to_string()),
         (

@@ -6,14 +6,16 @@ use anyhow::{Context, Result, bail};
 use vireo_ceremony::{Layout, NodeDescriptor, read_descriptor, read_member_descriptors};
 use vireo_crypto::{Digest, PublicKey, SigningKey};
 use vireo_market::{
-    CommittedUpdate, Date, InstrumentId, Market, MarketChange, MarketUpdate, MemberId, TimeZone,
-    list_market_commitments,
+    Date, InstrumentId, Market, MarketChange, MarketUpdate, MemberId, TimeZone, list_market_commitments,
 };
-use vireo_market_sync::{Delivery, MarketStore, UpdatesFile, read_market};
+use vireo_market_sync::{Delivery, read_market};
 use vireo_protocol::{ChangeAction, Configuration};
 use vireo_runtime::Role;
 
-use super::listings::{InstrumentFileArguments, ListingArguments};
+use super::{
+    listings::{InstrumentFileArguments, ListingArguments},
+    roll_schedule::{ScheduleArguments, advance_market},
+};
 use crate::{connection::NetworkFiles, market::create_publisher, output::InvalidArgument};
 
 #[derive(clap::Subcommand)]
@@ -40,6 +42,8 @@ pub enum MarketProposal {
     ReinstateInstrument { id: InstrumentId },
     /// Roll the business date, to which interest accrues, to a business day at most 28 days later
     RollDate { date: Date },
+    /// Let the business date roll by itself
+    ScheduleRolls(ScheduleArguments),
     /// Change the market's time zone or holidays
     ChangeCalendar {
         /// An IANA name, such as Europe/London
@@ -65,7 +69,7 @@ fn load_market_at(network: &NetworkFiles, change_count: u32) -> Result<(Market, 
         .filter(|change| matches!(change.action, ChangeAction::ChangeMarket { .. }))
         .map(|change| change.number)
         .collect();
-    if let Some(number) = numbers.get(market.get_sequence() as usize) {
+    if let Some(number) = numbers.get(market.get_update_count() as usize) {
         bail!(
             "this directory lacks the market update of change {number}; run `vireo change submit` on that \
              change's file, or `vireo market fetch`"
@@ -127,6 +131,7 @@ impl MarketProposal {
                 );
             }
             Self::SetPricePublisher { key } => vec![MarketChange::SetPricePublisher(key)],
+            Self::ScheduleRolls(arguments) => vec![arguments.create_change(&market)?],
             Self::RollDate { date } => {
                 vec![MarketChange::RollDate { previous_date: market.settlement_date, settlement_date: date }]
             }
@@ -143,7 +148,7 @@ impl MarketProposal {
 /// Fails if change `number` with `update` would have no effect, or if this directory could not publish it.
 pub(super) fn check_update(network: &NetworkFiles, number: u32, update: &MarketUpdate) -> Result<()> {
     let (market, index) = load_market_at(network, number.saturating_sub(1))?;
-    if number > network.configuration.get_change_count() && market.get_sequence() == index {
+    if number > network.configuration.get_change_count() && market.get_update_count() == index {
         market.check_update(update)?;
     }
     Ok(())
@@ -157,13 +162,9 @@ pub(super) async fn publish_update(
     number: u32,
     update: MarketUpdate,
 ) -> Result<(usize, usize)> {
-    let (configuration, (mut market, index)) = (&network.configuration, load_market_at(network, number - 1)?);
-    if market.get_sequence() == index {
-        let commitment = list_market_commitments(configuration).nth(index as usize);
-        let (_, ledger_time_ms) = commitment.expect("the change is final");
-        market = market.apply_update(&CommittedUpdate { ledger_time_ms, update });
-    }
-    UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;
+    let (market, index) = load_market_at(network, number - 1)?;
+    let update = (market.get_update_count() == index).then_some(update);
+    let market = advance_market(network, market, update.as_slice()).await?;
     let publisher = create_publisher(network, SigningKey::generate(&mut rand::rng()));
     let Delivery { stored_count, holder_count } = (publisher.send_updates(&market, index).await)
         .with_context(|| {

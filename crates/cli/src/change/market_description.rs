@@ -66,6 +66,9 @@ impl UpdateDescriber<'_> {
                 "let key {key} alone publish reference prices, collars and currency values; if it replaces another \
                  key, discard the present ones"
             ),
+            MarketChange::SetRollSchedule(schedule) => {
+                super::roll_schedule::describe_schedule(schedule, self.market)
+            }
             MarketChange::SetTimeZone(time_zone) => format!("set the time zone to {time_zone}"),
             MarketChange::AddHoliday(date) => format!("add the holiday {date}"),
             MarketChange::RemoveHoliday(date) => format!("remove the holiday {date}"),

@@ -4,6 +4,7 @@ mod listings;
 mod market;
 mod market_description;
 mod proposal;
+pub mod roll_schedule;
 
 use std::path::{Path, PathBuf};
 
@@ -123,6 +124,7 @@ async fn propose_change(ProposeArguments { output, network, kind }: ProposeArgum
     let mut network = network.load_network()?;
     network.update_configuration().await?;
     save_changes(&network)?;
+    roll_schedule::save_rolls(&network).await?;
     let ((action, addresses), update) = match kind {
         ProposalKind::Ledger(proposal) => (proposal.create_action(&network)?, None),
         ProposalKind::Market(proposal) => {
@@ -177,6 +179,7 @@ async fn submit_change(SubmitArguments { files, network, format }: SubmitArgumen
     let (number, mut ledger) = (signed.change.number, network.update_configuration().await?);
     (network.configuration.check_signed_change(&signed))
         .with_context(|| format!("{} is invalid", files[0].display()))?;
+    roll_schedule::save_rolls(&network).await?;
     update.iter().try_for_each(|update| check_update(&network, number, update))?;
     network.configuration = ledger.submit_change(&signed).await?;
     save_changes(&network)?;
@@ -201,6 +204,7 @@ async fn list_changes(ListArguments { network, format }: ListArguments) -> Resul
     let mut network = network.load_network()?;
     network.update_configuration().await?;
     save_changes(&network)?;
+    roll_schedule::save_rolls(&network).await?;
     format.print_table(create_change_table(&network.configuration), &["digest"])
 }
 

@@ -83,3 +83,46 @@ fn pay_a_coupon_and_redeem_a_bond_with_one_command_each() {
     test.run_vireo("history export --output history.bin");
     test.run_vireo("audit history.bin --genesis net/genesis.json");
 }
+
+#[test]
+fn roll_through_a_week_and_record_a_coupon_from_one_signed_schedule() {
+    let test = TestNetwork::start();
+    fs::write(test.get_path("instruments.csv"), INSTRUMENTS).unwrap();
+    test.apply_change("list-instruments instruments.csv");
+    let deposit = "issuer deposit --id note --to dealer-1 --asset NOTE --amount 3000";
+    wait_until(|| test.create_command(deposit).output().unwrap().status.success());
+    let propose = "change propose --output refused.json schedule-rolls";
+    test.check_error(
+        &format!("{propose} --at 2020-01-01T00:00:00Z"),
+        2,
+        "expected a time in the next 28 days",
+    );
+    test.check_error(
+        &format!("{propose} --daily-at 17:00 --settlement-days 9"),
+        2,
+        "settlement_days of at most 5",
+    );
+    test.apply_change("roll-date 2027-01-18");
+
+    test.network.kill_node(DEALER_GATEWAY).unwrap();
+    let start = jiff::Timestamp::now();
+    let times = [4, 5, 6, 7, 8].map(|seconds| (start + jiff::SignedDuration::from_secs(seconds)).to_string());
+    test.apply_change(&format!("schedule-rolls --at {}", times.join(",")));
+    wait_until(|| test.read_json("market show", 0)["settlement_date"] == "2027-01-25");
+    test.apply_change("roll-date 2027-01-27");
+
+    let names = [DEALER_GATEWAY, ISSUER, "decision-0-0"];
+    names.iter().for_each(|name| test.replace_data(name, || ()));
+    let read_rolls = |name: &str| {
+        let text = test.read_file(&format!("net/nodes/{name}/data/market-updates.json"));
+        serde_json::from_str::<Value>(&text).unwrap()["scheduled_rolls"].take()
+    };
+    assert_eq!(read_rolls(GATEWAY).as_array().unwrap().len(), 5);
+    names
+        .into_iter()
+        .chain(["decision-0-1"])
+        .for_each(|name| assert_eq!(read_rolls(name), read_rolls(GATEWAY), "{name}"));
+    assert_eq!(test.read_json("market fetch", 0)["settlement_date"], "2027-01-27");
+    test.run_vireo("issuer pay-coupon --instrument NOTE --date 2027-01-20");
+    test.wait_for_distribution(json!(["coupon-NOTE-2027-01-20", "45.00", "0.00"]));
+}

@@ -12,6 +12,8 @@ use crate::{
 };
 
 /// A time zone of the IANA database, such as `Europe/London`. The default is `UTC`.
+///
+/// Its rules are the executable's and not the host's, so that all nodes of one release compute the same roll times.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TimeZone {
     name: Arc<str>,
@@ -34,7 +36,7 @@ impl FromStr for TimeZone {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let rules = (tz::TimeZone::get(text).ok().filter(|rules| !rules.is_unknown()))
+        let rules = (tz::TimeZoneDatabase::bundled().get(text).ok().filter(|rules| !rules.is_unknown()))
             .ok_or_else(|| ParseError::new("time_zone", text, "an IANA name such as Europe/London"))?;
         Ok(Self { name: text.into(), rules })
     }
@@ -59,6 +61,20 @@ pub struct Calendar {
 impl Calendar {
     pub fn is_business_day(&self, date: Date) -> bool {
         !date.is_weekend() && !self.holidays.contains(&date)
+    }
+
+    /// Returns the date `day_count` business days after `date`, or before it if that is negative.
+    pub fn add_business_days(&self, date: Date, day_count: i32) -> Option<Date> {
+        let Some(index) = day_count.unsigned_abs().checked_sub(1) else { return Some(date) };
+        let dates = date.0.series(jiff::Span::new().days(day_count.signum())).skip(1).map(Date);
+        dates.filter(|date| self.is_business_day(*date)).nth(index as usize)
+    }
+
+    /// A local time that occurs twice is its first occurrence, and one that is skipped moves forward by the gap.
+    pub(crate) fn compute_unix_ms(&self, date: Date, hour: u8, minute: u8) -> Option<u64> {
+        let time = jiff::civil::Time::new(hour.try_into().ok()?, minute.try_into().ok()?, 0, 0).ok()?;
+        let timestamp = self.time_zone.rules.to_timestamp(date.0.to_datetime(time)).ok()?;
+        timestamp.as_millisecond().try_into().ok()
     }
 }
 

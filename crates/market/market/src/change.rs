@@ -12,7 +12,7 @@ use vireo_protocol::{ChangeAction, Configuration, wire::encode};
 
 use crate::{
     Asset, Date, Instrument, InstrumentId, MAX_ROLL_DAYS, Market, MarketError, MarketSpec, Member, MemberId,
-    PricePublication, ReferencePrice, TimeZone,
+    PricePublication, ReferencePrice, RollSchedule, ScheduledRoll, TimeZone,
 };
 
 /// The bound on an encoded [`MarketUpdate`]: about 4,000 members or 5,000 instruments.
@@ -58,6 +58,7 @@ pub enum MarketChange {
     SetTimeZone(TimeZone),
     AddHoliday(Date),
     RemoveHoliday(Date),
+    SetRollSchedule(RollSchedule),
 }
 
 /// Changes that apply together or not at all.
@@ -114,6 +115,12 @@ pub struct MarketHistory {
     pub superseded_terms: BTreeMap<InstrumentId, Vec<SupersededTerms>>,
     #[serde(skip)]
     pub publication: Option<Arc<PricePublication>>,
+    /// Without the instants that have passed.
+    #[serde(skip)]
+    pub roll_schedule: RollSchedule,
+    /// Those of `rolls` that a schedule has caused.
+    #[serde(skip)]
+    pub scheduled_rolls: Vec<ScheduledRoll>,
 }
 
 /// An instrument as it was before a correction or a change of the holidays.
@@ -148,6 +155,11 @@ pub enum UpdateError {
     NotBusinessDay(Date),
     #[error("holiday {holiday} must be after the market's settlement_date {settlement_date}")]
     PastHoliday { holiday: Date, settlement_date: Date },
+    #[error(
+        "a roll schedule requires a time from 00:00 to 23:59, and settlement_days of at most {}",
+        crate::MAX_SETTLEMENT_DAYS
+    )]
+    InvalidRollSchedule,
     #[error("{0} is not a holiday")]
     UnknownHoliday(Date),
     #[error("instrument {0} is not listed")]
@@ -238,6 +250,10 @@ impl MarketSpec {
                     (self.reference_data, self.history.publication) = Default::default();
                 }
             }
+            MarketChange::SetRollSchedule(schedule) => {
+                schedule.validate()?;
+                self.history.roll_schedule = schedule.clone();
+            }
             MarketChange::SetTimeZone(time_zone) => self.calendar.time_zone = time_zone.clone(),
             &(MarketChange::AddHoliday(holiday) | MarketChange::RemoveHoliday(holiday))
                 if holiday <= self.settlement_date =>
@@ -277,8 +293,12 @@ impl Market {
         list_market_commitments(configuration).count() > self.history.updates.len()
     }
 
-    /// Returns the number of updates that this market has applied.
+    /// Returns the number of updates and scheduled rolls that this market has applied. All nodes apply them in one order.
     pub fn get_sequence(&self) -> u64 {
+        self.get_update_count() + self.history.scheduled_rolls.len() as u64
+    }
+
+    pub fn get_update_count(&self) -> u64 {
         self.history.updates.len() as u64
     }
 

@@ -72,10 +72,11 @@ pub enum MarketError {
 }
 
 /// A validated and indexed [`MarketSpec`].
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(try_from = "MarketSpec")]
 pub struct Market {
-    spec: MarketSpec,
+    pub(crate) spec: MarketSpec,
+    pub(crate) next_roll_unix_ms: Option<u64>,
     member_indexes_by_id: HashMap<MemberId, usize>,
     member_indexes_by_account: HashMap<PublicKey, usize>,
     dealer_indexes: Vec<usize>,
@@ -130,6 +131,7 @@ impl TryFrom<MarketSpec> for Market {
             dealer_indexes: (0..spec.members.len())
                 .filter(|&index| spec.members[index].role == MemberRole::Dealer)
                 .collect(),
+            next_roll_unix_ms: spec.compute_next_roll_unix_ms(),
             spec,
             member_indexes_by_id,
             member_indexes_by_account,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use vireo_crypto::Digest;
 use vireo_market::{
     Auction, CommittedUpdate, Date, Instrument, InstrumentKind, MarketChange, MarketError, MarketSpec,
-    MarketUpdate, Member, ROLL_OVERLAP_MS, UpdateError, VerificationError, Verifier,
+    MarketUpdate, Member, ROLL_OVERLAP_MS, RollSchedule, ScheduledRoll, UpdateError, VerificationError,
+    Verifier,
 };
 use vireo_protocol::{GenesisSpec, Side};
 use vireo_prover::{
@@ -177,4 +178,31 @@ fn refuse_an_order_while_its_instrument_is_suspended() {
     assert_eq!(verify_auction(&mut network, &auction), Err(VerificationError::InvalidInstrument(0)));
     apply_changes(&mut network, vec![MarketChange::ReinstateInstrument(BOND_ID.parse().unwrap())]);
     assert_eq!(verify_auction(&mut network, &auction), Ok(()));
+}
+
+#[test]
+fn end_each_business_date_at_the_local_time_across_a_weekend_a_holiday_and_daylight_saving() {
+    for (settlement_days, expected_times) in [
+        (0, ["2027-03-12T22:30:00Z", "2027-03-16T21:30:00Z", "2027-03-17T21:30:00Z"]),
+        (1, ["2027-03-11T22:30:00Z", "2027-03-12T22:30:00Z", "2027-03-16T21:30:00Z"]),
+    ] {
+        let mut network = TestNetwork::default();
+        let changes = vec![
+            create_roll(&network, "2027-03-12"),
+            MarketChange::SetTimeZone("America/New_York".parse().unwrap()),
+            MarketChange::AddHoliday("2027-03-15".parse().unwrap()),
+            MarketChange::SetRollSchedule(RollSchedule::Daily { hour: 17, minute: 30, settlement_days }),
+        ];
+        apply_changes(&mut network, changes);
+        let rolls = [ScheduledRoll { update_count: 1, ledger_time_ms: ROLL_TIME_MS }; 2];
+        for (index, expected_date) in ["2027-03-12", "2027-03-16", "2027-03-17"].into_iter().enumerate() {
+            let market = network.market.as_ref().clone().replay_history(&[], &rolls[..index]);
+            let time =
+                jiff::Timestamp::from_millisecond(market.get_next_roll_unix_ms().unwrap() as i64).unwrap();
+            assert_eq!(
+                [market.settlement_date.to_string(), time.to_string()],
+                [expected_date, expected_times[index]]
+            );
+        }
+    }
 }

@@ -4,6 +4,7 @@
 //! behind each digest, and [`Publisher`] is how it first reaches the nodes. [`Joining`] delays the start of
 //! a venue node until a change gives it a slot.
 
+mod header_reader;
 mod joining;
 mod market;
 mod messages;

@@ -1,10 +1,10 @@
-//! Obtains the plaintext of each market update that the ledger commits to, and passes the result to a core.
+//! Obtains the plaintext of each market update that the ledger commits to, adds the scheduled rolls, and passes the result to a core.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng, seq::IteratorRandom};
 use vireo_crypto::{PublicKey, Secret};
-use vireo_market::{CommittedUpdate, Market, MarketUpdate, list_market_commitments};
+use vireo_market::{Market, MarketUpdate, RollResolver, list_market_commitments};
 use vireo_metrics::Report;
 use vireo_protocol::{
     Configuration, Header,
@@ -12,7 +12,7 @@ use vireo_protocol::{
 };
 use vireo_runtime::{Core, Effects, Input};
 
-use crate::{MarketMessage, MarketStore};
+use crate::{MarketMessage, MarketStore, header_reader::HeaderReader};
 
 /// The operator who submits an update also sends it to every node, so a first fetch would usually be too early.
 const FIRST_FETCH_DELAY_MS: u64 = 50;
@@ -23,10 +23,17 @@ const FETCH_PEER_COUNT: usize = 3;
 const FETCHES_PER_WARNING: u64 = 30;
 /// The ledger does not announce price publications, so a node that has missed one finds it only by asking.
 const PUBLICATION_POLL_INTERVAL_MS: u64 = 10_000;
+/// The interval between reads of the latest header, from the expected time of a roll until a header follows it.
+const ROLL_POLL_INTERVAL_MS: u64 = 100;
 
 /// A core that works under a market, and follows the ledger's configuration.
 pub trait MarketCore: Core {
     fn get_configuration(&self) -> &Arc<Configuration>;
+
+    /// Returns the highest header that the core has verified.
+    fn get_latest_header(&self) -> Option<&Header> {
+        self.get_ledger_header()
+    }
 
     /// Continues under `market`, which is a later state of the current one.
     fn set_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<Self::Completion>);
@@ -62,6 +69,12 @@ pub struct MarketFollower<C> {
     next_fetch_ms: Option<u64>,
     fetch_count: u64,
     next_poll_ms: u64,
+    resolver: RollResolver,
+    header_reader: HeaderReader,
+    /// The height of the core's header that `resolver` last got.
+    observed_height: u64,
+    /// When the next scheduled roll is expected to be due.
+    next_roll_ms: Option<u64>,
 }
 
 impl<C: MarketCore> MarketFollower<C> {
@@ -84,6 +97,10 @@ impl<C: MarketCore> MarketFollower<C> {
             next_fetch_ms: None,
             fetch_count: 0,
             next_poll_ms: 0,
+            resolver: RollResolver::default(),
+            header_reader: HeaderReader::default(),
+            observed_height: 0,
+            next_roll_ms: None,
         }
     }
 
@@ -118,13 +135,14 @@ impl<C: MarketCore> MarketFollower<C> {
             }
             _ => return,
         }
-        let (sequence, published_unix_ms) = (self.market.get_sequence(), self.market.get_published_unix_ms());
+        let (sequence, published_unix_ms) =
+            (self.market.get_update_count(), self.market.get_published_unix_ms());
         effects.outbox.send(envelope.peer, &MarketMessage::Stored { sequence, published_unix_ms });
     }
 
     fn answer_fetch(&self, peer: PublicKey, first_index: u64, published_unix_ms: u64, outbox: &mut Outbox) {
         let may_read = || self.market.price_publisher == Some(peer) || self.is_holder(&peer);
-        if first_index < self.market.get_sequence() && may_read() {
+        if first_index < self.market.get_update_count() && may_read() {
             outbox.send(peer, &MarketMessage::from_market(&self.market, first_index));
         }
         if let Some(publication) = &self.market.history.publication
@@ -143,16 +161,65 @@ impl<C: MarketCore> MarketFollower<C> {
         updates: Vec<MarketUpdate>,
         effects: &mut Effects<C::Completion>,
     ) {
-        let sequence = self.market.get_sequence();
+        let sequence = self.market.get_update_count();
         let Some(known_count) = sequence.checked_sub(first_index) else { return };
-        let commitments = list_market_commitments(self.core.get_configuration()).skip(sequence as usize);
-        let verified_updates = (updates.into_iter().skip(known_count as usize).zip(commitments))
-            .take_while(|(update, (digest, _))| update.compute_digest() == *digest)
-            .map(|(update, (_, ledger_time_ms))| CommittedUpdate { ledger_time_ms, update });
-        let market =
-            verified_updates.fold(self.market.clone(), |market, next| Arc::new(market.apply_update(&next)));
-        if market.get_sequence() > sequence {
-            self.replace_market(now_ms, market, effects);
+        self.advance_market(now_ms, updates.into_iter().skip(known_count as usize), effects);
+    }
+
+    /// Applies `updates` and the due rolls, and returns the height whose header the next roll requires.
+    fn advance_market(
+        &mut self,
+        now_ms: u64,
+        updates: impl IntoIterator<Item = MarketUpdate>,
+        effects: &mut Effects<C::Completion>,
+    ) -> Option<u64> {
+        let progress = self.resolver.advance_market(&self.market, self.core.get_configuration(), updates);
+        if let Some(market) = progress.market {
+            self.replace_market(now_ms, Arc::new(market), effects);
+        }
+        progress.missing_height
+    }
+
+    /// The core's headers can be seconds apart, so this reads the latest itself once a roll is expected.
+    fn advance_rolls(&mut self, now_ms: u64, effects: &mut Effects<C::Completion>) {
+        if self.market.get_next_roll_unix_ms().is_none() {
+            (self.header_reader, self.next_roll_ms) = Default::default();
+            return;
+        }
+        let Some(&core_header) = self.core.get_latest_header() else { return };
+        let read_header =
+            self.header_reader.advance(now_ms, self.core.get_configuration(), &mut effects.outbox);
+        let is_new = std::mem::replace(&mut self.observed_height, core_header.height) != core_header.height;
+        for header in is_new.then_some(core_header).into_iter().chain(read_header) {
+            self.resolver.add_header(&self.market, header);
+            let delay_ms = self
+                .market
+                .get_next_roll_unix_ms()
+                .and_then(|unix_ms| unix_ms.checked_sub(header.wall_time_ms));
+            self.next_roll_ms = Some(
+                now_ms.saturating_add(delay_ms.map_or(0, |delay_ms| delay_ms.max(ROLL_POLL_INTERVAL_MS))),
+            );
+        }
+        let is_expected = self.next_roll_ms.is_some_and(|roll_ms| roll_ms <= now_ms);
+        if !is_expected && read_header.is_none() {
+            return;
+        }
+        let sequence = self.market.get_sequence();
+        let missing_height = self.advance_market(now_ms, [], effects);
+        if is_expected || missing_height.is_some() {
+            self.next_roll_ms = Some(now_ms + ROLL_POLL_INTERVAL_MS);
+        }
+        if missing_height.is_none() && self.market.get_sequence() > sequence {
+            self.header_reader = HeaderReader::default();
+        } else if (is_expected || missing_height.is_some()) && !self.header_reader.is_reading() {
+            let configuration = self.core.get_configuration();
+            self.header_reader.start_read(
+                now_ms,
+                missing_height,
+                configuration,
+                &mut self.rng,
+                &mut effects.outbox,
+            );
         }
     }
 
@@ -161,11 +228,12 @@ impl<C: MarketCore> MarketFollower<C> {
             return tracing::error!("cannot save a market update: {error:#}");
         }
         tracing::info!(
-            sequence = market.get_sequence(),
+            sequence = market.get_update_count(),
             published_unix_ms = market.get_published_unix_ms(),
+            settlement_date = %market.settlement_date,
             "applied a market update"
         );
-        (self.market, self.change_count) = (market.clone(), None);
+        (self.market, self.change_count, self.observed_height) = (market.clone(), None, 0);
         if let Some(observer) = &mut self.observer {
             observer(&mut self.core, now_ms, &market);
         }
@@ -189,7 +257,7 @@ impl<C: MarketCore> MarketFollower<C> {
 
     fn send_fetch(&mut self, outbox: &mut Outbox) {
         let (first_index, published_unix_ms) =
-            (self.market.get_sequence(), self.market.get_published_unix_ms());
+            (self.market.get_update_count(), self.market.get_published_unix_ms());
         let peers = list_decision_nodes(self.core.get_configuration()).filter(|key| *key != self.own_key);
         outbox.broadcast(
             peers.sample(&mut self.rng, FETCH_PEER_COUNT),
@@ -209,7 +277,7 @@ impl<C: MarketCore> MarketFollower<C> {
             Some(now_ms + MAX_FETCH_INTERVAL_MS.min(self.fetch_count * FIRST_FETCH_DELAY_MS));
         if self.fetch_count.is_multiple_of(FETCHES_PER_WARNING) {
             tracing::warn!(
-                sequence = self.market.get_sequence() + 1,
+                sequence = self.market.get_update_count() + 1,
                 "no decision node supplies a market update; an operator must repeat `vireo change submit`"
             );
         }
@@ -229,12 +297,14 @@ impl<C: MarketCore> Core for MarketFollower<C> {
             Input::Message(envelope) if envelope.channel == Channel::Market => {
                 self.handle_message(now_ms, &envelope, effects);
             }
+            Input::Message(envelope) if self.header_reader.handle_message(now_ms, &envelope) => {}
             input => self.core.handle_input(now_ms, input, effects),
         }
     }
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<C::Completion>) {
         self.core.advance(now_ms, effects);
+        self.advance_rolls(now_ms, effects);
         self.compare_with_ledger(now_ms, &mut effects.outbox);
         if self.next_fetch_ms.is_some_and(|fetch_ms| fetch_ms <= now_ms) {
             self.fetch_updates(now_ms, &mut effects.outbox);
@@ -250,6 +320,8 @@ impl<C: MarketCore> Core for MarketFollower<C> {
             .get_next_deadline_ms()
             .into_iter()
             .chain(self.next_fetch_ms)
+            .chain(self.next_roll_ms)
+            .chain(self.header_reader.get_next_deadline_ms())
             .chain(self.get_next_poll_ms())
             .min()
     }

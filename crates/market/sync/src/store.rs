@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use vireo_market::{CommittedUpdate, Market, PricePublication};
+use vireo_market::{CommittedUpdate, Market, PricePublication, ScheduledRoll};
 use vireo_runtime::{FormatVersion, NodeConfig, read_json, read_secret_json, write_secret_json};
 
 const UPDATES_FILE: &str = "market-updates.json";
@@ -22,11 +22,13 @@ pub trait MarketStore {
 struct Content {
     version: FormatVersion<1>,
     updates: Vec<CommittedUpdate>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    scheduled_rolls: Vec<ScheduledRoll>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     publication: Option<Arc<PricePublication>>,
 }
 
-/// The updates since the start of the network, and the latest price publication. A market file itself is never written again.
+/// The updates and scheduled rolls since the start of the network, and the latest price publication. A market file itself is never written again.
 #[derive(Clone)]
 pub struct UpdatesFile(PathBuf);
 
@@ -46,18 +48,18 @@ impl UpdatesFile {
         Ok((file, market))
     }
 
-    /// Applies the updates and the publication that `market` lacks. An absent file holds none.
+    /// Applies the updates, the rolls and the publication that `market` lacks. An absent file holds none.
     pub fn update_market(&self, market: Market) -> anyhow::Result<Market> {
         if !self.0.exists() {
             return Ok(market);
         }
-        let (Content { updates, publication, .. }, path) = (read_secret_json(&self.0)?, self.0.display());
+        let (Content { updates, scheduled_rolls, publication, .. }, path) =
+            (read_secret_json(&self.0)?, self.0.display());
         ensure!(
             updates.iter().zip(&market.history.updates).all(|(saved, applied)| saved == applied),
             "{path} holds the updates of another market"
         );
-        let later_updates = updates.iter().skip(market.history.updates.len());
-        let market = later_updates.fold(market, |market, update| market.apply_update(update));
+        let market = market.replay_history(&updates, &scheduled_rolls);
         Ok(publication.and_then(|publication| market.apply_publication(publication)).unwrap_or(market))
     }
 }
@@ -67,6 +69,7 @@ impl MarketStore for UpdatesFile {
         let content = Content {
             version: FormatVersion,
             updates: market.history.updates.clone(),
+            scheduled_rolls: market.history.scheduled_rolls.clone(),
             publication: market.history.publication.clone(),
         };
         Ok(write_secret_json(&self.0, &content)?)

@@ -268,7 +268,9 @@ impl IssuerCore {
 
     /// After a start, the ledger may hold deposits to members that only a missing market update lists.
     fn is_waiting_for_market(&self) -> bool {
-        self.complete.is_none() && self.signer.market.is_behind(self.ledger.get_configuration())
+        self.complete.is_none()
+            && (self.signer.market.is_behind(self.ledger.get_configuration())
+                || self.signer.market.is_roll_due(self.ledger.get_header()))
     }
 
     /// Nothing more is read meanwhile, which bounds `held_updates`.

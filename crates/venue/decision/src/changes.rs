@@ -39,7 +39,9 @@ impl DecisionCore {
     /// A member that has caught up once keeps voting while it fetches a later update, so that trading goes on.
     pub(crate) fn check_catch_up(&mut self) {
         self.has_caught_up = self.has_caught_up
-            || (self.disputes.is_complete && !self.committee.market.is_behind(&self.committee.configuration));
+            || (self.disputes.is_complete
+                && !self.committee.market.is_behind(&self.committee.configuration)
+                && !self.committee.market.is_roll_due(self.disputes.get_header()));
     }
 }
 

@@ -106,7 +106,7 @@ impl GatewayClient {
     /// Returns `market` with the updates and the price publication that the gateway has applied since.
     pub async fn update_market(&self, mut market: Market) -> Result<Market, ApiError> {
         loop {
-            let call = Call::ListMarketUpdates { first_index: market.get_sequence() };
+            let call = Call::ListMarketUpdates { first_index: market.get_update_count() };
             let updates = call!(self, call, Reply::MarketUpdates(updates) => updates)?;
             if updates.is_empty() {
                 break;

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, Signature};
-use vireo_market::Distribution;
+use vireo_market::{Distribution, Market};
 use vireo_protocol::{AssetId, ChangeAction, Configuration, Event, Nullifier, rpc::HOLDING_SIGNATURE_COUNT};
 use vireo_wallet::{Holding, Wallet};
 
@@ -39,7 +39,11 @@ impl Entitlement {
 pub(crate) struct Entitlements {
     /// The number of configuration changes that the account's stream has passed.
     change_count: u32,
-    /// The wallet at the time of each market change whose plaintext has yet to show whether it records a coupon.
+    /// The number of scheduled rolls that the account's stream has passed.
+    roll_count: u32,
+    /// The ledger time of the account's latest event.
+    pub(super) event_time_ms: u64,
+    /// The wallet at the time of each roll or market change whose plaintext has yet to show whether it records a coupon.
     snapshots: BTreeMap<u64, Arc<Wallet>>,
     /// Each claim of `snapshots` that has become final since, and whether it settled.
     final_claims: Vec<(Nullifier, bool)>,
@@ -60,6 +64,24 @@ impl Entitlements {
             self.change_count += 1;
             if matches!(change.get_change().action, ChangeAction::ChangeMarket { .. }) {
                 self.snapshots.insert(change.get_header().ledger_time_ms, wallet.clone());
+            }
+        }
+    }
+
+    /// Like [`Self::pass_changes`], for scheduled rolls.
+    pub(super) fn pass_rolls(&mut self, market: &Market, ledger_time_ms: u64, wallet: Arc<Wallet>) {
+        while let Some(roll) = market.history.scheduled_rolls.get(self.roll_count as usize)
+            && roll.ledger_time_ms < ledger_time_ms
+        {
+            self.roll_count += 1;
+            if self.event_time_ms <= roll.ledger_time_ms {
+                self.snapshots.insert(roll.ledger_time_ms, wallet.clone());
+            } else if !self.snapshots.contains_key(&roll.ledger_time_ms) {
+                tracing::error!(
+                    ledger_time_ms = roll.ledger_time_ms,
+                    "the roll schedule arrived after an account's later receipts; the gateway claims this roll's coupons \
+                     only after a start with an empty data directory"
+                );
             }
         }
     }

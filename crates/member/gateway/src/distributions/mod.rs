@@ -70,6 +70,7 @@ impl Distributions {
     /// Must precede the application of `receipt` to the account's wallet.
     pub fn observe_receipt(&mut self, context: &mut Context, account: AccountIndex, receipt: &Receipt) {
         self.record_holdings(context, account, receipt.get_header().ledger_time_ms);
+        context.accounts[account].entitlements.event_time_ms = receipt.get_header().ledger_time_ms;
         context.accounts[account].entitlements.finish_claim(receipt.get_event());
         self.redemptions.observe_event(account, receipt.get_event());
     }
@@ -77,7 +78,12 @@ impl Distributions {
     /// Records the account's holdings for each coupon whose record time is before `ledger_time_ms`.
     fn record_holdings(&mut self, context: &mut Context, account: AccountIndex, ledger_time_ms: u64) {
         let wallet = context.accounts[account].get_funds().share_wallet();
-        context.accounts[account].entitlements.pass_changes(&context.configuration, ledger_time_ms, wallet);
+        context.accounts[account].entitlements.pass_changes(
+            &context.configuration,
+            ledger_time_ms,
+            wallet.clone(),
+        );
+        context.accounts[account].entitlements.pass_rolls(&context.market, ledger_time_ms, wallet);
         while let Some(time_ms) = context.accounts[account].entitlements.get_first_snapshot_time_ms() {
             let coupons = match self.recorded_coupons.entry(time_ms) {
                 Entry::Occupied(entry) => entry.into_mut(),

@@ -16,6 +16,10 @@ impl MarketCore for GatewayCore {
         self.context.ledger.get_configuration()
     }
 
+    fn get_latest_header(&self) -> Option<&vireo_protocol::Header> {
+        self.context.ledger.get_header()
+    }
+
     fn set_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<Completion>) {
         self.context.market = market;
         self.run_with_effects(now_ms, effects, |Self { context, orders, dealers, .. }| {
@@ -35,8 +39,11 @@ impl GatewayCore {
 
     /// After a start, receipts may name instruments and members of a market update that the gateway lacks, so
     /// they wait for it. A gateway that has caught up once needs no such update: it signed every new trade.
+    ///
+    /// Receipts also wait for a due roll, since a coupon's holdings are those of the wallets at its ledger time.
     pub(super) fn is_waiting_for_market(&self) -> bool {
-        self.context.complete.is_none() && self.context.market.is_behind(&self.context.configuration)
+        (self.context.complete.is_none() && self.context.market.is_behind(&self.context.configuration))
+            || self.context.market.is_roll_due(self.get_latest_header())
     }
 
     /// Returns whether `market` lists a member at this gateway that it does not host.

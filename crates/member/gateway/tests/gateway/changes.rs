@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use vireo_crypto::{PublicKey, hash};
 use vireo_gateway::api::*;
-use vireo_market::{CommittedUpdate, Date, InstrumentKind, MarketChange, MarketUpdate, Member, MemberRole};
+use vireo_market::{
+    CommittedUpdate, Date, InstrumentKind, MarketChange, MarketUpdate, Member, MemberRole, RollSchedule,
+};
 use vireo_market_sync::MarketMessage;
 use vireo_protocol::{
     ChangeAction, Event, Mode, NodeAddress, Submission, Venue,
@@ -32,7 +34,7 @@ fn commit_change(fixture: &mut Fixture, action: ChangeAction, new_keys: &[Public
 
 /// Commits to `change` on the ledger, and returns the message that holds its plaintext.
 pub fn commit_update(fixture: &mut Fixture, change: MarketChange) -> MarketMessage {
-    let first_index = fixture.network.market.get_sequence();
+    let first_index = fixture.network.market.get_update_count();
     let update = MarketUpdate { salt: hash("test", &first_index), changes: vec![change] };
     commit_change(fixture, ChangeAction::ChangeMarket { digest: update.compute_digest() }, &[]);
     let ledger_time_ms =
@@ -54,7 +56,7 @@ pub fn ask_node(fixture: &mut Fixture, sender: &str, message: &MarketMessage) ->
 /// Gives the plaintext to one decision node, so that all other nodes must fetch it.
 fn start_update(fixture: &mut Fixture, change: MarketChange) {
     let message = commit_update(fixture, change);
-    let sequence = fixture.network.market.get_sequence();
+    let sequence = fixture.network.market.get_update_count();
     assert_eq!(
         ask_node(fixture, "operator-0", &message),
         [MarketMessage::Stored { sequence, published_unix_ms: 0 }]
@@ -332,4 +334,22 @@ fn route_to_an_added_venue_and_away_from_a_retired_one_that_still_defends_its_cl
     let venues: Vec<_> = wait_for_trades(&mut fixture, &order_ids).iter().map(|trade| trade.venue).collect();
     assert!(venues[..10].contains(&0) && !venues[10..].contains(&0) && venues.contains(&2), "{venues:?}");
     assert_eq!(fixture.count_events(|event| matches!(event, Event::ClaimDefended { .. })), claim_count);
+}
+
+/// Schedules one roll `delay_ms` from now, and returns about 3 s later.
+pub fn schedule_roll(fixture: &mut Fixture, delay_ms: u64) {
+    let unix_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().wall_time_ms) + delay_ms;
+    change_market(fixture, MarketChange::SetRollSchedule(RollSchedule::Instants([unix_ms].into())));
+}
+
+#[test]
+fn settle_every_order_across_a_scheduled_roll_and_roll_no_earlier() {
+    let (mut fixture, mut order_ids) = (create_busy_fixture(1), Vec::new());
+    schedule_roll(&mut fixture, 4_500);
+    start_orders(&mut fixture, &mut order_ids, Mode::Proven, 3_000);
+
+    let trades = wait_for_trades(&mut fixture, &order_ids);
+    let dates: Vec<_> = trades.iter().map(|trade| trade.lines[0].settlement_date.to_string()).collect();
+    assert_eq!(dates[..20], ["2027-01-29"; 20]);
+    assert_eq!(dates[35..], ["2027-02-01"; 25]);
 }

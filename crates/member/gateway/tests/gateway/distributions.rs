@@ -9,7 +9,7 @@ use vireo_protocol::{Mode, wire::Envelope};
 use vireo_prover::testing::{BOND_ID, derive_test_key};
 
 use crate::{
-    changes::{ask_node, change_market, commit_update, create_roll},
+    changes::{ask_node, change_market, commit_update, create_roll, schedule_roll},
     fixture::*,
     watcher::{create_false_claim, wait_for_rejection},
 };
@@ -147,4 +147,36 @@ fn reveal_no_holding_before_the_announcement_and_pay_no_altered_claim() {
         assert_eq!(send_claim(&mut fixture, member, altered_claim), event_count);
     }
     assert_eq!([(); 2].map(|()| send_claim(&mut fixture, DEALERS[0], claim.clone())), [event_count + 1; 2]);
+}
+
+#[test]
+fn record_one_set_of_holders_for_a_roll_during_a_halt_whichever_disks_are_lost() {
+    let mut fixture = create_fixture(2);
+    let roll = create_roll(&fixture, "2027-02-12");
+    change_market(&mut fixture, roll);
+    schedule_roll(&mut fixture, 12_000);
+    fixture.submit_order(&create_order("earlier", 2 * MILLION, Mode::Proven)).unwrap();
+    let earlier = fixture.wait_for_settlement("earlier", DEALERS[1]).lines.remove(0);
+
+    fixture.committee.set_halted(true);
+    fixture.run_for(20_000);
+    fixture.committee.set_halted(false);
+    fixture.run_for(3_000);
+    fixture.submit_order(&create_order("later", MILLION, Mode::Proven)).unwrap();
+    let later = fixture.wait_for_settlement("later", DEALERS[1]).lines.remove(0);
+    assert_eq!([&earlier, &later].map(|line| line.settlement_date.to_string()), ["2027-02-12", "2027-02-15"]);
+
+    for key in [derive_test_key("issuer"), get_gateway(DEALERS[1])] {
+        fixture.simulation.wipe_node(key);
+        fixture.simulation.restart_node(key);
+    }
+    fixture.run_for(15_000);
+    announce_coupon(&mut fixture);
+
+    let cost = earlier.cash + later.cash;
+    let [client_coupon, first_coupon, second_coupon] = [2, 10, 8].map(|face| face * COUPON_PER_MILLION);
+    assert_eq!(
+        read_cash(&mut fixture),
+        [11 * MILLION - cost + client_coupon, first_coupon, cost + second_coupon]
+    );
 }
