@@ -51,12 +51,13 @@ def test_confine_a_token_to_its_member(sandbox, connect, client, dealer, order_i
             other_dealer.submit_quote(request.request_id, [1])
         dealer.submit_quote(request.request_id, [100])
 
-    assert client.wait_for_order(order_id).status == "settled"
+    order = client.wait_for_order(order_id)
+    assert order.status == "settled"
     other_client.min_height = client.min_height
     with pytest.raises(ApiError, match=r"^not_found"):
         other_client.get_order(order_id)
     assert list(other_client.iterate_events(other_events.cursor)) == []
-    assert request.nullifier not in [receipt.nullifier for receipt in other_client.iterate_receipts()]
+    assert order.nullifier not in [receipt.nullifier for receipt in other_client.iterate_receipts()]
     with pytest.raises(ApiError, match=r"^invalid_argument: cursor"):
         client.stream_events(other_events.cursor)
 

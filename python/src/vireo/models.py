@@ -274,7 +274,8 @@ class RequestEvent(_Event):
 
     type: Literal["request"]
     request_id: str
-    nullifier: str
+    order_alias: str
+    nullifier: str = Field(description="Equal to `order_alias`. It is not the trade's nullifier.")
     client: str
     reference: str
     lines: list[RequestLine]
@@ -286,10 +287,12 @@ class QuoteEvent(Quote, _Event):
 
 
 class TradeEvent(_Progress, LedgerEvent):
-    """One status of a trade on the ledger. Only the first event of each trade has `trade`."""
+    """One status of a trade on the ledger. Only the first event of each trade has `trade`,
+    and for the dealer the `order_alias` of its request."""
 
     type: Literal["trade"]
     order_id: str | None
+    order_alias: str | None = None
 
 
 class PaymentItem(_Output):

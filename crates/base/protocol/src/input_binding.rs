@@ -1,4 +1,5 @@
-//! Lets a dealer verify an order without seeing its input notes, whose origins name the client's earlier trades.
+//! Lets a dealer verify an order without seeing its input notes, whose origins name the client's earlier trades, or
+//! its tag, whose nullifier shows in the public feed whether the order has traded.
 
 use borsh::{
     BorshDeserialize, BorshSerialize,
@@ -15,15 +16,25 @@ pub enum InputBinding {
     Direct,
     /// It hashes their digest. The salt keeps a dealer from testing notes that it knows from its own trades.
     Salted([u8; 16]),
-    /// A dealer's copy of a salted order, which has that digest and no inputs. The ledger refuses it.
+    /// A dealer's copy of a salted order, which has that digest, no inputs, and the tag's digest as its `order_tag`.
+    /// The ledger refuses it.
     Withheld(Digest),
 }
 
 impl OrderAuthorization {
-    /// Removes the inputs of a salted order. Its digest and signature stay the same.
+    /// Removes the inputs and the tag of a salted order. Its digest and signature stay the same.
     pub fn withhold_inputs(&mut self) {
         if let Some(input_digest) = self.compute_input_digest() {
+            self.order_tag = self.compute_tag_digest();
             (self.inputs, self.input_binding) = (Vec::new(), InputBinding::Withheld(input_digest));
+        }
+    }
+
+    /// Returns a digest that is equal for all attempts at the order, and does not determine its nullifier.
+    pub fn compute_tag_digest(&self) -> Digest {
+        match self.input_binding {
+            InputBinding::Withheld(_) => self.order_tag,
+            InputBinding::Direct | InputBinding::Salted(_) => hash("vireo/order-tag-digest", &self.order_tag),
         }
     }
 

@@ -90,7 +90,7 @@ impl OrderAuthorization {
         };
         let Self {
             client,
-            order_tag,
+            order_tag: _,
             attempt,
             inputs: _,
             lines,
@@ -102,7 +102,7 @@ impl OrderAuthorization {
         } = self;
         let fields = (
             client,
-            order_tag,
+            self.compute_tag_digest(),
             attempt,
             input_digest,
             lines,

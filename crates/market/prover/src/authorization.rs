@@ -175,11 +175,24 @@ pub fn create_quote(
     expiry_ms: u64,
     rng: &mut impl CryptoRng,
 ) -> Quote {
+    create_quote_with_salt(keys, order_digest, prices, funding, expiry_ms, rng.random(), rng)
+}
+
+/// `memo_salt` precedes the dealer's memo in the trade.
+pub fn create_quote_with_salt(
+    keys: &AccountKeys,
+    order_digest: &Digest,
+    prices: Vec<u64>,
+    funding: Funding,
+    expiry_ms: u64,
+    memo_salt: [u8; 16],
+    rng: &mut impl CryptoRng,
+) -> Quote {
     let terms = QuoteTerms {
         prices,
         funding: funding.totals,
         dealer_secret: Secret::generate(rng),
-        memo_key: keys.viewing_key.derive_memo_key(rng.random()),
+        memo_key: keys.viewing_key.derive_memo_key(memo_salt),
     };
     let body = QuoteAuthorization {
         dealer: keys.get_account(),

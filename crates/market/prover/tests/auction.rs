@@ -147,8 +147,10 @@ fn cover_the_inputs_of_a_salted_order_although_a_dealer_gets_none() {
     other_inputs.inputs[0].origin.output_index += 1;
     let unsigned_inputs = OrderAuthorization { inputs: other_inputs.inputs.clone(), ..withheld.clone() };
     let other_salt = OrderAuthorization { input_binding: InputBinding::Salted([2; 16]), ..direct.clone() };
+    let other_tag = OrderAuthorization { order_tag: withheld.order_tag, ..salted.clone() };
     let (network_id, rules) = (network.configuration.get_network_id(), network.configuration.get_rules());
 
+    assert_ne!(withheld.compute_nullifier(network_id), salted.compute_nullifier(network_id));
     for (order, has_same_digest, expected_validity) in [
         (&direct, false, [true, true]),
         (&salted, true, [false, true]),
@@ -156,6 +158,7 @@ fn cover_the_inputs_of_a_salted_order_although_a_dealer_gets_none() {
         (&other_inputs, false, [false, true]),
         (&unsigned_inputs, false, [false, false]),
         (&other_salt, false, [false, true]),
+        (&other_tag, false, [false, true]),
     ] {
         assert_eq!(order.compute_digest(network_id) == salted.compute_digest(network_id), has_same_digest);
         assert_eq!(
@@ -164,4 +167,18 @@ fn cover_the_inputs_of_a_salted_order_although_a_dealer_gets_none() {
         );
         assert_eq!(borsh::from_slice::<OrderAuthorization>(&borsh::to_vec(order).unwrap()).unwrap(), *order);
     }
+}
+
+#[test]
+fn derive_one_alias_for_all_attempts_at_an_order() {
+    use vireo_prover::{OrderAlias, testing::derive_test_keys};
+    let mut network = TestNetwork::default();
+    let [first, mut retry, other] = ["a", "a", "b"]
+        .map(|order_id| network.create_bond_auction(order_id).order.request.authorization.body);
+    (retry.attempt, retry.input_binding) = (1, vireo_protocol::InputBinding::Salted([1; 16]));
+    retry.withhold_inputs();
+
+    let key = derive_test_keys("dealer-0").viewing_key;
+    assert_eq!(OrderAlias::derive(&key, &first), OrderAlias::derive(&key, &retry));
+    assert_ne!(OrderAlias::derive(&key, &first), OrderAlias::derive(&key, &other));
 }

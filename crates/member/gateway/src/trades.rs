@@ -13,7 +13,7 @@ use crate::{
     accounts::AccountIndex,
     api::{
         EventKind, LedgerPosition, OrderState, OrderStatus, TradeChange, TradeLine, TradeStage, TradeStatus,
-        TradeUpdate, TradeUpdates,
+        TradeUpdate, TradeUpdates, find_order_alias,
     },
     context::Context,
     finished::{Fingerprint, Finished, Outcome},
@@ -152,7 +152,8 @@ pub(crate) fn create_trade_updates(
         };
         let Header { height, wall_time_ms, .. } = *receipt.get_header();
         let (sequence, order_id) = (first_sequence + index as u64, order_id.map(str::to_owned));
-        Some(TradeUpdate { sequence, height, wall_time_ms, order_id, change })
+        let order_alias = find_order_alias(account.keys.get_account(), receipt);
+        Some(TradeUpdate { sequence, height, wall_time_ms, order_id, order_alias, change })
     });
     TradeUpdates {
         updates: updates.collect(),

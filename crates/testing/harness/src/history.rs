@@ -17,9 +17,11 @@ use base64::{Engine, display::Base64Display, prelude::BASE64_STANDARD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use vireo_crypto::{Digest, PublicKey};
-use vireo_gateway::api::{ApiError, Balances, BondReport, NewOrder, OrderStatus, QuoteState, TradeStatus};
+use vireo_gateway::api::{
+    ApiError, Balances, BondReport, NewOrder, OrderAlias, OrderStatus, QuoteState, TradeStatus,
+};
 use vireo_market::{Asset, MemberId};
-use vireo_protocol::{CertifiedHeader, Configuration, Nullifier, ProvedRecord};
+use vireo_protocol::{CertifiedHeader, Configuration, ProvedRecord};
 use vireo_workload::{ChallengeFlood, FaultAction};
 
 use crate::{background_file::BackgroundFile, corrupt::FalseClaim};
@@ -97,7 +99,8 @@ pub enum HistoryRecord {
         requested_us: u64,
         sent_us: u64,
         member: MemberId,
-        nullifier: Nullifier,
+        client: MemberId,
+        order_alias: OrderAlias,
         /// Names the attempt at the order.
         #[serde(default)]
         request_id: Digest,
@@ -139,7 +142,7 @@ pub enum HistoryRecord {
     /// A dealer was told that its quote is lost or late.
     QuoteEnded {
         member: MemberId,
-        nullifier: Nullifier,
+        order_alias: OrderAlias,
         request_id: Digest,
         state: QuoteState,
     },

@@ -166,7 +166,7 @@ impl Member {
             .add_field(tag::QUOTE_RESP_ID, self.session.create_unique_id(context))
             .add_field(tag::QUOTE_ID, quote_id)
             .add_field(tag::QUOTE_RESP_TYPE, response_type)
-            .add_field(tag::CL_ORD_ID, request.nullifier)
+            .add_field(tag::CL_ORD_ID, request.order_alias)
             .add_optional_field(tag::TEXT, (state == QuoteState::Late).then_some("late"));
         self.session.send_transient(context, &add_subject(body, &context.market, &request.lines));
         if matches!(state, QuoteState::Expired | QuoteState::Late) {
@@ -220,7 +220,7 @@ fn create_quote_request(context: &Context, request: &QuoteRequest) -> Body {
         |line: &RequestedLine| market.get_instrument(&line.instrument).expect("the request is verified");
     let body = Body::new(MessageType::QuoteRequest)
         .add_field(tag::QUOTE_REQ_ID, request.request_id)
-        .add_field(tag::CL_ORD_ID, request.nullifier)
+        .add_field(tag::CL_ORD_ID, request.order_alias)
         .add_field(tag::NO_RELATED_SYM, 1);
     let body = add_subject(body, market, &request.lines).add_field(tag::QUOTE_TYPE, 1);
     let body = match &request.lines[..] {

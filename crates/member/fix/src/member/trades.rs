@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_gateway::api::{ApiError, Call, Reply, TradeChange, TradeStage, TradeStatus, TradeUpdate};
+use vireo_gateway::api::{
+    ApiError, Call, Reply, TradeChange, TradeStage, TradeStatus, TradeUpdate, find_order_alias,
+};
 use vireo_market::MemberId;
 use vireo_protocol::{Mode, Nullifier, Party, Receipt, Stream};
 
@@ -181,6 +183,7 @@ impl Member {
                 height: header.height,
                 wall_time_ms: header.wall_time_ms,
                 order_id,
+                order_alias: find_order_alias(self.identity.account, receipt),
                 change,
             },
         );
@@ -200,7 +203,9 @@ impl Member {
                     Party::Client => (filled_order.as_ref().map(|(_, stored)| stored.order_id.clone()))
                         .or_else(|| self.trades.pending.get(&nullifier)?.value.order_id.clone())
                         .or(update.order_id),
-                    Party::Dealer => Some(nullifier.to_string()),
+                    Party::Dealer => Some(
+                        update.order_alias.map_or_else(|| nullifier.to_string(), |alias| alias.to_string()),
+                    ),
                 };
                 let (member, trade) =
                     (&self.identity.member, PendingTrade { order_id, status, trade_time: time });

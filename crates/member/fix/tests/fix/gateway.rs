@@ -191,6 +191,7 @@ impl ModelGateway {
             let sequence = self.streams.entry(member.clone()).or_default().len() as u64;
             let receipt = self.create_receipt(&member, trade.nullifier, sequence);
             let update = TradeUpdate {
+                order_alias: None,
                 sequence,
                 height: receipt.get_header().height,
                 order_id: (trade.party == Party::Client).then(|| order_id.to_owned()),

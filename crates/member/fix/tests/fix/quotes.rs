@@ -1,13 +1,13 @@
 use vireo_crypto::Digest;
 use vireo_fix::codec::UtcTimestamp;
 use vireo_gateway::api::*;
-use vireo_protocol::{Nullifier, Side};
+use vireo_protocol::Side;
 use vireo_prover::testing::{BOND_ID, FX_ID};
 
 use crate::fixture::*;
 
 pub const REQUEST_ID: Digest = Digest([1; 32]);
-const NULLIFIER: Nullifier = Nullifier([2; 32]);
+const ORDER_ALIAS: OrderAlias = OrderAlias([2; 9]);
 
 pub fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &str) {
     let create_line = |&(instrument, side): &(&str, Side)| RequestedLine {
@@ -18,7 +18,7 @@ pub fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &s
     };
     let request = QuoteRequest {
         request_id: REQUEST_ID,
-        nullifier: NULLIFIER,
+        order_alias: ORDER_ALIAS,
         client: parse_member(CLIENT),
         reference: reference.to_owned(),
         lines: lines.iter().map(create_line).collect(),
@@ -30,7 +30,7 @@ pub fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &s
 pub fn emit_state(fixture: &mut Fixture, state: QuoteState) {
     fixture
         .gateway
-        .emit_event(DEALER, EventKind::Quote { request_id: REQUEST_ID, nullifier: NULLIFIER, state });
+        .emit_event(DEALER, EventKind::Quote { request_id: REQUEST_ID, order_alias: ORDER_ALIAS, state });
 }
 
 fn create_quote_call(prices: Vec<u64>, lifetime_ms: Option<u64>) -> Call {
@@ -43,7 +43,7 @@ fn quote_the_clients_side_and_hear_the_outcome() {
     let mut dealer = fixture.start_session(DEALER);
     emit_request(&mut fixture, &[(FX_ID, Side::Sell)], "");
     let request = format!(
-        "35=R|131={REQUEST_ID}|11={NULLIFIER}|146=1|55=EUR/USD|54=2|38=100.00|15=EUR|448=client-0|58="
+        "35=R|131={REQUEST_ID}|11={ORDER_ALIAS}|146=1|55=EUR/USD|54=2|38=100.00|15=EUR|448=client-0|58="
     );
     fixture.expect_messages(&dealer, &[&request]);
     let expiry = UtcTimestamp(fixture.time.utc.0 + 3_000);

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, impl_redacted_debug};
 use vireo_market::{Asset, Date, InstrumentId, MemberId};
 use vireo_protocol::{Header, Mode, Nullifier, Party, Side, VenueId};
+pub use vireo_prover::OrderAlias;
 
 /// The block in which something happened.
 #[derive(
@@ -209,11 +210,12 @@ pub struct RequestedLine {
     pub accrued: i64,
 }
 
-/// A verified request for quote. Each attempt at an order is a request of its own with the same `nullifier`.
+/// A verified request for quote. Each attempt at an order is a request of its own with the same `order_alias`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct QuoteRequest {
     pub request_id: Digest,
-    pub nullifier: Nullifier,
+    /// The trade has it too: see [`super::TradeUpdate::order_alias`].
+    pub order_alias: OrderAlias,
     pub client: MemberId,
     pub reference: String,
     pub lines: Vec<RequestedLine>,

@@ -4,12 +4,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, impl_redacted_debug};
 use vireo_protocol::{AssetId, Event, Nullifier, PaymentKind, Receipt, Stream};
 
-use super::{TradeStage, TradeStatus};
+use super::{OrderAlias, TradeStage, TradeStatus};
 
 /// Returns the position of the event of `receipt` in the stream of `account`, if it concerns that account.
 pub fn find_sequence(account: PublicKey, receipt: &Receipt) -> Option<u64> {
     let mut positions = receipt.proved.record.list_positions();
     positions.find(|(stream, _)| *stream == Stream::Account(account)).map(|(_, sequence)| sequence)
+}
+
+/// Returns the `order_alias` of the request, if `receipt` starts a trade whose dealer is `account`.
+pub fn find_order_alias(account: PublicKey, receipt: &Receipt) -> Option<OrderAlias> {
+    let (Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. }) = receipt.get_event() else {
+        return None;
+    };
+    OrderAlias::from_trade(effects).filter(|_| effects.reference.dealer == account)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,6 +38,8 @@ pub struct TradeUpdate {
     pub wall_time_ms: u64,
     /// `None` for a dealer, and for an order that the gateway no longer has.
     pub order_id: Option<String>,
+    /// See [`find_order_alias`].
+    pub order_alias: Option<OrderAlias>,
     pub change: TradeChange,
 }
 
@@ -57,7 +67,14 @@ impl TradeUpdate {
             _ => TradeChange::Advanced { nullifier: status.nullifier, stage: status.stage },
         };
         let (sequence, header) = (find_sequence(account, receipt)?, receipt.get_header());
-        Some(Self { sequence, height: header.height, wall_time_ms: header.wall_time_ms, order_id, change })
+        Some(Self {
+            sequence,
+            height: header.height,
+            wall_time_ms: header.wall_time_ms,
+            order_id,
+            order_alias: find_order_alias(account, receipt),
+            change,
+        })
     }
 }
 

@@ -5,15 +5,17 @@
 
 mod client_limits;
 mod controls;
+mod digest_index;
 mod exposure;
 mod outcomes;
 mod quotes;
 mod requests;
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use client_limits::ClientLimits;
 pub(crate) use controls::{get_controls, set_limits};
+use digest_index::DigestIndex;
 use exposure::Exposures;
 use outcomes::{TradedRequests, VenueReports};
 use quotes::UnsignedQuote;
@@ -21,19 +23,22 @@ pub(crate) use quotes::{QuoteCall, SignedQuote};
 pub(crate) use requests::VerifiedAsks;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Request, Response, messages::ToVenue};
-use vireo_protocol::{Nullifier, VenueId};
+use vireo_protocol::VenueId;
 use vireo_runtime::Budgets;
 use vireo_wallet::Need;
 
 use crate::{
     accounts::{AccountIndex, Holder},
-    api::{EventKind, QuoteState},
+    api::{EventKind, OrderAlias, QuoteState},
     context::{Caller, Context},
 };
 
 /// One hosted dealer's part in one request.
 struct Answer {
     dealer: AccountIndex,
+    order_alias: OrderAlias,
+    /// The trade in which each decision node, as (venue, index), has reported the quote as the winner.
+    trade_digests: BTreeMap<(VenueId, usize), Digest>,
     /// The decision nodes that have asked, each of which gets the same response.
     requesters: Vec<PublicKey>,
     /// When the latest of `requesters` first asked. Its timer is the last to run out.
@@ -63,7 +68,6 @@ struct Answer {
 /// A verified attempt at an order.
 struct OpenRequest {
     request: Request,
-    nullifier: Nullifier,
     received_ms: u64,
     /// The expiry of its quotes, which is no later than that of the attempt.
     expiry_ms: u64,
@@ -95,8 +99,10 @@ pub(crate) struct Dealers {
     callers: Vec<(Caller, Digest, AccountIndex)>,
     /// By order digest. They are boxed, since a rehash copies every value at once.
     requests: HashMap<Digest, Box<OpenRequest>>,
-    /// The open requests of each order.
-    digests: HashMap<Nullifier, Vec<Digest>>,
+    /// The open requests of each order to each dealer.
+    digests: DigestIndex<OrderAlias>,
+    /// The open requests of each reported trade digest, by which a refusal on the ledger finds its quote.
+    matched_digests: DigestIndex<Digest>,
     /// The requests in order of arrival, until their auctions must have ended.
     arrivals: VecDeque<(u64, Digest)>,
     expiries: BTreeSet<(u64, Digest)>,
@@ -145,8 +151,8 @@ impl Dealers {
         let Some(answer) = self.find_answer(digest, dealer) else { return };
         answer.state = Some(state);
         if !answer.has_traded {
-            let nullifier = self.requests[digest].nullifier;
-            context.emit_event(dealer, EventKind::Quote { request_id: *digest, nullifier, state }, None);
+            let order_alias = answer.order_alias;
+            context.emit_event(dealer, EventKind::Quote { request_id: *digest, order_alias, state }, None);
         }
     }
 

@@ -3,15 +3,16 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use vireo_crypto::{Commitment, Digest, hash};
+use vireo_market::messages::SealedNotice;
 use vireo_protocol::{
-    Nullifier, OrderAuthorization, Refusal, TradeEffects, VenueId,
+    OrderAuthorization, Refusal, TradeEffects, TradeReference, VenueId,
     limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
 };
 
 use super::{Answer, Dealers, client_limits::Pair};
 use crate::{
     accounts::{AccountIndex, Holder},
-    api::QuoteState,
+    api::{OrderAlias, QuoteState},
     context::Context,
     venues::DecisionNode,
 };
@@ -96,15 +97,19 @@ impl Dealers {
         &mut self,
         context: &mut Context,
         sender: DecisionNode,
-        digest: &Digest,
+        notice: &SealedNotice,
         dealer: AccountIndex,
     ) {
+        let (digest, trade_digest) = (&notice.order_digest, notice.decision.decision.trade_digest);
         let Some(answer) = self.find_answer(digest, dealer) else { return };
         if answer.state == Some(QuoteState::Sent)
             && !answer.is_withdrawn
             && answer.find_reports(sender.venue).is_some()
         {
             answer.is_matched = true;
+            let trade_digest =
+                *answer.trade_digests.entry((sender.venue, sender.index)).or_insert(trade_digest);
+            self.matched_digests.insert(trade_digest, *digest);
             context.accounts.update_allocator(dealer).record_match(Holder::Quote(*digest));
             self.client_limits.record_match(self.get_pair(digest, dealer));
         }
@@ -160,7 +165,8 @@ impl Dealers {
     /// Ends the quotes of `winner` for every attempt at the order that it has traded.
     pub fn handle_trade(&mut self, context: &mut Context, effects: &TradeEffects, winner: AccountIndex) {
         let mut is_quote_known = false;
-        for digest in self.digests.get(&effects.reference.nullifier).cloned().unwrap_or_default() {
+        let order_alias = OrderAlias::from_trade(effects);
+        for digest in order_alias.map(|alias| self.digests.list_digests(alias)).unwrap_or_default() {
             // A client can sign several orders with one nullifier and attempt number.
             let quantities =
                 self.requests[&digest].request.authorization.body.lines.iter().map(|line| line.quantity);
@@ -191,13 +197,15 @@ impl Dealers {
     pub fn handle_ledger_refusal(
         &mut self,
         context: &mut Context,
-        nullifier: &Nullifier,
+        reference: &TradeReference,
         attempt: u16,
         refusal: Refusal,
         dealer: AccountIndex,
     ) {
-        for digest in self.digests.get(nullifier).cloned().unwrap_or_default() {
-            if !self.is_sent_for_attempt(&digest, dealer, attempt) {
+        for digest in self.matched_digests.list_digests(reference.trade_digest) {
+            if !self.is_sent_for_attempt(&digest, dealer, attempt)
+                || self.get_pair(&digest, dealer).1 != reference.client
+            {
                 continue;
             }
             let is_caused_by_client = match refusal {
@@ -236,12 +244,12 @@ impl Dealers {
             for dealer in self.list_dealers(&digest, |answer| answer.state.is_some()) {
                 self.expire_quote(context, &digest, dealer);
             }
-            let nullifier =
-                self.requests.remove(&digest).expect("an expiry belongs to an open request").nullifier;
-            let digests = self.digests.entry(nullifier).or_default();
-            digests.retain(|other| *other != digest);
-            if digests.is_empty() {
-                self.digests.remove(&nullifier);
+            for answer in self.requests.remove(&digest).expect("an expiry belongs to an open request").answers
+            {
+                self.digests.remove(answer.order_alias, digest);
+                for trade_digest in answer.trade_digests.into_values() {
+                    self.matched_digests.remove(trade_digest, digest);
+                }
             }
         }
     }

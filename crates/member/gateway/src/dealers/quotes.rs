@@ -3,7 +3,7 @@
 use vireo_crypto::Digest;
 use vireo_market::{Response, messages::MAX_NOTE_WAIT_PERCENT};
 use vireo_protocol::Party;
-use vireo_prover::{AccountKeys, Funding, create_decline, create_quote};
+use vireo_prover::{AccountKeys, Funding, create_decline, create_quote_with_salt};
 use vireo_wallet::{GroupId, Need, Shortfall};
 
 use super::{
@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     accounts::{AccountIndex, Holder},
-    api::{ApiError, DeclineReason, ErrorCode, QuoteState, Reply},
+    api::{ApiError, DeclineReason, ErrorCode, OrderAlias, QuoteState, Reply},
     context::{CallResult, Caller, Completed, Context, create_argument_error},
 };
 
@@ -21,6 +21,7 @@ const MAX_QUOTES_PER_JOB: usize = 32;
 pub(super) struct UnsignedQuote {
     digest: Digest,
     dealer: AccountIndex,
+    order_alias: OrderAlias,
     keys: AccountKeys,
     prices: Vec<u64>,
     funding: Funding,
@@ -77,6 +78,7 @@ impl Dealers {
                     ApiError::new(ErrorCode::Conflict, format!("request_id {digest} has another answer"))
                 });
         }
+        let order_alias = answer.order_alias;
         let is_late =
             answer.is_closed() || context.now_ms >= answer.asked_ms + context.market.quote_timeout_ms;
         let Some(QuoteCall { prices, lifetime_ms }) = quote else {
@@ -131,7 +133,7 @@ impl Dealers {
             self.quote_expiries.insert((expiry_ms, digest, dealer));
         }
         // The ledger honours one attempt of an order at most, so this one takes over the notes of the others.
-        for other in self.digests[&open.nullifier].clone() {
+        for other in self.digests.list_digests(order_alias) {
             if self.get_state(&other, dealer) != Some(QuoteState::Waiting) {
                 self.release_notes(context, &other, dealer);
             }
@@ -186,12 +188,13 @@ impl Dealers {
         inputs: &[GroupId],
     ) {
         let Some(answer) = self.find_answer(digest, dealer) else { return };
-        let (prices, expiry_ms) = (answer.prices.clone(), answer.expiry_ms);
+        let (prices, expiry_ms, order_alias) = (answer.prices.clone(), answer.expiry_ms, answer.order_alias);
         let account = &context.accounts[dealer];
         let (keys, funding) = (account.keys.clone(), account.create_funding(inputs));
         self.unsigned_quotes.push(UnsignedQuote {
             digest: *digest,
             dealer,
+            order_alias,
             keys,
             prices,
             funding,
@@ -202,10 +205,12 @@ impl Dealers {
 
     pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
         context.spawn_jobs(&mut self.unsigned_quotes, MAX_QUOTES_PER_JOB, |quotes, rng| {
-            let sign_quote = |UnsignedQuote { digest, dealer, keys, prices, funding, expiry_ms }| {
-                let quote = create_quote(&keys, &digest, prices, funding, expiry_ms, rng);
-                SignedQuote { digest, dealer, response: Response::Quote(quote) }
-            };
+            let sign_quote =
+                |UnsignedQuote { digest, dealer, order_alias, keys, prices, funding, expiry_ms }| {
+                    let salt = order_alias.create_memo_salt(rng);
+                    let quote = create_quote_with_salt(&keys, &digest, prices, funding, expiry_ms, salt, rng);
+                    SignedQuote { digest, dealer, response: Response::Quote(quote) }
+                };
             Completed::SignedQuotes(quotes.into_iter().map(sign_quote).collect())
         });
     }

@@ -10,7 +10,7 @@ use vireo_runtime::Budget;
 use super::{Answer, Ask, Dealers, OpenRequest, VenueReports};
 use crate::{
     accounts::AccountIndex,
-    api::{DeclineReason, EventKind, QuoteRequest, RequestedLine},
+    api::{DeclineReason, EventKind, OrderAlias, QuoteRequest, RequestedLine},
     context::{Completed, Context},
 };
 
@@ -81,7 +81,7 @@ fn send_decline(context: &mut Context, node: PublicKey, order_digest: Digest, de
 }
 
 impl OpenRequest {
-    fn create_event(&self, context: &Context, request_id: Digest) -> EventKind {
+    fn create_event(&self, context: &Context, request_id: Digest, order_alias: OrderAlias) -> EventKind {
         let (authorization, terms) = (&self.request.authorization.body, &self.request.terms);
         let client =
             context.market.get_member_by_account(&authorization.client).expect("the request is verified");
@@ -93,7 +93,7 @@ impl OpenRequest {
         });
         EventKind::Request(QuoteRequest {
             request_id,
-            nullifier: self.nullifier,
+            order_alias,
             client: client.id.clone(),
             reference: terms.reference.clone(),
             lines: lines.collect(),
@@ -194,13 +194,10 @@ impl Dealers {
             let expiry_ms = authorization.expiry_ms.min(max_expiry_ms);
             let has_short_lifetime = expiry_ms
                 < context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_EXPIRY_MARGIN_MS;
-            let nullifier = authorization.compute_nullifier(context.configuration.get_network_id());
-            self.digests.entry(nullifier).or_default().push(digest);
             self.arrivals.push_back((context.now_ms, digest));
             self.expiries.insert((expiry_ms, digest));
             Box::new(OpenRequest {
                 request,
-                nullifier,
                 received_ms: context.now_ms,
                 expiry_ms,
                 has_short_lifetime,
@@ -209,8 +206,15 @@ impl Dealers {
         });
         let Some(answer) = open.answers.iter_mut().find(|answer| answer.dealer == dealer) else {
             let venues = open.request.authorization.body.venues.iter();
+            let order_alias = OrderAlias::derive(
+                &context.accounts[dealer].keys.viewing_key,
+                &open.request.authorization.body,
+            );
+            self.digests.insert(order_alias, digest);
             open.answers.push(Answer {
                 dealer,
+                order_alias,
+                trade_digests: Default::default(),
                 requesters: vec![sender],
                 asked_ms: context.now_ms,
                 reports: venues.map(|&named| VenueReports::new(named, named == venue)).collect(),
@@ -232,7 +236,7 @@ impl Dealers {
             }
             self.client_limits
                 .record_unfilled_request(context, (dealer, open.request.authorization.body.client));
-            return context.emit_event(dealer, open.create_event(context, digest), None);
+            return context.emit_event(dealer, open.create_event(context, digest, order_alias), None);
         };
         // A client that holds an order back from its second venue must not get a later look at the same quote.
         let is_closed_to_new_venues = context.now_ms >= open.received_ms + context.market.quote_timeout_ms

@@ -162,7 +162,7 @@ impl GatewayCore {
                 orders.handle_ledger_refusal(context, &reference, attempt, refusal);
             }
             Event::InstructionRefused { reference, attempt, refusal } => {
-                dealers.handle_ledger_refusal(context, &reference.nullifier, attempt, refusal, account);
+                dealers.handle_ledger_refusal(context, &reference, attempt, refusal, account);
             }
             Event::PaymentApplied(ref effects) => {
                 let update = create_payment_update(context, account, receipt).map(Box::new);

@@ -183,7 +183,7 @@ impl GatewayCore {
                     if let Some(winner) =
                         notice.winner.and_then(|winner| context.accounts.find_account(&winner))
                     {
-                        dealers.handle_match(context, sender, &notice.order_digest, winner);
+                        dealers.handle_match(context, sender, &notice, winner);
                     }
                     watcher.add_notice(context.now_ms, sender, &certificate, notice);
                 }

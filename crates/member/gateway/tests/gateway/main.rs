@@ -13,6 +13,7 @@ mod migration;
 mod missing_notes;
 mod modified_gateway;
 mod oracles;
+mod order_aliases;
 mod order_ids;
 mod order_limits;
 mod orders;

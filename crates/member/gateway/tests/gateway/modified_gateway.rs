@@ -13,7 +13,7 @@ use vireo_protocol::{
     wire::Envelope,
 };
 use vireo_prover::{
-    DraftLine, Funding, OrderDraft, PaymentDraft, PayoutDraft, create_payment, create_quote,
+    DraftLine, Funding, OrderDraft, PaymentDraft, PayoutDraft, create_payment, create_quote_with_salt,
     open_payout_memo, testing::*,
 };
 
@@ -53,7 +53,15 @@ impl Fixture {
                     change_quote(&mut quote);
                     let (body, mut funding) = (quote.authorization.body, Funding::default());
                     funding.add_notes(&body.inputs, quote.terms.funding[0]);
-                    create_quote(&keys, &order_digest, quote.terms.prices, funding, body.expiry_ms, &mut rng)
+                    create_quote_with_salt(
+                        &keys,
+                        &order_digest,
+                        quote.terms.prices,
+                        funding,
+                        body.expiry_ms,
+                        quote.terms.memo_key.salt,
+                        &mut rng,
+                    )
                 });
                 let message = ToVenue::Response { order_digest, response: Response::Quote(quote.clone()) };
                 *envelope = Envelope::new(envelope.peer, &message);

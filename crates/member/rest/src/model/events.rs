@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use vireo_gateway::api::{PaymentUpdate, TradeChange, TradeUpdate};
+use vireo_gateway::api::{OrderAlias, PaymentUpdate, TradeChange, TradeUpdate};
 use vireo_market::Market;
 use vireo_protocol::Nullifier;
 use vireo_reports::{AssetFormat, format_time, get_account_name};
@@ -55,6 +55,10 @@ pub(crate) struct TradeEvent {
     /// Null for a dealer, and for an order that the gateway no longer has.
     #[schema(required)]
     order_id: Option<String>,
+    /// That of the request. Present for the dealer, in the first event of each trade.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    order_alias: Option<OrderAlias>,
     #[serde(flatten)]
     pub progress: Progress,
     /// Present in the first event of each trade, whose status is `pending` or, for a proven trade, `settled`.
@@ -128,7 +132,7 @@ pub(crate) enum EventBody {
 
 impl EventBody {
     pub fn from_trade(market: &Market, update: TradeUpdate) -> Self {
-        let TradeUpdate { sequence, height, wall_time_ms, order_id, change } = update;
+        let TradeUpdate { sequence, height, wall_time_ms, order_id, order_alias, change } = update;
         let (nullifier, stage, trade) = match &change {
             TradeChange::Started(status) => {
                 (status.nullifier, status.stage, Some(Trade::new(market, status)))
@@ -136,7 +140,7 @@ impl EventBody {
             TradeChange::Advanced { nullifier, stage } => (*nullifier, *stage, None),
         };
         let entry = LedgerEntry { nullifier, sequence, height, time: format_time(wall_time_ms) };
-        Self::Trade(TradeEvent { entry, order_id, progress: stage.into(), trade })
+        Self::Trade(TradeEvent { entry, order_id, order_alias, progress: stage.into(), trade })
     }
 
     pub fn from_payment(market: &Market, update: PaymentUpdate) -> Self {

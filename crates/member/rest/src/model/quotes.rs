@@ -3,9 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vireo_crypto::Digest;
-use vireo_gateway::api::{self, QuoteState};
+use vireo_gateway::api::{self, OrderAlias, QuoteState};
 use vireo_market::{InstrumentId, Market};
-use vireo_protocol::Nullifier;
 
 use super::{Side, mirror_enum};
 use crate::error::{Error, Result};
@@ -25,9 +24,12 @@ pub(crate) struct RequestLine {
 pub(crate) struct QuoteRequest {
     #[schema(value_type = String)]
     request_id: Digest,
-    /// Equal for all attempts at the order. It also names the trade.
+    /// Equal for all attempts at the order. The first event of the dealer's trade has it too.
     #[schema(value_type = String)]
-    nullifier: Nullifier,
+    order_alias: OrderAlias,
+    /// Equal to `order_alias`. It is not the trade's nullifier.
+    #[schema(value_type = String, deprecated)]
+    nullifier: OrderAlias,
     client: String,
     reference: String,
     lines: Vec<RequestLine>,
@@ -49,7 +51,8 @@ impl QuoteRequest {
         };
         Some(Self {
             request_id: request.request_id,
-            nullifier: request.nullifier,
+            order_alias: request.order_alias,
+            nullifier: request.order_alias,
             client: request.client.to_string(),
             reference: request.reference,
             lines: request.lines.iter().map(create_line).collect::<Option<_>>()?,

@@ -80,9 +80,9 @@ impl Dealers {
                 EventKind::Trade(status) if status.is_final() => HistoryRecord::Trade { member, status },
                 EventKind::Quote {
                     request_id,
-                    nullifier,
+                    order_alias,
                     state: state @ (QuoteState::Lost | QuoteState::Late),
-                } => HistoryRecord::QuoteEnded { member, nullifier, request_id, state },
+                } => HistoryRecord::QuoteEnded { member, order_alias, request_id, state },
                 EventKind::Order(_)
                 | EventKind::Trade(_)
                 | EventKind::Quote { .. }
@@ -98,7 +98,7 @@ impl Dealers {
     /// Quotes after the dealer's think time, or declines at once if the workload has no quote for the request.
     pub async fn answer_request(&self, member: MemberId, request: QuoteRequest) -> anyhow::Result<()> {
         let Some((dealer_index, gateway)) = self.members.get(&member) else { return Ok(()) };
-        let QuoteRequest { request_id, nullifier, client, reference: order_id, .. } = request;
+        let QuoteRequest { request_id, order_alias, client, reference: order_id, .. } = request;
         let quote = (self.orders.find_order(&client, &order_id))
             .and_then(|index| self.orders.workload.orders[index].find_quote(*dealer_index));
         let requested_us = self.history.get_time_us();
@@ -119,7 +119,8 @@ impl Dealers {
             requested_us,
             sent_us,
             member,
-            nullifier,
+            client,
+            order_alias,
             request_id,
             order_id,
             prices,

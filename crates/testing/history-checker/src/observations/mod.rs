@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use vireo_crypto::{Digest, PublicKey};
-use vireo_gateway::api::{Balances, BondReport, Failure};
+use vireo_gateway::api::{Balances, BondReport, Failure, OrderAlias};
 use vireo_harness::history::HistoryRecord;
 use vireo_protocol::{CertifiedHeader, Nullifier, Party};
 use vireo_workload::FaultAction;
@@ -85,6 +85,9 @@ struct HistoryReader<'a> {
     context: Context<'a>,
     observations: Observations,
     bindings: HashMap<Fingerprint, OrderBinding>,
+    /// A dealer is not told the nullifier, so its quotes are joined with their orders after the last record.
+    quotes: Vec<(OrderAlias, ObservedQuote)>,
+    order_keys: HashMap<OrderAlias, Fingerprint>,
     record_roots: HashMap<u64, Digest>,
     /// For each client, the times at which the height of its highest receipt rose, with that height.
     held_heights: HashMap<PublicKey, Vec<(u64, u64)>>,
@@ -105,6 +108,8 @@ impl Observations {
             context,
             observations: Self::default(),
             bindings: HashMap::new(),
+            quotes: Vec::new(),
+            order_keys: HashMap::new(),
             record_roots: HashMap::new(),
             held_heights: HashMap::new(),
             receipt_count: 0,
@@ -128,6 +133,7 @@ impl Observations {
             },
         )?;
         ensure!(reader.observations.start_unix_ms > 0, "the history has no start record");
+        reader.join_quotes();
         let findings = context.findings;
         findings.add_count(Promise::P1, "receipts held by clients", reader.receipt_count);
         findings.add_count(Promise::P6, "order statuses", reader.ordered_status_count);
@@ -157,11 +163,22 @@ impl HistoryReader<'_> {
                 self.bindings.entry(order_key).or_insert_with(|| OrderBinding::Unbound(Box::new(order)));
             }
             Observation::Status(status) => self.add_status(time_us, status),
-            Observation::Quote { nullifier, quote } => {
-                quote.merge_into(&mut self.observations.orders.entry(nullifier).or_default().quotes);
+            Observation::Quote { order_alias, order_key, quote } => {
+                self.order_keys.extend(order_key.map(|order_key| (order_alias, order_key)));
+                self.quotes.push((order_alias, quote));
             }
             Observation::Trade { nullifier, party, trade } => self.add_report(nullifier, party, trade),
             Observation::Other(record) => self.add_record(time_us, *record),
+        }
+    }
+
+    fn join_quotes(&mut self) {
+        for (order_alias, quote) in std::mem::take(&mut self.quotes) {
+            let binding =
+                self.order_keys.get(&order_alias).and_then(|order_key| self.bindings.get(order_key));
+            if let Some(&OrderBinding::Bound(nullifier)) = binding {
+                quote.merge_into(&mut self.observations.orders.entry(nullifier).or_default().quotes);
+            }
         }
     }
 

@@ -9,8 +9,8 @@ use anyhow::{Context as _, Result, ensure};
 use borsh::BorshSerialize;
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_gateway::api::{
-    Failure, LedgerPosition, NewOrder, NewOrderLine, OrderState, OrderStatus, QuoteState, TradeStage,
-    TradeStatus,
+    Failure, LedgerPosition, NewOrder, NewOrderLine, OrderAlias, OrderState, OrderStatus, QuoteState,
+    TradeStage, TradeStatus,
 };
 use vireo_harness::history::{HistoryEntry, HistoryRecord, ReceiptRecord};
 use vireo_market::{Asset, Currency, MemberId};
@@ -117,7 +117,9 @@ pub(crate) enum Observation {
     },
     Status(StatusObservation),
     Quote {
-        nullifier: Nullifier,
+        order_alias: OrderAlias,
+        /// `None` for the end of a quote.
+        order_key: Option<Fingerprint>,
         quote: ObservedQuote,
     },
     Trade {
@@ -197,7 +199,16 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
                 receipt,
             ))
         }
-        HistoryRecord::Quote { member, nullifier, request_id, prices: Some(prices), result, .. } => {
+        HistoryRecord::Quote {
+            member,
+            client,
+            order_id,
+            order_alias,
+            request_id,
+            prices: Some(prices),
+            result,
+            ..
+        } => {
             let quote = ObservedQuote {
                 dealer: compute_fingerprint(&find_account(&member)?),
                 request: compute_fingerprint(&request_id),
@@ -205,13 +216,17 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
                 sent_us: (result == Ok(QuoteState::Sent)).then_some(time_us),
                 end_state: result.ok().filter(|state| matches!(state, QuoteState::Lost | QuoteState::Late)),
             };
-            Observation::Quote { nullifier, quote }
+            Observation::Quote {
+                order_alias,
+                order_key: Some(compute_fingerprint(&(&client, &order_id))),
+                quote,
+            }
         }
-        HistoryRecord::QuoteEnded { member, nullifier, request_id, state } => {
+        HistoryRecord::QuoteEnded { member, order_alias, request_id, state } => {
             let (dealer, request) =
                 (compute_fingerprint(&find_account(&member)?), compute_fingerprint(&request_id));
             let quote = ObservedQuote { dealer, request, end_state: Some(state), ..ObservedQuote::default() };
-            Observation::Quote { nullifier, quote }
+            Observation::Quote { order_alias, order_key: None, quote }
         }
         HistoryRecord::Trade { member, status } => Observation::Trade {
             nullifier: status.nullifier,

@@ -18,7 +18,8 @@ fn create_output() -> (Output, Nullifier) {
 
 fn end_quote(output: &mut Output, dealer: &str, nullifier: Nullifier, state: QuoteState) {
     let (member, request_id) = (dealer.parse().unwrap(), Digest::default());
-    output.insert_record(900, HistoryRecord::QuoteEnded { member, nullifier, request_id, state });
+    let order_alias = create_order_alias(&member, nullifier);
+    output.insert_record(900, HistoryRecord::QuoteEnded { member, order_alias, request_id, state });
 }
 
 fn add_status(output: &mut Output, status: OrderStatus) {
@@ -33,7 +34,8 @@ fn create_output_with_better_quote(time_ms: u64) -> (Output, Nullifier) {
         requested_us: 0,
         sent_us: 0,
         member: "dealer-3".parse().unwrap(),
-        nullifier,
+        client: "client-0".parse().unwrap(),
+        order_alias: create_order_alias(&"dealer-3".parse().unwrap(), nullifier),
         request_id: Digest::default(),
         order_id: "proven".into(),
         prices: Some(vec![PRICES[0] - 1]),

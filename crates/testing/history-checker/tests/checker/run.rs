@@ -201,8 +201,9 @@ impl Run {
                 requested_us: 0,
                 request_id: Digest::default(),
                 sent_us: 0,
+                order_alias: create_order_alias(&member, self.compute_nullifier(order_id)),
                 member,
-                nullifier: self.compute_nullifier(order_id),
+                client: parse_member("client-0"),
                 order_id: order_id.into(),
                 prices: Some(vec![price]),
                 result: Ok(vireo_gateway::api::QuoteState::Sent),
@@ -422,4 +423,8 @@ impl Output {
         let directory = self.write_files();
         check_run(directory, directory).unwrap()
     }
+}
+
+pub fn create_order_alias(dealer: &vireo_market::MemberId, nullifier: Nullifier) -> vireo_prover::OrderAlias {
+    vireo_prover::OrderAlias(*vireo_crypto::hash("test", &(dealer, nullifier)).0.first_chunk().unwrap())
 }

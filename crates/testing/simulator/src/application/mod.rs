@@ -312,9 +312,9 @@ impl Application {
                     };
                     self.calls.schedule_request(0, Request::Gateway(gateway, call));
                 }
-                EventKind::Quote { request_id, state, nullifier } => {
+                EventKind::Quote { request_id, state, order_alias } => {
                     self.recorder.append_log(format_args!(
-                        "{member}: quote {request_id:.8} for {nullifier:.8} is {state:?}"
+                        "{member}: quote {request_id:.8} for {order_alias:.8} is {state:?}"
                     ));
                     self.oracle.borrow_mut().record_quote_state(request_id, member.as_str(), state);
                 }
