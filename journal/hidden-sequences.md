@@ -12,3 +12,6 @@ declined, the winning rival in 6 of 6. We had listed the count as a minor leak, 
 
 The salts derive from the state's secret salt, so nodes agree without a message. They cost 16 bytes and two short hashes for each account
 of a record, whose time was not measured. A gateway that hosts both parties receives both openings, so the ledger client hides them again for each member.
+
+A second review found two faults in the first version. Hiding keeps a record's digest, so one lying peer could serve a redacted block to
+a node that catches up; a whole block now may hide nothing. And the salt began as a hash of the public change that adopts the rules; it now begins from the set hash.

@@ -43,7 +43,7 @@ fn count_salted_streams(streams: &[Stream]) -> usize {
 
 /// Appends the accounts' salts to the `sequences` of `streams`. `state_salt` is the value of
 /// [`crate::StateKey::Salt`], which no member may read.
-pub fn append_sequence_salts(sequences: &mut Vec<u64>, streams: &[Stream], state_salt: Option<StateValue>) {
+pub fn append_sequence_salts(sequences: &mut Vec<u64>, streams: &[Stream], state_salt: StateValue) {
     for (index, stream) in streams[..count_salted_streams(streams)].iter().enumerate() {
         sequences
             .extend(truncate_digest(hash("vireo/sequence-salt", &(state_salt, stream, sequences[index]))));
@@ -67,6 +67,11 @@ impl Record {
             .map(|(&sequence, &words)| commit_to_sequence(sequence, words))
             .collect();
         hash("vireo/salted-record", &(&self.event, &commitments, &sequences[commitments.len()..]))
+    }
+
+    pub fn has_hidden_sequence(&self) -> bool {
+        self.sequences.contains(&HIDDEN_SEQUENCE)
+            && self.list_positions().count() < self.event.list_streams().len()
     }
 
     /// Omits the hidden positions.
@@ -103,7 +108,7 @@ mod tests {
         let (nullifier, trade_digest) = (Nullifier([4; 32]), Digest([5; 32]));
         let reference = TradeReference { nullifier, trade_digest, client, dealer, venue: 0 };
         let (event, mut sequences) = (Event::ClaimDefended { reference, challenger }, vec![10, 20, 30, 40]);
-        append_sequence_salts(&mut sequences, &event.list_streams(), Some(StateValue::Salt(Digest([6; 32]))));
+        append_sequence_salts(&mut sequences, &event.list_streams(), StateValue::Salt(Digest([6; 32])));
         let record = Record { event, sequences };
 
         let mut hidden = record.clone();

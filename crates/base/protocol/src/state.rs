@@ -47,7 +47,7 @@ pub struct PaymentBudget {
 }
 
 /// Returns the value of [`StateKey::Salt`] after a block whose last record is `last_record`.
-pub fn derive_state_salt(previous: Option<StateValue>, last_record: &crate::Record) -> StateValue {
+pub fn derive_state_salt(previous: StateValue, last_record: &crate::Record) -> StateValue {
     StateValue::Salt(hash("vireo/state-salt", &(previous, &last_record.event)))
 }
 

@@ -50,6 +50,11 @@ impl std::fmt::Debug for SetHash {
 }
 
 impl SetHash {
+    /// Returns the first value of the state's salt. Headers show only another hash of the lanes, so no member knows it.
+    pub fn derive_first_salt(&self) -> vireo_protocol::StateValue {
+        vireo_protocol::StateValue::Salt(vireo_crypto::hash("vireo/first-salt", self))
+    }
+
     pub fn insert(&mut self, element: SetElement<'_>) {
         self.combine(element, u16::wrapping_add);
     }

@@ -55,8 +55,7 @@ impl<'a, S: Storage> Transition<'a, S> {
     /// Ends the block, whose events are those of `records`.
     pub fn commit(mut self, records: &[Record]) -> (Header, MerkleTree) {
         if let Some(last_record) = records.last().filter(|_| self.get_rules_version() >= 2) {
-            self.changes
-                .insert(StateKey::Salt, derive_state_salt(self.get_value(StateKey::Salt), last_record));
+            self.changes.insert(StateKey::Salt, derive_state_salt(self.get_salt(), last_record));
         }
         let LedgerState { header, tree, set_hash } = &mut self.ledger.state;
         let record_tree = set_hash.apply_updates(&self.set_updates, || {
@@ -83,6 +82,10 @@ impl<'a, S: Storage> Transition<'a, S> {
     pub fn is_known_account(&self, account: PublicKey) -> bool {
         let keys = [StateKey::RecordCount(Stream::Account(account)), StateKey::Bond(account)];
         keys.into_iter().any(|key| self.get_value(key).is_some())
+    }
+
+    fn get_salt(&self) -> StateValue {
+        self.get_value(StateKey::Salt).unwrap_or_else(|| self.ledger.state.set_hash.derive_first_salt())
     }
 
     fn get_rules_version(&self) -> u32 {
@@ -116,7 +119,7 @@ impl<'a, S: Storage> Transition<'a, S> {
         let streams = event.list_streams();
         let mut sequences = streams.iter().map(|stream| self.allocate_sequence(*stream)).collect();
         if self.get_rules_version() >= 2 {
-            append_sequence_salts(&mut sequences, &streams, self.get_value(StateKey::Salt));
+            append_sequence_salts(&mut sequences, &streams, self.get_salt());
         }
         Ok(sequences)
     }

@@ -426,3 +426,35 @@ fn verify_each_proof_under_the_rules_that_its_submission_names() {
     }
     assert!(fixture.chain.ledger.get_state().tree.get_value(&StateKey::Salt).is_some());
 }
+
+#[test]
+fn derive_the_first_salt_from_state_that_no_member_knows() {
+    let [first, second] = [1, 2].map(|note_count| {
+        let network = TestNetwork::new(GenesisSpec { version: 1, ..create_genesis_spec(Default::default()) });
+        let mut fixture = Fixture { chain: Chain::from_genesis(network.configuration.clone()), network };
+        fixture.chain.create_trades(note_count);
+        fixture.apply_action(
+            ChangeAction::AdoptRules(Rules { version: 2, proof_scheme: ProofScheme::Lookup }),
+            &[],
+        );
+        fixture.chain.ledger.get_state().tree.get_value(&StateKey::Salt).unwrap()
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
+fn refuse_a_certified_block_that_hides_a_sequence() {
+    let Fixture { mut chain, mut network } = Fixture::new();
+    let deposit = chain.builder.create_deposit(derive_test_key("client-0"), network.get_asset_id("USD"), 1).0;
+    let submissions = [chain.builder.derive_submission(&deposit)];
+    let input = BlockInput { block_digest: Digest::default(), wall_time_ms: 0, submissions: &submissions };
+    let executed = chain.ledger.execute_block(input).unwrap();
+    let mut block =
+        CertifiedBlock { certificate: network.certify_header(executed.header), records: executed.records };
+    assert_eq!(block.verify(&network.configuration, &mut network.rng), Ok(()));
+    block.records[0].hide_sequences(|_| false);
+    assert_eq!(
+        block.verify(&network.configuration, &mut network.rng),
+        Err(vireo_protocol::ReceiptError::HiddenSequence)
+    );
+}

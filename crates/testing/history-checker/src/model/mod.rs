@@ -86,6 +86,8 @@ impl<'a> LedgerModel<'a> {
     }
 
     pub fn apply_block(&mut self, block: &PreparedBlock) {
+        let may_start_salt = self.rules_version >= 2 || block.header.change_count > self.header.change_count;
+        let salt = self.salt.or_else(|| may_start_salt.then(|| self.compute_set_hash().derive_first_salt()));
         self.header = block.header;
         let (context, height, moves) = (self.context, block.header.height, &block.submissions.moves);
         let is_move = |record: &&Record| {
@@ -109,8 +111,9 @@ impl<'a> LedgerModel<'a> {
                 "a read of bond account {account:.16} at height {height} is wrong"
             );
         }
-        if let Some(last_record) = block.records.last().filter(|_| self.rules_version >= 2) {
-            self.changes.push((StateKey::Salt, *self.salt.insert(derive_state_salt(self.salt, last_record))));
+        if let Some((salt, last_record)) = salt.zip(block.records.last()).filter(|_| self.rules_version >= 2)
+        {
+            self.changes.push((StateKey::Salt, *self.salt.insert(derive_state_salt(salt, last_record))));
         }
         let changes = self.changes.drain(..).rev();
         self.state_tree = self.state_tree.take().map(|tree| tree.update(changes)).filter(|tree| {
