@@ -14,9 +14,12 @@ use vireo_harness::network::{Endpoints, Layout, MemberEndpoint, NodeEndpoint};
 use vireo_market::{Market, MemberId};
 use vireo_protocol::Configuration;
 use vireo_reports::Viewer;
-use vireo_runtime::{NodeConfig, read_key_file, read_secret_json};
+use vireo_runtime::{NodeConfig, read_key_file, read_secret_json, write_key_file};
 
-use crate::{ledger::LedgerReader, output::InvalidArgument};
+use crate::{
+    ledger::LedgerReader,
+    output::{InvalidArgument, check_absent, print_text},
+};
 
 #[derive(clap::Args)]
 pub struct NetworkArguments {
@@ -152,4 +155,12 @@ pub fn get_operator_key_file(node: &NodeEndpoint) -> Result<&Path> {
 
 pub fn read_signing_key(path: &Path) -> Result<SigningKey> {
     Ok(SigningKey::from_secret(&read_key_file(path)?))
+}
+
+/// Generates a key in the new file `output`, and prints its public key.
+pub fn create_key_file(output: &Path) -> Result<()> {
+    check_absent(output)?;
+    let secret = Secret::generate(&mut rand::rng());
+    write_key_file(output, &secret)?;
+    print_text(&SigningKey::from_secret(&secret).get_public_key().to_string())
 }

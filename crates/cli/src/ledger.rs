@@ -21,7 +21,8 @@ use vireo_protocol::{
     Signed, SignedChange, StateKey, StateValue, Stream, Submission,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{
-        Cursor, LedgerRequest, LedgerResponse, PublicQuery, Query, ReadCredential, ReadRequest, ReadResult,
+        Cursor, LedgerRequest, LedgerResponse, PublicPage, PublicQuery, Query, ReadCredential, ReadRequest,
+        ReadResult,
     },
     wire::{Envelope, Outbox},
 };
@@ -209,6 +210,11 @@ impl LedgerReader {
         let select = |read| if let VerifiedRead::Blocks(blocks) = read { Some(blocks) } else { None };
         (self.read_until(Query::Blocks { first_height }, select).await)
             .with_context(|| format!("cannot read block {first_height}"))
+    }
+
+    pub async fn read_public_page(&mut self, query: PublicQuery) -> Result<PublicPage> {
+        let select = |read| if let VerifiedRead::Public(page) = read { Some(page) } else { None };
+        self.read_until(Query::Public(query), select).await.context("cannot read the public feed")
     }
 
     pub async fn read_header(&mut self, height: u64) -> Result<Header> {

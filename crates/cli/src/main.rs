@@ -9,6 +9,7 @@ mod change;
 mod check;
 mod connection;
 mod demo;
+mod drop_copy;
 mod issuer;
 mod ledger;
 mod market;
@@ -78,6 +79,9 @@ enum Command {
     Wallet(member::wallet::WalletCommand),
     /// Write an account's blotter and statements at one ledger height, as CSV and ISO 20022
     Statement(member::statement::StatementArguments),
+    /// Follow or export the final trades of a venue
+    #[command(subcommand)]
+    DropCopy(drop_copy::DropCopyCommand),
     /// Deposit assets, top up bonds, or reconcile the supply
     #[command(subcommand)]
     Issuer(issuer::IssuerCommand),
@@ -121,6 +125,7 @@ fn main() -> ExitCode {
         Command::Statement(arguments) => {
             member::statement::write_statement(arguments).map(|()| ExitCode::SUCCESS)
         }
+        Command::DropCopy(command) => drop_copy::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Issuer(command) => issuer::run_command(command),
         Command::Receipt(command) => audit::receipt::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::History(command) => audit::history::run_command(command).map(|()| ExitCode::SUCCESS),

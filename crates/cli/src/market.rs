@@ -5,14 +5,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde_json::json;
 use vireo_ceremony::PRICE_PUBLISHER_KEY_NAME;
-use vireo_crypto::{Secret, SigningKey};
+use vireo_crypto::SigningKey;
 use vireo_market::{Market, ReferenceData};
 use vireo_market_sync::{Delivery, MarketStore, Publisher, UpdatesFile};
 use vireo_reports::{
     format_time,
     table::{Column, Table},
 };
-use vireo_runtime::{SystemClock, WallClock, write_key_file};
+use vireo_runtime::{SystemClock, WallClock};
 use vireo_tables::{
     TableOptions,
     reference_data::{load_currency_values, load_reference_prices},
@@ -20,8 +20,8 @@ use vireo_tables::{
 
 use crate::{
     change::{roll_schedule::advance_market, save_changes},
-    connection::{MemberArguments, NetworkArguments, NetworkFiles, read_signing_key},
-    output::{InvalidArgument, OutputFormat, check_absent, print_text},
+    connection::{MemberArguments, NetworkArguments, NetworkFiles, create_key_file, read_signing_key},
+    output::{InvalidArgument, OutputFormat},
 };
 
 #[derive(clap::Subcommand)]
@@ -103,12 +103,7 @@ pub async fn run_command(command: MarketCommand) -> Result<()> {
             format.print_table(create_price_table(&network.load_network()?.load_market()?), &[])
         }
         MarketCommand::PublishPrices(arguments) => publish_prices(arguments).await,
-        MarketCommand::CreatePublisherKey { output } => {
-            check_absent(&output)?;
-            let secret = Secret::generate(&mut rand::rng());
-            write_key_file(&output, &secret)?;
-            print_text(&SigningKey::from_secret(&secret).get_public_key().to_string())
-        }
+        MarketCommand::CreatePublisherKey { output } => create_key_file(&output),
     }
 }
 

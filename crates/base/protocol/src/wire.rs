@@ -36,6 +36,8 @@ pub enum Channel {
     History = 24,
     Market = 25,
     Lease = 26,
+    DropCopyRequest = 27,
+    DropCopyResponse = 28,
 }
 
 /// A type that travels on exactly one channel.

@@ -92,6 +92,9 @@ pub struct NodeConfig {
     pub start_from_snapshot: bool,
     /// The directory of members and instruments, which a settlement node must not have.
     pub market_file: Option<PathBuf>,
+    /// For a decision node: the keys that may read the terms of its trades. With any key, it keeps those for ever.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drop_copy_keys: Vec<PublicKey>,
     /// For an instruction node.
     pub key_share_file: Option<PathBuf>,
     /// For a gateway.
@@ -142,6 +145,7 @@ impl NodeConfig {
             discard_proofs_above_bytes: None,
             start_from_snapshot: false,
             market_file: None,
+            drop_copy_keys: Vec::new(),
             key_share_file: None,
             members_file: None,
             rest_listen_address: None,
@@ -210,6 +214,9 @@ impl NodeConfig {
             return Err(format!(
                 "worker_thread_count must be from 1 to {MAX_WORKER_THREADS}, got {worker_thread_count}"
             ));
+        }
+        if role != Role::Decision && !self.drop_copy_keys.is_empty() {
+            return Err(format!("role {role} must not have drop_copy_keys"));
         }
         if role == Role::Settlement && self.market_file.is_some() {
             return Err("role settlement must not have a market_file".into());

@@ -6,7 +6,10 @@ use std::collections::BTreeSet;
 use vireo_ledger_rules::StateTree;
 use vireo_protocol::{
     CertifiedHeader, ProvedRecord, Record, Stream,
-    rpc::{Assertion, BlockRecords, Cursor, PublicBlock, PublicPage, PublicQuery, PublicRecord, Selection},
+    rpc::{
+        Assertion, BlockRecords, Cursor, PublicBlock, PublicPage, PublicQuery, PublicRecord, Selection,
+        compute_trade_tag,
+    },
 };
 
 /// A public page ends with the block at which the records that the node has examined reach this count.
@@ -88,9 +91,9 @@ pub fn read_public_page<L: CertifiedLedger>(
 
 fn find_next_height<L: CertifiedLedger>(ledger: &L, selection: Selection) -> Result<Option<u64>, L::Error> {
     match selection {
-        Selection::Blocks { first_height } | Selection::Nullifier { first_height, .. } => {
-            Ok(Some(first_height))
-        }
+        Selection::Blocks { first_height }
+        | Selection::Nullifier { first_height, .. }
+        | Selection::Trades { first_height, .. } => Ok(Some(first_height)),
         Selection::Disputes { venue, first_sequence } => {
             ledger.find_record_height(Cursor { stream: Stream::Disputes(venue), sequence: first_sequence })
         }
@@ -107,6 +110,10 @@ fn select_records(
         let public = PublicRecord::new(index, &record.event);
         match selection {
             Selection::Blocks { .. } => Some(public),
+            Selection::Trades { venue, .. } => {
+                let trade = record.event.find_trade().filter(|trade| trade.venue == *venue)?;
+                Some(PublicRecord { trade_tag: Some(compute_trade_tag(&trade.trade_digest)), ..public })
+            }
             Selection::Nullifier { nullifier, .. } => {
                 (public.nullifier == Some(*nullifier)).then_some(public)
             }
@@ -119,7 +126,10 @@ fn select_records(
         }
     };
     let selected = (0..).zip(records).filter_map(select_record).collect();
-    if let Selection::Blocks { first_height } | Selection::Nullifier { first_height, .. } = selection {
+    if let Selection::Blocks { first_height }
+    | Selection::Nullifier { first_height, .. }
+    | Selection::Trades { first_height, .. } = selection
+    {
         *first_height += 1;
     }
     PublicBlock { certificate: certificate.clone(), record_count: records.len() as u32, records: selected }

@@ -230,6 +230,7 @@ pub(crate) mod tests {
 
     pub fn create_record(kind: EventKind, id: u8, deadline_ms: Option<u64>) -> PublicRecord {
         PublicRecord {
+            trade_tag: None,
             index: id.into(),
             kind,
             nullifier: Some(Nullifier([id; 32])),

@@ -11,7 +11,7 @@ use vireo_market::{
 use vireo_protocol::{Decision, Nullifier};
 use vireo_prover::{RankingWitness, derive_matched_trade};
 
-use crate::{committee::Committee, peer::MissingNotes};
+use crate::{committee::Committee, drop_copy::TradeTerms, peer::MissingNotes};
 
 /// One signed part of an auction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +113,8 @@ pub(crate) struct VerifiedBatch {
     pub auctions: Vec<VerifiedAuction>,
     /// One for each of `auctions` that matches.
     pub trades: Vec<TradeRecord>,
+    /// One for each of `trades`, if the member has a drop copy.
+    pub trade_terms: Vec<TradeTerms>,
     pub root: Digest,
     pub invalid_parts: Vec<InvalidPart>,
 }
@@ -150,10 +152,19 @@ pub(crate) fn verify_batch(
     let mut cash = list_cash_commitments(matches, proposed_cash, rng).into_iter();
 
     let (mut auctions, mut trades) = (Vec::with_capacity(entries.len()), Vec::with_capacity(entries.len()));
+    let mut trade_terms = Vec::new();
     for (entry, outcome) in outcomes {
         let outcome = outcome.and_then(|matched| {
             let cash = cash.by_ref().take(matched.winner.lines.len()).collect();
-            trades.push(derive_record(entry, &matched, cash)?);
+            let record = derive_record(entry, &matched, cash)?;
+            if committee.has_drop_copy {
+                trade_terms.push(TradeTerms::new(
+                    &record.decision.trade_digest,
+                    &entry.auction.order,
+                    &matched,
+                ));
+            }
+            trades.push(record);
             Ok(matched.winner.quote.authorization.body.dealer)
         });
         auctions.push(VerifiedAuction {
@@ -163,7 +174,13 @@ pub(crate) fn verify_batch(
             missing_note: missing_notes.get(&entry.order_digest).copied(),
         });
     }
-    VerifiedBatch { auctions, root: build_decision_tree(&trades).get_root(), trades, invalid_parts }
+    VerifiedBatch {
+        auctions,
+        root: build_decision_tree(&trades).get_root(),
+        trades,
+        trade_terms,
+        invalid_parts,
+    }
 }
 
 /// Marks the order of each entry as verified, unless it is invalid.

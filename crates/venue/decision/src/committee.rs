@@ -48,6 +48,7 @@ pub(crate) type Signatures = BTreeMap<MemberIndex, Signature>;
 pub(crate) struct Committee {
     pub configuration: Arc<Configuration>,
     pub market: Arc<Market>,
+    pub has_drop_copy: bool,
     pub venue: VenueId,
     pub own_index: MemberIndex,
     pub own_key: PublicKey,
@@ -65,6 +66,7 @@ impl Committee {
             configuration.find_slot(&own_key).filter(|slot| slot.committee == VenueCommittee::Decision);
         let slot = slot.ok_or(StartError::NotAMember(own_key))?;
         Ok(Self {
+            has_drop_copy: false,
             configuration,
             market,
             venue: slot.venue,

@@ -172,6 +172,9 @@ impl DecisionCore {
                 Ok(LogEntry::Certificate(certificate)) => {
                     self.attach_certificate(0, Arc::new(certificate.into_owned()));
                 }
+                Ok(LogEntry::DropCopy { period, trades }) => {
+                    self.drop_copy.add_trades(period, trades.into_owned())
+                }
                 Ok(LogEntry::DisputeCursor(sequence)) => self.disputes.logged_sequence = sequence,
                 _ => return Err(StartError::InvalidLogEntry { entry_index }),
             }

@@ -18,6 +18,7 @@ mod clock;
 mod committee;
 mod coordinator;
 mod disputes;
+pub mod drop_copy;
 mod funding;
 mod intake;
 mod log_entry;

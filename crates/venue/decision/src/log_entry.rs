@@ -8,7 +8,7 @@ use vireo_market::messages::QuotedPrices;
 use vireo_protocol::{Decision, DecisionCertificate};
 use vireo_prover::RankingWitness;
 
-use crate::{batch::TradeRecord, committee::MemberIndex};
+use crate::{batch::TradeRecord, committee::MemberIndex, drop_copy::TradeTerms};
 
 /// The discriminant is the format version: a changed layout takes a new one.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -22,6 +22,11 @@ pub(crate) enum LogEntry<'a> {
     Certificate(Cow<'a, DecisionCertificate>) = 2,
     /// No challenge before this sequence of the dispute stream is still open.
     DisputeCursor(u64) = 3,
+    /// Precedes the batch of these trades.
+    DropCopy {
+        period: u64,
+        trades: Cow<'a, [TradeTerms]>,
+    } = 6,
 }
 
 /// A trade of a batch with discriminant 4, which has no currency values and no padding.

@@ -20,6 +20,7 @@ use crate::{
     committee::{Committee, MemberIndex},
     coordinator::Coordinator,
     disputes::Disputes,
+    drop_copy::{Archived, DropCopy},
     funding::FundingChecks,
     losses::Losses,
     metrics::{self, Metrics},
@@ -40,6 +41,7 @@ pub(crate) enum CompletionKind {
     OrdersVerified(Vec<BatchEntry>),
     Synced { root: Digest },
     Defended(DefenceResult),
+    Archived(Result<Archived, vireo_runtime::LogError>),
 }
 
 /// One member of a decision committee.
@@ -55,6 +57,7 @@ pub struct DecisionCore {
     pub(crate) losses: Losses,
     pub(crate) quotas: WorkQuotas,
     pub(crate) disputes: Disputes,
+    pub(crate) drop_copy: DropCopy,
     pub(crate) metrics: Metrics,
     /// No certified batch is sent again before this time.
     pub(crate) next_resend_ms: u64,
@@ -83,6 +86,7 @@ impl DecisionCore {
             losses: Losses::default(),
             quotas: WorkQuotas::default(),
             disputes: Disputes::new(&committee, seed),
+            drop_copy: DropCopy::default(),
             metrics: Metrics::new(),
             next_resend_ms: 0,
             has_caught_up: false,
@@ -138,6 +142,7 @@ impl DecisionCore {
                     self.handle_peer_message(now_ms, sender, message, envelope.payload.len(), effects);
                 }
             }
+            Channel::DropCopyRequest => self.drop_copy.handle_request(envelope, effects),
             Channel::LedgerResponse => self.handle_ledger_message(now_ms, envelope, effects),
             _ => {}
         }
@@ -213,6 +218,7 @@ impl DecisionCore {
             }
             CompletionKind::OrdersVerified(entries) => self.handle_verified_orders(now_ms, entries),
             CompletionKind::Synced { root } => self.handle_synced_batch(now_ms, root, effects),
+            CompletionKind::Archived(result) => self.drop_copy.handle_archived(result, effects),
             CompletionKind::Defended(result) => self.disputes.submit_evidence(now_ms, result, effects),
         }
     }
@@ -270,6 +276,7 @@ impl Core for DecisionCore {
         self.advance_coordinator(now_ms, effects);
         self.advance_funding_checks(now_ms, effects);
         self.advance_disputes(now_ms, effects);
+        self.drop_copy.advance(effects);
         self.clock.set_deadline(self.find_deadline_ms());
     }
 

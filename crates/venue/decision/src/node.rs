@@ -12,10 +12,13 @@ use crate::DecisionCore;
 pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
     let (store, market) = UpdatesFile::open(config)?;
     let market = Arc::new(market);
-    let gateways: Vec<_> = market.members.iter().map(|member| member.gateway).collect();
-    run_node(config, gateways, |NodeContext { configuration, signing_key, seed, entries, .. }| {
+    let trusted_peers: Vec<_> =
+        market.members.iter().map(|member| member.gateway).chain(config.drop_copy_keys.clone()).collect();
+    run_node(config, trusted_peers, |NodeContext { configuration, signing_key, seed, entries, .. }| {
         let own_key = signing_key.get_public_key();
         let joining_seed = seed.clone();
+        let (drop_copy_directory, reader_keys) =
+            (config.data_directory.join("drop-copy"), config.drop_copy_keys.clone());
         let create_core = move |configuration: &Arc<Configuration>, entries: Vec<Vec<u8>>| {
             let core = DecisionCore::new(
                 configuration.clone(),
@@ -23,7 +26,8 @@ pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
                 signing_key.clone(),
                 &seed,
                 entries,
-            )?;
+            )?
+            .with_drop_copy(drop_copy_directory.clone(), reader_keys.clone());
             anyhow::Ok(MarketFollower::new(core, market.clone(), store.clone(), own_key, &seed))
         };
         if configuration.find_slot(&own_key).is_some() {

@@ -272,7 +272,7 @@ impl DecisionCore {
         batch: VerifiedBatch,
         effects: &mut Effects,
     ) {
-        let VerifiedBatch { auctions, trades, root, .. } = batch;
+        let VerifiedBatch { auctions, trades, trade_terms, root, .. } = batch;
         let mut matched_auctions = Vec::with_capacity(trades.len());
         for &VerifiedAuction { order_digest, ref auction, ref outcome, .. } in &auctions {
             self.postpone_takeover(&order_digest);
@@ -294,6 +294,7 @@ impl DecisionCore {
             let signed = self.store.insert(root, coordinator, trades);
             signed.sync_waiters = Some(BTreeSet::new());
             let retention_ms = signed.get_retention_ms(&self.committee.configuration.parameters);
+            self.log_trade_terms(trade_terms, retention_ms, effects);
             self.disputes.append_entry(
                 entry,
                 retention_ms,

@@ -37,13 +37,21 @@ pub struct PublicRecord {
     pub venue: Option<VenueId>,
     /// The challenge deadline of an accepted claim, or the response deadline of a challenged one.
     pub deadline_ms: Option<u64>,
+    /// Only under [`Selection::Trades`]: see [`compute_trade_tag`].
+    #[serde(skip)]
+    pub trade_tag: Option<Digest>,
+}
+
+/// Tells which of an order's certified trades the ledger has executed, to those who know their digests.
+pub fn compute_trade_tag(trade_digest: &Digest) -> Digest {
+    hash("vireo/trade-tag", trade_digest)
 }
 
 impl PublicRecord {
     pub fn new(index: u32, event: &Event) -> Self {
         let trade = event.find_trade();
         let (nullifier, venue) = trade.map(|trade| (trade.nullifier, trade.venue)).unzip();
-        let from_kind = |kind| Self { index, kind, nullifier, venue, deadline_ms: None };
+        let from_kind = |kind| Self { index, kind, nullifier, venue, deadline_ms: None, trade_tag: None };
         let with_deadline = |kind, deadline_ms| Self { deadline_ms: Some(deadline_ms), ..from_kind(kind) };
         let with_nullifier = |kind, nullifier| Self { nullifier: Some(nullifier), ..from_kind(kind) };
         match *event {
@@ -81,6 +89,8 @@ pub enum Selection {
     Disputes { venue: VenueId, first_sequence: u64 },
     /// The records of one trade, payment or bond operation.
     Nullifier { nullifier: Nullifier, first_height: u64 },
+    /// The records of one venue's trades.
+    Trades { venue: VenueId, first_height: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

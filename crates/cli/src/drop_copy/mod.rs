@@ -1,0 +1,222 @@
+//! `vireo drop-copy`: a venue's final trades. The ledger supplies their order and outcomes, and the venue their terms.
+
+mod outcomes;
+mod rows;
+mod terms;
+
+use std::{io::Write, path::PathBuf};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use vireo_decision::drop_copy::{MAX_TRADES_PER_REQUEST, PERIOD_MS};
+use vireo_market::{Date, Market};
+use vireo_protocol::{
+    Header, VenueId,
+    rpc::{PublicQuery, Selection},
+};
+use vireo_runtime::write_private_file;
+
+use self::{
+    outcomes::{FeedCursor, FinalTrade, OutcomeScanner},
+    rows::{ReportedTrade, check_terms, create_trade_table},
+    terms::TermsReader,
+};
+use crate::{
+    connection::{NetworkArguments, NetworkFiles, create_key_file, read_signing_key},
+    ledger::LedgerReader,
+    output::{InvalidArgument, OutputFormat, check_absent},
+};
+
+#[derive(clap::Subcommand)]
+pub enum DropCopyCommand {
+    /// Generate a reader's key, and print the public key that the decision nodes must list in drop_copy_keys
+    CreateKey {
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Print each final trade as one line of JSON, in ledger order
+    Feed(FeedArguments),
+    /// Write the trades of one day as CSV. It waits for that day's pending claims
+    Export(ExportArguments),
+}
+
+#[derive(clap::Args)]
+pub struct SourceArguments {
+    /// The id of the venue
+    #[arg(long, value_name = "ID")]
+    venue: VenueId,
+    /// A key that the venue's decision nodes list in drop_copy_keys. One command at a time can use it at a venue
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+    /// Report a trade with empty terms if fewer than three nodes have them, instead of failing
+    #[arg(long)]
+    allow_missing_terms: bool,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+#[derive(clap::Args)]
+pub struct FeedArguments {
+    #[command(flatten)]
+    source: SourceArguments,
+    /// Continue after the trade that has this cursor
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<FeedCursor>,
+    /// Start with the trades of this date [default: the start of the ledger]
+    #[arg(long, value_name = "DATE", conflicts_with = "after")]
+    from_date: Option<Date>,
+    /// Keep printing trades as they become final
+    #[arg(long)]
+    follow: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ExportArguments {
+    #[command(flatten)]
+    source: SourceArguments,
+    /// The day on which the ledger accepted the trades, in the market's time zone
+    #[arg(long)]
+    date: Date,
+    /// The file to create
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+struct TradeSource {
+    arguments: SourceArguments,
+    network: NetworkFiles,
+    market: Market,
+    ledger: LedgerReader,
+    /// The latest header at the start of the command.
+    start_header: Header,
+    terms_reader: TermsReader,
+}
+
+impl TradeSource {
+    async fn connect(arguments: SourceArguments) -> Result<Self> {
+        let (network, signing_key) =
+            (arguments.network.load_network()?, read_signing_key(&arguments.key_file)?);
+        let (market, mut ledger) = (network.load_market()?, network.connect_to_ledger().await?);
+        let start_header = ledger.read_latest_header().await?;
+        if ledger.get_configuration().get_venue(arguments.venue).is_none() {
+            return Err(InvalidArgument::new(
+                "--venue",
+                format!("the network has no venue {}", arguments.venue),
+            )
+            .into());
+        }
+        let terms_reader = TermsReader::start(&network, arguments.venue, signing_key).await?;
+        Ok(Self { arguments, network, market, ledger, start_header, terms_reader })
+    }
+
+    /// Returns the first height whose date satisfies `is_reached`, or the one after `start_header`.
+    async fn find_first_height(&mut self, is_reached: impl Fn(Date) -> bool) -> Result<u64> {
+        let mut heights = 1..self.start_header.height + 1;
+        while !heights.is_empty() {
+            let height = heights.start.midpoint(heights.end);
+            let date = self.market.get_trade_date(self.ledger.read_header(height).await?.wall_time_ms);
+            heights = if is_reached(date) { heights.start..height } else { height + 1..heights.end };
+        }
+        Ok(heights.start)
+    }
+
+    async fn find_start_of_day(&mut self, argument_name: &'static str, date: Date) -> Result<FeedCursor> {
+        let current_date = self.market.get_trade_date(self.start_header.wall_time_ms);
+        if date > current_date {
+            return Err(InvalidArgument::new(
+                argument_name,
+                format!("{date} is after the ledger's current date {current_date}"),
+            )
+            .into());
+        }
+        Ok(FeedCursor::from_height(self.find_first_height(|other| other >= date).await?))
+    }
+
+    /// Returns the trades that become final in the next page of the ledger.
+    async fn read_trades(&mut self, scanner: &mut OutcomeScanner) -> Result<Vec<ReportedTrade>> {
+        let selection = Selection::Trades { venue: self.arguments.venue, first_height: scanner.next_height };
+        let trades = scanner
+            .scan_page(&self.ledger.read_public_page(PublicQuery { selection, max_height: u64::MAX }).await?);
+        let get_period = |trade: &FinalTrade| trade.accepted_header.ledger_time_ms / PERIOD_MS;
+        let (mut sorted_trades, mut terms) = (Vec::from_iter(&trades), std::collections::BTreeMap::new());
+        sorted_trades.sort_by_key(|trade| get_period(trade));
+        let groups = sorted_trades.chunk_by(|left, right| get_period(left) == get_period(right));
+        for chunk in groups.flat_map(|group| group.chunks(MAX_TRADES_PER_REQUEST)) {
+            let tags = chunk.iter().map(|trade| trade.trade_tag);
+            terms.extend(
+                self.terms_reader
+                    .read_terms(self.ledger.get_configuration(), get_period(chunk[0]), tags)
+                    .await?,
+            );
+        }
+        for trade in &trades {
+            match terms.get(&trade.trade_tag) {
+                Some(terms) if check_terms(&self.market, trade, terms).is_ok() => {}
+                Some(terms) => {
+                    self.market = self.network.load_market()?;
+                    check_terms(&self.market, trade, terms)?;
+                }
+                None => ensure!(
+                    self.arguments.allow_missing_terms,
+                    "fewer than three decision nodes have supplied the terms of trade {}. They are down, or did not record \
+                     it; --allow-missing-terms reports it without them",
+                    trade.nullifier
+                ),
+            }
+        }
+        Ok(trades.into_iter().map(|trade| (trade, terms.remove(&trade.trade_tag))).collect())
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run_command(command: DropCopyCommand) -> Result<()> {
+    match command {
+        DropCopyCommand::CreateKey { output } => create_key_file(&output),
+        DropCopyCommand::Feed(arguments) => print_feed(arguments).await,
+        DropCopyCommand::Export(arguments) => export_day(arguments).await,
+    }
+}
+
+async fn print_feed(FeedArguments { source, after, from_date, follow }: FeedArguments) -> Result<()> {
+    let mut source = TradeSource::connect(source).await?;
+    let start = match from_date {
+        Some(date) => source.find_start_of_day("--from-date", date).await?,
+        None => after.unwrap_or(FeedCursor::from_height(1)),
+    };
+    let mut scanner = OutcomeScanner::new(start, u64::MAX);
+    while follow || scanner.next_height <= source.start_header.height {
+        for trade in source.read_trades(&mut scanner).await? {
+            let table =
+                create_trade_table(&source.market, source.arguments.venue, std::slice::from_ref(&trade));
+            writeln!(
+                std::io::stdout(),
+                "{}",
+                json!({ "cursor": trade.0.cursor.to_string(), "lines": table.into_json_rows() })
+            )?;
+        }
+    }
+    Ok(())
+}
+
+async fn export_day(ExportArguments { source, date, output, format }: ExportArguments) -> Result<()> {
+    check_absent(&output)?;
+    let mut source = TradeSource::connect(source).await?;
+    let start = source.find_start_of_day("--date", date).await?;
+    let last_height = source.find_first_height(|other| other > date).await? - 1;
+    let (mut scanner, mut trades, mut content) =
+        (OutcomeScanner::new(start, last_height), Vec::new(), Vec::new());
+    while !scanner.is_complete() {
+        trades.extend(source.read_trades(&mut scanner).await?);
+    }
+    create_trade_table(&source.market, source.arguments.venue, &trades).write_csv(&mut content)?;
+    write_private_file(&output, &content)?;
+    let has_day_ended = last_height < source.start_header.height;
+    let remark = if has_day_ended { "" } else { ". That day has not ended, so more trades may follow" };
+    format.print_result(
+        &json!({ "trade_count": trades.len(), "last_height": last_height, "has_day_ended": has_day_ended }),
+        &format!("Wrote {} trades of {date} to {}{remark}", trades.len(), output.display()),
+    )
+}

@@ -1,0 +1,159 @@
+//! Reads the plaintext of trades from a venue's decision nodes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
+use vireo_crypto::{Digest, PublicKey, SigningKey};
+use vireo_decision::drop_copy::{PERIOD_MS, TermsRequest, TermsResponse, TradeTerms};
+use vireo_protocol::{
+    Configuration, VenueId,
+    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
+    wire::Envelope,
+};
+use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
+
+use crate::connection::NetworkFiles;
+
+/// One more than the faulty nodes. At least this many of a trade's five signers are correct.
+const MATCHING_COPY_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
+/// How many periods a trade's signatures may precede its acceptance: one day.
+const MAX_EARLIER_PERIODS: u64 = 86_400_000 / PERIOD_MS;
+const RESEND_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Accepts the terms of a trade once enough nodes have sent the same.
+#[derive(Default)]
+struct Tally {
+    /// Each node's copy of each trade that is not yet confirmed.
+    copies: BTreeMap<Digest, BTreeMap<PublicKey, TradeTerms>>,
+    confirmed: BTreeMap<Digest, TradeTerms>,
+}
+
+impl Tally {
+    fn new(trade_tags: impl IntoIterator<Item = Digest>) -> Self {
+        Self { copies: trade_tags.into_iter().map(|tag| (tag, BTreeMap::new())).collect(), ..Self::default() }
+    }
+
+    fn add_copy(&mut self, node: PublicKey, terms: TradeTerms) {
+        let Some(copies) = self.copies.get_mut(&terms.trade_tag) else { return };
+        copies.insert(node, terms.clone());
+        if copies.values().filter(|copy| **copy == terms).count() >= MATCHING_COPY_COUNT {
+            self.copies.remove(&terms.trade_tag);
+            self.confirmed.insert(terms.trade_tag, terms);
+        }
+    }
+}
+
+pub(super) struct TermsReader {
+    endpoint: Endpoint,
+    events: mpsc::Receiver<TransportEvent>,
+    venue: VenueId,
+    request_id: u64,
+    timeout: Duration,
+}
+
+impl TermsReader {
+    pub async fn start(network: &NetworkFiles, venue: VenueId, signing_key: SigningKey) -> Result<Self> {
+        let config = EndpointConfig {
+            addresses: network.endpoints.create_address_book(),
+            ..EndpointConfig::new(signing_key)
+        };
+        let (endpoint, events) = Endpoint::start(config).await?;
+        Ok(Self {
+            endpoint,
+            events,
+            venue,
+            request_id: rand::random::<u32>().into(),
+            timeout: network.timeout,
+        })
+    }
+
+    /// Returns the terms that the nodes confirm within the timeout, of trades that the ledger accepted in `last_period`.
+    pub async fn read_terms(
+        &mut self,
+        configuration: &Configuration,
+        last_period: u64,
+        trade_tags: impl IntoIterator<Item = Digest>,
+    ) -> Result<BTreeMap<Digest, TradeTerms>> {
+        self.endpoint.add_changed_peers(configuration);
+        self.request_id += 1;
+        let nodes = configuration.get_venue(self.venue).context("the venue does not exist")?.decision_nodes;
+        let (mut tally, mut refusing_nodes, started_at) =
+            (Tally::new(trade_tags), BTreeSet::new(), Instant::now());
+        // The number of periods that each node has answered, backwards from `last_period`, and when to ask it next.
+        let (mut period_counts, mut send_times) =
+            ([0; VENUE_COMMITTEE_SIZE], [started_at; VENUE_COMMITTEE_SIZE]);
+        let max_offset = MAX_EARLIER_PERIODS.min(last_period);
+        while !tally.copies.is_empty()
+            && started_at.elapsed() < self.timeout
+            && period_counts.iter().any(|count| *count <= max_offset)
+        {
+            // A node that has not signed a trade opens an earlier period only once a quorum has answered the later one.
+            let mut sorted_counts = period_counts;
+            sorted_counts.sort_unstable();
+            let open_offset = sorted_counts[VENUE_COMMITTEE_SIZE - DECISION_QUORUM].min(max_offset);
+            for ((node, offset), send_time) in nodes.iter().zip(period_counts).zip(&mut send_times) {
+                if offset <= open_offset && *send_time <= Instant::now() {
+                    *send_time = Instant::now() + RESEND_INTERVAL;
+                    let (period, trade_tags) = (last_period - offset, tally.copies.keys().copied().collect());
+                    self.endpoint.send(Envelope::new(
+                        *node,
+                        &TermsRequest { request_id: self.request_id, period, trade_tags },
+                    ));
+                }
+            }
+            let event = timeout_at(Instant::now() + RESEND_INTERVAL, self.events.recv()).await;
+            let Ok(Some(TransportEvent::Message(envelope))) = event else { continue };
+            let Some(index) = nodes.iter().position(|node| *node == envelope.peer) else { continue };
+            match envelope.decode() {
+                Ok(TermsResponse::Trades { request_id, period, trades })
+                    if request_id == self.request_id
+                        && last_period.checked_sub(period) == Some(period_counts[index]) =>
+                {
+                    (period_counts[index], send_times[index]) = (period_counts[index] + 1, started_at);
+                    trades.into_iter().for_each(|terms| tally.add_copy(envelope.peer, terms));
+                }
+                Ok(TermsResponse::Unauthorized) if refusing_nodes.insert(index) => ensure!(
+                    refusing_nodes.len() < MATCHING_COPY_COUNT,
+                    "the decision nodes of venue {} do not list key {} in drop_copy_keys",
+                    self.venue,
+                    self.endpoint.get_public_key()
+                ),
+                _ => {}
+            }
+        }
+        Ok(tally.confirmed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_prover::testing::derive_test_key;
+
+    use super::*;
+
+    #[test]
+    fn confirm_no_terms_that_only_two_nodes_have_sent() {
+        let trade_tag = Digest([1; 32]);
+        let create_terms = |dealer| TradeTerms {
+            trade_tag,
+            client: derive_test_key("client"),
+            dealer: derive_test_key(dealer),
+            lines: Vec::new(),
+        };
+        let mut tally = Tally::new([trade_tag]);
+        for (node, dealer) in
+            [("0", "false"), ("1", "false"), ("1", "false"), ("2", "true"), ("3", "true"), ("4", "true")]
+        {
+            assert!(tally.confirmed.is_empty());
+            tally.add_copy(derive_test_key(node), create_terms(dealer));
+        }
+        assert!(tally.confirmed[&trade_tag] == create_terms("true"));
+    }
+}

@@ -1,0 +1,157 @@
+//! A venue's drop copy on real processes that are killed or wiped.
+
+mod support;
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
+
+use serde_json::{Value, json};
+use vireo_harness::{
+    network::{Layout, Profile},
+    sandbox::{create_sandbox_spec, fund_sandbox},
+};
+use vireo_runtime::{NodeConfig, read_toml, write_toml};
+
+use self::support::{KillOnDrop, TestDirectory, TestNetwork};
+
+const BOND: &str = "--instrument ZZ0000000016 --side buy";
+const SOURCE: &str = "--venue 0 --key-file reader.key";
+
+impl TestNetwork {
+    /// Starts two venues, of which only the first has a drop copy. `client-1` trades there, and `client-2` at the other.
+    fn start() -> Self {
+        let directory = TestDirectory::for_member("client-1");
+        let mut spec = create_sandbox_spec(Profile::parse_argument("2x1x1").unwrap());
+        spec.parameters.challenge_window_ms = 4_000;
+        directory.create_network(&spec);
+        let key = directory.run_vireo("drop-copy create-key --output reader.key").trim().parse().unwrap();
+        for index in 0..7 {
+            let path = Layout::new(&directory.get_path("net"))
+                .unwrap()
+                .get_config_file(&format!("decision-0-{index}"));
+            write_toml(&path, &NodeConfig { drop_copy_keys: vec![key], ..read_toml(&path).unwrap() })
+                .unwrap();
+        }
+        let test = directory.start_network();
+        test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
+        test.run_vireo("order venues --set 0");
+        test.run_vireo("order venues --set 1 --member client-2");
+        test
+    }
+
+    fn submit_order(&self, order_id: &str, options: &str) {
+        self.run_vireo(&format!(
+            "order submit --id {order_id} --dealer auto-dealer-1 --lifetime-ms 600000 {options}"
+        ));
+    }
+
+    fn read_feed(&self, options: &str) -> Vec<Value> {
+        let output = self.run_vireo(format!("drop-copy feed {SOURCE} {options}").trim_end());
+        output.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    /// Kills the first venue's nodes with `indexes`, deletes `subdirectory` of their data, and starts them again.
+    fn restart_nodes(&self, indexes: std::ops::Range<usize>, subdirectory: Option<&str>) {
+        for name in indexes.map(|index| format!("decision-0-{index}")) {
+            self.network.kill_node(&name).unwrap();
+            let path =
+                subdirectory.map(|path| self.network.get_layout().get_data_directory(&name).join(path));
+            path.filter(|path| path.exists()).into_iter().for_each(|path| fs::remove_dir_all(path).unwrap());
+            self.network.restart_node(&name).unwrap();
+        }
+        self.runtime.block_on(self.network.wait_until_ready()).unwrap();
+    }
+}
+
+#[test]
+fn report_each_final_trade_of_a_venue_once_while_two_nodes_are_wiped_or_down() {
+    let test = TestNetwork::start();
+    test.submit_order("first", &format!("{BOND} --quantity 1000"));
+    // As after a power loss that the archives' unsynced writes did not survive.
+    test.restart_nodes(0..7, Some("drop-copy"));
+    test.submit_order("elsewhere", &format!("{BOND} --quantity 7000 --member client-2"));
+    let mut command = test.create_command(&format!("drop-copy feed {SOURCE} --follow"));
+    let mut follower = KillOnDrop(command.stdout(Stdio::piped()).spawn().unwrap());
+    test.submit_order("claim", &format!("{BOND} --quantity 2000 --mode optimistic --no-wait"));
+    test.submit_order("fx", "--instrument EURUSD --side sell --quantity 3000");
+    test.run_vireo("order status claim --follow");
+    let lines = BufReader::new(follower.0.stdout.take().unwrap()).lines().take(3);
+    let feed: Vec<Value> = lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+    drop(follower);
+
+    let blotter = test.read_json("trade list", 0);
+    assert_eq!([feed.len(), blotter.as_array().unwrap().len()], [3, 3]);
+    for expected in blotter.as_array().unwrap() {
+        let row = feed
+            .iter()
+            .map(|trade| &trade["lines"][0])
+            .find(|row| row["nullifier"] == expected["nullifier"])
+            .unwrap();
+        for (name, value) in row.as_object().unwrap() {
+            let blotter_name = match name.as_str() {
+                "venue" | "final_time" => continue,
+                "client" => "account",
+                "dealer" => "counterparty",
+                "client_side" => "side",
+                "cash" => "net",
+                name => name,
+            };
+            assert_eq!(*value, expected[blotter_name], "{name}");
+        }
+    }
+
+    test.restart_nodes(0..2, Some(""));
+    test.restart_nodes(2..7, None);
+    assert_eq!(test.read_feed(""), feed);
+    ["decision-0-0", "decision-0-1"].iter().for_each(|name| test.network.kill_node(name).unwrap());
+    for (index, trade) in feed.iter().enumerate() {
+        assert_eq!(
+            test.read_feed(&format!("--after {}", trade["cursor"].as_str().unwrap())),
+            feed[index + 1..]
+        );
+    }
+    let get_date = |trade: &Value| trade["lines"][0]["trade_time"].as_str().unwrap()[..10].to_owned();
+    test.run_vireo(&format!("drop-copy export {SOURCE} --date {} --output day.csv", get_date(&feed[0])));
+    let nullifiers: Vec<_> =
+        test.read_file("day.csv").lines().skip(1).map(|row| json!(row.split(',').nth(1))).collect();
+    let same_day_trades = feed.iter().filter(|trade| get_date(trade) == get_date(&feed[0]));
+    assert_eq!(
+        nullifiers,
+        Vec::from_iter(same_day_trades.map(|trade| trade["lines"][0]["nullifier"].clone()))
+    );
+    assert_eq!(
+        test.read_json(&format!("drop-copy export {SOURCE} --date 2020-01-01 --output empty.csv"), 0),
+        json!({ "trade_count": 0, "last_height": 0, "has_day_ended": true })
+    );
+}
+
+#[test]
+fn refuse_an_unlisted_key_and_omit_no_trade_whose_terms_are_lost() {
+    let test = TestNetwork::start();
+    test.submit_order("first", &format!("{BOND} --quantity 1000"));
+    test.submit_order("elsewhere", &format!("{BOND} --quantity 7000 --member client-2"));
+
+    test.run_vireo("drop-copy create-key --output other.key");
+    test.check_error("drop-copy feed --venue 0 --key-file other.key", 1, "do not list key");
+    test.check_error("drop-copy feed --venue 1 --key-file reader.key", 1, "do not list key");
+    test.check_error("drop-copy feed --venue 2 --key-file reader.key", 2, "no venue 2");
+    test.check_error(
+        &format!("drop-copy feed {SOURCE} --from-date 2999-01-01"),
+        2,
+        "is after the ledger's current date",
+    );
+    assert!(
+        (0..7).all(|index| !test.get_path(&format!("net/nodes/decision-1-{index}/data/drop-copy")).exists())
+    );
+
+    test.restart_nodes(0..5, Some(""));
+    test.check_error(&format!("drop-copy feed {SOURCE}"), 1, "fewer than three decision nodes");
+    let [trade] = &test.read_feed("--allow-missing-terms")[..] else { panic!("expected one trade") };
+    assert_eq!(
+        [&trade["lines"][0]["status"], &trade["lines"][0]["client"]],
+        [&json!("settled"), &Value::Null]
+    );
+}
