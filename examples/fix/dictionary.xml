@@ -239,6 +239,12 @@
       <field name="ClOrdID" required="Y"/>
       <field name="Text" required="N"/>
       <component name="Instrument" required="Y"/>
+      <group name="NoLegs" required="N">
+        <component name="InstrumentLeg" required="N"/>
+        <field name="LegBidPx" required="N"/>
+        <field name="LegOfferPx" required="N"/>
+      </group>
+      <field name="Price" required="N"/>
     </message>
   </messages>
   <components>
@@ -409,6 +415,7 @@
     <field number="693" name="QuoteRespID" type="STRING"/>
     <field number="694" name="QuoteRespType" type="INT">
       <value enum="3" description="EXPIRED"/>
+      <value enum="4" description="COVER"/>
       <value enum="5" description="DONE_AWAY"/>
     </field>
     <field number="711" name="NoUnderlyings" type="NUMINGROUP"/>

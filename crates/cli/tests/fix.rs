@@ -110,6 +110,20 @@ fn run_command(directory: &Path, command_line: &str) {
     );
 }
 
+fn show_cover_prices(directory: &Path) {
+    let run_change = |arguments: &str| {
+        run_command(directory, &format!("env VIREO_NETWORK=network ./vireo change {arguments}"))
+    };
+    std::os::unix::fs::symlink(EXECUTABLE, directory.join("vireo")).unwrap();
+    run_change("propose --output covers.json show-cover-prices");
+    for index in 0..3 {
+        run_change(&format!(
+            "sign covers.json --key network/keys/operator-{index}.key --genesis network/genesis.json --yes"
+        ));
+    }
+    run_change("submit covers.json");
+}
+
 fn get_gateway(network: &Network, member: &str) -> String {
     network
         .get_endpoints()
@@ -269,4 +283,23 @@ async fn trade_with_quickfix_through_gateway_restarts() {
             assert_eq!(engine.count_messages(&format!("35=AK|{pattern}")), 1, "{:#?}", engine.messages);
         }
     }
+
+    assert_eq!(dealer.count_messages("694=4"), 0);
+    show_cover_prices(directory);
+    let both_dealers = "453=2|448=dealer-1|452=35|448=auto-dealer-1|452=35";
+    client.send_message(&format!("35=D|11=cover|55=GBP/USD|54=2|38=1000|40=1|{both_dealers}"));
+    let legs = "555=2|600=GBP/USD|624=2|687=1000|600=EUR/USD|624=1|687=1000";
+    client.send_message(&format!("35=AB|11=covers|55=[N/A]|54=B|{legs}|40=1|{both_dealers}"));
+    for (pattern, price_tags) in [("55=GBP/USD", &["|44=1."][..]), ("555=2", &["|681=1.", "|684=1."])] {
+        dealer.wait_for_messages(&format!("694=4|{pattern}"), 1);
+        let has_prices = |message: &String| {
+            message.contains("|694=4|") && price_tags.iter().all(|tag| message.contains(tag))
+        };
+        assert!(dealer.messages.iter().any(has_prices), "{:#?}", dealer.messages);
+    }
+
+    // A dealer that stayed silent would make the reason `quote_timeout`.
+    dealer.kill_process();
+    client.send_message(&format!("35=D|11=away|55=EUR/USD|54=1|38=1000|40=1|{ONE_DEALER}"));
+    client.wait_for_messages("11=away|58=no_trade", 1);
 }

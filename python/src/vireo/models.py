@@ -247,6 +247,7 @@ class Quote(_Output):
     request_id: str
     status: QuoteStatus
     reason: DeclineReason | None = None
+    cover_prices: list[Price] | None = None
 
 
 class _Event(_Output):
@@ -280,6 +281,7 @@ class RequestEvent(_Event):
     reference: str
     lines: list[RequestLine]
     settlement_date: date
+    deadline: datetime
 
 
 class QuoteEvent(Quote, _Event):

@@ -54,6 +54,10 @@ pub enum MarketProposal {
         #[arg(long, value_name = "DATES", value_delimiter = ',')]
         remove_holidays: Vec<Date>,
     },
+    /// Tell each winning dealer the second-best price of its auction
+    ShowCoverPrices,
+    /// Tell no dealer a rival's price, which is the default
+    HideCoverPrices,
     /// Appoint the key that publishes reference prices, collars and currency values
     SetPricePublisher {
         /// As `vireo market create-publisher-key` prints it
@@ -130,6 +134,8 @@ impl MarketProposal {
                     InvalidArgument::new("KEY", "expected an Ed25519 public key that no node has").into()
                 );
             }
+            Self::ShowCoverPrices => vec![MarketChange::SetCoverPrices { are_shown: true }],
+            Self::HideCoverPrices => vec![MarketChange::SetCoverPrices { are_shown: false }],
             Self::SetPricePublisher { key } => vec![MarketChange::SetPricePublisher(key)],
             Self::ScheduleRolls(arguments) => vec![arguments.create_change(&market)?],
             Self::RollDate { date } => {

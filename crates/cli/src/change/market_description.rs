@@ -69,6 +69,10 @@ impl UpdateDescriber<'_> {
             MarketChange::SetRollSchedule(schedule) => {
                 super::roll_schedule::describe_schedule(schedule, self.market)
             }
+            MarketChange::SetCoverPrices { are_shown: true } => {
+                "show each winning dealer the second-best price of its auction".to_owned()
+            }
+            MarketChange::SetCoverPrices { are_shown: false } => "show no dealer a cover price".to_owned(),
             MarketChange::SetTimeZone(time_zone) => format!("set the time zone to {time_zone}"),
             MarketChange::AddHoliday(date) => format!("add the holiday {date}"),
             MarketChange::RemoveHoliday(date) => format!("remove the holiday {date}"),

@@ -59,6 +59,10 @@ pub enum MarketChange {
     AddHoliday(Date),
     RemoveHoliday(Date),
     SetRollSchedule(RollSchedule),
+    /// Whether a winning dealer is told the second-best prices.
+    SetCoverPrices {
+        are_shown: bool,
+    },
 }
 
 /// Changes that apply together or not at all.
@@ -109,6 +113,10 @@ pub struct MarketHistory {
     /// One for each digest on the ledger, in ledger order.
     pub updates: Vec<CommittedUpdate>,
     // A market file precedes every update and publication, so it has none of the following.
+    /// Lets winners measure their margins. It is off by default, since it discloses a rival's price. Turn it on where
+    /// the dealers have agreed to that: see `journal/dealer-notices.md`.
+    #[serde(skip)]
+    pub are_cover_prices_shown: bool,
     #[serde(skip)]
     pub suspended_instruments: BTreeSet<InstrumentId>,
     #[serde(skip)]
@@ -254,6 +262,7 @@ impl MarketSpec {
                 schedule.validate()?;
                 self.history.roll_schedule = schedule.clone();
             }
+            &MarketChange::SetCoverPrices { are_shown } => self.history.are_cover_prices_shown = are_shown,
             MarketChange::SetTimeZone(time_zone) => self.calendar.time_zone = time_zone.clone(),
             &(MarketChange::AddHoliday(holiday) | MarketChange::RemoveHoliday(holiday))
                 if holiday <= self.settlement_date =>

@@ -84,6 +84,14 @@ pub struct SealedNotice {
     pub sealed_quotes: Memo,
 }
 
+/// The second-best prices of an auction. Like a client's quotes, they open only with the ledger's event of the trade.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedCover {
+    pub order_digest: Digest,
+    pub winner: PublicKey,
+    pub sealed_prices: Memo,
+}
+
 /// An opened [`SealedNotice`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MatchNotice {
@@ -110,7 +118,7 @@ pub enum ToMember {
     Opened { order_digest: Digest },
     /// To the client: this node will not run the auction.
     Refused { order_digest: Digest, refusal: OrderRefusal },
-    /// To a dealer, which sends the same response to every node that asks. A salted order's inputs are withheld.
+    /// To a dealer, which sends the same response to every node that asks. A salted order's inputs and tag are withheld.
     Request { dealer: PublicKey, request: Request },
     /// To the clients and the winning dealers of a certified batch.
     Matched { certificate: DecisionCertificate, notices: Vec<SealedNotice> },
@@ -123,6 +131,8 @@ pub enum ToMember {
     Late { quotes: Vec<(Digest, PublicKey)> },
     /// The claims of a [`ToVenue::FetchDecisions`] for whose trades the sender has signed no decision.
     Unsigned { claims: Vec<Nullifier> },
+    /// To winning dealers, from each signer of an auction, if the market shows cover prices.
+    Covers { covers: Vec<SealedCover> },
 }
 
 impl Message for ToMember {

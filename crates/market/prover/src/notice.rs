@@ -26,6 +26,10 @@ impl NoticeKey {
         Self(Secret::from_bytes(hash("vireo/notice-key", &cash).0))
     }
 
+    fn derive_cover_key(&self) -> Secret {
+        self.0.derive_secret("vireo/cover-key", &())
+    }
+
     pub fn from_effects(effects: &TradeEffects) -> Self {
         Self::from_cash(&effects.lines.iter().map(|line| line.cash).collect::<Vec<_>>())
     }
@@ -58,4 +62,19 @@ pub fn is_notice_within_limits(notice: &SealedNotice) -> bool {
     notice.sealed_quotes.0.len() <= MAX_SEALED_QUOTE_BYTES
         && notice.decision.decision.rivals.len() < MAX_QUOTES_PER_ORDER
         && notice.decision.path.siblings.len() <= MAX_PATH_LENGTH
+}
+
+/// Encrypts the second-best `prices`. Zeros stand in for `None`, so the length does not show whether there are any.
+pub fn seal_cover(key: &NoticeKey, line_count: usize, prices: Option<&[u64]>) -> Memo {
+    seal_memo(&[], &key.derive_cover_key(), &(), prices.unwrap_or(&vec![0; line_count]))
+}
+
+pub fn open_cover(key: &NoticeKey, sealed_prices: &Memo) -> Option<Vec<u64>> {
+    let ((), prices) = open_memo(&key.derive_cover_key(), &sealed_prices.0)?;
+    (!prices.contains(&0)).then_some(prices)
+}
+
+/// Returns the length of a result of [`seal_cover`]: the prices and the cipher's tag.
+pub fn count_cover_bytes(line_count: usize) -> usize {
+    size_of::<u64>() * line_count + size_of::<aes_gcm_siv::Tag>()
 }

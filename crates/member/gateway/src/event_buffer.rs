@@ -42,6 +42,8 @@ pub(crate) struct EventBuffer {
     events: VecDeque<(u64, AccountIndex, Box<MemberEvent>)>,
     /// At most one for each API key.
     polls: BTreeMap<PublicKey, WaitingPoll>,
+    /// When each API key's latest poll was answered.
+    answer_times_ms: BTreeMap<PublicKey, u64>,
     /// Whether an event or a poll has arrived since the polls were last served.
     has_changed: bool,
     next_deadline_ms: Option<u64>,
@@ -56,6 +58,7 @@ impl EventBuffer {
             events_by_key,
             events,
             polls,
+            answer_times_ms: BTreeMap::new(),
             has_changed: false,
             next_deadline_ms: None,
         }
@@ -113,6 +116,7 @@ impl EventBuffer {
             let had_cursor = poll.cursor.replace(batch.next_cursor).is_some();
             let is_waiting = had_cursor && batch.is_empty() && !batch.is_reset && now_ms < *deadline_ms;
             if !is_waiting {
+                self.answer_times_ms.insert(key, now_ms);
                 answers.push((Caller { key, call_id: *call_id }, batch));
             }
             is_waiting
@@ -120,6 +124,11 @@ impl EventBuffer {
         self.next_deadline_ms = polls.values().map(|poll| poll.deadline_ms).min();
         self.polls = polls;
         answers
+    }
+
+    /// Returns the latest time at which `key` had a poll open.
+    pub fn get_last_poll_ms(&self, now_ms: u64, key: &PublicKey) -> Option<u64> {
+        if self.polls.contains_key(key) { Some(now_ms) } else { self.answer_times_ms.get(key).copied() }
     }
 
     /// Returns the cursor of the next event that `key` may read.

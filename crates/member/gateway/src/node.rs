@@ -13,7 +13,8 @@ use vireo_transport::{Endpoint, derive_anonymous_key};
 use crate::{
     GatewayCore,
     api::{GatewayClient, MembersFile},
-    front_end::{Credentials, Directory, FrontEnd, Listener, Protocol},
+    dealers::Presence,
+    front_end::{Credentials, Directory, FrontEnd, Listener, Protocol, Sessions},
     venue_lists::VenueLists,
 };
 
@@ -29,7 +30,9 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
     let source = MembersSource {
         path: config.members_file.clone().context("a gateway requires members_file")?,
         front_end_keys: front_ends.iter().map(|(.., key)| *key).collect(),
+        sessions: Sessions::default(),
     };
+    let presence = Presence::new(source.sessions.clone(), source.front_end_keys.clone());
     let (members, credentials) = source.read_members(&market)?;
     let (directory_sender, directory) = watch::channel(Directory { market: market.clone(), credentials });
     let api_keys: Vec<_> = members.list_api_keys().collect();
@@ -79,6 +82,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         let anonymous_key = derive_anonymous_key(&node.secret).get_public_key();
         let core = GatewayCore::new(node, market.clone(), members)?
             .with_anonymous_key(anonymous_key)
+            .with_presence(presence)
             .with_venue_lists(VenueLists::open(config.get_venues_file().expect("there is a members file"))?)
             .with_auction_archive(&config.data_directory, config.auction_byte_budget)?;
         Ok(MarketFollower::new(core, market, store, own_key, &seed).with_observer(update_directory))
@@ -100,12 +104,13 @@ struct MembersSource {
     path: PathBuf,
     /// Each may act for every member and for the operator.
     front_end_keys: Vec<PublicKey>,
+    sessions: Sessions,
 }
 
 impl MembersSource {
     fn read_members(&self, market: &Market) -> anyhow::Result<(MembersFile, Arc<Credentials>)> {
         let mut file: MembersFile = read_secret_json(&self.path)?;
-        let credentials = Arc::new(Credentials::new(market, &file)?);
+        let credentials = Arc::new(Credentials::new(market, &file, &self.sessions)?);
         file.members.iter_mut().for_each(|member| member.api_keys.extend(&self.front_end_keys));
         file.operator_keys.extend(&self.front_end_keys);
         Ok((file, credentials))

@@ -57,8 +57,10 @@ impl Losses {
 }
 
 impl DecisionCore {
-    /// Reports the losing and the missing quotes of auctions that this member endorses. The store must hold their trades.
+    /// Reports the losing and the missing quotes of auctions that this member endorses, and their cover prices.
+    /// The store must hold their trades.
     pub(crate) fn report_losses(&mut self, auctions: &[VerifiedAuction], effects: &mut Effects) {
+        self.report_covers(auctions, effects);
         let mut reports = BTreeMap::<_, Vec<_>>::new();
         for verified @ VerifiedAuction { order_digest, auction, .. } in auctions {
             let winners = self.store.list_winners(*order_digest);

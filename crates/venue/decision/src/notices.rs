@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Auction,
-    messages::{CertifiedBatch, SealedNotice, ToMember},
+    messages::{CertifiedBatch, SealedCover, SealedNotice, ToMember},
 };
 use vireo_protocol::{DecisionCertificate, Memo, ProvedDecision, wire::Outbox};
-use vireo_prover::{NoticeKey, seal_quotes};
+use vireo_prover::{NoticeKey, seal_cover, seal_quotes};
 
 use crate::{
     DecisionCore,
@@ -86,6 +86,30 @@ impl DecisionCore {
             let matched = matched.map(|verified| &*verified.auction);
             self.send_certified_batch(certificate, &batch.trades, matched, effects);
             send_notices(&self.committee, batch, certificate, &mut effects.outbox);
+        }
+    }
+
+    /// Sends each winner the second-best prices of its auction, if the market shows them.
+    ///
+    /// Every signer reports, so that no single member can give a dealer a false price.
+    pub(crate) fn report_covers(&self, auctions: &[VerifiedAuction], effects: &mut Effects) {
+        if !self.committee.market.history.are_cover_prices_shown {
+            return;
+        }
+        let mut reports = BTreeMap::<_, Vec<_>>::new();
+        for trade in auctions.iter().flat_map(|verified| self.store.list_trades(verified.order_digest)) {
+            let Some(winner) = trade.get_winner() else { continue };
+            let Some(gateway) = self.committee.find_gateway(&winner) else { continue };
+            let prices = trade.quotes.get(1).map(|quote| &quote.prices[..]);
+            let sealed_prices = seal_cover(&NoticeKey::from_cash(&trade.cash), trade.cash.len(), prices);
+            reports.entry(gateway).or_default().push(SealedCover {
+                order_digest: trade.order_digest,
+                winner,
+                sealed_prices,
+            });
+        }
+        for (gateway, covers) in reports {
+            effects.outbox.send(gateway, &ToMember::Covers { covers });
         }
     }
 

@@ -109,10 +109,12 @@ impl Store {
 
     /// Returns the winner of each decision that this member has signed for the order.
     pub fn list_winners(&self, order_digest: Digest) -> Vec<PublicKey> {
-        let positions = self.list_positions(order_digest);
-        positions
-            .filter_map(|(_, root, index)| self.batches[root].trades[usize::from(*index)].get_winner())
-            .collect()
+        self.list_trades(order_digest).filter_map(TradeRecord::get_winner).collect()
+    }
+
+    pub fn list_trades(&self, order_digest: Digest) -> impl Iterator<Item = &TradeRecord> {
+        self.list_positions(order_digest)
+            .map(|(_, root, index)| &self.batches[root].trades[usize::from(*index)])
     }
 
     fn list_positions(&self, key: Digest) -> impl Iterator<Item = &(Digest, Digest, u16)> {

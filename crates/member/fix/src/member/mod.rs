@@ -6,13 +6,13 @@ mod quotes;
 mod stored_order;
 mod trades;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub(crate) use stored_order::{StoredOrder, StoredOrderV1};
 pub(crate) use trades::{PendingTrade, TradeCursor};
 use vireo_gateway::{
     api::{ApiError, Call, EventKind, MemberEvent, OrderState, OrderStatus, Reply},
-    front_end::Identity,
+    front_end::{Identity, SessionGuard},
 };
 use vireo_market::MemberId;
 
@@ -38,6 +38,8 @@ pub(crate) struct Member {
     trades: Trades,
     requests: Requests,
     open_call_count: usize,
+    /// Present while the member is logged on.
+    session_guard: Option<SessionGuard>,
     /// The member's entry in the acceptor's timers.
     pub deadline_ms: Option<u64>,
 }
@@ -46,7 +48,17 @@ impl Member {
     pub fn new(index: usize, identity: Arc<Identity>) -> Self {
         let (session, (orders, trades, requests)) =
             (Session::new(identity.member.clone()), Default::default());
-        Self { index, identity, session, orders, trades, requests, open_call_count: 0, deadline_ms: None }
+        Self {
+            index,
+            identity,
+            session,
+            orders,
+            trades,
+            requests,
+            open_call_count: 0,
+            session_guard: None,
+            deadline_ms: None,
+        }
     }
 
     pub fn get_id(&self) -> &MemberId {
@@ -156,7 +168,10 @@ impl Member {
             }
             EventKind::Order(status) => self.update_order(context, status.nullifier, status.state),
             EventKind::Request(request) => self.forward_request(context, request),
-            EventKind::Quote { request_id, state, .. } => self.report_quote_state(context, request_id, state),
+            EventKind::Quote { request_id, state, cover_prices, .. } => {
+                self.report_cover_prices(context, request_id, &cover_prices);
+                self.report_quote_state(context, request_id, state)
+            }
             EventKind::Payment { .. } => {}
         }
     }
@@ -176,6 +191,10 @@ impl Member {
         self.submit_orders(context);
         self.request_trade_page(context);
         self.session.advance(context);
+        self.session_guard = self
+            .session
+            .get_connection()
+            .map(|_| self.session_guard.take().unwrap_or_else(|| self.identity.open_session(Duration::ZERO)));
         self.session.log_numbers(&mut context.log);
         self.trades.log_cursor(&mut context.log, &self.identity.member);
     }

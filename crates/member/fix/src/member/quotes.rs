@@ -7,9 +7,10 @@ use std::collections::{HashMap, VecDeque};
 
 use vireo_crypto::Digest;
 use vireo_gateway::api::{
-    ApiError, Call, DeclineReason, ErrorCode, QuoteRequest, QuoteState, Reply, RequestedLine,
+    ApiError, Call, CoverPrice, DeclineReason, ErrorCode, QuoteRequest, QuoteState, Reply, RequestedLine,
 };
 use vireo_market::Market;
+use vireo_protocol::Side;
 
 use super::Member;
 use crate::{
@@ -26,6 +27,9 @@ use crate::{
 const MAX_OPEN_REQUESTS: usize = 65_536;
 /// How long after the quote timeout a request is remembered, for its outcome.
 const OUTCOME_TIMEOUT_MS: u64 = 20_000;
+
+/// A value of QuoteRespType (694).
+const COVER_RESPONSE_TYPE: u8 = 4;
 
 /// Values of QuoteStatus (297).
 #[derive(Clone, Copy)]
@@ -174,6 +178,23 @@ impl Member {
         }
     }
 
+    pub(super) fn report_cover_prices(
+        &mut self,
+        context: &mut Context,
+        request_id: Digest,
+        covers: &[CoverPrice],
+    ) {
+        let open = self.requests.open.get(&request_id).filter(|_| !covers.is_empty());
+        let Some(OpenRequest { request, quote_id: Some(quote_id) }) = open else { return };
+        let body = Body::new(MessageType::QuoteResponse)
+            .add_field(tag::QUOTE_RESP_ID, self.session.create_unique_id(context))
+            .add_field(tag::QUOTE_ID, quote_id)
+            .add_field(tag::QUOTE_RESP_TYPE, COVER_RESPONSE_TYPE)
+            .add_field(tag::CL_ORD_ID, request.order_alias);
+        let body = add_cover_prices(body, &context.market, &request.lines, covers);
+        self.session.send_transient(context, &body);
+    }
+
     fn refuse_quote(
         &mut self,
         context: &mut Context,
@@ -211,6 +232,21 @@ fn add_subject(body: Body, market: &Market, lines: &[RequestedLine]) -> Body {
         [line] => body.add_instrument(market, SINGLE_TAGS, &line.instrument),
         _ => body.add_field(tag::SYMBOL, NO_SYMBOL),
     }
+}
+
+/// A leg's price is in the field in which the dealer quoted it.
+fn add_cover_prices(body: Body, market: &Market, lines: &[RequestedLine], covers: &[CoverPrice]) -> Body {
+    let format_price = |cover: &CoverPrice| {
+        market.get_instrument(&cover.instrument).expect("the request is verified").format_price(cover.price)
+    };
+    let body = add_subject(body, market, lines);
+    if let [cover] = covers {
+        return body.add_field(tag::PRICE, format_price(cover));
+    }
+    lines.iter().zip(covers).fold(body.add_field(tag::NO_LEGS, lines.len()), |body, (line, cover)| {
+        let price_tag = if line.side == Side::Buy { tag::LEG_OFFER_PX } else { tag::LEG_BID_PX };
+        body.add_instrument(market, LEG_TAGS, &line.instrument).add_field(price_tag, format_price(cover))
+    })
 }
 
 /// Every side is the client's. The fields of each group are in the order of the specification.

@@ -75,7 +75,12 @@ impl Fixture {
             ..HostedMember::new(parse_member(name), derive_test_secret(name), Vec::new())
         });
         let credentials = Arc::new(
-            Credentials::new(&network.market, &MembersFile::new(members.into(), Vec::new())).unwrap(),
+            Credentials::new(
+                &network.market,
+                &MembersFile::new(members.into(), Vec::new()),
+                &Default::default(),
+            )
+            .unwrap(),
         );
         let (network_id, market) = (*network.configuration.get_network_id(), network.market.clone());
         let certificate = network.certify_header(Header { wall_time_ms: START_TIME_MS, ..Header::default() });

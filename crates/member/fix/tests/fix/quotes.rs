@@ -28,9 +28,15 @@ pub fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &s
 }
 
 pub fn emit_state(fixture: &mut Fixture, state: QuoteState) {
-    fixture
-        .gateway
-        .emit_event(DEALER, EventKind::Quote { request_id: REQUEST_ID, order_alias: ORDER_ALIAS, state });
+    fixture.gateway.emit_event(
+        DEALER,
+        EventKind::Quote {
+            request_id: REQUEST_ID,
+            order_alias: ORDER_ALIAS,
+            state,
+            cover_prices: Vec::new(),
+        },
+    );
 }
 
 fn create_quote_call(prices: Vec<u64>, lifetime_ms: Option<u64>) -> Call {

@@ -7,7 +7,9 @@ use vireo_crypto::Digest;
 use vireo_market::MemberId;
 use vireo_protocol::{CertifiedHeader, Nullifier, PaymentKind, ProvedRecord, Receipt};
 
-use super::{LedgerPosition, OrderAlias, OrderStatus, PaymentUpdate, QuoteRequest, QuoteState, TradeStatus};
+use super::{
+    CoverPrice, LedgerPosition, OrderAlias, OrderStatus, PaymentUpdate, QuoteRequest, QuoteState, TradeStatus,
+};
 
 /// The number of certified headers that a reader keeps between polls.
 pub const MAX_CACHED_HEADERS: usize = 8;
@@ -20,7 +22,13 @@ pub enum EventKind {
     /// To a dealer, which answers with a quote or a decline.
     Request(QuoteRequest),
     /// To a dealer, whenever a quote's state changes after the reply to its call.
-    Quote { request_id: Digest, order_alias: OrderAlias, state: QuoteState },
+    Quote {
+        request_id: Digest,
+        order_alias: OrderAlias,
+        state: QuoteState,
+        /// Empty unless the quote is matched, the market shows cover prices, and the client could have traded on another quote.
+        cover_prices: Vec<CoverPrice>,
+    },
     /// To a dealer for each stage of its trade, and to a client for a trade of an order that the gateway lacks.
     Trade(TradeStatus),
     /// A deposit, split, transfer or withdrawal changed the member's notes. A split has no `update`.

@@ -210,6 +210,13 @@ pub struct RequestedLine {
     pub accrued: i64,
 }
 
+/// The second-best quote's price of one line.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CoverPrice {
+    pub instrument: InstrumentId,
+    pub price: u64,
+}
+
 /// A verified request for quote. Each attempt at an order is a request of its own with the same `order_alias`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct QuoteRequest {
@@ -291,3 +298,4 @@ impl_redacted_debug!(TradeLine);
 impl_redacted_debug!(DealerPrices);
 impl_redacted_debug!(RequestedLine);
 impl_redacted_debug!(AssetBalance);
+impl_redacted_debug!(CoverPrice);

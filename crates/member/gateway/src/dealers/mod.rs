@@ -5,9 +5,11 @@
 
 mod client_limits;
 mod controls;
+mod covers;
 mod digest_index;
 mod exposure;
 mod outcomes;
+mod presence;
 mod quotes;
 mod requests;
 
@@ -18,18 +20,19 @@ pub(crate) use controls::{get_controls, set_limits};
 use digest_index::DigestIndex;
 use exposure::Exposures;
 use outcomes::{TradedRequests, VenueReports};
+pub(crate) use presence::Presence;
 use quotes::UnsignedQuote;
 pub(crate) use quotes::{QuoteCall, SignedQuote};
 pub(crate) use requests::VerifiedAsks;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Request, Response, messages::ToVenue};
-use vireo_protocol::VenueId;
+use vireo_protocol::{Memo, VenueId};
 use vireo_runtime::Budgets;
 use vireo_wallet::Need;
 
 use crate::{
     accounts::{AccountIndex, Holder},
-    api::{EventKind, OrderAlias, QuoteState},
+    api::{CoverPrice, EventKind, OrderAlias, QuoteState},
     context::{Caller, Context},
 };
 
@@ -39,6 +42,8 @@ struct Answer {
     order_alias: OrderAlias,
     /// The trade in which each decision node, as (venue, index), has reported the quote as the winner.
     trade_digests: BTreeMap<(VenueId, usize), Digest>,
+    /// By decision node, as (venue, index).
+    sealed_covers: BTreeMap<(VenueId, usize), Memo>,
     /// The decision nodes that have asked, each of which gets the same response.
     requesters: Vec<PublicKey>,
     /// When the latest of `requesters` first asked. Its timer is the last to run out.
@@ -115,6 +120,8 @@ pub(crate) struct Dealers {
     exposures: Exposures,
     client_limits: ClientLimits,
     traded_requests: TradedRequests,
+    /// Without it, every dealer counts as connected.
+    pub presence: Option<Presence>,
 }
 
 impl Answer {
@@ -148,11 +155,29 @@ impl Dealers {
         dealer: AccountIndex,
         state: QuoteState,
     ) {
+        self.report_state_with_cover(context, digest, dealer, state, Vec::new());
+    }
+
+    fn report_state_with_cover(
+        &mut self,
+        context: &mut Context,
+        digest: &Digest,
+        dealer: AccountIndex,
+        state: QuoteState,
+        prices: Vec<u64>,
+    ) {
         let Some(answer) = self.find_answer(digest, dealer) else { return };
         answer.state = Some(state);
         if !answer.has_traded {
             let order_alias = answer.order_alias;
-            context.emit_event(dealer, EventKind::Quote { request_id: *digest, order_alias, state }, None);
+            let cover_prices = (self.requests[digest].request.terms.lines.iter().zip(prices))
+                .map(|(line, price)| CoverPrice { instrument: line.instrument.clone(), price })
+                .collect();
+            context.emit_event(
+                dealer,
+                EventKind::Quote { request_id: *digest, order_alias, state, cover_prices },
+                None,
+            );
         }
     }
 

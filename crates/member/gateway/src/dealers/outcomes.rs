@@ -20,7 +20,7 @@ use crate::{
 /// How long after the quote timeout a quote without an outcome stops holding its notes.
 const OUTCOME_GRACE_MS: u64 = 1_500;
 /// This many members include a correct one.
-const CORRECT_MEMBER_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
+pub(super) const CORRECT_MEMBER_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
 
 const MAX_TRADED_REQUESTS: usize = 1 << 16;
 
@@ -177,7 +177,15 @@ impl Dealers {
                 let lines = request.authorization.body.lines.iter();
                 let assets = lines.flat_map(|line| [line.assets.traded_asset, line.assets.cash_asset]);
                 self.client_limits.record_trade(pair, &request.terms.lines, assets);
-                self.report_state(context, &digest, winner, QuoteState::Matched);
+                let prices =
+                    self.find_answer(&digest, winner).and_then(|answer| answer.open_cover_prices(effects));
+                self.report_state_with_cover(
+                    context,
+                    &digest,
+                    winner,
+                    QuoteState::Matched,
+                    prices.unwrap_or_default(),
+                );
             }
             if let Some(answer) =
                 self.find_answer(&digest, winner).filter(|answer| is_traded || answer.response.is_some())
@@ -222,6 +230,9 @@ impl Dealers {
 
     /// Frees the notes of quotes that have no outcome, and forgets the requests that have expired.
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        if let Some(presence) = &mut self.presence {
+            presence.record_ready(context.now_ms);
+        }
         let (now_ms, max_age_ms) = (context.now_ms, context.market.quote_timeout_ms + OUTCOME_GRACE_MS);
         while let Some((_, digest)) =
             self.arrivals.pop_front_if(|(time_ms, _)| *time_ms + max_age_ms <= now_ms)

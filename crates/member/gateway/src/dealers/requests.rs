@@ -122,7 +122,8 @@ impl Dealers {
         }
         let digest = authorization.compute_digest(context.configuration.get_network_id());
         if self.find_answer(&digest, dealer).is_none()
-            && !self.client_limits.is_admitted(context, (dealer, authorization.client))
+            && (!self.client_limits.is_admitted(context, (dealer, authorization.client))
+                || self.presence.as_ref().is_some_and(|presence| !presence.is_connected(context, dealer)))
         {
             return send_decline(context, sender, digest, dealer);
         }
@@ -215,6 +216,7 @@ impl Dealers {
                 dealer,
                 order_alias,
                 trade_digests: Default::default(),
+                sealed_covers: Default::default(),
                 requesters: vec![sender],
                 asked_ms: context.now_ms,
                 reports: venues.map(|&named| VenueReports::new(named, named == venue)).collect(),

@@ -1,6 +1,6 @@
 //! Maps a token to the member for which it acts.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::ensure;
 use vireo_crypto::{Digest, PublicKey};
@@ -8,6 +8,7 @@ use vireo_market::{Market, MemberId, MemberRole};
 use vireo_protocol::{NetworkId, Nullifier, compute_order_nullifier};
 use vireo_prover::{AccountKeys, ViewingKey};
 
+use super::{SessionGuard, Sessions};
 use crate::api::{MembersFile, hash_token};
 
 #[derive(Clone, Debug)]
@@ -17,9 +18,15 @@ pub struct Identity {
     pub may_challenge: bool,
     pub account: PublicKey,
     pub viewing_key: ViewingKey,
+    sessions: Sessions,
 }
 
 impl Identity {
+    /// Records that a program reads the member's events. Without one, the core declines a dealer's requests.
+    pub fn open_session(&self, grace_period: Duration) -> SessionGuard {
+        self.sessions.open_session(self.account, grace_period)
+    }
+
     /// Returns the nullifier that names the member's order `order_id` on the ledger.
     pub fn compute_order_nullifier(&self, network_id: &NetworkId, order_id: &str) -> Nullifier {
         compute_order_nullifier(network_id, &self.account, &self.viewing_key.derive_order_tag(order_id))
@@ -33,14 +40,21 @@ pub struct Credentials {
 
 impl Credentials {
     /// Omits the members of `file` that `market` has not admitted.
-    pub fn new(market: &Market, file: &MembersFile) -> anyhow::Result<Self> {
+    pub fn new(market: &Market, file: &MembersFile, sessions: &Sessions) -> anyhow::Result<Self> {
         let (mut identities, mut identities_by_hash) = (Vec::new(), HashMap::new());
         for hosted in &file.members {
             let member = hosted.id.clone();
             let Some(role) = market.get_member(&member).map(|listed| listed.role) else { continue };
             let AccountKeys { address, viewing_key, .. } = AccountKeys::from_seed(&hosted.seed);
             let (may_challenge, account) = (hosted.may_challenge, address.account);
-            let identity = Arc::new(Identity { member, role, may_challenge, account, viewing_key });
+            let identity = Arc::new(Identity {
+                member,
+                role,
+                may_challenge,
+                account,
+                viewing_key,
+                sessions: sessions.clone(),
+            });
             for hash in &hosted.token_hashes {
                 ensure!(*hash != hash_token(""), "member {} has the hash of an empty token", hosted.id);
                 let previous = identities_by_hash.insert(*hash, identity.clone());

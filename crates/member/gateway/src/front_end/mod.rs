@@ -7,6 +7,7 @@ mod budget;
 mod connection;
 mod credentials;
 mod listener;
+mod sessions;
 mod slots;
 mod trades;
 
@@ -16,6 +17,7 @@ pub use budget::{BudgetExceeded, ByteBudget, Reservation};
 pub use connection::{Connection, Socket};
 pub use credentials::{Credentials, Identity};
 pub use listener::Listener;
+pub use sessions::{SessionGuard, Sessions};
 pub use slots::ConnectionSlot;
 use tokio::sync::watch;
 pub use trades::TradeReceipts;

@@ -23,7 +23,7 @@ use crate::{
     api::{EventKind, Failure, MembersFile, Reply},
     auctions::AuctionRecorder,
     context::{Completed, Completion, Context, SyncAction},
-    dealers::Dealers,
+    dealers::{Dealers, Presence},
     distributions::Distributions,
     event_buffer::EventBuffer,
     ledger_clients::LedgerClients,
@@ -118,6 +118,11 @@ impl GatewayCore {
         Ok(self)
     }
 
+    pub(crate) fn with_presence(mut self, presence: Presence) -> Self {
+        self.dealers.presence = Some(presence);
+        self
+    }
+
     pub(crate) fn with_venue_lists(mut self, lists: VenueLists) -> Self {
         self.context.venue_lists = lists;
         self
@@ -188,6 +193,7 @@ impl GatewayCore {
                     watcher.add_notice(context.now_ms, sender, &certificate, notice);
                 }
             }
+            ToMember::Covers { covers } => dealers.handle_covers(context, sender, covers),
             ToMember::Unsigned { claims } => watcher.add_denials(sender, &claims),
             ToMember::Late { quotes } => {
                 for (order_digest, dealer) in quotes {

@@ -4,6 +4,7 @@ mod changes;
 mod claim_defence;
 mod client;
 mod controls;
+mod cover_prices;
 mod deadlines;
 mod dishonest_members;
 mod distributions;

@@ -197,7 +197,9 @@ fn create_body(market: &Market, event: MemberEvent) -> Option<EventBody> {
         EventKind::Trade(status) => create_trade_body(None, status),
         EventKind::Order(status) => Some(EventBody::Order(Order::new(market, status, None))),
         EventKind::Request(request) => QuoteRequest::new(market, request).map(EventBody::Request),
-        EventKind::Quote { request_id, state, .. } => Some(EventBody::Quote(Quote::new(request_id, state))),
+        EventKind::Quote { request_id, state, cover_prices, .. } => {
+            Some(EventBody::Quote(Quote::new(request_id, state).with_cover_prices(market, &cover_prices)))
+        }
         EventKind::Payment { update, .. } => Some(EventBody::from_payment(market, *update?)),
     }
 }

@@ -1,12 +1,15 @@
 //! Requests for quote, and a dealer's answers.
 
+use std::time::UNIX_EPOCH;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vireo_crypto::Digest;
 use vireo_gateway::api::{self, OrderAlias, QuoteState};
 use vireo_market::{InstrumentId, Market};
+use vireo_reports::format_time;
 
-use super::{Side, mirror_enum};
+use super::{Price, Side, mirror_enum};
 use crate::error::{Error, Result};
 
 #[derive(Serialize, ToSchema)]
@@ -35,6 +38,9 @@ pub(crate) struct QuoteRequest {
     lines: Vec<RequestLine>,
     /// The date to which the interest accrues, as `YYYY-MM-DD`. Around a roll it can be the previous business date.
     settlement_date: String,
+    /// By the gateway's clock. The auction closes no later, so leave time for the answer to reach the venue.
+    #[schema(format = DateTime)]
+    deadline: String,
 }
 
 impl QuoteRequest {
@@ -49,6 +55,7 @@ impl QuoteRequest {
                 accrued: instrument.format_accrued(line.accrued),
             })
         };
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         Some(Self {
             request_id: request.request_id,
             order_alias: request.order_alias,
@@ -57,6 +64,7 @@ impl QuoteRequest {
             reference: request.reference,
             lines: request.lines.iter().map(create_line).collect::<Option<_>>()?,
             settlement_date: request.settlement_date.to_string(),
+            deadline: format_time(now_ms + market.quote_timeout_ms),
         })
     }
 }
@@ -122,6 +130,10 @@ pub(crate) struct Quote {
     /// Present if the status is `declined`.
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<DeclineReason>,
+    /// The second-best quote's price of each line. Present in a `matched` event if the market shows cover prices, and
+    /// the client could have traded on another quote.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cover_prices: Option<Vec<Price>>,
 }
 
 impl Quote {
@@ -135,7 +147,16 @@ impl Quote {
             QuoteState::Expired => (QuoteStatus::Expired, None),
             QuoteState::Late => (QuoteStatus::Late, None),
         };
-        Self { request_id, status, reason }
+        Self { request_id, status, reason, cover_prices: None }
+    }
+
+    pub fn with_cover_prices(self, market: &Market, covers: &[api::CoverPrice]) -> Self {
+        let create_price = |cover: &api::CoverPrice| {
+            Some(Price::new(market.get_instrument(&cover.instrument)?, cover.price))
+        };
+        let cover_prices =
+            covers.iter().map(create_price).collect::<Option<_>>().filter(|_| !covers.is_empty());
+        Self { cover_prices, ..self }
     }
 }
 

@@ -25,6 +25,10 @@ use crate::{
     model::EventPage,
 };
 
+/// How long a dealer counts as connected after a page, since a program may pause between two reads.
+const PAGE_GRACE_PERIOD: Duration = Duration::from_secs(30);
+/// How long a dealer counts as connected after a stream has closed, so that it can resume from its cursor.
+const STREAM_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
 /// A reader sends only control frames.
 const MAX_INCOMING_BYTES: usize = 1024;
@@ -68,6 +72,7 @@ pub(super) async fn list_events(
 ) -> Result<Json<EventPage>> {
     let (limit, wait) = (parse_limit(parameters.limit)?, parse_wait(parameters.wait_ms)?);
     let _permit = caller.acquire_stream_permit(&caller.identity.member)?;
+    let _session = caller.identity.open_session(PAGE_GRACE_PERIOD);
     caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
     let mut subscription = Subscription::start(&caller, parameters.cursor.as_deref()).await?;
     if parameters.min_height.is_some() {
@@ -95,6 +100,7 @@ pub(super) async fn stream_events(
     let upgrade =
         upgrade.map_err(|rejection| Error::new(ErrorCode::InvalidArgument, rejection.body_text()))?;
     let permit = caller.acquire_stream_permit(&caller.identity.member)?;
+    let session = caller.identity.open_session(STREAM_GRACE_PERIOD);
     let subscription = Subscription::start(&caller, parameters.cursor.as_deref()).await?;
     let upgrade = (upgrade.read_buffer_size(MAX_INCOMING_BYTES))
         .write_buffer_size(WRITE_BUFFER_BYTES)
@@ -105,7 +111,7 @@ pub(super) async fn stream_events(
         if let Err(error) = forward_events(socket, subscription, budget, member).await {
             tracing::debug!(%error, "an event stream failed");
         }
-        drop((permit, slot));
+        drop((permit, slot, session));
     }))
 }
 

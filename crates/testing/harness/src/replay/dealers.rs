@@ -82,6 +82,7 @@ impl Dealers {
                     request_id,
                     order_alias,
                     state: state @ (QuoteState::Lost | QuoteState::Late),
+                    ..
                 } => HistoryRecord::QuoteEnded { member, order_alias, request_id, state },
                 EventKind::Order(_)
                 | EventKind::Trade(_)

@@ -312,7 +312,7 @@ impl Application {
                     };
                     self.calls.schedule_request(0, Request::Gateway(gateway, call));
                 }
-                EventKind::Quote { request_id, state, order_alias } => {
+                EventKind::Quote { request_id, state, order_alias, .. } => {
                     self.recorder.append_log(format_args!(
                         "{member}: quote {request_id:.8} for {order_alias:.8} is {state:?}"
                     ));

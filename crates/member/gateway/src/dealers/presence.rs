@@ -1,0 +1,35 @@
+//! Decides whether any program can answer for a dealer, so that auctions do not wait for one that cannot.
+
+use vireo_crypto::PublicKey;
+
+use crate::{accounts::AccountIndex, context::Context, front_end::Sessions};
+
+/// How long a native program counts as connected after the answer to its poll, and after the gateway has caught up.
+const GRACE_PERIOD_MS: u64 = 5_000;
+
+pub(crate) struct Presence {
+    sessions: Sessions,
+    /// They poll for all members, so their polls show nothing about one.
+    front_end_keys: Vec<PublicKey>,
+    /// When the gateway first caught up with the ledger. No program could poll before.
+    ready_ms: Option<u64>,
+}
+
+impl Presence {
+    pub fn new(sessions: Sessions, front_end_keys: Vec<PublicKey>) -> Self {
+        Self { sessions, front_end_keys, ready_ms: None }
+    }
+
+    pub(super) fn record_ready(&mut self, now_ms: u64) {
+        self.ready_ms.get_or_insert(now_ms);
+    }
+
+    pub(super) fn is_connected(&self, context: &Context, dealer: AccountIndex) -> bool {
+        let account = &context.accounts[dealer];
+        let native_keys = account.api_keys.iter().filter(|key| !self.front_end_keys.contains(key));
+        let poll_times_ms =
+            native_keys.filter_map(|key| context.events.get_last_poll_ms(context.now_ms, key));
+        poll_times_ms.chain(self.ready_ms).any(|time_ms| context.now_ms < time_ms + GRACE_PERIOD_MS)
+            || self.sessions.is_connected(&account.keys.get_account())
+    }
+}
