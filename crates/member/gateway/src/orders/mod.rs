@@ -95,7 +95,10 @@ impl OpenOrder {
     fn report_state(&mut self, context: &mut Context, nullifier: Nullifier, state: OrderState) {
         if self.state != state {
             self.state = state;
-            context.emit_event(self.account, EventKind::Order(self.create_status(nullifier)), None);
+            let mut status = self.create_status(nullifier);
+            // A crash can lose an unsynced order, whose repeated submission then gets another deadline.
+            status.deadline_ledger_ms = status.deadline_ledger_ms.filter(|_| self.is_synced);
+            context.emit_event(self.account, EventKind::Order(status), None);
         }
     }
 

@@ -167,3 +167,18 @@ fn count_the_lifetime_from_the_time_at_which_a_front_end_received_the_order() {
     fixture.wait_for_settlement("recent", DEALERS[1]);
     assert_eq!(fixture.auctions.len(), 1);
 }
+
+#[test]
+fn report_no_deadline_that_a_crash_can_undo() {
+    let mut fixture = Fixture::new_funded(7);
+    fixture.simulation.conditions.sync_delay_ms = 1_000..=1_000;
+    fixture.start_order(&create_long_order("a"));
+    fixture.run_for(100);
+
+    fixture.start_call(CLIENT, Call::CancelOrder { member: parse_member(CLIENT), order_id: "a".to_owned() });
+    fixture.run_for(400);
+
+    let statuses = fixture.list_order_statuses("a");
+    assert_eq!(statuses.iter().map(|status| status.deadline_ledger_ms).collect::<Vec<_>>(), [None]);
+    assert!(fixture.submit_order(&create_long_order("a")).unwrap().status.deadline_ledger_ms.is_some());
+}
