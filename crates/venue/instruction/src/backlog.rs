@@ -58,6 +58,14 @@ struct Entry {
     arrival_times_ms: (u64, u64),
 }
 
+impl Entry {
+    /// Returns the time against which expiries are checked. A halt stops ledger time, and must not extend a price's life.
+    fn compute_time_ms(&self, now_ms: u64, ledger_time_ms: u64) -> u64 {
+        let (arrival_ms, arrival_ledger_ms) = self.arrival_times_ms;
+        ledger_time_ms.max(arrival_ledger_ms + now_ms.saturating_sub(arrival_ms))
+    }
+}
+
 pub struct Backlog {
     configuration: Arc<Configuration>,
     venue: VenueId,
@@ -154,6 +162,16 @@ impl Backlog {
         self.evict_batches();
     }
 
+    /// Returns whether the order of every open trade has expired. It does not verify the batch.
+    pub fn is_expired(&self, now_ms: u64, ledger_time_ms: u64, id: BatchId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| {
+            let time_ms = entry.compute_time_ms(now_ms, ledger_time_ms);
+            (entry.leaves.iter().zip(&entry.batch.auctions)).all(|(leaf, auction)| {
+                leaf.is_finished || auction.order.get_authorization().expiry_ms <= time_ms
+            })
+        })
+    }
+
     /// Verifies the batch and finishes its expired trades. Returns it unless it is invalid or has no open trade.
     pub fn prepare_batch(
         &mut self,
@@ -164,9 +182,7 @@ impl Backlog {
         self.verify_batch(id);
         let entry = self.entries.get(&id)?;
         let trades = entry.verified.as_ref()?.get_trades();
-        // A halt stops ledger time, and must not extend the life of a price.
-        let (arrival_ms, arrival_ledger_ms) = entry.arrival_times_ms;
-        let ledger_time_ms = ledger_time_ms.max(arrival_ledger_ms + now_ms.saturating_sub(arrival_ms));
+        let ledger_time_ms = entry.compute_time_ms(now_ms, ledger_time_ms);
         // One certificate under expired keys would make the ledger ignore a whole merged batch.
         let key_expiry_ms = self.configuration.find_expiry_ms(&entry.batch.certificate.get_key_set());
         let expired = (0..trades.len())

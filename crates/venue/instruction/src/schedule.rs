@@ -96,6 +96,11 @@ impl Schedule {
         }
     }
 
+    /// Ends the turn at an expired or invalid batch, whose duration says nothing about how long turns take.
+    pub fn discard_batch(&mut self, id: BatchId) {
+        self.remove_turn(id);
+    }
+
     pub fn list_own_batches(&self) -> BTreeSet<BatchId> {
         self.own_turns.iter().map(|(_, id)| *id).collect()
     }
@@ -154,7 +159,14 @@ impl Schedule {
 
     /// Returns the batches whose turn is over, for [`Self::time_out_turn`], and whether a turn awaits a header
     /// that is later than `certified_ledger_ms`.
-    pub fn list_overdue_batches(&mut self, now_ms: u64, certified_ledger_ms: u64) -> (Vec<BatchId>, bool) {
+    ///
+    /// The ledger drops an expired batch without an event, and its turn would make every later one look equally slow.
+    pub fn list_overdue_batches(
+        &mut self,
+        now_ms: u64,
+        certified_ledger_ms: u64,
+        is_expired: impl Fn(BatchId) -> bool,
+    ) -> (Vec<BatchId>, bool) {
         let (mut overdue, mut needs_header) = (Vec::new(), false);
         let mut oldest_correct_ms = None;
         while let Some(&(timer_ms, id)) = self.timers.first()
@@ -172,7 +184,10 @@ impl Schedule {
             let is_equally_slow =
                 oldest_own_ms.min(oldest_correct_ms) <= turn.started.now_ms + COMPARISON_MARGIN_MS;
             let is_overloaded = now_ms.saturating_sub(oldest_own_ms) > TURN_MS;
+            // A penalty also shortens the turns that its owner already had.
+            turn.is_short |= now_ms < self.conduct[turn.owner].penalty_end_ms;
             if (turn.is_short && !is_overloaded)
+                || is_expired(id)
                 || elapsed_ms >= if is_equally_slow { MAX_TURN_MS } else { timeout_ms }
             {
                 overdue.push(id);

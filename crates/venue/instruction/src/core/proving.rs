@@ -56,7 +56,8 @@ impl InstructionCore {
 
     fn end_overdue_turns(&mut self, now_ms: u64) {
         let ledger_time_ms = self.get_certified_time_ms();
-        let (overdue, needs_header) = self.schedule.list_overdue_batches(now_ms, ledger_time_ms);
+        let is_expired = |id| self.backlog.is_expired(now_ms, ledger_time_ms, id);
+        let (overdue, needs_header) = self.schedule.list_overdue_batches(now_ms, ledger_time_ms, is_expired);
         if needs_header {
             self.client.request_audit(now_ms);
         }
@@ -66,6 +67,8 @@ impl InstructionCore {
                 self.backlog.clear_drafts(id);
                 self.metrics.turn_timeout_count += 1;
                 self.schedule.time_out_turn(self.get_time(now_ms), id);
+            } else {
+                self.schedule.discard_batch(id);
             }
         }
         self.handle_backlog_events(now_ms);

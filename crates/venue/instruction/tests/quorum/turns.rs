@@ -83,6 +83,53 @@ fn take_over_from_a_present_member_that_never_submits_and_wait_only_once() {
     }
 }
 
+fn drop_submissions(quorum: &mut Quorum, is_dropped: impl Fn(usize) -> bool + 'static) {
+    quorum.set_filter(move |index, envelope| {
+        !is_dropped(index) || !matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)))
+    });
+}
+
+#[test]
+fn take_over_in_the_usual_time_after_a_halt_has_expired_batches() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let batch = quorum.create_batch(1);
+    quorum.network.expiry_ms =
+        quorum.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms) + 3_000;
+    let expiring_batches: Vec<_> = (0..21).map(|_| quorum.create_batch(1)).collect();
+    quorum.committee.set_halted(true);
+    // A leader proposes no batch that has expired during a halt.
+    drop_submissions(&mut quorum, |_| true);
+    expiring_batches.iter().for_each(|batch| quorum.send_batch(batch));
+    quorum.simulation.run_for(6_000);
+    quorum.committee.set_halted(false);
+    quorum.simulation.run_for(3_000);
+
+    let faulty_index = list_turns(&batch)[0];
+    drop_submissions(&mut quorum, move |index| index == faulty_index);
+    quorum.send_batch(&batch);
+
+    quorum.wait_for_trades(2_200, (1, 0));
+}
+
+#[test]
+fn take_over_every_turn_of_a_member_once_one_has_timed_out() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let batch = quorum.create_batch(1);
+    let faulty_index = list_turns(&batch)[0];
+    let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
+    let later_batch = batches.find(|batch| list_turns(batch)[0] == faulty_index).unwrap();
+    drop_submissions(&mut quorum, move |index| index == faulty_index);
+
+    quorum.send_batch(&batch);
+    quorum.simulation.run_for(1_400);
+    quorum.send_batch(&later_batch);
+    quorum.wait_for_trades(800, (1, 0));
+    quorum.committee.set_halted(true);
+    quorum.simulation.run_for(2_000);
+
+    assert_eq!(quorum.list_provers().len(), 2);
+}
+
 #[test]
 fn prove_nothing_twice_while_the_ledger_is_halted() {
     let mut quorum = Quorum::start(Parameters::default());
