@@ -39,6 +39,11 @@ The first version took the checkpoint's height from the permanent tree, which is
 skipped the records in between, so it could refuse a held note or attest a spent one. The test against a full replay caught the
 refusal, on a loaded machine only.
 
+A scan first had a limit of 4 million records, past which the node refused. A busy holder that lost its disk days after the record
+time was then never paid, and neither was one whose scan outlasted the gateway's 10 s timeout. An index of spent notes would cost every
+trade a write, and hints from the holder would need the position of each spend in its wallet. The node instead saves a long scan,
+finished or not, and the gateway's repeated query continues it. Blocks never change, so the saved state stays valid.
+
 A market change's plaintext can arrive after the receipts that follow it. Holding those back would let an unpublished change stop
 all trading, so the gateway keeps a copy-on-write snapshot of the wallet until it knows whether the change was a roll.
 

@@ -6,21 +6,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vireo_crypto::{Point, SigningKey};
+use vireo_crypto::PublicKey;
 use vireo_protocol::{
-    Event, NetworkId, Note, Nullifier, Party, StateKey, StateValue, Stream, TradeEffects,
-    list_input_nullifiers, list_leg_notes,
-    rpc::{Cursor, HoldingQuery, HoldingStatement, MAX_NOTES_PER_HOLDING_QUERY, ReadResult},
+    Event, Note, Nullifier, Party, StateKey, StateValue, Stream, TradeEffects, list_input_nullifiers,
+    list_leg_notes,
+    rpc::{Cursor, HoldingQuery},
 };
 
 use crate::{CertifiedLedger, redaction::BLOCK_OVERHEAD_RECORDS};
 
-/// The most records of any account that a node examines for one query, in the blocks that hold the holder's.
-const MAX_SCANNED_RECORDS: usize = 1 << 22;
-
-/// The state of a pass over one account's records, newest first.
-struct Scan<'a> {
-    query: &'a HoldingQuery,
+/// The state of a pass over one account's records, newest first. Later blocks do not invalidate it.
+pub(crate) struct Scan {
+    account: PublicKey,
+    record_time_ms: u64,
+    checkpoint_height: u64,
+    /// The number of the account's first records that may still need a visit.
+    unscanned_count: u64,
     note_ids: BTreeSet<Nullifier>,
     origins: BTreeSet<Nullifier>,
     /// The listed notes that are not yet known to have existed.
@@ -30,7 +31,71 @@ struct Scan<'a> {
     is_refuted: bool,
 }
 
-impl Scan<'_> {
+impl Scan {
+    /// Returns `None` unless the ledger has passed the record time and has records of the account.
+    pub fn start<L: CertifiedLedger>(ledger: &L, query: &HoldingQuery) -> Result<Option<Self>, L::Error> {
+        let note_ids: BTreeSet<_> = list_input_nullifiers(query.account, &query.notes).collect();
+        let mut unproven_ids = note_ids.clone();
+        let checkpoint_height = ledger.remove_checkpointed_notes(&mut unproven_ids)?;
+        let (key, height) =
+            (StateKey::RecordCount(Stream::Account(query.account)), ledger.get_certified_height());
+        let is_past =
+            ledger.inspect_block(height, |block, _| block.header.ledger_time_ms > query.ledger_time_ms)?;
+        let record_count = ledger.find_state(height).and_then(|state| state.get_value(&key));
+        let (Some(true), Some(StateValue::RecordCount(unscanned_count))) = (is_past, record_count) else {
+            return Ok(None);
+        };
+        Ok(Some(Self {
+            account: query.account,
+            record_time_ms: query.ledger_time_ms,
+            checkpoint_height,
+            unscanned_count,
+            is_refuted: note_ids.len() != query.notes.len(),
+            note_ids,
+            origins: query.notes.iter().map(|note| note.origin.nullifier).collect(),
+            unproven_ids,
+            outcomes: BTreeMap::new(),
+        }))
+    }
+
+    /// Visits blocks until they hold `max_record_count` records of any account, and returns how many they held.
+    pub fn visit_blocks<L: CertifiedLedger>(
+        &mut self,
+        ledger: &L,
+        max_record_count: usize,
+    ) -> Result<usize, L::Error> {
+        let (stream, mut record_count) = (Stream::Account(self.account), 0);
+        while self.get_verdict().is_none() && record_count < max_record_count {
+            let Some(height) =
+                ledger.find_record_height(Cursor { stream, sequence: self.unscanned_count - 1 })?
+            else {
+                self.is_refuted = true;
+                break;
+            };
+            let inspected = ledger.inspect_block(height, |block, records| {
+                let is_late = block.header.ledger_time_ms > self.record_time_ms;
+                for record in records.iter().rev() {
+                    if let Some((_, sequence)) = record.list_positions().find(|(other, _)| *other == stream) {
+                        self.visit_event(&record.event, is_late);
+                        self.unscanned_count = sequence;
+                    }
+                }
+                record_count += records.len() + BLOCK_OVERHEAD_RECORDS;
+                if !is_late && height <= self.checkpoint_height && self.outcomes.is_empty() {
+                    self.unscanned_count = 0;
+                }
+            })?;
+            self.is_refuted |= inspected.is_none();
+        }
+        Ok(record_count)
+    }
+
+    /// Returns whether the account held the notes, once the visited blocks decide that.
+    pub fn get_verdict(&self) -> Option<bool> {
+        (self.is_refuted || self.unscanned_count == 0)
+            .then_some(!self.is_refuted && self.unproven_ids.is_empty())
+    }
+
     /// `is_late` tells whether the event follows the record time.
     fn visit_event(&mut self, event: &Event, is_late: bool) {
         match event {
@@ -41,7 +106,7 @@ impl Scan<'_> {
             }
             Event::ClaimSettled { reference, .. } | Event::ClaimRejected { reference, .. }
                 if self.origins.contains(&reference.nullifier)
-                    && [reference.client, reference.dealer].contains(&self.query.account) =>
+                    && [reference.client, reference.dealer].contains(&self.account) =>
             {
                 self.outcomes.insert(reference.nullifier, matches!(event, Event::ClaimSettled { .. }));
             }
@@ -54,7 +119,7 @@ impl Scan<'_> {
     }
 
     fn visit_trade(&mut self, effects: &TradeEffects, is_settled: Option<bool>, is_late: bool) {
-        let (reference, account) = (&effects.reference, self.query.account);
+        let (reference, account) = (&effects.reference, self.account);
         for party in Party::ALL.into_iter().filter(|party| reference.get_account(*party) == account) {
             let payer =
                 is_settled.map(|is_settled| if is_settled { party.get_counterparty() } else { party });
@@ -86,75 +151,4 @@ impl Scan<'_> {
             created_notes.for_each(|note| _ = self.unproven_ids.remove(&note.compute_nullifier()));
         }
     }
-}
-
-fn check_holdings<L: CertifiedLedger>(ledger: &L, query: &HoldingQuery) -> Result<bool, L::Error> {
-    if query.notes.len() > MAX_NOTES_PER_HOLDING_QUERY {
-        return Ok(false);
-    }
-    let note_ids: BTreeSet<_> = list_input_nullifiers(query.account, &query.notes).collect();
-    let mut scan = Scan {
-        query,
-        is_refuted: note_ids.len() != query.notes.len(),
-        unproven_ids: note_ids.clone(),
-        note_ids,
-        origins: query.notes.iter().map(|note| note.origin.nullifier).collect(),
-        outcomes: BTreeMap::new(),
-    };
-    let checkpoint_height = ledger.remove_checkpointed_notes(&mut scan.unproven_ids)?;
-    let (stream, certified_height) = (Stream::Account(query.account), ledger.get_certified_height());
-    let is_past = ledger
-        .inspect_block(certified_height, |block, _| block.header.ledger_time_ms > query.ledger_time_ms)?;
-    let record_count =
-        ledger.find_state(certified_height).and_then(|state| state.get_value(&StateKey::RecordCount(stream)));
-    let (Some(true), Some(StateValue::RecordCount(mut unscanned_count))) = (is_past, record_count) else {
-        return Ok(false);
-    };
-    let (mut scanned_count, mut is_complete) = (0, false);
-    while unscanned_count > 0 && !is_complete && !scan.is_refuted {
-        let Some(height) = ledger.find_record_height(Cursor { stream, sequence: unscanned_count - 1 })?
-        else {
-            return Ok(false);
-        };
-        let inspected = ledger.inspect_block(height, |block, records| {
-            let is_late = block.header.ledger_time_ms > query.ledger_time_ms;
-            for record in records.iter().rev() {
-                if let Some((_, sequence)) = record.list_positions().find(|(other, _)| *other == stream) {
-                    scan.visit_event(&record.event, is_late);
-                    unscanned_count = sequence;
-                }
-            }
-            scanned_count += records.len() + BLOCK_OVERHEAD_RECORDS;
-            is_complete = !is_late && height <= checkpoint_height && scan.outcomes.is_empty();
-        })?;
-        scan.is_refuted |= inspected.is_none() || scanned_count > MAX_SCANNED_RECORDS;
-    }
-    Ok(!scan.is_refuted && scan.unproven_ids.is_empty())
-}
-
-/// Signs the statement of each asset of `query`, in ascending order of asset, if the node can show all of them true.
-pub fn attest_holdings<L: CertifiedLedger>(
-    ledger: &L,
-    network_id: &NetworkId,
-    signing_key: &SigningKey,
-    query: &HoldingQuery,
-) -> Result<ReadResult, L::Error> {
-    if !check_holdings(ledger, query)? {
-        return Ok(ReadResult::Unavailable);
-    }
-    let mut totals = BTreeMap::<_, Point>::new();
-    for note in &query.notes {
-        *totals.entry(note.asset).or_default() +=
-            note.commitment.decompress().expect("the note was on the ledger");
-    }
-    let HoldingQuery { account, ledger_time_ms, .. } = *query;
-    let statements = totals.into_iter().map(|(asset, total)| HoldingStatement {
-        account,
-        ledger_time_ms,
-        asset,
-        total: total.compress(),
-    });
-    Ok(ReadResult::Holdings(
-        statements.map(|statement| signing_key.sign(&statement.compute_digest(network_id))).collect(),
-    ))
 }

@@ -9,7 +9,7 @@ mod history;
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 
 use vireo_crypto::{Digest, PublicKey, SigningKey, hash};
-use vireo_ledger_access::{Grant, ReadPolicy, attest_holdings};
+use vireo_ledger_access::{Grant, HoldingAttestor, ReadPolicy};
 use vireo_ledger_rules::{
     BlockInput, Ledger, MemoryStorage, Storage, VerifiedSubmission, verify_submissions,
 };
@@ -198,10 +198,9 @@ impl Core for MemoryNode {
         self.next_block_ms = block_time_ms + BLOCK_INTERVAL_MS;
         self.waiting_reads.retain(|(peer, request, due_ms)| {
             let result = match (&request.query, &self.signing_key) {
-                (Query::Holdings(query), Some(key)) => {
-                    attest_holdings(&chain.history, chain.network.configuration.get_network_id(), key, query)
-                        .ok()
-                }
+                (Query::Holdings(query), Some(key)) => HoldingAttestor::default()
+                    .attest_holdings(&chain.history, chain.network.configuration.get_network_id(), key, query)
+                    .ok(),
                 (Query::Notes(note_ids), _) => Some(read_notes(&chain.ledger, note_ids)),
                 _ => chain.history.answer_read(request, now_ms >= *due_ms),
             };

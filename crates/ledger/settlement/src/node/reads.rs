@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use vireo_crypto::PublicKey;
-use vireo_ledger_access::attest_holdings;
+use vireo_ledger_access::HoldingAttestor;
 use vireo_protocol::{
     rpc::{LedgerResponse, Query, ReadCapability, ReadRequest, ReadResult},
     wire::Envelope,
@@ -155,9 +155,15 @@ impl ReadService {
     fn start(threads: &Threads, name: &'static str, shared: Arc<Shared>) -> anyhow::Result<Self> {
         let ((wake_sender, wake_receiver), queue) =
             (mpsc::sync_channel(1), Arc::new(Mutex::new(FairQueue::new(QUEUE_LIMITS))));
-        let (reads, counts) = Default::default();
-        let parked_reads =
-            ParkedReads { shared: shared.clone(), queue: queue.clone(), reads, counts, byte_count: 0 };
+        let (reads, counts, attestor) = Default::default();
+        let parked_reads = ParkedReads {
+            shared: shared.clone(),
+            queue: queue.clone(),
+            reads,
+            counts,
+            byte_count: 0,
+            attestor,
+        };
         threads.spawn(name, move || parked_reads.run(&wake_receiver))?;
         Ok(Self { shared, queue, wake_sender })
     }
@@ -180,6 +186,7 @@ struct ParkedReads {
     reads: Vec<(Instant, Read)>,
     counts: HashMap<PublicKey, usize>,
     byte_count: usize,
+    attestor: HoldingAttestor,
 }
 
 impl ParkedReads {
@@ -241,12 +248,15 @@ impl ParkedReads {
         Ok(())
     }
 
-    fn answer_query(&self, query: &Query) -> anyhow::Result<Option<ReadResult>> {
+    fn answer_query(&mut self, query: &Query) -> anyhow::Result<Option<ReadResult>> {
         let Shared { store_reader, configuration, signing_key, .. } = &*self.shared;
         Ok(match query {
-            Query::Holdings(query) => {
-                Some(attest_holdings(store_reader, configuration.get_network_id(), signing_key, query)?)
-            }
+            Query::Holdings(query) => Some(self.attestor.attest_holdings(
+                store_reader,
+                configuration.get_network_id(),
+                signing_key,
+                query,
+            )?),
             query => store_reader.answer_query(query)?,
         })
     }

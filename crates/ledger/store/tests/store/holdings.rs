@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vireo_ledger_access::attest_holdings;
+use vireo_ledger_access::HoldingAttestor;
 use vireo_ledger_rules::{Ledger, MemoryStorage, Storage};
 use vireo_protocol::{
     Event, Note, Nullifier, Party, TradeEffects, list_leg_notes,
@@ -74,7 +74,12 @@ fn attest_exactly_the_notes_that_were_held_at_the_record_time() {
         }
         let is_attested = |ledger_time_ms, note: Note, count| {
             let query = HoldingQuery { account: note.owner, ledger_time_ms, notes: vec![note.body; count] };
-            let result = attest_holdings(&reader, model.configuration.get_network_id(), &signing_key, &query);
+            let result = HoldingAttestor::default().attest_holdings(
+                &reader,
+                model.configuration.get_network_id(),
+                &signing_key,
+                &query,
+            );
             matches!(result.unwrap(), ReadResult::Holdings(_))
         };
         let get_time_ms = |index: usize| model.blocks[index].1.certificate.header.ledger_time_ms;
@@ -94,6 +99,68 @@ fn attest_exactly_the_notes_that_were_held_at_the_record_time() {
             1
         )));
     }
+}
+
+#[test]
+fn attest_the_same_notes_while_checkpoints_are_being_written() {
+    let (model, directory) = (Model::new(5, 60), tempfile::tempdir().unwrap());
+    let options = StoreOptions { checkpoint_blocks: 1, ..SMALL_OPTIONS };
+    let (mut store, reader) =
+        Store::open_with(directory.path(), model.configuration.clone(), options).unwrap();
+    let (network_id, signing_key) =
+        (model.configuration.get_network_id(), derive_test_keys("node").signing_key);
+    let ledger_time_ms = model.blocks[15].1.certificate.header.ledger_time_ms;
+    let notes = classify_notes(&model, ledger_time_ms);
+    for (index, (_, block)) in model.blocks.iter().enumerate() {
+        store.apply_block(block).and_then(|()| store.sync()).unwrap();
+        // From block index 40 on, the claims that were pending at the record time are final.
+        for (note, is_held) in notes.values().filter(|_| index >= 40) {
+            let query = HoldingQuery { account: note.owner, ledger_time_ms, notes: vec![note.body] };
+            let result =
+                HoldingAttestor::default().attest_holdings(&reader, network_id, &signing_key, &query);
+            assert_eq!(
+                matches!(result.unwrap(), ReadResult::Holdings(_)),
+                *is_held,
+                "{note:?} at index {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn continue_a_scan_beyond_the_record_limit_with_each_repeated_query() {
+    let (model, directory) = (Model::new(5, 60), tempfile::tempdir().unwrap());
+    let (mut store, reader) = model.open_store(directory.path());
+    let (mut attestor, signing_key) = (HoldingAttestor::new(1), derive_test_keys("node").signing_key);
+    let ledger_time_ms = model.blocks[15].1.certificate.header.ledger_time_ms;
+    let notes = classify_notes(&model, ledger_time_ms);
+    let account = notes.values().find(|(_, is_held)| *is_held).unwrap().0.owner;
+    let list_notes = |expected: bool| {
+        let selected =
+            notes.values().filter(move |(note, is_held)| note.owner == account && *is_held == expected);
+        selected.map(|(note, _)| note.body)
+    };
+    let queries = [0, 1].map(|false_note_count| HoldingQuery {
+        account,
+        ledger_time_ms,
+        notes: list_notes(true).chain(list_notes(false).take(false_note_count)).collect(),
+    });
+    let mut apply_block = |block| store.apply_block(block).and_then(|()| store.sync()).unwrap();
+    let mut blocks = model.blocks.iter().map(|(_, block)| block);
+    blocks.by_ref().take(55).for_each(&mut apply_block);
+
+    // Each query visits one block, and the ledger grows meanwhile.
+    let answers = [(); 60].map(|()| {
+        blocks.next().into_iter().for_each(&mut apply_block);
+        queries.each_ref().map(|query| {
+            let result =
+                attestor.attest_holdings(&reader, model.configuration.get_network_id(), &signing_key, query);
+            matches!(result.unwrap(), ReadResult::Holdings(_))
+        })
+    });
+
+    assert_eq!([answers[0], answers[59]], [[false, false], [true, false]]);
+    assert!(answers.is_sorted() && answers.iter().all(|[_, is_attested]| !is_attested), "{answers:?}");
 }
 
 #[test]
