@@ -10,10 +10,9 @@ use std::{
 
 use serde_json::{Value, json};
 use vireo_harness::{
-    network::{Layout, Profile},
+    network::Profile,
     sandbox::{create_sandbox_spec, fund_sandbox},
 };
-use vireo_runtime::{NodeConfig, read_toml, write_toml};
 
 use self::support::{KillOnDrop, TestDirectory, TestNetwork};
 
@@ -27,13 +26,12 @@ impl TestNetwork {
         let mut spec = create_sandbox_spec(Profile::parse_argument("2x1x1").unwrap());
         spec.parameters.challenge_window_ms = 4_000;
         directory.create_network(&spec);
-        let key = directory.run_vireo("drop-copy create-key --output reader.key").trim().parse().unwrap();
+        let key = directory.run_vireo("drop-copy create-key --output reader.key");
         for index in 0..7 {
-            let path = Layout::new(&directory.get_path("net"))
-                .unwrap()
-                .get_config_file(&format!("decision-0-{index}"));
-            write_toml(&path, &NodeConfig { drop_copy_keys: vec![key], ..read_toml(&path).unwrap() })
-                .unwrap();
+            directory.run_vireo(&format!(
+                "ceremony configure-node --directory net --name decision-0-{index} --set drop_copy_keys=[{:?}]",
+                key.trim()
+            ));
         }
         let test = directory.start_network();
         test.runtime.block_on(fund_sandbox(&test.network)).unwrap();

@@ -134,9 +134,38 @@ impl TermsReader {
 
 #[cfg(test)]
 mod tests {
-    use vireo_prover::testing::derive_test_key;
+    use vireo_prover::testing::{TestNetwork, derive_test_key, derive_test_keys};
 
     use super::*;
+
+    /// Nodes 0 to 2 have signed the trade in period 7, nodes 3 and 4 have not, and the other two are down.
+    #[tokio::test]
+    async fn find_terms_that_were_signed_in_an_earlier_period() {
+        let (trade_tag, key) = (Digest([1; 32]), derive_test_key("client"));
+        let terms = TradeTerms { trade_tag, client: key, dealer: key, lines: Vec::new() };
+        let mut reader_config = EndpointConfig::new(derive_test_keys("reader").signing_key);
+        for index in 0..5 {
+            let config = EndpointConfig {
+                listen_address: "127.0.0.1:0".parse().ok(),
+                ..EndpointConfig::new(derive_test_keys(&format!("decision-0-{index}")).signing_key)
+            };
+            let (endpoint, mut events) = Endpoint::start(config).await.unwrap();
+            reader_config.addresses.insert(endpoint.get_public_key(), endpoint.get_listen_address().unwrap().to_string());
+            let terms = terms.clone();
+            tokio::spawn(async move {
+                while let Some(event) = events.recv().await {
+                    let TransportEvent::Message(envelope) = event else { continue };
+                    let TermsRequest { request_id, period, .. } = envelope.decode().unwrap();
+                    let trades = Vec::from_iter((index < 3 && period == 7).then(|| terms.clone()));
+                    endpoint.send(Envelope::new(envelope.peer, &TermsResponse::Trades { request_id, period, trades }));
+                }
+            });
+        }
+        let (endpoint, events) = Endpoint::start(reader_config).await.unwrap();
+        let mut reader = TermsReader { endpoint, events, venue: 0, request_id: 0, timeout: Duration::from_secs(60) };
+        let confirmed = reader.read_terms(&TestNetwork::default().configuration, 9, [trade_tag]).await.unwrap();
+        assert!(confirmed[&trade_tag] == terms);
+    }
 
     #[test]
     fn confirm_no_terms_that_only_two_nodes_have_sent() {

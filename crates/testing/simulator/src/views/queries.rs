@@ -36,6 +36,7 @@ pub fn list_queries(nullifiers: &[Nullifier], height: u64) -> Vec<Query> {
     let selections = [Selection::Blocks { first_height: 1 }]
         .into_iter()
         .chain([0, 1].map(|venue| Selection::Disputes { venue, first_sequence: 0 }))
+        .chain([0, 1].map(|venue| Selection::Trades { venue, first_height: 1 }))
         .chain(nullifiers.iter().map(|&nullifier| Selection::Nullifier { nullifier, first_height: 1 }));
     (streams.iter().flat_map(|&stream| list_stream_queries(stream, height)))
         .chain(keys.map(|key| Query::State { keys: vec![key] }))
