@@ -150,20 +150,27 @@ mod tests {
                 ..EndpointConfig::new(derive_test_keys(&format!("decision-0-{index}")).signing_key)
             };
             let (endpoint, mut events) = Endpoint::start(config).await.unwrap();
-            reader_config.addresses.insert(endpoint.get_public_key(), endpoint.get_listen_address().unwrap().to_string());
+            reader_config
+                .addresses
+                .insert(endpoint.get_public_key(), endpoint.get_listen_address().unwrap().to_string());
             let terms = terms.clone();
             tokio::spawn(async move {
                 while let Some(event) = events.recv().await {
                     let TransportEvent::Message(envelope) = event else { continue };
                     let TermsRequest { request_id, period, .. } = envelope.decode().unwrap();
                     let trades = Vec::from_iter((index < 3 && period == 7).then(|| terms.clone()));
-                    endpoint.send(Envelope::new(envelope.peer, &TermsResponse::Trades { request_id, period, trades }));
+                    endpoint.send(Envelope::new(
+                        envelope.peer,
+                        &TermsResponse::Trades { request_id, period, trades },
+                    ));
                 }
             });
         }
         let (endpoint, events) = Endpoint::start(reader_config).await.unwrap();
-        let mut reader = TermsReader { endpoint, events, venue: 0, request_id: 0, timeout: Duration::from_secs(60) };
-        let confirmed = reader.read_terms(&TestNetwork::default().configuration, 9, [trade_tag]).await.unwrap();
+        let mut reader =
+            TermsReader { endpoint, events, venue: 0, request_id: 0, timeout: Duration::from_secs(60) };
+        let confirmed =
+            reader.read_terms(&TestNetwork::default().configuration, 9, [trade_tag]).await.unwrap();
         assert!(confirmed[&trade_tag] == terms);
     }
 

@@ -80,6 +80,9 @@ impl View {
         };
         let text =
             str::from_utf8(bytes).ok().filter(|text| text.len() > 4 && !text.contains(char::is_control));
+        // A digest's 64-bit word can be valid text by chance. Unlike a string, it does not follow its length.
+        let text =
+            text.filter(|text| text.len() != 8 || self.lines.last().is_some_and(|line| line.ends_with(" 8")));
         let extension = bytes.get(MAX_NUMBER_BYTES..).unwrap_or_default();
         let is_number = bytes.len() <= size_of::<u128>()
             && [0, 0xff].iter().any(|sign| extension.iter().all(|byte| byte == sign));
