@@ -19,7 +19,7 @@ use client_limits::ClientLimits;
 pub(crate) use controls::{get_controls, set_limits};
 use digest_index::DigestIndex;
 use exposure::Exposures;
-use outcomes::{TradedRequests, VenueReports};
+use outcomes::{EndedRequests, VenueReports};
 pub(crate) use presence::Presence;
 use quotes::UnsignedQuote;
 pub(crate) use quotes::{QuoteCall, SignedQuote};
@@ -119,7 +119,7 @@ pub(crate) struct Dealers {
     forgery_budgets: Budgets<(PublicKey, PublicKey)>,
     exposures: Exposures,
     client_limits: ClientLimits,
-    traded_requests: TradedRequests,
+    ended_requests: EndedRequests,
     /// Without it, every dealer counts as connected.
     pub presence: Option<Presence>,
 }

@@ -22,12 +22,14 @@ const OUTCOME_GRACE_MS: u64 = 1_500;
 /// This many members include a correct one.
 pub(super) const CORRECT_MEMBER_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
 
-const MAX_TRADED_REQUESTS: usize = 1 << 16;
+const MAX_ENDED_REQUESTS: usize = 1 << 16;
 
-/// The latest requests that a hosted dealer has traded on a quote from before this gateway started. A venue may still
-/// ask for one, and the dealer must not be asked again.
+/// The latest requests that a venue may still ask for, and that their dealers must not be asked again.
+///
+/// One that was traded on a quote from before this gateway started is keyed by its quantity digest. One whose order
+/// outlasts its quotes is keyed by its order digest.
 #[derive(Default)]
-pub(super) struct TradedRequests {
+pub(super) struct EndedRequests {
     keys: BTreeSet<(AccountIndex, Digest)>,
     /// Oldest first.
     queue: VecDeque<(AccountIndex, Digest)>,
@@ -38,19 +40,22 @@ fn compute_quantity_digest(quantities: impl Iterator<Item = Commitment>) -> Dige
     hash("vireo/request-quantities", &quantities.collect::<Vec<_>>())
 }
 
-impl TradedRequests {
-    pub fn contains(&self, dealer: AccountIndex, order: &OrderAuthorization) -> bool {
+impl EndedRequests {
+    pub fn contains(&self, dealer: AccountIndex, order_digest: Digest, order: &OrderAuthorization) -> bool {
         !self.keys.is_empty()
-            && self
-                .keys
-                .contains(&(dealer, compute_quantity_digest(order.lines.iter().map(|line| line.quantity))))
+            && [order_digest, compute_quantity_digest(order.lines.iter().map(|line| line.quantity))]
+                .iter()
+                .any(|digest| self.keys.contains(&(dealer, *digest)))
     }
 
-    fn insert(&mut self, dealer: AccountIndex, effects: &TradeEffects) {
-        let key = (dealer, compute_quantity_digest(effects.lines.iter().map(|line| line.quantity)));
+    fn insert_trade(&mut self, dealer: AccountIndex, effects: &TradeEffects) {
+        self.insert((dealer, compute_quantity_digest(effects.lines.iter().map(|line| line.quantity))));
+    }
+
+    fn insert(&mut self, key: (AccountIndex, Digest)) {
         self.keys.insert(key);
         self.queue.push_back(key);
-        if self.queue.len() > MAX_TRADED_REQUESTS {
+        if self.queue.len() > MAX_ENDED_REQUESTS {
             self.queue.pop_front().map(|oldest| self.keys.remove(&oldest));
         }
     }
@@ -195,7 +200,7 @@ impl Dealers {
             }
         }
         if !is_quote_known {
-            self.traded_requests.insert(winner, effects);
+            self.ended_requests.insert_trade(winner, effects);
         }
     }
 
@@ -252,6 +257,11 @@ impl Dealers {
             self.expiries.first().filter(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms)
         {
             self.expiries.pop_first();
+            if ledger_time_ms < self.requests[&digest].request.authorization.body.expiry_ms {
+                for dealer in self.list_dealers(&digest, |_| true) {
+                    self.ended_requests.insert((dealer, digest));
+                }
+            }
             for dealer in self.list_dealers(&digest, |answer| answer.state.is_some()) {
                 self.expire_quote(context, &digest, dealer);
             }

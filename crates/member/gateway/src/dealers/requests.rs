@@ -74,6 +74,10 @@ fn select_valid_asks(inputs: &mut VerificationInputs, mut asks: Vec<Ask>) -> Vec
     }
 }
 
+fn is_request_live(context: &Context, request: &Request) -> bool {
+    context.complete.is_some_and(|complete| complete.ledger_time_ms < request.authorization.body.expiry_ms)
+}
+
 /// Declines to one decision node, and stores nothing.
 fn send_decline(context: &mut Context, node: PublicKey, order_digest: Digest, dealer: AccountIndex) {
     let response = create_decline(&context.accounts[dealer].keys, &order_digest);
@@ -112,8 +116,7 @@ impl Dealers {
         request: Request,
     ) {
         let authorization = &request.authorization.body;
-        let is_live =
-            context.complete.is_some_and(|complete| complete.ledger_time_ms < authorization.expiry_ms);
+        let is_live = is_request_live(context, &request);
         let is_self_trade = authorization.client == context.accounts[dealer].keys.get_account();
         let has_budget =
             self.forgery_budgets.has_token(context.now_ms, &(sender, authorization.client), FORGERY_BUDGET);
@@ -185,7 +188,11 @@ impl Dealers {
 
     /// Adds an ask whose request is verified, or whose digest names one that is.
     fn add_ask(&mut self, context: &mut Context, Ask { sender, venue, dealer, digest, request }: Ask) {
-        if self.traded_requests.contains(dealer, &request.authorization.body) {
+        // The order can expire, and be forgotten, while this copy of it is verified.
+        if !is_request_live(context, &request) {
+            return;
+        }
+        if self.ended_requests.contains(dealer, digest, &request.authorization.body) {
             return send_decline(context, sender, digest, dealer);
         }
         let open = self.requests.entry(digest).or_insert_with(|| {

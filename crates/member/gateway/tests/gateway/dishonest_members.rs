@@ -295,3 +295,19 @@ fn bound_the_zero_notes_that_a_key_without_funds_can_add_to_a_wallet() {
     let note_count = fixture.get_balances(CLIENT).assets[0].note_count;
     assert!(note_count < 10_000, "note_count is {note_count}");
 }
+
+#[test]
+fn ask_a_dealer_once_for_an_order_that_outlasts_its_quotes() {
+    let mut fixture = Fixture::with_instruction_nodes(12).fund_members();
+    let (split, funding) = fixture.create_unsubmitted_split(2 * MILLION);
+    assert_eq!(fixture.committee.submit(&Submission::Payment(split)), SubmitStatus::Stored);
+    let order = fixture.sign_order(MILLION, "110", &[DEALERS[1]], &funding);
+    fixture.send_to_coordinator(0, &order, 0);
+    fixture.run_for(15_000);
+
+    fixture.send_to_coordinator(1, &order, 0);
+    fixture.run_for(12_000);
+
+    assert_eq!((fixture.count_trades(), list_requests(&fixture, DEALERS[1]).len()), (1, 1));
+    assert!(!fixture.list_quote_states(DEALERS[1]).contains(&QuoteState::Expired));
+}
