@@ -107,8 +107,16 @@ pub struct MatchNotice {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum OrderRefusal {
-    Busy { retry_after_ms: u32 },
-    Invalid { reason: String },
+    Busy {
+        retry_after_ms: u32,
+    },
+    Invalid {
+        reason: String,
+    },
+    /// The winning quote of `dealer` has expired before the order, so only another attempt can still trade.
+    QuoteExpired {
+        dealer: PublicKey,
+    },
 }
 
 /// From a decision node to a gateway.

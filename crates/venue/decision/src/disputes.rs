@@ -88,6 +88,10 @@ impl Disputes {
         self.ledger.get_header().map_or(0, |header| header.ledger_time_ms)
     }
 
+    pub fn estimate_ledger_time_ms(&self, now_ms: u64) -> u64 {
+        self.ledger.estimate_ledger_time_ms(now_ms)
+    }
+
     pub fn handle_disconnect(&mut self, now_ms: u64, peer: &PublicKey) {
         self.ledger.handle_disconnect(now_ms, peer);
     }

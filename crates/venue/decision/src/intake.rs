@@ -104,6 +104,10 @@ impl DecisionCore {
     ) {
         let order_digest =
             order.get_authorization().compute_digest(self.committee.configuration.get_network_id());
+        if let Some(dealer) = self.find_expired_winner(now_ms, order_digest, &order) {
+            let refusal = OrderRefusal::QuoteExpired { dealer };
+            effects.outbox.send(gateway, &ToMember::Refused { order_digest, refusal });
+        }
         if self.repeat_certified_outcome(now_ms, gateway, order_digest, effects) {
             return;
         }
@@ -126,6 +130,15 @@ impl DecisionCore {
         if was_idle && self.book.get_duty(&order_digest) != Duty::Idle {
             self.book.charge_gateway(&order_digest, gateway, byte_count);
         }
+    }
+
+    /// Returns the winner of `order` if each decision that this member has signed for it has expired before the order.
+    ///
+    /// Provers and leaders drop such a trade, so the ledger has no refusal that would tell the client.
+    fn find_expired_winner(&self, now_ms: u64, order_digest: Digest, order: &Order) -> Option<PublicKey> {
+        let trade = self.store.list_trades(order_digest).max_by_key(|trade| trade.expiry_ms)?;
+        let has_expired = trade.expiry_ms <= self.disputes.estimate_ledger_time_ms(now_ms);
+        trade.get_winner().filter(|_| has_expired && trade.expiry_ms < order.get_authorization().expiry_ms)
     }
 
     /// An escalated order is admitted under overload too, since watching it costs no verification.

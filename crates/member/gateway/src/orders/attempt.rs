@@ -1,6 +1,8 @@
 //! One signed attempt at an order, from its first send until every venue that it names has an outcome.
 
-use vireo_crypto::Digest;
+use std::collections::BTreeMap;
+
+use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Order, Unmatched,
     messages::{OrderRefusal, SealedNotice, ToVenue},
@@ -34,7 +36,7 @@ const MAX_BUSY_DELAY_MS: u64 = 1_000;
 /// This many members include a correct one.
 const CORRECT_MEMBER_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
 
-/// How an attempt ends without a match. Of the outcomes of two venues, the one with the lower rank counts.
+/// How an attempt ends without a trade. Of the outcomes of two venues, the one with the lower rank counts.
 #[derive(Clone)]
 pub(super) enum AttemptOutcome {
     /// `was_disrupted` means that a fault at the venue may have kept quotes out of the auction.
@@ -42,6 +44,8 @@ pub(super) enum AttemptOutcome {
         verdict: Unmatched,
         was_disrupted: bool,
     },
+    /// The winning quote of this dealer has expired on its way to the ledger.
+    QuoteExpired(PublicKey),
     Unresponsive,
     Busy(DecisionNode),
     Invalid,
@@ -52,7 +56,7 @@ impl AttemptOutcome {
         match self {
             Self::Unmatched { verdict: Unmatched::Timeout, .. } => 1,
             Self::Unmatched { .. } => 0,
-            Self::Unresponsive => 2,
+            Self::QuoteExpired(_) | Self::Unresponsive => 2,
             Self::Busy(_) => 3,
             Self::Invalid => 4,
         }
@@ -68,6 +72,8 @@ struct Path {
     /// The latest verdict of each member.
     verdicts: [Option<Unmatched>; VENUE_COMMITTEE_SIZE],
     is_invalid_at: [bool; VENUE_COMMITTEE_SIZE],
+    /// The winner whose quote each member has reported as expired, by member index.
+    expired_winners: BTreeMap<usize, PublicKey>,
     outcome: Option<AttemptOutcome>,
 }
 
@@ -94,6 +100,7 @@ impl Attempt {
             escalated_age_ms: None,
             verdicts: Default::default(),
             is_invalid_at: Default::default(),
+            expired_winners: BTreeMap::new(),
             outcome: None,
         };
         let paths = coordinators.into_iter().map(create_path).collect();
@@ -145,6 +152,17 @@ impl Attempt {
                 path.outcome = Some(AttemptOutcome::Busy(sender));
             }
             OrderRefusal::Busy { .. } => {}
+            &OrderRefusal::QuoteExpired { dealer } => {
+                path.expired_winners.insert(sender.index, dealer);
+                if path.expired_winners.values().filter(|winner| **winner == dealer).count()
+                    >= CORRECT_MEMBER_COUNT
+                {
+                    // A dealer sends every venue the same quote.
+                    for path in &mut self.paths {
+                        path.outcome = Some(AttemptOutcome::QuoteExpired(dealer));
+                    }
+                }
+            }
             OrderRefusal::Invalid { reason } => {
                 path.is_invalid_at[sender.index] = true;
                 if path.is_invalid_at.iter().filter(|is_invalid| **is_invalid).count() >= CORRECT_MEMBER_COUNT

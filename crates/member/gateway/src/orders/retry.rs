@@ -39,6 +39,8 @@ pub(super) struct RetryHistory {
     pub has_expected_inputs: bool,
     /// The dealer of each quote that the ledger has refused.
     refused_dealers: Vec<PublicKey>,
+    /// The dealer of each winning quote that has expired. Each costs seconds, so near the deadline one excludes it.
+    expired_dealers: Vec<PublicKey>,
     invalid_count: u32,
     disrupted_count: u32,
     busy_count: u32,
@@ -71,8 +73,10 @@ impl RetryHistory {
             context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_REPEAT_MARGIN_MS
                 > stored.lifetime.deadline_ms;
         let is_excluded = |account: &PublicKey| {
+            let expiry_count = self.expired_dealers.iter().filter(|other| *other == account).count();
             refusals.is_excluded(context.now_ms, account)
-                || (is_deadline_near && count_refusals(account) >= MIN_DEALER_REFUSALS)
+                || expiry_count >= MIN_DEALER_REFUSALS
+                || (is_deadline_near && (expiry_count > 0 || count_refusals(account) >= MIN_DEALER_REFUSALS))
         };
         let (excluded, admitted): (Vec<_>, Vec<_>) =
             list_open_dealers(&context.market, &stored.client, &stored.order)
@@ -101,6 +105,7 @@ impl Orders {
         {
             return;
         }
+        order.history.expired_dealers.extend((refusal == Refusal::QuoteExpired).then_some(trade.dealer));
         if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
             order.history.refused_dealers.push(trade.dealer);
             if let Some(exclusion_ms) = self.dealer_refusals.record_refusal(context.now_ms, trade.dealer) {
@@ -149,9 +154,12 @@ impl Orders {
                 return self.schedule_retry(context, nullifier, delay_ms);
             }
             // No other attempt could start, and this one can be revoked only while it holds its notes.
-            AttemptOutcome::Unresponsive if self.admission.is_stalled(context.now_ms) => {
+            AttemptOutcome::Unresponsive | AttemptOutcome::QuoteExpired(_)
+                if self.admission.is_stalled(context.now_ms) =>
+            {
                 return self.delay_outcome(nullifier, context.now_ms + BACKOFF_STEP_MS);
             }
+            AttemptOutcome::QuoteExpired(dealer) => history.expired_dealers.push(dealer),
             AttemptOutcome::Unresponsive => {}
         }
         self.schedule_retry(context, nullifier, 0);

@@ -51,6 +51,25 @@ fn settle_with_the_next_dealer_if_the_best_quote_is_expired_or_nearly_expired() 
 }
 
 #[test]
+fn settle_with_the_next_dealer_if_the_winning_quote_expires_on_its_way_to_the_ledger() {
+    let mut fixture = Fixture::with_instruction_nodes(1).fund_members();
+    let expiry_ms = fixture.get_balances(CLIENT).complete.ledger_time_ms + 2_500;
+    fixture.change_quotes(DEALERS[1], move |quote| quote.authorization.body.expiry_ms = expiry_ms);
+    let provers: Vec<_> =
+        fixture.network.configuration.venues.iter().flat_map(|venue| venue.instruction_nodes).collect();
+    provers.iter().for_each(|prover| fixture.simulation.pause_node(*prover));
+
+    fixture
+        .submit_order(&NewOrder { lifetime_ms: Some(8_000), ..create_order("a", MILLION, Mode::Proven) })
+        .unwrap();
+    fixture.run_for(3_000);
+    provers.iter().for_each(|prover| fixture.simulation.resume_node(*prover));
+
+    fixture.wait_for_settlement("a", DEALERS[0]);
+    assert_eq!((list_requests(&fixture, DEALERS[0]).len(), fixture.count_refusals()), (2, 0));
+}
+
+#[test]
 fn start_other_orders_while_one_dealer_sends_expired_quotes() {
     let mut fixture = Fixture::with_instruction_nodes(2);
     fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 100]);
