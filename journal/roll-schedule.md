@@ -15,7 +15,7 @@ The ledger time of a roll is that of the last block before it plus the remaining
 never decreases, so two headers with equal differences have no halt between them and give the answer at once. Otherwise the node bisects
 the heights through the public feed. A unit test compares four sets of starting headers at every 35 ms of a chain with five halts.
 
-Rolls and updates apply in ledger order, since an update can add a holiday. The first draft of the commands applied an update to a directory's market
+Rolls and updates apply in ledger order, since an update can add a holiday. Left unchanged, the commands would have applied an update to a directory's market
 that lacked the rolls before it, which could have given another result than on the nodes. The commands now use the nodes' resolver.
 
 A decision node reads a header only every 2 s, and would have answered `Busy` for that long after each roll. Nodes now read the latest header from the
