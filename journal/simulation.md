@@ -65,6 +65,31 @@ Broken builds are patches, because a Cargo feature would put each fault into the
 patch for P13 reported provisional failures as final. The simulator caught it, but a replay with two halts of 11 s had no failure at all,
 so `vireo check` is tested with a status that misstates the cash. A replay repeats no id on other terms; only the simulator does.
 
+## Ten failures with those oracles
+
+Each seed was diagnosed on `59285d7`, and passes there with the fixes. The oracle and the workload did not change.
+
+| seeds | report | cause | change |
+| --- | --- | --- | --- |
+| 1702, 3473, 4643 | A traded quote was reported as `expired`. | The dealer's gateway forgot a request when its quotes expired. The order lasted longer and was repeated, so the dealer was asked again. | The gateway declines the latest 65,536 such requests. |
+| 6879 | A deadline moved. | A cancellation's event showed the deadline of an unsynced order, which a crash then lost. | An event has no deadline until the order is synced. |
+| 4849, 6864, 7790 | An order expired after healing. | Batches that had expired in a halt kept their turns, so a lying prover's turn looked equally slow and lasted up to 10 s. When they closed, their durations raised the timeout to 10 s as well. | A turn ends when its orders expire, and then gives no sample. |
+| 4627 | An order expired. | Two lying provers had consecutive turns during a pause of 2 s and two gaps between blocks. The second then got a penalty, which applied only to new turns. | A penalty also shortens open turns. |
+| 815, 4719 | An order expired. | A short-lived quote won, and expired before a block included it. Provers and leaders drop such a trade without an event, so the client waited 7 s. | Decision members report it when the client escalates, and the client starts another attempt. |
+
+The first idea for the last fault was to submit the expired trade, so that the ledger would refuse it. Admission rejects an expired batch, so
+there would still be no event. A timer in the gateway was rejected too, because under overload it would repeat every order in flight.
+
+Enough consecutive faults can still outlast a lifetime of 10 s: each lying prover costs 1.5 s of ledger time, and five faulty leaders about 2 s.
+
+The oracle has three allowances, which were reviewed apart from their author:
+
+| allowance | assessment |
+| --- | --- |
+| `Expired` for a short lifetime, after a settlement fault of 2.5 s, or in a seed that can lose quotes | Necessary, but wider than its cause. It follows from the plan, so it also covers a fault that halts nothing or misses the order. |
+| A conflict on an order's own terms after a forged trade and a lost disk | Sound. It needs a venue beyond the fault bound, and the terms may then exist nowhere. |
+| A failure's reason changes after a lost disk | The ledger has no record of a failure, so the reason cannot be recovered. The order must still never trade. |
+
 ## Comparing views
 
 Two histories differ in every digest, so their bytes cannot be compared, and sizes alone would miss a plaintext number. A view therefore
