@@ -31,7 +31,7 @@ The issuer must check a past holding without seeing a trade.
 | An index of balance commitments in the store | It adds curve operations to every trade. |
 | The issuer chooses the record height | It could read any holding at any time, and so every trade. |
 
-None of these was built. The record time is the date roll, the gateway keeps its notes as of then, and a node checks them against
+None of these was built. The record time follows from the date roll, the gateway keeps its notes as of then, and a node checks them against
 its last checkpoint and the account's records since. The live note set belongs to the executing thread, which is why the check uses
 the checkpoint. The gateway asks at the roll and not at the payment, because the scan grows with its later trades.
 
@@ -46,6 +46,21 @@ finished or not, and the gateway's repeated query continues it. Blocks never cha
 
 A market change's plaintext can arrive after the receipts that follow it. Holding those back would let an unpublished change stop
 all trading, so the gateway keeps a copy-on-write snapshot of the wallet until it knows whether the change was a roll.
+
+## Trades across a roll
+
+The first record time was the roll's own block. An order for the previous date stays valid for the quote timeout plus 10 s, so its buyer
+could pay the accrued interest and miss the coupon.
+
+| Option | Result |
+| --- | --- |
+| Count each trade by its settlement date | Settlement nodes cannot see the date, and later trades mix the notes of both dates. |
+| The ledger refuses an order from before the latest roll | No order waits, but it needs a new field in every instruction, and the ledger does not see a scheduled roll. |
+| Only move the record time to the end of the overlap | A trade for the new date within the overlap gives its buyer a coupon that it has not paid for. |
+| Move it, and sign no trade for the new date in that bond until then | Built. |
+
+Both gateways check before they sign, so the party that would lose relies on no one else. The price is a pause of 11 s, once for each
+coupon, in that bond alone. Redemptions wait too, because they would otherwise precede the record of the last coupon.
 
 ## Redemptions
 

@@ -43,7 +43,7 @@ pub(crate) struct Entitlements {
     roll_count: u32,
     /// The ledger time of the account's latest event.
     pub(super) event_time_ms: u64,
-    /// The wallet at the time of each roll or market change whose plaintext has yet to show whether it records a coupon.
+    /// The wallet at the record time of each roll or market change whose plaintext has yet to show whether it records a coupon.
     snapshots: BTreeMap<u64, Arc<Wallet>>,
     /// Each claim of `snapshots` that has become final since, and whether it settled.
     final_claims: Vec<(Nullifier, bool)>,
@@ -51,19 +51,22 @@ pub(crate) struct Entitlements {
 }
 
 impl Entitlements {
-    /// Keeps the wallet for each market change before `ledger_time_ms`. The wallet must hold no event from then on.
+    /// Keeps the wallet for each market change whose record time is before `ledger_time_ms`. The wallet must hold no
+    /// event from then on.
     pub(super) fn pass_changes(
         &mut self,
         configuration: &Configuration,
+        market: &Market,
         ledger_time_ms: u64,
         wallet: Arc<Wallet>,
     ) {
         while let Some(change) = configuration.list_changes().get(self.change_count as usize)
-            && change.get_header().ledger_time_ms < ledger_time_ms
+            && let record_time_ms = market.compute_record_time_ms(change.get_header().ledger_time_ms)
+ && record_time_ms < ledger_time_ms
         {
             self.change_count += 1;
             if matches!(change.get_change().action, ChangeAction::ChangeMarket { .. }) {
-                self.snapshots.insert(change.get_header().ledger_time_ms, wallet.clone());
+                self.snapshots.insert(record_time_ms, wallet.clone());
             }
         }
     }
@@ -71,14 +74,15 @@ impl Entitlements {
     /// Like [`Self::pass_changes`], for scheduled rolls.
     pub(super) fn pass_rolls(&mut self, market: &Market, ledger_time_ms: u64, wallet: Arc<Wallet>) {
         while let Some(roll) = market.history.scheduled_rolls.get(self.roll_count as usize)
-            && roll.ledger_time_ms < ledger_time_ms
+ && let record_time_ms = market.compute_record_time_ms(roll.ledger_time_ms)
+            && record_time_ms < ledger_time_ms
         {
             self.roll_count += 1;
-            if self.event_time_ms <= roll.ledger_time_ms {
-                self.snapshots.insert(roll.ledger_time_ms, wallet.clone());
-            } else if !self.snapshots.contains_key(&roll.ledger_time_ms) {
+            if self.event_time_ms <= record_time_ms {
+                self.snapshots.insert(record_time_ms, wallet.clone());
+            } else if !self.snapshots.contains_key(&record_time_ms) {
                 tracing::error!(
-                    ledger_time_ms = roll.ledger_time_ms,
+                    record_time_ms,
                     "the roll schedule arrived after an account's later receipts; the gateway claims this roll's coupons \
                      only after a start with an empty data directory"
                 );

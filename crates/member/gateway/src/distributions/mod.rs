@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use vireo_crypto::{PublicKey, Signature};
 use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest, MAX_CLAIMS_PER_CALL};
-use vireo_market::{Distribution, list_market_commitments};
+use vireo_market::{Date, Distribution, InstrumentId, list_market_commitments};
 use vireo_protocol::Receipt;
 
 pub(crate) use self::entitlements::Entitlements;
@@ -27,7 +27,7 @@ const MAX_ANNOUNCEMENTS_PER_ISSUER: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Distributions {
-    /// The coupons that the market changes at each ledger time have recorded.
+    /// By record time.
     recorded_coupons: BTreeMap<u64, Vec<RecordedCoupon>>,
     /// By issuer.
     announcements: BTreeMap<PublicKey, BTreeSet<Distribution>>,
@@ -66,6 +66,21 @@ fn send_call(context: &mut Context, issuer: PublicKey, call: IssuerCall) {
     context.effects.outbox.send(issuer, &IssuerRequest { request_id: 0, call });
 }
 
+impl Context {
+    /// See [`vireo_market::Market::may_cross_record_time`].
+    pub fn may_cross_record_time<'a>(
+        &self,
+        instruments: impl Iterator<Item = &'a InstrumentId>,
+        settlement_date: Date,
+        expiry_ms: u64,
+    ) -> bool {
+        self.ledger.get_header().is_none_or(|header| {
+            let configuration = self.ledger.get_configuration();
+            self.market.may_cross_record_time(configuration, header, instruments, settlement_date, expiry_ms)
+        })
+    }
+}
+
 impl Distributions {
     /// Must precede the application of `receipt` to the account's wallet.
     pub fn observe_receipt(&mut self, context: &mut Context, account: AccountIndex, receipt: &Receipt) {
@@ -80,6 +95,7 @@ impl Distributions {
         let wallet = context.accounts[account].get_funds().share_wallet();
         context.accounts[account].entitlements.pass_changes(
             &context.configuration,
+            &context.market,
             ledger_time_ms,
             wallet.clone(),
         );
@@ -106,7 +122,7 @@ impl Distributions {
         self.next_poll_ms = context.now_ms + POLL_INTERVAL_MS;
         let coupons = context.accounts.iter().flat_map(|account| &account.entitlements.coupons);
         let mut issuers: BTreeSet<_> = coupons.map(|entitlement| entitlement.coupon.issuer).collect();
-        let matured_bonds = self.redemptions.update_holdings(context);
+        let matured_bonds = self.redemptions.update_holdings(context, ledger_time_ms);
         issuers.extend(
             matured_bonds.iter().map(|asset| context.configuration.issuers[asset.get_issuer_index()]),
         );

@@ -23,6 +23,7 @@ use crate::{
 
 /// A job of this many attempts takes about as long as the sync beside it.
 const ATTEMPTS_PER_JOB: usize = 8;
+const RECORD_TIME_POLL_INTERVAL_MS: u64 = 250;
 
 /// An order's nullifier, and the number of one of its attempts.
 pub(crate) type AttemptId = (Nullifier, u16);
@@ -56,6 +57,10 @@ impl Orders {
         let Some(expiry_ms) = open.bounds.compute_expiry_ms(context) else {
             return self.fail_order(context, nullifier, Failure::Expired);
         };
+        let instruments = open.stored.order.lines.iter().map(|line| &line.instrument);
+        if context.may_cross_record_time(instruments, context.market.settlement_date, expiry_ms) {
+            return self.retry_order(context, nullifier, RECORD_TIME_POLL_INTERVAL_MS);
+        }
         let (client, path_count) = (open.stored.client, open.stored.order.path_count);
         // The member's venue list may have changed while the order waited for notes.
         if check_path_count(context, open.account, path_count).is_err() {

@@ -4,13 +4,14 @@ use std::{cell::RefCell, rc::Rc};
 
 use vireo_gateway::api::*;
 use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest};
-use vireo_market::Distribution;
-use vireo_protocol::{Mode, wire::Envelope};
+use vireo_market::{Distribution, ROLL_OVERLAP_MS};
+use vireo_protocol::{Mode, Submission, wire::Envelope};
 use vireo_prover::testing::{BOND_ID, derive_test_key};
 
 use crate::{
     changes::{ask_node, change_market, commit_update, create_roll, schedule_roll},
     fixture::*,
+    modified_gateway::FAULTY_CLIENT,
     watcher::{create_false_claim, wait_for_rejection},
 };
 
@@ -19,8 +20,10 @@ const COUPON_DATE: &str = "2027-02-15";
 const COUPON_PER_MILLION: u64 = 1_937_500;
 
 /// The issuer finds the fixture's deposits at its start, so it waits as after a restart.
+///
+/// A claim that precedes a roll is still pending at the record time.
 fn create_fixture(seed: u64) -> Fixture {
-    let mut fixture = Fixture::new_funded(seed);
+    let mut fixture = Fixture::with_challenge_window(seed, 2 * ROLL_OVERLAP_MS).fund_members();
     fixture.run_for(12_000);
     fixture
 }
@@ -35,9 +38,11 @@ fn announce_coupon(fixture: &mut Fixture) {
     fixture.run_for(500);
 }
 
+/// Returns after the record time.
 fn roll_to_coupon_date(fixture: &mut Fixture) {
     let roll = create_roll(fixture, COUPON_DATE);
     change_market(fixture, roll);
+    fixture.run_for(fixture.network.market.quote_timeout_ms + ROLL_OVERLAP_MS);
 }
 
 /// Returns the cash of the client and of each dealer, once the issuer has had time to pay.
@@ -69,14 +74,93 @@ fn pay_the_buyer_of_a_pending_trade_and_the_seller_of_a_later_one() {
     );
 }
 
+/// Checks that the client gets the coupon on its one purchase if and only if it has paid the accrued interest.
+fn check_coupon_follows_price(fixture: &mut Fixture, order_id: &str, has_accrued_interest: bool) {
+    let line = fixture.wait_for_settlement(order_id, DEALERS[1]).lines.remove(0);
+    assert_eq!(line.accrued > 0, has_accrued_interest);
+    let coupon = u64::from(has_accrued_interest) * COUPON_PER_MILLION;
+    assert_eq!(
+        read_cash(fixture),
+        [11 * MILLION - line.cash + coupon, 10 * COUPON_PER_MILLION, line.cash + 10 * COUPON_PER_MILLION - coupon]
+    );
+}
+
+fn create_long_order(order_id: &str) -> NewOrder {
+    NewOrder { lifetime_ms: Some(60_000), ..create_order(order_id, MILLION, Mode::Proven) }
+}
+
+#[test]
+fn pay_the_buyer_of_a_trade_that_is_priced_before_the_roll_and_executes_after_it() {
+    let mut fixture = create_fixture(5);
+    announce_coupon(&mut fixture);
+    let roll = create_roll(&fixture, COUPON_DATE);
+    let plaintext = commit_update(&mut fixture, roll);
+
+    fixture.submit_order(&create_long_order("late")).unwrap();
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+    ask_node(&mut fixture, "operator-0", &plaintext);
+
+    check_coupon_follows_price(&mut fixture, "late", true);
+}
+
+#[test]
+fn pay_the_seller_of_an_order_that_arrives_between_the_roll_and_the_record_time() {
+    let mut fixture = create_fixture(6);
+    announce_coupon(&mut fixture);
+    let roll = create_roll(&fixture, COUPON_DATE);
+    change_market(&mut fixture, roll);
+    fixture.run_for(2_000);
+
+    fixture.submit_order(&create_long_order("early")).unwrap();
+
+    check_coupon_follows_price(&mut fixture, "early", false);
+}
+
+#[test]
+fn ask_no_dealer_about_an_order_for_the_new_date_until_the_record_time() {
+    for (delay_ms, expected_trade_count) in [(0, 0), (ROLL_OVERLAP_MS, 1)] {
+        let mut fixture = create_fixture(8);
+        let amounts = vec![(fixture.network.get_asset_id("USD"), 2 * MILLION)];
+        let funding = fixture.network.create_funding(FAULTY_CLIENT, amounts);
+        fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
+        let roll = create_roll(&fixture, COUPON_DATE);
+        change_market(&mut fixture, roll);
+        fixture.run_for(delay_ms);
+
+        let order = fixture.sign_order(MILLION, "100", &[DEALERS[1]], &funding);
+        fixture.send_to_coordinator(0, &order, 0);
+        fixture.run_for(5_000);
+
+        assert_eq!(fixture.count_trades(), expected_trade_count);
+    }
+}
+
+#[test]
+fn charge_no_accrued_interest_after_the_record_time_of_an_unpublished_roll() {
+    let mut fixture = create_fixture(7);
+    announce_coupon(&mut fixture);
+    let roll = create_roll(&fixture, COUPON_DATE);
+    let plaintext = commit_update(&mut fixture, roll);
+    fixture.run_for(2 * ROLL_OVERLAP_MS);
+
+    fixture.submit_order(&create_long_order("delayed")).unwrap();
+    fixture.run_for(3_000);
+    ask_node(&mut fixture, "operator-0", &plaintext);
+
+    check_coupon_follows_price(&mut fixture, "delayed", false);
+}
+
 #[test]
 fn pay_only_the_seller_of_a_pending_claim_that_is_rejected() {
     let mut fixture = create_fixture(2);
     let claim = create_false_claim(&mut fixture);
+    let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(get_gateway);
+    gateways.into_iter().for_each(|key| fixture.simulation.pause_node(key));
     fixture.submit_batch(claim);
     fixture.run_until(|fixture| fixture.count_trades() == 1);
 
     roll_to_coupon_date(&mut fixture);
+    gateways.into_iter().for_each(|key| fixture.simulation.resume_node(key));
     announce_coupon(&mut fixture);
     wait_for_rejection(&mut fixture);
 
@@ -162,7 +246,7 @@ fn record_one_set_of_holders_for_a_roll_during_a_halt_whichever_disks_are_lost()
     fixture.run_for(20_000);
     fixture.committee.set_halted(false);
     fixture.run_for(3_000);
-    fixture.submit_order(&create_order("later", MILLION, Mode::Proven)).unwrap();
+    fixture.submit_order(&create_long_order("later")).unwrap();
     let later = fixture.wait_for_settlement("later", DEALERS[1]).lines.remove(0);
     assert_eq!([&earlier, &later].map(|line| line.settlement_date.to_string()), ["2027-02-12", "2027-02-15"]);
 
