@@ -1,9 +1,12 @@
 //! Independent firms create and run one network at the command line. Each has its own directory and loopback
 //! address, and they exchange only published files.
 
+mod http;
 #[path = "ceremony/operation.rs"]
 mod operation;
 mod support;
+#[path = "ceremony/week.rs"]
+mod week;
 
 use std::{
     collections::BTreeSet,

@@ -24,7 +24,7 @@ fn find_settlement_executable() -> PathBuf {
     path
 }
 
-fn copy_files(sender: &Firm, recipient: &Firm, relative_paths: &[&str]) {
+pub(crate) fn copy_files(sender: &Firm, recipient: &Firm, relative_paths: &[&str]) {
     for path in relative_paths {
         fs::copy(sender.directory.join(path), recipient.directory.join(path)).unwrap();
     }
@@ -53,7 +53,7 @@ fn format_sign_command(operator_index: usize) -> String {
 }
 
 /// The first firm proposes and submits. `signers` hold the first operator keys.
-fn apply_change(signers: [&Firm; 3], proposal: &str) {
+pub(crate) fn apply_change(signers: [&Firm; 3], proposal: &str) {
     signers[0].run_command(&format!("change propose --output change.json {proposal}"));
     for (index, signer) in signers.iter().enumerate() {
         signer.run_command(&format_sign_command(index));

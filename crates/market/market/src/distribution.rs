@@ -9,7 +9,10 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_protocol::{ChangeAction, Configuration, Header};
 
-use crate::{BondInstrument, Date, Instrument, InstrumentId, InstrumentKind, MAX_ROLL_DAYS, Market, ROLL_OVERLAP_MS, list_market_commitments, schedule::Schedule};
+use crate::{
+    BondInstrument, Date, Instrument, InstrumentId, InstrumentKind, MAX_ROLL_DAYS, Market, ROLL_OVERLAP_MS,
+    list_market_commitments, schedule::Schedule,
+};
 
 /// The encoding is in remittances on the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -87,14 +90,21 @@ impl Market {
 
     /// Returns whether a block at `ledger_time_ms` still counts for the record of the latest roll.
     pub fn is_recording(&self, ledger_time_ms: u64) -> bool {
-        self.history.rolls.last().is_some_and(|roll| ledger_time_ms <= self.compute_record_time_ms(roll.ledger_time_ms))
+        self.history
+            .rolls
+            .last()
+            .is_some_and(|roll| ledger_time_ms <= self.compute_record_time_ms(roll.ledger_time_ms))
     }
 
     /// Returns a ledger time before which this market has every roll. `header` is the latest certified one.
     fn find_known_time_ms(&self, configuration: &Configuration, header: &Header) -> u64 {
-        let overdue_ms = self.get_next_roll_unix_ms().map_or(0, |unix_ms| header.wall_time_ms.saturating_sub(unix_ms));
+        let overdue_ms =
+            self.get_next_roll_unix_ms().map_or(0, |unix_ms| header.wall_time_ms.saturating_sub(unix_ms));
         let missing_update = list_market_commitments(configuration).nth(self.history.updates.len());
-        header.ledger_time_ms.saturating_sub(overdue_ms).min(missing_update.map_or(u64::MAX, |(_, time_ms)| time_ms))
+        header
+            .ledger_time_ms
+            .saturating_sub(overdue_ms)
+            .min(missing_update.map_or(u64::MAX, |(_, time_ms)| time_ms))
     }
 
     /// Returns whether a trade for `settlement_date`, which executes after `header` and before `expiry_ms`, could count
@@ -115,7 +125,8 @@ impl Market {
             coupons.into_iter().any(|(_, date)| bond.is_coupon_detached(settlement_date, date))
         };
         let is_coupon_near = |bond: &BondInstrument| {
-            let latest_date = Date(self.settlement_date.0.saturating_add(jiff::Span::new().days(MAX_ROLL_DAYS)));
+            let latest_date =
+                Date(self.settlement_date.0.saturating_add(jiff::Span::new().days(MAX_ROLL_DAYS)));
             bond.list_detached_coupons(settlement_date, latest_date).next().is_some()
         };
         (may_be_early || may_be_late)

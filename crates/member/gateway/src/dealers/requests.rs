@@ -195,11 +195,14 @@ impl Dealers {
         if self.ended_requests.contains(dealer, digest, &request.authorization.body) {
             return send_decline(context, sender, digest, dealer);
         }
-        let max_expiry_ms = context.estimate_ledger_time_ms() + context.get_order_lifetime_ms() + EXPIRY_TOLERANCE_MS;
+        let max_expiry_ms =
+            context.estimate_ledger_time_ms() + context.get_order_lifetime_ms() + EXPIRY_TOLERANCE_MS;
         let (terms, expiry_ms) = (&request.terms, request.authorization.body.expiry_ms.min(max_expiry_ms));
         // If only this gateway is behind the record time, the client's escalation repeats the request.
         let instruments = terms.lines.iter().map(|line| &line.instrument);
-        if !self.requests.contains_key(&digest) && context.may_cross_record_time(instruments, terms.settlement_date, expiry_ms) {
+        if !self.requests.contains_key(&digest)
+            && context.may_cross_record_time(instruments, terms.settlement_date, expiry_ms)
+        {
             return;
         }
         let open = self.requests.entry(digest).or_insert_with(|| {

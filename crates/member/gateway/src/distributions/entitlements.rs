@@ -62,7 +62,7 @@ impl Entitlements {
     ) {
         while let Some(change) = configuration.list_changes().get(self.change_count as usize)
             && let record_time_ms = market.compute_record_time_ms(change.get_header().ledger_time_ms)
- && record_time_ms < ledger_time_ms
+            && record_time_ms < ledger_time_ms
         {
             self.change_count += 1;
             if matches!(change.get_change().action, ChangeAction::ChangeMarket { .. }) {
@@ -74,7 +74,7 @@ impl Entitlements {
     /// Like [`Self::pass_changes`], for scheduled rolls.
     pub(super) fn pass_rolls(&mut self, market: &Market, ledger_time_ms: u64, wallet: Arc<Wallet>) {
         while let Some(roll) = market.history.scheduled_rolls.get(self.roll_count as usize)
- && let record_time_ms = market.compute_record_time_ms(roll.ledger_time_ms)
+            && let record_time_ms = market.compute_record_time_ms(roll.ledger_time_ms)
             && record_time_ms < ledger_time_ms
         {
             self.roll_count += 1;

@@ -45,7 +45,9 @@ impl Redemptions {
     /// A bond counts only after the record time of its roll, since an earlier redemption would forfeit its last coupon.
     pub fn update_holdings(&mut self, context: &Context, ledger_time_ms: u64) -> BTreeSet<AssetId> {
         let market = &context.market;
-        if !market.is_recording(ledger_time_ms) && self.settlement_date.replace(market.settlement_date) != Some(market.settlement_date) {
+        if !market.is_recording(ledger_time_ms)
+            && self.settlement_date.replace(market.settlement_date) != Some(market.settlement_date)
+        {
             let find_matured = |instrument: &Instrument| {
                 instrument.get_bond_terms().filter(|bond| bond.maturity_date <= market.settlement_date)?;
                 let distribution = Distribution { instrument: instrument.id.clone(), coupon_date: None };

@@ -81,7 +81,11 @@ fn check_coupon_follows_price(fixture: &mut Fixture, order_id: &str, has_accrued
     let coupon = u64::from(has_accrued_interest) * COUPON_PER_MILLION;
     assert_eq!(
         read_cash(fixture),
-        [11 * MILLION - line.cash + coupon, 10 * COUPON_PER_MILLION, line.cash + 10 * COUPON_PER_MILLION - coupon]
+        [
+            11 * MILLION - line.cash + coupon,
+            10 * COUPON_PER_MILLION,
+            line.cash + 10 * COUPON_PER_MILLION - coupon
+        ]
     );
 }
 
