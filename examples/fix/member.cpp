@@ -59,6 +59,7 @@ class Member : public FIX::NullApplication {
     quote.getHeader().setField(field::MsgType, FIX::MsgType_Quote);
     quote.setField(field::QuoteID, "Q" + request.getField(field::QuoteReqID).substr(0, 16));
     quote.setField(field::Symbol, subject.getField(field::Symbol));
+    if (subject.isSetField(field::Currency)) quote.setField(field::Currency, subject.getField(field::Currency));
     const size_t legCount = subject.groupCount(field::NoLegs);
     if (legCount == 0 && !addPrices(subject, field::SecurityID, field::BidPx, field::OfferPx, quote)) {
       return createDecline(subject);

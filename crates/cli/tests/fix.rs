@@ -284,6 +284,12 @@ async fn trade_with_quickfix_through_gateway_restarts() {
         }
     }
 
+    client.send_message(&format!(
+        "35=D|11=terms|55=EUR/USD|54=2|38=1000000|15=USD|40=2|44=1.0875|{ONE_DEALER}"
+    ));
+    client.wait_for_messages("35=AK|11=terms|54=2|15=USD|80=1000000.00|6=1.0875|119=919540.23|120=EUR", 1);
+    dealer.wait_for_messages("35=AK|54=2|15=EUR|80=919540.23|6=1.0875|119=1000000.00|120=USD", 1);
+
     assert_eq!(dealer.count_messages("694=4"), 0);
     show_cover_prices(directory);
     let both_dealers = "453=2|448=dealer-1|452=35|448=auto-dealer-1|452=35";

@@ -59,7 +59,9 @@ class _Output(BaseModel):
 class OrderLine(_Input):
     instrument: str
     side: Side
-    quantity: _ExactField
+    quantity: _ExactField | None = None
+    terms_amount: _ExactField | None = None
+    """Instead of `quantity`, the exact amount of a pair's second currency. `side` refers to the first."""
     limit_price: _ExactField | None = None
 
 
@@ -174,7 +176,7 @@ class Price(_Output):
     price_32nds: str | None = None
 
 
-class RequestLine(_Output):
+class _Line(_Output):
     instrument: str
     side: Side
     """The client's side."""
@@ -183,7 +185,12 @@ class RequestLine(_Output):
     accrued: Decimal
 
 
-class TradeLine(RequestLine, Price):
+class RequestLine(_Line):
+    terms_amount: Decimal | None = None
+    """The exact amount of `currency`, if the client has fixed that. `quantity` is then an estimate."""
+
+
+class TradeLine(_Line, Price):
     principal: Decimal
     net: Decimal
     settlement_date: date

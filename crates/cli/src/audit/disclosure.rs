@@ -195,7 +195,7 @@ fn create_client_trade(trade: &DisclosedTrade) -> Trade {
 
 /// Has one row for each quote. A package's row lists the price of every line.
 fn create_quote_table<'a>(trade: &'a DisclosedTrade, market: &'a Market) -> Table<'a> {
-    let currency = AssetFormat::from_id(market, &trade.lines[0].assets.cash_asset);
+    let currency = AssetFormat::from_id(market, &trade.lines[0].convert_to_listed(market).assets.cash_asset);
     let rows = trade.quotes.iter().enumerate().map(move |(index, quote)| {
         let (outcome, dealer) =
             if index == 0 { ("won", trade.reference.dealer) } else { ("lost", quote.reported_dealer) };

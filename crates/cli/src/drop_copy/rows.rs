@@ -63,7 +63,7 @@ pub(super) fn create_trade_table<'a>(
     let create_row = move |(trade, terms): &ReportedTrade, index: usize| {
         let format_line = |terms: &TradeTerms| {
             let (assets, amounts) = terms.lines.get(index)?;
-            let line = TradeLine::new(market, *assets, amounts);
+            let line = TradeLine::new(market, *assets, amounts).convert_to_listed(market);
             let (instrument, pricing) = market.get_instrument_by_assets(&line.assets).zip(line.pricing)?;
             Some([
                 line.settlement_date.to_string(),

@@ -7,7 +7,7 @@ use vireo_gateway::{
     api::{DealerLimits, MAX_LIFETIME_MS, NewOrder, NewOrderLine},
     validate_order,
 };
-use vireo_market::{CurrencyValue, Market, MemberId};
+use vireo_market::{CurrencyValue, Market, MemberId, invert_side};
 use vireo_protocol::{Configuration, Mode, limits::MAX_LINES_PER_ORDER};
 use vireo_tables::{Column, ColumnKind, InputError, Row, RowPosition, Table, TableOptions};
 
@@ -30,7 +30,9 @@ const SETTLEMENT_DATE: Column = Column::optional("settlement_date", ColumnKind::
 const LIFETIME_MS: Column = Column::optional("lifetime_ms", ColumnKind::Amount);
 /// Such as `USD=1 EUR=1.08`.
 const CURRENCY_VALUES: Column = Column::optional("currency_values", ColumnKind::Text);
-const COLUMNS: [Column; 12] = [
+/// Replaces `quantity` in its row.
+const TERMS_AMOUNT: Column = Column::optional("terms_amount", ColumnKind::Amount);
+const COLUMNS: [Column; 13] = [
     ORDER_ID,
     INSTRUMENT_ID,
     SIDE,
@@ -43,6 +45,7 @@ const COLUMNS: [Column; 12] = [
     SETTLEMENT_DATE,
     LIFETIME_MS,
     CURRENCY_VALUES,
+    TERMS_AMOUNT,
 ];
 
 struct NumberedLine {
@@ -164,10 +167,21 @@ fn parse_row(row: &Row, market: &Market, client: &MemberId) -> Result<(NewOrder,
     }
     let instrument = find_tradable_instrument(market, row.parse_text(INSTRUMENT_ID)?)
         .map_err(|reason| row.create_value_error(INSTRUMENT_ID, reason))?;
+    let side = row.parse_keyword(SIDE)?;
+    let (instrument, side, amount_column) = match [QUANTITY, TERMS_AMOUNT].map(|column| row.get_cell(column))
+    {
+        [_, ""] => (instrument, side, QUANTITY),
+        ["", _] => {
+            let instrument = (market.get_terms_instrument(instrument))
+                .map_err(|error| row.create_error(TERMS_AMOUNT, error))?;
+            (instrument, invert_side(side), TERMS_AMOUNT)
+        }
+        _ => return Err(row.create_value_error(TERMS_AMOUNT, "the row also has a quantity")),
+    };
     let line = NewOrderLine {
         instrument: instrument.id.clone(),
-        side: row.parse_keyword(SIDE)?,
-        quantity: row.parse_number(QUANTITY, |text| instrument.parse_quantity(text))?,
+        side,
+        quantity: row.parse_number(amount_column, |text| instrument.parse_quantity(text))?,
         limit_price: row.parse_optional(LIMIT_PRICE, |column| {
             row.parse_number(column, |text| instrument.parse_price(text))
         })?,

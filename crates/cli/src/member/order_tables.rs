@@ -3,7 +3,7 @@
 use vireo_gateway::api::{
     ApiError, Failure, NewOrder, OrderState, OrderStatus, TradeLine, TradeStage, TradeStatus,
 };
-use vireo_market::{Market, MemberId};
+use vireo_market::{Market, MemberId, find_pair_id, invert_side};
 use vireo_reports::{
     format_thirty_seconds,
     table::{
@@ -68,6 +68,7 @@ pub fn create_order_table<'a>(orders: &'a [NewOrder], market: &'a Market) -> Tab
         Text("instrument"),
         Text("side"),
         Decimal("quantity"),
+        Decimal("terms_amount"),
         Decimal("limit_price"),
         Text("mode"),
         Text("dealers"),
@@ -75,12 +76,18 @@ pub fn create_order_table<'a>(orders: &'a [NewOrder], market: &'a Market) -> Tab
     let rows = orders.iter().flat_map(move |order| {
         order.lines.iter().zip(1u16..).map(move |(line, line_number)| {
             let instrument = market.get_instrument(&line.instrument).expect("the order was validated");
+            let amount = instrument.format_quantity(line.quantity);
+            let (id, side, quantity, terms_amount) = match find_pair_id(&line.instrument) {
+                Some(pair_id) => (pair_id, invert_side(line.side), String::new(), amount),
+                None => (line.instrument.clone(), line.side, amount, String::new()),
+            };
             [
                 order.order_id.clone(),
                 line_number.to_string(),
-                line.instrument.to_string(),
-                line.side.get_keyword().to_owned(),
-                instrument.format_quantity(line.quantity),
+                id.to_string(),
+                side.get_keyword().to_owned(),
+                quantity,
+                terms_amount,
                 line.limit_price.map(|price| instrument.format_price(price)).unwrap_or_default(),
                 order.mode.get_keyword().to_owned(),
                 match &order.dealers[..] {
@@ -95,6 +102,7 @@ pub fn create_order_table<'a>(orders: &'a [NewOrder], market: &'a Market) -> Tab
 
 /// Returns the cells from `line` to `currency` of the status table.
 fn format_trade_line(line: &TradeLine, line_number: usize, market: &Market) -> Option<[String; 10]> {
+    let line = line.convert_to_listed();
     let instrument = market.get_instrument(&line.instrument)?;
     Some([
         line_number.to_string(),

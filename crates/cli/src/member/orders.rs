@@ -8,7 +8,7 @@ use vireo_gateway::api::{
     ApiError, ErrorCode, EventKind, EventStream, GatewayClient, NewOrder, NewOrderLine, OrderState,
     OrderStatus, StreamItem, TradeStage,
 };
-use vireo_market::{Market, MemberId};
+use vireo_market::{Market, MemberId, invert_side};
 use vireo_protocol::{Configuration, Mode, Side};
 use vireo_tables::{Keyword, TableOptions};
 
@@ -51,8 +51,11 @@ pub struct SubmitArguments {
     #[arg(long, value_name = "ID")]
     instrument: String,
     /// A bond's face, or an amount of the base currency
-    #[arg(long, value_name = "AMOUNT")]
-    quantity: String,
+    #[arg(long, value_name = "AMOUNT", required_unless_present = "terms_amount")]
+    quantity: Option<String>,
+    /// Instead of --quantity, the exact amount of a pair's second currency. --side still refers to the first
+    #[arg(long, value_name = "AMOUNT", conflicts_with = "quantity")]
+    terms_amount: Option<String>,
     /// The worst acceptable price: a decimal, or 32nds such as 99-16+ for a bond [default: the instrument's collar]
     #[arg(long, value_name = "PRICE")]
     limit: Option<String>,
@@ -72,7 +75,7 @@ pub struct SubmitArguments {
 #[derive(clap::Args)]
 pub struct SubmitFileArguments {
     /// Has the columns order_id, instrument_id, side, quantity, limit_price and dealers, and optionally line, mode,
-    /// settlement_date, lifetime_ms and currency_values
+    /// terms_amount, settlement_date, lifetime_ms and currency_values
     file: PathBuf,
     #[command(flatten)]
     table_options: TableOptions,
@@ -175,12 +178,19 @@ fn parse_order(
 ) -> Result<NewOrder, InvalidArgument> {
     let instrument = find_tradable_instrument(market, &arguments.instrument)
         .map_err(|reason| InvalidArgument::new("--instrument", reason))?;
+    let (instrument, side, option, amount) = match &arguments.terms_amount {
+        Some(amount) => {
+            let instrument = (market.get_terms_instrument(instrument))
+                .map_err(|error| InvalidArgument::new("--terms-amount", error))?;
+            (instrument, invert_side(arguments.side), "--terms-amount", amount.as_str())
+        }
+        None => (instrument, arguments.side, "--quantity", arguments.quantity.as_deref().unwrap_or_default()),
+    };
     let limit_price = arguments.limit.as_ref().map(|limit| instrument.parse_price(limit)).transpose();
     let line = NewOrderLine {
         instrument: instrument.id.clone(),
-        side: arguments.side,
-        quantity: (instrument.parse_quantity(&arguments.quantity))
-            .map_err(|error| InvalidArgument::new("--quantity", error))?,
+        side,
+        quantity: instrument.parse_quantity(amount).map_err(|error| InvalidArgument::new(option, error))?,
         limit_price: limit_price.map_err(|error| InvalidArgument::new("--limit", error))?,
     };
     instrument

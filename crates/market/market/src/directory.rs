@@ -80,6 +80,8 @@ pub struct Market {
     member_indexes_by_id: HashMap<MemberId, usize>,
     member_indexes_by_account: HashMap<PublicKey, usize>,
     dealer_indexes: Vec<usize>,
+    /// Derived from the currency pairs. Their indexes follow those of the listed instruments.
+    terms_instruments: Vec<Instrument>,
     /// The index, traded asset and cash asset of each instrument.
     listings: HashMap<InstrumentId, (usize, AssetId, AssetId)>,
     instrument_indexes_by_assets: HashMap<(AssetId, AssetId), usize>,
@@ -126,7 +128,20 @@ impl TryFrom<MarketSpec> for Market {
                 return Err(MarketError::DuplicateInstrument(instrument.id.clone()));
             }
         }
+        // The ledger shows only a line's assets, so those of a listed pair cannot also mean a terms amount.
+        let mut terms_instruments =
+            Vec::from_iter(spec.instruments.iter().filter_map(Instrument::derive_terms_instrument));
+        let get_assets = |derived: &Instrument| {
+            (asset_ids[&derived.get_traded_asset()], asset_ids[&derived.get_cash_asset()])
+        };
+        terms_instruments.retain(|derived| !instrument_indexes_by_assets.contains_key(&get_assets(derived)));
+        for (instrument, index) in terms_instruments.iter().zip(spec.instruments.len()..) {
+            let (traded_asset, cash_asset) = get_assets(instrument);
+            instrument_indexes_by_assets.entry((traded_asset, cash_asset)).or_insert(index);
+            listings.insert(instrument.id.clone(), (index, traded_asset, cash_asset));
+        }
         Ok(Self {
+            terms_instruments,
             assets: asset_ids.iter().map(|(asset, asset_id)| (*asset_id, asset.clone())).collect(),
             dealer_indexes: (0..spec.members.len())
                 .filter(|&index| spec.members[index].role == MemberRole::Dealer)
@@ -198,14 +213,19 @@ impl Market {
         self.dealer_indexes.iter().map(|&index| &self.members[index])
     }
 
+    fn get_instrument_by_index(&self, index: usize) -> &Instrument {
+        self.instruments.get(index).unwrap_or_else(|| &self.terms_instruments[index - self.instruments.len()])
+    }
+
+    /// Returns a listed instrument, or the [terms instrument](Self::get_terms_instrument) of a listed pair.
     pub fn get_instrument(&self, id: &InstrumentId) -> Option<&Instrument> {
-        self.listings.get(id).map(|&(index, ..)| &self.instruments[index])
+        self.listings.get(id).map(|&(index, ..)| self.get_instrument_by_index(index))
     }
 
     /// Returns the first instrument that exchanges the two assets of `assets`.
     pub fn get_instrument_by_assets(&self, assets: &LineAssets) -> Option<&Instrument> {
         let index = self.instrument_indexes_by_assets.get(&(assets.traded_asset, assets.cash_asset))?;
-        Some(&self.instruments[*index])
+        Some(self.get_instrument_by_index(*index))
     }
 
     /// Refuses a suspended instrument, and a bond that has matured at `settlement_date`.
@@ -214,6 +234,7 @@ impl Market {
         instrument: &Instrument,
         settlement_date: Date,
     ) -> Result<(), InstrumentError> {
+        let instrument = self.find_listed_pair(&instrument.id).unwrap_or(instrument);
         if self.history.suspended_instruments.contains(&instrument.id) {
             return Err(InstrumentError::Suspended { id: instrument.id.clone() });
         }

@@ -115,12 +115,17 @@ pub enum InstrumentError {
     IdIsRoundedNumber { id: InstrumentId },
     #[error("instrument_id {id} has the form of an ISIN or a CUSIP, but a wrong check digit")]
     WrongCheckDigit { id: InstrumentId },
+    #[error("instrument_id {id} has a suffix that is reserved for FX terms amounts")]
+    ReservedId { id: InstrumentId },
+    #[error("instrument {id} is the inverse of a listed pair, which members can trade for a terms amount")]
+    InversePair { id: InstrumentId },
 }
 
 impl Instrument {
     /// Checks that the terms are consistent with each other.
     pub fn validate(&self) -> Result<(), InstrumentError> {
         match self.kind {
+            _ if self.is_terms_instrument() => Err(InstrumentError::ReservedId { id: self.id.clone() }),
             InstrumentKind::Bond(_) if self.id.as_str().parse::<Currency>().is_ok() => {
                 Err(InstrumentError::IdIsCurrencyCode { id: self.id.clone() })
             }
@@ -184,8 +189,11 @@ impl Instrument {
 
     /// Parses a positive market price and returns the encoded price. It never rounds.
     ///
-    /// A bond's price may be in 32nds: `99-16`, `99-16+` or `99-162`.
+    /// A bond's price may be in 32nds: `99-16`, `99-16+` or `99-162`. A terms instrument's is the rate of its pair.
     pub fn parse_price(&self, text: &str) -> Result<u64, DecimalError> {
+        if self.is_terms_instrument() {
+            return self.parse_rate(text);
+        }
         let price = match (&self.kind, text.split_once('-')) {
             (InstrumentKind::Bond(_), Some((whole, ticks))) if !whole.is_empty() => {
                 parse_thirty_seconds(whole, ticks, self.get_price_digits())?
@@ -202,7 +210,11 @@ impl Instrument {
 
     /// Formats an encoded price as an exact decimal market price without trailing zeros.
     pub fn format_price(&self, price: u64) -> String {
-        format_scaled(price, self.get_price_digits())
+        if self.is_terms_instrument() {
+            self.format_rate(price)
+        } else {
+            format_scaled(price, self.get_price_digits())
+        }
     }
 
     /// Formats `cash` minor units of the cash currency.

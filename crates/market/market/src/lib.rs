@@ -22,6 +22,7 @@ mod reference;
 mod roll_schedule;
 mod schedule;
 mod security_id;
+mod terms_amount;
 mod verifier;
 
 pub use accrued::{BondInstrument, CouponFrequency, CouponRate, MAX_EX_DIVIDEND_DAYS};
@@ -46,6 +47,7 @@ pub use ranking::{CurrencyValue, RankedLine, open_scores, pad_scores};
 pub use reference::*;
 pub use roll_schedule::*;
 pub use security_id::{LookupError, is_cusip};
+pub use terms_amount::*;
 pub use text_encoding::ParseError;
 pub use verifier::*;
 use vireo_identity::text_encoding;

@@ -4,6 +4,8 @@
 
 use std::collections::BTreeSet;
 
+use vireo_protocol::Side;
+
 use crate::{
     Asset, Calendar, CommittedUpdate, CouponFrequency, CouponRate, Instrument, InstrumentError,
     InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, UpdateError, is_scientific_notation,
@@ -65,6 +67,16 @@ impl Market {
         let mut named_assets = BTreeSet::<&Asset>::new();
         for change in &update.changes {
             let MarketChange::ListInstrument { instrument, issuer_indexes } = change else { continue };
+            // The listing would change how past trades for a terms amount are shown.
+            let assets = next.get_line_assets(&instrument.id, Side::Buy);
+            if assets
+                .and_then(|assets| self.get_instrument_by_assets(&assets))
+                .is_some_and(Instrument::is_terms_instrument)
+            {
+                return Err(
+                    MarketError::from(InstrumentError::InversePair { id: instrument.id.clone() }).into()
+                );
+            }
             named_assets.extend(issuer_indexes.keys());
             for asset in [instrument.get_traded_asset(), instrument.get_cash_asset()] {
                 if self.get_asset_id(&asset).is_none() && !named_assets.contains(&asset) {

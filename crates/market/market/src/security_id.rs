@@ -38,7 +38,8 @@ pub(crate) fn is_mistyped_cusip(id: &str) -> bool {
 impl Market {
     /// Returns the instrument whose id is `name`, or else the bond whose CUSIP it is.
     pub fn resolve_instrument(&self, name: &str) -> Result<&Instrument, LookupError> {
-        if let Some(instrument) = name.parse().ok().and_then(|id| self.get_instrument(&id)) {
+        let instrument = name.parse().ok().and_then(|id| self.get_instrument(&id));
+        if let Some(instrument) = instrument.filter(|instrument| !instrument.is_terms_instrument()) {
             return Ok(instrument);
         }
         self.resolve_cusip(name).map_err(|error| match error {

@@ -31,7 +31,7 @@ pub enum VerificationError {
     DealerNotNamed,
     #[error("line index {0} names an instrument that is unlisted, not tradable or not its signed assets")]
     InvalidInstrument(usize),
-    #[error("line index {0} has a zero quantity or the wrong accrued interest")]
+    #[error("line index {0} has a zero quantity, an invalid terms amount or the wrong accrued interest")]
     InvalidAmounts(usize),
     #[error(
         "line index {0} has a quantity that breaks the bond's min_denomination or denomination_increment"
@@ -39,7 +39,7 @@ pub enum VerificationError {
     InvalidDenomination(usize),
     #[error("currency_values does not list the currency of each line of the package")]
     InvalidCurrencyValues,
-    #[error("a price is zero, or the total cash exceeds the largest amount")]
+    #[error("a price is zero or stands for no FX rate, or the total cash exceeds the largest amount")]
     InvalidPrice,
     #[error("the funding totals are malformed, or do not cover the dealer's legs")]
     InvalidFunding,
@@ -79,6 +79,8 @@ pub fn check_request(market: &Market, request: &Request, venue: VenueId) -> Resu
             .filter(|instrument| market.check_tradable(instrument, date).is_ok())
             .filter(|_| market.get_line_assets(&line.instrument, signed.assets.side) == Some(signed.assets))
             .ok_or(VerificationError::InvalidInstrument(index))?;
+        (instrument.check_terms_amount(line.quantity, line_count))
+            .or(Err(VerificationError::InvalidAmounts(index)))?;
         let is_accrued_exact = instrument.compute_accrued(line.quantity, date) == Ok(line.accrued);
         ensure(line.quantity > 0 && is_accrued_exact, VerificationError::InvalidAmounts(index))?;
         instrument
@@ -202,6 +204,9 @@ impl<'a> Verifier<'a> {
             Response::Quote(Quote { authorization: Signed { body, signature }, terms }) => {
                 let dealer = self.market.get_member_by_account(&body.dealer);
                 ensure(!dealer.is_some_and(|dealer| dealer.is_suspended), VerificationError::Suspended)?;
+                let mut prices = order.request.terms.lines.iter().zip(&terms.prices);
+                let is_exact = prices.all(|(line, &price)| line.compute_signed_price(price) == Some(price));
+                ensure(is_exact, VerificationError::InvalidPrice)?;
                 for (commitment, price) in body.prices.iter().zip(terms.list_price_openings()) {
                     self.openings.add(commitment, &price);
                 }

@@ -152,10 +152,12 @@ fn parse_instrument(row: &Row<'_>) -> Result<Instrument, InputError> {
 fn locate_error(row: &Row<'_>, error: InstrumentError) -> InputError {
     use InstrumentError::*;
     let column = match error {
-        IdIsCurrencyCode { .. } | IdIsRoundedNumber { .. } | WrongCheckDigit { .. } | Suspended { .. } => {
-            INSTRUMENT_ID
-        }
-        IdenticalCurrencies { .. } => BASE_CURRENCY,
+        IdIsCurrencyCode { .. }
+        | IdIsRoundedNumber { .. }
+        | WrongCheckDigit { .. }
+        | ReservedId { .. }
+        | Suspended { .. } => INSTRUMENT_ID,
+        IdenticalCurrencies { .. } | InversePair { .. } => BASE_CURRENCY,
         MaturityNotAfterIssue { .. } | Matured { .. } => MATURITY_DATE,
         InvalidFirstCouponDate(_) => FIRST_COUPON_DATE,
         InvalidPenultimateCouponDate(_) => PENULTIMATE_COUPON_DATE,

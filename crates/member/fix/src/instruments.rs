@@ -77,6 +77,7 @@ impl Instruments {
 impl Body {
     /// Names the instrument `id`, also if the market no longer lists it.
     pub(crate) fn add_instrument(self, market: &Market, tags: InstrumentTags, id: &InstrumentId) -> Self {
+        let id = market.find_listed_pair(id).map_or(id, |pair| &pair.id);
         let pair = market.get_instrument(id).and_then(format_pair);
         // The sources are ISIN, CUSIP and exchange symbol.
         let source = match id.as_str() {

@@ -1,7 +1,9 @@
 //! Decodes NewOrderSingle and NewOrderMultileg. A field that the order would not honour is refused.
 
 use vireo_gateway::api::{NewOrder, NewOrderLine};
-use vireo_market::{Currency, Date, Instrument, MAX_REFERENCE_BYTES, MemberId, ReferenceValue};
+use vireo_market::{
+    Currency, Date, Instrument, InstrumentKind, MAX_REFERENCE_BYTES, MemberId, ReferenceValue,
+};
 use vireo_protocol::{
     Mode, Side, check_count,
     limits::{MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER},
@@ -10,7 +12,7 @@ use vireo_protocol::{
 use crate::{
     codec::{FieldError, Message, MessageType, RejectReason, tag},
     context::Context,
-    instruments::format_date,
+    instruments::{format_date, get_dealt_currency},
     terms::{
         LEG_LINE_TAGS, LineTags, SINGLE_LINE_TAGS, TermsError, check_package, check_settlement, check_value,
         create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
@@ -124,7 +126,15 @@ fn decode_date(
 }
 
 fn decode_single_line(context: &Context, message: &Message) -> Result<NewOrderLine, TermsError> {
-    let (instrument, line) = decode_line(context, message, &SINGLE_LINE_TAGS)?;
+    let mut instrument = decode_instrument(context, message, &SINGLE_LINE_TAGS)?;
+    // Side and OrderQty refer to Currency, as those of a terms instrument do.
+    if matches!(instrument.kind, InstrumentKind::Fx { .. })
+        && message.find_text(tag::CURRENCY)? == Some(instrument.currency.as_str())
+    {
+        instrument = (context.market.get_terms_instrument(instrument))
+            .map_err(|error| create_value_error(tag::CURRENCY, error))?;
+    }
+    let line = decode_line(instrument, message, &SINGLE_LINE_TAGS)?;
     check_value(message, tag::SETTL_CURRENCY, &[instrument.currency.as_str()])?;
     if decode_quantity(message, tag::MIN_QTY, instrument)? > Some(line.quantity) {
         return Err(create_unsupported_error("tag 110 must not exceed OrderQty (38)"));
@@ -145,17 +155,17 @@ fn decode_legs(
     }
     let decode_leg = |leg| {
         decode_date(context, leg, &LEG_LINE_TAGS, settlement_date)?;
-        Ok(decode_line(context, leg, &LEG_LINE_TAGS)?.1)
+        decode_line(decode_instrument(context, leg, &LEG_LINE_TAGS)?, leg, &LEG_LINE_TAGS)
     };
     legs.iter().map(decode_leg).collect()
 }
 
-fn decode_line<'a>(
-    context: &'a Context,
+fn decode_line(
+    instrument: &Instrument,
     fields: &Message,
     tags: &LineTags,
-) -> Result<(&'a Instrument, NewOrderLine), TermsError> {
-    let instrument = decode_instrument(context, fields, tags)?;
+) -> Result<NewOrderLine, TermsError> {
+    check_value(fields, tags.currency, &[get_dealt_currency(instrument)])?;
     check_value(fields, tags.side, &["1", "2"])?;
     let side = if fields.get_text(tags.side)? == "1" { Side::Buy } else { Side::Sell };
     let quantity = decode_quantity(fields, tags.quantity, instrument)?
@@ -163,7 +173,7 @@ fn decode_line<'a>(
     let limit_price =
         (fields.find_text(tags.limit_price)?.map(|text| instrument.parse_price(text)).transpose())
             .map_err(|error| create_value_error(tags.limit_price, error))?;
-    Ok((instrument, NewOrderLine { instrument: instrument.id.clone(), side, quantity, limit_price }))
+    Ok(NewOrderLine { instrument: instrument.id.clone(), side, quantity, limit_price })
 }
 
 fn decode_currency_values(message: &Message) -> Result<Vec<(Currency, ReferenceValue)>, TermsError> {

@@ -1,13 +1,13 @@
 //! Decodes a Quote. It is signed as a firm price for the whole request, so any other term is refused.
 
 use vireo_gateway::api::{QuoteRequest, RequestedLine};
-use vireo_market::{Date, MemberId};
+use vireo_market::{Date, MemberId, invert_side};
 use vireo_protocol::Side;
 
 use crate::{
     codec::{Message, tag},
     context::Context,
-    instruments::{NO_SYMBOL, format_side},
+    instruments::{NO_SYMBOL, format_side, get_dealt_currency},
     terms::{
         LEG_LINE_TAGS, SINGLE_LINE_TAGS, TermsError, check_package, check_settlement, check_value,
         create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
@@ -84,13 +84,23 @@ fn decode_price(
     is_leg: bool,
 ) -> Result<u64, TermsError> {
     let tags = if is_leg { &LEG_LINE_TAGS } else { &SINGLE_LINE_TAGS };
-    let instrument = decode_instrument(context, fields, tags)?;
-    if instrument.id != line.instrument {
-        return Err(create_unsupported_error(format!("the request is for instrument {}", line.instrument)));
+    let instrument = (context.market.get_instrument(&line.instrument))
+        .ok_or_else(|| create_unsupported_error(format!("instrument {} is not listed", line.instrument)))?;
+    let pair = context.market.find_listed_pair(&line.instrument);
+    let listed_id = &pair.unwrap_or(instrument).id;
+    if decode_instrument(context, fields, tags)?.id != *listed_id {
+        return Err(create_unsupported_error(format!("the request is for instrument {listed_id}")));
+    }
+    check_value(fields, tags.currency, &[get_dealt_currency(instrument)])?;
+    // An engine that ignores the request's Currency has misread its side and its amount.
+    if pair.is_some() && fields.find_text(tags.currency)?.is_none() {
+        return Err(create_unsupported_error("tag 15 is required for an amount in the terms currency"));
     }
     check_settlement(fields, tags, settlement_date)?;
     check_value(fields, tags.side, &[&format_side(line.side).to_string()])?;
-    let (price_tag, size_tag) = match line.side {
+    // A bid and an offer are always for the base currency.
+    let base_side = if pair.is_some() { invert_side(line.side) } else { line.side };
+    let (price_tag, size_tag) = match base_side {
         Side::Buy => (tags.offer_price, tag::OFFER_SIZE),
         Side::Sell => (tags.bid_price, tag::BID_SIZE),
     };

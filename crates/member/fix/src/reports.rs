@@ -5,7 +5,7 @@
 use std::fmt::Display;
 
 use vireo_gateway::api::{Failure, NewOrder, OrderState, TradeLine, TradeStage, TradeStatus};
-use vireo_market::{InstrumentId, InstrumentKind, Market, MemberId};
+use vireo_market::{InstrumentId, InstrumentKind, Market, MemberId, invert_side};
 use vireo_protocol::{Nullifier, Party, Side};
 
 use crate::{
@@ -90,15 +90,8 @@ impl Subject {
     }
 }
 
-pub(crate) fn get_dealer_side(client_side: Side) -> Side {
-    match client_side {
-        Side::Buy => Side::Sell,
-        Side::Sell => Side::Buy,
-    }
-}
-
 fn get_own_side(trade: &TradeStatus, line: &TradeLine) -> Side {
-    if trade.party == Party::Client { line.side } else { get_dealer_side(line.side) }
+    if trade.party == Party::Client { line.side } else { invert_side(line.side) }
 }
 
 pub(crate) fn describe_failure(failure: Failure) -> &'static str {
@@ -216,9 +209,11 @@ impl<'a> OrderReporter<'a> {
         let (body, quantity, price) = match &self.subject {
             Subject::Line { instrument, side, quantity } => {
                 let listed = self.market.get_instrument(instrument);
+                let terms_currency = self.market.find_listed_pair(instrument).map(|pair| pair.currency);
                 (
                     body.add_instrument(self.market, SINGLE_TAGS, instrument)
-                        .add_field(tag::SIDE, format_side(*side)),
+                        .add_field(tag::SIDE, format_side(*side))
+                        .add_optional_field(tag::CURRENCY, terms_currency),
                     listed.map(|listed| listed.format_quantity(*quantity)),
                     listed.zip(price).map(|(listed, price)| listed.format_price(price)),
                 )

@@ -6,8 +6,7 @@ use crate::{
     codec::{FieldError, Message, tag},
     context::Context,
     instruments::{
-        InstrumentTags, LEG_TAGS, NO_SYMBOL, SINGLE_TAGS, format_date, format_pair, get_dealt_currency,
-        get_price_type,
+        InstrumentTags, LEG_TAGS, NO_SYMBOL, SINGLE_TAGS, format_date, format_pair, get_price_type,
     },
 };
 
@@ -55,7 +54,7 @@ pub(crate) struct LineTags {
     product: u32,
     coupon_rate: u32,
     maturity_date: u32,
-    currency: u32,
+    pub currency: u32,
     price_type: u32,
     settlement_type: u32,
     pub settlement_date: u32,
@@ -140,7 +139,8 @@ pub(crate) fn decode_quantity(
     })
 }
 
-/// Returns the listed instrument that `fields` name, if every field that describes it agrees.
+/// Returns the listed instrument that `fields` name, if every field that describes it agrees. The caller checks
+/// the currency.
 pub(crate) fn decode_instrument<'a>(
     context: &'a Context,
     fields: &Message,
@@ -165,7 +165,6 @@ pub(crate) fn decode_instrument<'a>(
     if !is_cusip {
         check_value(fields, source_tag, if isin::validate(id).is_ok() { &["4", "8"] } else { &["8"] })?;
     }
-    check_value(fields, tags.currency, &[get_dealt_currency(instrument)])?;
     check_value(fields, tags.price_type, &[get_price_type(instrument)])?;
     match &instrument.kind {
         InstrumentKind::Bond(bond) => check_bond(fields, tags, bond)?,

@@ -56,6 +56,7 @@ pub fn create_blotter_table<'a>(
     ];
     let create_row = move |trade: &Trade, numbered_line: Option<(&TradeLine, u16)>| {
         let (line, line_number) = numbered_line.unzip();
+        let line = line.map(|line| line.convert_to_listed(market));
         let instrument = line.and_then(|line| market.get_instrument_by_assets(&line.assets));
         let traded =
             line.map(|line| (AssetFormat::from_id(market, &line.assets.traded_asset), line.quantity));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, impl_redacted_debug};
-use vireo_market::{Date, Market, compute_principal};
+use vireo_market::{Date, Market, compute_principal, convert_price_to_rate, find_pair_id, invert_side};
 use vireo_protocol::{AssetId, Header, LineAssets, Mode, Nullifier, Party, Side, VenueId};
 use vireo_prover::LineAmounts;
 
@@ -53,6 +53,22 @@ impl TradeLine {
             Some(Pricing { price, principal, accrued })
         };
         Self { assets, quantity, cash, settlement_date, pricing: compute_pricing() }
+    }
+
+    /// Returns the line of a terms instrument as the same exchange in its pair, and any other line unchanged.
+    pub fn convert_to_listed(&self, market: &Market) -> Self {
+        let pair_id =
+            market.get_instrument_by_assets(&self.assets).and_then(|instrument| find_pair_id(&instrument.id));
+        let Some(assets) = pair_id.and_then(|id| market.get_line_assets(&id, invert_side(self.assets.side)))
+        else {
+            return *self;
+        };
+        let pricing = (self.pricing).map(|pricing| Pricing {
+            price: convert_price_to_rate(pricing.price),
+            principal: self.quantity,
+            ..pricing
+        });
+        Self { assets, quantity: self.cash, cash: self.quantity, pricing, ..*self }
     }
 
     /// Returns whether `party` buys or sells the traded asset.

@@ -194,7 +194,10 @@ impl Member {
         let time = UtcTimestamp(update.wall_time_ms);
         let mut filled_order = None;
         let reports = match update.change {
-            TradeChange::Started(status) => {
+            TradeChange::Started(mut status) => {
+                if status.party == Party::Dealer {
+                    status.lines.iter_mut().for_each(|line| *line = line.convert_to_listed());
+                }
                 let nullifier = status.nullifier;
                 if status.party == Party::Client {
                     filled_order = self.close_order(context, nullifier).map(|stored| (nullifier, stored));

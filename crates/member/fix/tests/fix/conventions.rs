@@ -1,8 +1,45 @@
 //! The market conventions by which an engine names an instrument or states an amount.
 
+use vireo_gateway::api::Call;
+use vireo_protocol::Side;
 use vireo_prover::testing::BOND_ID;
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    quotes::{REQUEST_ID, emit_request},
+};
+
+#[test]
+fn report_a_terms_amount_to_its_client_and_the_base_amount_to_its_dealer() {
+    let mut fixture = Fixture::new();
+    let (mut client, dealer) = (fixture.start_session(CLIENT), fixture.start_session(DEALER));
+    fixture.send_message(&mut client, &format!("{PACKAGE_ORDER}|556=USD|11=P"));
+    fixture.expect_messages(&client, &["150=8|103=11"]);
+    let terms = "55=EUR/USD|48=EURUSD|54=2|38=1000.00|15=USD";
+    fixture.send_message(&mut client, &format!("35=D|11=A|{terms}|40=2|44=1.3|120=EUR|20001=O"));
+    fixture.expect_messages(&client, &[&format!("150=0|{terms}")]);
+    fixture.gateway.start_trade("A", "1.0835");
+    fixture.expect_messages(&client, &[&format!("150=F|{terms}|31=1.0835|119=922.93|120=EUR")]);
+    fixture
+        .expect_messages(&dealer, &["150=F|55=EUR/USD|54=2|38=922.93|15=EUR|31=1.0835|119=1000.00|120=USD"]);
+}
+
+#[test]
+fn take_the_offer_from_a_client_that_sells_the_terms_currency() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    emit_request(&mut fixture, &[("EURUSD:terms", Side::Sell)], "");
+    fixture.expect_messages(&dealer, &["35=R|55=EUR/USD|48=EURUSD|54=2|38=100.00|15=USD"]);
+    let quote = format!("35=S|131={REQUEST_ID}|117=Q1|55=EUR/USD|132=1.2|133=1.25");
+    for (currency, patterns) in [("", &["35=AI|297=5"][..]), ("|15=EUR", &["35=AI|297=5"]), ("|15=USD", &[])]
+    {
+        fixture.send_message(&mut dealer, &format!("{quote}{currency}"));
+        fixture.expect_messages(&dealer, patterns);
+    }
+    assert!(
+        matches!(&fixture.gateway.answers[..], [Call::Quote { prices, .. }] if *prices == [800_000_000_000])
+    );
+}
 
 #[test]
 fn accept_a_cusip_only_if_it_names_the_listed_bond() {

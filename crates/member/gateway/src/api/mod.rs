@@ -11,6 +11,7 @@ mod error;
 mod events;
 mod members;
 mod status;
+mod terms_amount;
 mod updates;
 
 pub use calls::*;

@@ -1,6 +1,6 @@
 //! Sets and enforces a member's [`Controls`], whichever front end its calls come through.
 
-use vireo_market::{Market, RequestLine};
+use vireo_market::{MAX_AMOUNT, Market, RequestLine, compute_principal, convert_price_to_rate, find_pair_id};
 
 use super::Dealers;
 use crate::{
@@ -53,6 +53,14 @@ pub(super) fn find_broken_limit(
     lines: &[RequestLine],
     prices: &[u64],
 ) -> Option<DeclineReason> {
+    // A terms amount is its request's only line. The pair's limits apply to the rate and to the base amount at it.
+    if let ([line], &[price]) = (lines, prices)
+        && let Some(instrument) = find_pair_id(&line.instrument)
+    {
+        let quantity = compute_principal(line.quantity, price).unwrap_or(MAX_AMOUNT);
+        let pair_line = RequestLine { instrument, quantity, accrued: 0 };
+        return find_broken_limit(limits, &[pair_line], &[convert_price_to_rate(price)]);
+    }
     lines.iter().zip(prices).find_map(|(line, price)| {
         let Some(bounds) = limits.instruments.get(&line.instrument) else {
             return limits.is_restricted_to_instruments.then_some(DeclineReason::SizeLimit);

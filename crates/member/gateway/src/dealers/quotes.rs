@@ -17,6 +17,8 @@ use crate::{
 };
 
 const MAX_QUOTES_PER_JOB: usize = 32;
+/// It also replaces a price for a terms amount that stands for no rate.
+const INVALID_PRICE: u64 = 0;
 
 pub(super) struct UnsignedQuote {
     digest: Digest,
@@ -47,8 +49,13 @@ impl Dealers {
         caller: Caller,
         dealer: AccountIndex,
         digest: Digest,
-        quote: Option<QuoteCall>,
+        mut quote: Option<QuoteCall>,
     ) -> CallResult {
+        if let (Some(quote), Some(open)) = (&mut quote, self.requests.get(&digest)) {
+            for (price, line) in quote.prices.iter_mut().zip(&open.request.terms.lines) {
+                *price = line.compute_signed_price(*price).unwrap_or(INVALID_PRICE);
+            }
+        }
         self.answer_request(context, dealer, digest, quote)?;
         self.callers.push((caller, digest, dealer));
         Ok(None)
@@ -87,7 +94,7 @@ impl Dealers {
         };
         let open = &self.requests[&digest];
         let line_count = open.request.terms.lines.len();
-        if prices.len() != line_count || prices.contains(&0) {
+        if prices.len() != line_count || prices.contains(&INVALID_PRICE) {
             return Err(create_argument_error(format!("prices must be {line_count} positive values")));
         }
         check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;

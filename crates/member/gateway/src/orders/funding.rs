@@ -33,9 +33,7 @@ pub(super) fn compute_needs(market: &Market, order: &NewOrder, prices: &[u64]) -
 /// Returns whether `funding` pays for a valid `order` at its reference prices, or at `limits` where those are lower.
 pub(super) fn is_funded(market: &Market, order: &NewOrder, limits: &[u64], funding: &Funding) -> bool {
     let prices = order.lines.iter().zip(limits).map(|(line, &limit)| {
-        market
-            .get_reference_price(&line.instrument)
-            .map_or(limit, |reference| limit.min(reference.encoded_price))
+        market.find_encoded_reference_price(&line.instrument).map_or(limit, |price| limit.min(price))
     });
     let totals: Vec<_> =
         list_input_assets(funding.get_inputs()).into_iter().zip(funding.get_totals()).collect();

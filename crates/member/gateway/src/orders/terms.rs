@@ -90,14 +90,19 @@ pub fn validate_order(
         count => check_count("dealers", count, 1, MAX_QUOTES_PER_ORDER).map_err(create_argument_error)?,
     }
     for (line, line_number) in order.lines.iter().zip(1..) {
-        validate_line(configuration, market, line)
+        validate_line(configuration, market, line, order.lines.len())
             .map_err(|message| create_argument_error(format!("line {line_number}: {message}")))?;
     }
     validate_currency_values(market, order)?;
     compute_limits(market, controls, order)
 }
 
-fn validate_line(configuration: &Configuration, market: &Market, line: &NewOrderLine) -> Result<(), String> {
+fn validate_line(
+    configuration: &Configuration,
+    market: &Market,
+    line: &NewOrderLine,
+    line_count: usize,
+) -> Result<(), String> {
     let instrument = (market.get_instrument(&line.instrument))
         .ok_or_else(|| format!("instrument {} is not listed", line.instrument))?;
     market.check_tradable(instrument, market.settlement_date).map_err(|error| error.to_string())?;
@@ -105,6 +110,7 @@ fn validate_line(configuration: &Configuration, market: &Market, line: &NewOrder
         return Err(format!("quantity must be from 1 to {MAX_AMOUNT} minor units"));
     }
     instrument.check_denomination(line.quantity).map_err(|error| error.to_string())?;
+    instrument.check_terms_amount(line.quantity, line_count).map_err(|error| error.to_string())?;
     if line.limit_price == Some(0) {
         return Err("limit_price must be positive".to_owned());
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vireo_gateway::api::{self, Failure, OrderState, TradeStage};
-use vireo_market::{Currency, Date, InstrumentId, Market, MemberId, ReferenceValue};
+use vireo_market::{Currency, Date, InstrumentId, Market, MemberId, ReferenceValue, invert_side};
 use vireo_protocol::Nullifier;
 
 use super::{Block, Price, Receipt, find_instrument, mirror_enum, parse_price};
@@ -28,7 +28,10 @@ pub(crate) struct NewOrderLine {
     side: Side,
     /// The face amount of a bond, or the amount of a pair's base currency.
     #[schema(example = "1000000")]
-    quantity: String,
+    quantity: Option<String>,
+    /// Instead of `quantity`, the exact amount of a pair's terms currency. `side` still refers to the base currency,
+    /// whose amount follows from the winning rate. The line must be its order's only one.
+    terms_amount: Option<String>,
     /// The worst acceptable price, as a decimal or, for a bond, in 32nds. The default is the edge of the
     /// instrument's collar around its `reference_price`.
     #[schema(example = "101-16+")]
@@ -79,11 +82,20 @@ impl NewOrderLine {
     fn parse(self, market: &Market, index: usize) -> Result<api::NewOrderLine> {
         let field = format!("lines[{index}]");
         let instrument = find_instrument(market, &field, &self.instrument)?;
+        let (instrument, side, name, amount) = match (self.quantity, self.terms_amount) {
+            (Some(quantity), None) => (instrument, self.side.into(), "quantity", quantity),
+            (None, Some(amount)) => {
+                let instrument = (market.get_terms_instrument(instrument))
+                    .map_err(|error| Error::for_field(format!("{field}.terms_amount"), error))?;
+                (instrument, invert_side(self.side.into()), "terms_amount", amount)
+            }
+            _ => return Err(Error::for_field(field, "expected exactly one of quantity and terms_amount")),
+        };
         Ok(api::NewOrderLine {
             instrument: instrument.id.clone(),
-            side: self.side.into(),
-            quantity: (instrument.parse_quantity(&self.quantity))
-                .map_err(|error| Error::for_field(format!("{field}.quantity"), error))?,
+            side,
+            quantity: (instrument.parse_quantity(&amount))
+                .map_err(|error| Error::for_field(format!("{field}.{name}"), error))?,
             limit_price: parse_price(
                 instrument,
                 &format!("{field}.limit_price"),
@@ -230,6 +242,7 @@ pub(crate) struct TradeLine {
 
 impl TradeLine {
     fn new(market: &Market, line: &api::TradeLine) -> Option<Self> {
+        let line = line.convert_to_listed();
         let instrument = market.get_instrument(&line.instrument)?;
         Some(Self {
             instrument: line.instrument.to_string(),

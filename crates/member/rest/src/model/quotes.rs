@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vireo_crypto::Digest;
 use vireo_gateway::api::{self, OrderAlias, QuoteState};
-use vireo_market::{InstrumentId, Market};
+use vireo_market::{InstrumentId, Market, compute_principal, invert_side};
 use vireo_reports::format_time;
 
 use super::{Price, Side, mirror_enum};
@@ -16,10 +16,35 @@ use crate::error::{Error, Result};
 pub(crate) struct RequestLine {
     instrument: String,
     side: Side,
+    /// With a `terms_amount`, this is only an estimate at the reference price.
     quantity: String,
+    /// The exact amount of `currency`, if the client has fixed that. The base amount is this divided by the quoted rate.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    terms_amount: Option<String>,
     currency: String,
     /// The interest that the buyer pays on top of the principal.
     accrued: String,
+}
+
+impl RequestLine {
+    fn new(market: &Market, line: &api::RequestedLine) -> Option<Self> {
+        let (instrument, side, quantity, terms_amount) = match market.find_listed_pair(&line.instrument) {
+            Some(pair) => {
+                let estimate =
+                    compute_principal(line.quantity, market.find_encoded_reference_price(&line.instrument)?);
+                (pair, invert_side(line.side), estimate.ok()?, Some(pair.format_cash(line.quantity)))
+            }
+            None => (market.get_instrument(&line.instrument)?, line.side, line.quantity, None),
+        };
+        Some(Self {
+            instrument: instrument.id.to_string(),
+            side: side.into(),
+            quantity: instrument.format_quantity(quantity),
+            terms_amount,
+            currency: instrument.currency.to_string(),
+            accrued: instrument.format_accrued(line.accrued),
+        })
+    }
 }
 
 /// A client's request for quote. Each attempt at an order is a request of its own, and each needs an answer.
@@ -45,16 +70,7 @@ pub(crate) struct QuoteRequest {
 
 impl QuoteRequest {
     pub fn new(market: &Market, request: api::QuoteRequest) -> Option<Self> {
-        let create_line = |line: &api::RequestedLine| {
-            let instrument = market.get_instrument(&line.instrument)?;
-            Some(RequestLine {
-                instrument: line.instrument.to_string(),
-                side: line.side.into(),
-                quantity: instrument.format_quantity(line.quantity),
-                currency: instrument.currency.to_string(),
-                accrued: instrument.format_accrued(line.accrued),
-            })
-        };
+        let create_line = |line| RequestLine::new(market, line);
         let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         Some(Self {
             request_id: request.request_id,
@@ -87,7 +103,8 @@ impl NewQuote {
         }
         let parse_price = |(index, (id, text)): (usize, (_, &String))| {
             let field = format!("prices[{index}]");
-            let instrument = super::find_instrument(market, &field, id)?;
+            let instrument = (market.get_instrument(id))
+                .ok_or_else(|| Error::for_field(&field, format!("instrument {id} is not listed")))?;
             instrument.parse_price(text).map_err(|error| Error::for_field(field, error))
         };
         instruments.iter().zip(&self.prices).enumerate().map(parse_price).collect()

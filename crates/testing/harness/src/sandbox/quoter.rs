@@ -8,7 +8,9 @@ use vireo_crypto::{Secret, SigningKey};
 use vireo_gateway::api::{
     ClientConfig, EventKind, GatewayClient, MemberEvent, QuoteRequest, RequestedLine, StreamItem,
 };
-use vireo_market::{InstrumentId, InstrumentKind, Market, MemberId};
+use vireo_market::{
+    InstrumentId, InstrumentKind, Market, MemberId, convert_rate_to_price, find_pair_id, invert_side,
+};
 use vireo_protocol::Side;
 use vireo_runtime::{Core, Effects, Input, NodeConfig, read_json, run_node_with_services};
 
@@ -40,13 +42,17 @@ impl PriceList {
     /// The first automatic dealer is one tick from the mid price, and the second is two.
     fn compute_prices(&self, dealer: &MemberId, request: &QuoteRequest) -> Option<Vec<u64>> {
         let tick_count = 1 + AUTOMATIC_DEALERS.iter().position(|id| *id == dealer.as_str())? as u64;
-        let compute_price = |line: &RequestedLine| {
-            let (mid_price, tick) = self.0.get(&line.instrument)?;
-            Some(if line.side == Side::Buy {
+        let compute_listed_price = |id: &InstrumentId, side| {
+            let (mid_price, tick) = self.0.get(id)?;
+            Some(if side == Side::Buy {
                 mid_price + tick_count * tick
             } else {
                 mid_price - tick_count * tick
             })
+        };
+        let compute_price = |line: &RequestedLine| match find_pair_id(&line.instrument) {
+            Some(pair_id) => convert_rate_to_price(compute_listed_price(&pair_id, invert_side(line.side))?),
+            None => compute_listed_price(&line.instrument, line.side),
         };
         request.lines.iter().map(compute_price).collect()
     }

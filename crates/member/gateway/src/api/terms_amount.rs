@@ -1,0 +1,21 @@
+//! Shows a trade for an FX terms amount in the convention of its listed pair.
+
+use vireo_market::{convert_price_to_rate, find_pair_id, invert_side};
+
+use super::TradeLine;
+
+impl TradeLine {
+    /// Returns the line of a terms instrument as the same exchange in its pair, and any other line unchanged.
+    pub fn convert_to_listed(&self) -> Self {
+        let Some(instrument) = find_pair_id(&self.instrument) else { return self.clone() };
+        Self {
+            instrument,
+            side: invert_side(self.side),
+            quantity: self.cash,
+            price: convert_price_to_rate(self.price),
+            principal: self.quantity,
+            cash: self.quantity,
+            ..*self
+        }
+    }
+}
