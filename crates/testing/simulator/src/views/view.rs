@@ -18,8 +18,10 @@ use vireo_protocol::{
 
 use crate::directory::{ASSETS, DIRECTORY, find_name, get_name, parse_literal};
 
-/// No number in a history is longer, apart from its sign extension. A record holds its digests as 64-bit words.
+/// No 64-bit number in a history is longer, apart from its sign extension. A record holds its digests as 64-bit words.
 const MAX_NUMBER_BYTES: usize = 6;
+/// The same for a 128-bit number, such as the product of a quantity and a price.
+const MAX_WIDE_NUMBER_BYTES: usize = 10;
 
 #[derive(Default)]
 pub struct View {
@@ -83,7 +85,9 @@ impl View {
         // A digest's 64-bit word can be valid text by chance. Unlike a string, it does not follow its length.
         let text =
             text.filter(|text| text.len() != 8 || self.lines.last().is_some_and(|line| line.ends_with(" 8")));
-        let extension = bytes.get(MAX_NUMBER_BYTES..).unwrap_or_default();
+        let number_byte_count =
+            if bytes.len() == size_of::<u128>() { MAX_WIDE_NUMBER_BYTES } else { MAX_NUMBER_BYTES };
+        let extension = bytes.get(number_byte_count..).unwrap_or_default();
         let is_number = bytes.len() <= size_of::<u128>()
             && [0, 0xff].iter().any(|sign| extension.iter().all(|byte| byte == sign));
         if let Some(text) = name.or(ASSETS.into_iter().find(is_asset)).or(text) {
@@ -114,5 +118,19 @@ impl io::Write for View {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[test]
+fn compare_wide_numbers_and_eight_byte_strings_by_value() {
+    use super::history::{PAR, QUANTITY};
+
+    let create_view = |price: u64, text: &str| {
+        let mut view = View { lines: vec![String::new()], ..View::default() };
+        (i128::from(QUANTITY) * i128::from(price), text).serialize(&mut view).unwrap();
+        view
+    };
+    for other in [create_view(PAR + 1, "order-10"), create_view(PAR, "order-11")] {
+        assert!(create_view(PAR, "order-10").find_difference(&other).is_some());
     }
 }
