@@ -24,4 +24,8 @@ expected time on. In the simulator, with an order every 50 ms, all 60 orders aro
 A gateway holds back receipts while a roll is due, because the holdings for a coupon are its wallets at that moment. Keeping a wallet for every block instead
 would have no bound.
 
+That missed a schedule whose plaintext arrives after its first roll: in a test, two holders that had applied a later transfer were paid nothing. Holding receipts back
+for every missing update was rejected, because an operator who withheld a plaintext would stop gateways from challenging false claims. While it lacks an update, a gateway
+therefore keeps one wallet for each account and the events since, and replays them up to each late roll. Only above 64 MiB of events do receipts wait.
+
 The host's time zone database was replaced by the bundled one: two firms with different versions would have computed different record times.

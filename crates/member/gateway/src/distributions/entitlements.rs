@@ -6,10 +6,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rand::CryptoRng;
 use vireo_crypto::{PublicKey, Signature};
 use vireo_market::{Distribution, Market};
 use vireo_protocol::{AssetId, ChangeAction, Configuration, Event, Nullifier, rpc::HOLDING_SIGNATURE_COUNT};
+use vireo_prover::AccountKeys;
 use vireo_wallet::{Holding, Wallet};
+
+use super::wallet_history::WalletHistory;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct RecordedCoupon {
@@ -41,13 +45,22 @@ pub(crate) struct Entitlements {
     change_count: u32,
     /// The number of scheduled rolls that the account's stream has passed.
     roll_count: u32,
-    /// The ledger time of the account's latest event.
-    pub(super) event_time_ms: u64,
+    /// Present from the first event that the gateway applies while it lacks a market update, until it has all updates.
+    pub(super) history: Option<WalletHistory>,
     /// The wallet at the record time of each roll or market change whose plaintext has yet to show whether it records a coupon.
     snapshots: BTreeMap<u64, Arc<Wallet>>,
     /// Each claim of `snapshots` that has become final since, and whether it settled.
     final_claims: Vec<(Nullifier, bool)>,
     pub(super) coupons: Vec<Entitlement>,
+}
+
+/// Returns the claim that `event` makes final, and whether it settled.
+fn find_claim_outcome(event: &Event) -> Option<(Nullifier, bool)> {
+    match event {
+        Event::ClaimSettled { reference, .. } => Some((reference.nullifier, true)),
+        Event::ClaimRejected { reference, .. } => Some((reference.nullifier, false)),
+        _ => None,
+    }
 }
 
 impl Entitlements {
@@ -71,22 +84,27 @@ impl Entitlements {
         }
     }
 
-    /// Like [`Self::pass_changes`], for scheduled rolls.
-    pub(super) fn pass_rolls(&mut self, market: &Market, ledger_time_ms: u64, wallet: Arc<Wallet>) {
+    /// Like [`Self::pass_changes`], for scheduled rolls. A roll whose schedule arrived late may precede applied events.
+    pub(super) fn pass_rolls(
+        &mut self,
+        market: &Market,
+        ledger_time_ms: u64,
+        wallet: Arc<Wallet>,
+        keys: &AccountKeys,
+        rng: &mut impl CryptoRng,
+    ) {
         while let Some(roll) = market.history.scheduled_rolls.get(self.roll_count as usize)
             && let record_time_ms = market.compute_record_time_ms(roll.ledger_time_ms)
             && record_time_ms < ledger_time_ms
         {
             self.roll_count += 1;
-            if self.event_time_ms <= record_time_ms {
-                self.snapshots.insert(record_time_ms, wallet.clone());
-            } else if !self.snapshots.contains_key(&record_time_ms) {
-                tracing::error!(
-                    record_time_ms,
-                    "the roll schedule arrived after an account's later receipts; the gateway claims this roll's coupons \
-                     only after a start with an empty data directory"
-                );
-            }
+            let snapshot = self.history.as_ref().map_or(wallet.clone(), |history| {
+                let (wallet, later_events) = history.restore_wallet(record_time_ms, keys, rng);
+                let outcomes = later_events.iter().filter_map(|(_, event)| find_claim_outcome(event));
+                self.final_claims.extend(outcomes.filter(|(claim, _)| wallet.has_escrow(claim)));
+                Arc::new(wallet)
+            });
+            self.snapshots.insert(record_time_ms, snapshot);
         }
     }
 
@@ -115,10 +133,7 @@ impl Entitlements {
     }
 
     pub(super) fn finish_claim(&mut self, event: &Event) {
-        let (Event::ClaimSettled { reference, .. } | Event::ClaimRejected { reference, .. }) = event else {
-            return;
-        };
-        let (claim, is_settled) = (reference.nullifier, matches!(event, Event::ClaimSettled { .. }));
+        let Some((claim, is_settled)) = find_claim_outcome(event) else { return };
         if self.snapshots.values().any(|wallet| wallet.has_escrow(&claim)) {
             self.final_claims.push((claim, is_settled));
         }

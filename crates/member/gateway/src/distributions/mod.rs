@@ -5,6 +5,7 @@
 mod attestations;
 mod entitlements;
 mod redemptions;
+mod wallet_history;
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
@@ -18,6 +19,7 @@ use self::{
     attestations::Attestations,
     entitlements::{Entitlement, RecordedCoupon},
     redemptions::Redemptions,
+    wallet_history::{MAX_HISTORY_BYTES, WalletHistory},
 };
 use crate::{accounts::AccountIndex, context::Context, payments::Payments};
 
@@ -31,6 +33,8 @@ pub(crate) struct Distributions {
     recorded_coupons: BTreeMap<u64, Vec<RecordedCoupon>>,
     /// By issuer.
     announcements: BTreeMap<PublicKey, BTreeSet<Distribution>>,
+    /// The encoded size of the events in all accounts' wallet histories.
+    history_byte_count: usize,
     next_poll_ms: u64,
     attestations: Attestations,
     redemptions: Redemptions,
@@ -82,10 +86,18 @@ impl Context {
 }
 
 impl Distributions {
+    pub fn is_history_full(&self) -> bool {
+        self.history_byte_count >= MAX_HISTORY_BYTES
+    }
+
     /// Must precede the application of `receipt` to the account's wallet.
     pub fn observe_receipt(&mut self, context: &mut Context, account: AccountIndex, receipt: &Receipt) {
         self.record_holdings(context, account, receipt.get_header().ledger_time_ms);
-        context.accounts[account].entitlements.event_time_ms = receipt.get_header().ledger_time_ms;
+        if context.market.is_behind(&context.configuration) {
+            let wallet = context.accounts[account].get_funds().share_wallet();
+            let history = &mut context.accounts[account].entitlements.history;
+            self.history_byte_count += history.get_or_insert(WalletHistory::new(wallet)).add_receipt(receipt);
+        }
         context.accounts[account].entitlements.finish_claim(receipt.get_event());
         self.redemptions.observe_event(account, receipt.get_event());
     }
@@ -99,7 +111,17 @@ impl Distributions {
             ledger_time_ms,
             wallet.clone(),
         );
-        context.accounts[account].entitlements.pass_rolls(&context.market, ledger_time_ms, wallet);
+        let hosted = &mut context.accounts[account];
+        hosted.entitlements.pass_rolls(
+            &context.market,
+            ledger_time_ms,
+            wallet,
+            &hosted.keys,
+            &mut context.rng,
+        );
+        if hosted.entitlements.history.is_some() && !context.market.is_behind(&context.configuration) {
+            (hosted.entitlements.history, self.history_byte_count) = (None, 0);
+        }
         while let Some(time_ms) = context.accounts[account].entitlements.get_first_snapshot_time_ms() {
             let coupons = match self.recorded_coupons.entry(time_ms) {
                 Entry::Occupied(entry) => entry.into_mut(),

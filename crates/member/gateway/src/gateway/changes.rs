@@ -41,8 +41,10 @@ impl GatewayCore {
     /// they wait for it. A gateway that has caught up once needs no such update: it signed every new trade.
     ///
     /// Receipts also wait for a due roll, since a coupon's holdings are those of the wallets at its ledger time.
+    /// A missing update may schedule a roll, so they wait for it once the wallets' histories have reached their limit.
     pub(super) fn is_waiting_for_market(&self) -> bool {
-        (self.context.complete.is_none() && self.context.market.is_behind(&self.context.configuration))
+        let requires_updates = self.context.complete.is_none() || self.distributions.is_history_full();
+        (requires_updates && self.context.market.is_behind(&self.context.configuration))
             || self.context.market.is_roll_due(self.get_latest_header())
     }
 

@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use vireo_gateway::api::*;
 use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest};
-use vireo_market::{Distribution, ROLL_OVERLAP_MS};
+use vireo_market::{Distribution, MarketChange, ROLL_OVERLAP_MS, RollSchedule};
 use vireo_protocol::{Mode, Submission, wire::Envelope};
 use vireo_prover::testing::{BOND_ID, derive_test_key};
 
@@ -267,4 +267,37 @@ fn record_one_set_of_holders_for_a_roll_during_a_halt_whichever_disks_are_lost()
         read_cash(&mut fixture),
         [11 * MILLION - cost + client_coupon, first_coupon, cost + second_coupon]
     );
+}
+
+#[test]
+fn pay_the_holders_at_a_roll_whose_schedule_arrives_after_their_later_receipts() {
+    let mut fixture = create_fixture(5);
+    let roll = create_roll(&fixture, "2027-02-12");
+    change_market(&mut fixture, roll);
+    let transfer_bonds = |fixture: &mut Fixture, amount: u64| {
+        let payment = NewPayment {
+            payment_id: amount.to_string(),
+            asset: BOND_ID.parse().unwrap(),
+            action: PaymentAction::Transfer { payee: parse_member(DEALERS[0]), amount },
+            reference: String::new(),
+        };
+        let call = Call::SubmitPayment { member: parse_member(DEALERS[1]), payment };
+        let expected_face = fixture.get_balance(DEALERS[0], BOND_ID)[0] + amount;
+        fixture.send_call(DEALERS[1], call).unwrap();
+        fixture.run_for(2_000);
+        assert_eq!(fixture.get_balance(DEALERS[0], BOND_ID)[0], expected_face);
+    };
+    let unix_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().wall_time_ms) + 20_000;
+    let schedule = MarketChange::SetRollSchedule(RollSchedule::Instants([unix_ms].into()));
+    let plaintext = commit_update(&mut fixture, schedule);
+    fixture.run_for(15_000);
+    transfer_bonds(&mut fixture, MILLION);
+    fixture.run_for(20_000);
+    transfer_bonds(&mut fixture, 3 * MILLION);
+
+    ask_node(&mut fixture, "operator-0", &plaintext);
+    fixture.run_for(5_000);
+    announce_coupon(&mut fixture);
+
+    assert_eq!(read_cash(&mut fixture), [11 * MILLION, 11 * COUPON_PER_MILLION, 9 * COUPON_PER_MILLION]);
 }
