@@ -61,6 +61,10 @@ pub(crate) enum Change {
     Restored,
     /// The order gets no further attempt.
     OrderFailed(Nullifier, Failure),
+    LeaseRenewed {
+        nullifier: Nullifier,
+        lease_end_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -306,6 +310,9 @@ pub(crate) fn recover_state(
                 context.finished.insert(&nullifier, finished);
             }
             Change::OrderFailed(nullifier, failure) => orders.record_failure(nullifier, failure),
+            Change::LeaseRenewed { nullifier, lease_end_ms } => {
+                orders.restore_lease(&nullifier, lease_end_ms)
+            }
             Change::Restored => orders.refuse_open_orders(),
             Change::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             Change::ControlsSet(key, controls) => {

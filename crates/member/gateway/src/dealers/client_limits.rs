@@ -4,16 +4,19 @@ use std::collections::{HashMap, VecDeque, hash_map::Entry};
 
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_market::RequestLine;
-use vireo_protocol::AssetId;
+use vireo_protocol::{AssetId, Nullifier};
 use vireo_runtime::{Budget, Budgets};
 use vireo_wallet::Need;
 
+use super::requests::{EXPIRY_TOLERANCE_MS, has_short_lifetime};
 use crate::{accounts::AccountIndex, context::Context, refusals::RefusalHistory};
 
 const UNFILLED_PERIOD_MS: u64 = 60_000;
 /// How many different unfilled requests of one client may need about as much of an asset as the dealer holds.
 const MAX_BOUNDARY_REQUESTS: usize = 4;
 const BOUNDARY_PERIOD_MS: u64 = 600_000;
+/// Past this count, the oldest nullifier that the ledger has refused as a duplicate is dropped.
+const MAX_DUPLICATE_NULLIFIERS: usize = 1 << 16;
 
 /// A hosted dealer and the account of a client.
 pub(super) type Pair = (AccountIndex, PublicKey);
@@ -22,6 +25,12 @@ pub(super) type Pair = (AccountIndex, PublicKey);
 pub(super) struct ClientLimits {
     unfilled_requests: Budgets<Pair>,
     refusals: RefusalHistory<Pair>,
+    /// The expired matches of requests with a short lifetime.
+    expired_matches: RefusalHistory<Pair>,
+    /// The ledger time at which each nullifier was first refused as a duplicate.
+    duplicate_times: HashMap<Nullifier, u64>,
+    /// The keys of `duplicate_times`, oldest first.
+    duplicate_queue: VecDeque<Nullifier>,
     /// The digests of the lines of each pair's boundary requests for an asset.
     boundary_requests: HashMap<(Pair, AssetId), Vec<Digest>>,
     /// When each entry of `boundary_requests` is removed, oldest first.
@@ -38,9 +47,11 @@ fn compute_lines_digest(lines: &[RequestLine]) -> Digest {
 }
 
 impl ClientLimits {
-    pub fn is_admitted(&self, context: &Context, pair: Pair) -> bool {
+    pub fn is_admitted(&self, context: &Context, pair: Pair, expiry_ms: u64) -> bool {
         self.unfilled_requests.has_token(context.now_ms, &pair, get_unfilled_budget(context, pair.0))
             && !self.refusals.is_excluded(context.now_ms, &pair)
+            && !(has_short_lifetime(context, expiry_ms)
+                && self.expired_matches.is_excluded(context.now_ms, &pair))
     }
 
     /// A request counts from its arrival, so that the budget does not show whether or when the dealer declined it.
@@ -64,10 +75,37 @@ impl ClientLimits {
         }
     }
 
-    /// Records a match that the client's notes, nullifier or expiry kept from trading.
+    /// Records a match that the client's notes or nullifier kept from trading.
     pub fn record_refusal(&mut self, now_ms: u64, pair: Pair) {
         if let Some(exclusion_ms) = self.refusals.record_refusal(now_ms, pair) {
             tracing::warn!(client = %pair.1, exclusion_ms, "declining a client whose matches do not trade");
+        }
+    }
+
+    /// Records a match that was refused because its order had traded. The attempt expires at `expiry_ms`.
+    ///
+    /// A second path or attempt of a correct client ends this way. So it counts only if `expiry_ms` shows that the
+    /// client signed the attempt after an earlier such refusal.
+    pub fn record_duplicate(&mut self, context: &Context, pair: Pair, nullifier: Nullifier, expiry_ms: u64) {
+        if let Some(first_refusal_ms) = self.duplicate_times.get(&nullifier) {
+            if expiry_ms > first_refusal_ms + context.get_order_lifetime_ms() + EXPIRY_TOLERANCE_MS {
+                self.record_refusal(context.now_ms, pair);
+            }
+            return;
+        }
+        self.duplicate_times.insert(nullifier, context.estimate_ledger_time_ms());
+        self.duplicate_queue.push_back(nullifier);
+        if self.duplicate_queue.len() > MAX_DUPLICATE_NULLIFIERS {
+            self.duplicate_queue.pop_front().map(|oldest| self.duplicate_times.remove(&oldest));
+        }
+    }
+
+    /// Records the expired match of a request with a short lifetime.
+    ///
+    /// The client or a slow venue may be the cause, so an exclusion covers only other requests with a short lifetime.
+    pub fn record_expired_match(&mut self, now_ms: u64, pair: Pair) {
+        if let Some(exclusion_ms) = self.expired_matches.record_refusal(now_ms, pair) {
+            tracing::info!(client = %pair.1, exclusion_ms, "declining a client's requests that are about to expire");
         }
     }
 

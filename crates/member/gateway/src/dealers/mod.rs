@@ -76,7 +76,7 @@ struct OpenRequest {
     received_ms: u64,
     /// The expiry of its quotes, which is no later than that of the attempt.
     expiry_ms: u64,
-    /// Whether the client has left so little time that an expired match counts against it.
+    /// Whether the request arrived so near its expiry that the client may have intended a match to expire.
     has_short_lifetime: bool,
     answers: Vec<Answer>,
 }

@@ -221,13 +221,17 @@ impl Dealers {
             {
                 continue;
             }
-            let is_caused_by_client = match refusal {
-                Refusal::InputSpent | Refusal::DuplicateNullifier => true,
-                Refusal::Expired => self.requests[&digest].has_short_lifetime,
-                _ => false,
-            };
-            if is_caused_by_client {
-                self.client_limits.record_refusal(context.now_ms, self.get_pair(&digest, dealer));
+            let (pair, open) = (self.get_pair(&digest, dealer), &self.requests[&digest]);
+            match refusal {
+                Refusal::InputSpent => self.client_limits.record_refusal(context.now_ms, pair),
+                Refusal::DuplicateNullifier => {
+                    let expiry_ms = open.request.authorization.body.expiry_ms;
+                    self.client_limits.record_duplicate(context, pair, reference.nullifier, expiry_ms)
+                }
+                Refusal::Expired if open.has_short_lifetime => {
+                    self.client_limits.record_expired_match(context.now_ms, pair)
+                }
+                _ => {}
             }
             self.withdraw_quote(context, &digest, dealer);
         }
@@ -293,7 +297,7 @@ impl Dealers {
         };
         // A venue drops an expired trade, so the ledger has no refusal of it.
         if answer.is_matched && self.requests[digest].has_short_lifetime {
-            self.client_limits.record_refusal(context.now_ms, self.get_pair(digest, dealer));
+            self.client_limits.record_expired_match(context.now_ms, self.get_pair(digest, dealer));
         }
         self.report_state(context, digest, dealer, state);
     }

@@ -19,7 +19,7 @@ const MAX_OPEN_REQUESTS: usize = 1 << 17;
 /// Past this count, the oldest request that waits for a market change is dropped.
 const MAX_DEFERRED_ASKS: usize = 1_024;
 /// How much longer than this gateway's own orders a quote may live, since estimates of ledger time differ.
-const EXPIRY_TOLERANCE_MS: u64 = 3_000;
+pub(super) const EXPIRY_TOLERANCE_MS: u64 = 3_000;
 /// An order that lasts less than this beyond the quote timeout has a short lifetime.
 const MIN_EXPIRY_MARGIN_MS: u64 = 2_000;
 /// The requests of one job, which share a batch of signatures and openings.
@@ -78,6 +78,10 @@ fn is_request_live(context: &Context, request: &Request) -> bool {
     context.complete.is_some_and(|complete| complete.ledger_time_ms < request.authorization.body.expiry_ms)
 }
 
+pub(super) fn has_short_lifetime(context: &Context, expiry_ms: u64) -> bool {
+    expiry_ms < context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_EXPIRY_MARGIN_MS
+}
+
 /// Declines to one decision node, and stores nothing.
 fn send_decline(context: &mut Context, node: PublicKey, order_digest: Digest, dealer: AccountIndex) {
     let response = create_decline(&context.accounts[dealer].keys, &order_digest);
@@ -125,8 +129,11 @@ impl Dealers {
         }
         let digest = authorization.compute_digest(context.configuration.get_network_id());
         if self.find_answer(&digest, dealer).is_none()
-            && (!self.client_limits.is_admitted(context, (dealer, authorization.client))
-                || self.presence.as_ref().is_some_and(|presence| !presence.is_connected(context, dealer)))
+            && (!self.client_limits.is_admitted(
+                context,
+                (dealer, authorization.client),
+                authorization.expiry_ms,
+            ) || self.presence.as_ref().is_some_and(|presence| !presence.is_connected(context, dealer)))
         {
             return send_decline(context, sender, digest, dealer);
         }
@@ -206,8 +213,7 @@ impl Dealers {
             return;
         }
         let open = self.requests.entry(digest).or_insert_with(|| {
-            let has_short_lifetime = expiry_ms
-                < context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_EXPIRY_MARGIN_MS;
+            let has_short_lifetime = has_short_lifetime(context, expiry_ms);
             self.arrivals.push_back((context.now_ms, digest));
             self.expiries.insert((expiry_ms, digest));
             Box::new(OpenRequest {

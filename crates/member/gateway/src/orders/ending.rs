@@ -2,7 +2,10 @@
 
 use vireo_protocol::Nullifier;
 
-use super::{Orders, Phase, lifetime::get_lease_duration_ms};
+use super::{
+    Orders, Phase,
+    lifetime::{RESTART_MARGIN_MS, get_lease_duration_ms},
+};
 use crate::{
     accounts::AccountIndex,
     api::{Failure, OrderState},
@@ -11,9 +14,6 @@ use crate::{
     identity::compute_fingerprint,
     storage::Change,
 };
-
-/// How far an earlier run's estimate of ledger time can be ahead of the header at which this run caught up.
-const RESTART_MARGIN_MS: u64 = 3_000;
 
 impl Orders {
     /// Stops an open order's attempts and reports a provisional failure, unless it has failed already.

@@ -1,21 +1,29 @@
 //! When an order ends, and when its failure is final. See `journal/order-deadlines.md`.
 //!
-//! A gateway cannot tell its latest disk from an older copy, so it continues a stored order only within that order's
-//! stored lease. A running gateway extends the lease with each attempt, and reports a failure as final only after it.
-//! No earlier copy has a later lease, so none can trade a finally failed order.
+//! A gateway cannot tell its latest disk from an older copy, so it continues a stored order only if that order's
+//! stored lease has not ended. It renews the lease while the order is open, and reports a failure as final only after
+//! the leases of all copies have ended, so no copy can trade a finally failed order.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_market::Market;
-use vireo_protocol::Header;
+use vireo_protocol::{Header, Nullifier};
 
+use super::Orders;
 use crate::{
     api::{DEFAULT_LIFETIME_MARGIN_MS, NewOrder},
     context::Context,
+    storage::Change,
 };
 
 /// How long beyond the quote timeout a lease lasts. It is both the time in which a gateway must restart to continue
 /// a long order, and the delay before such an order's failure is final.
 const LEASE_MARGIN_MS: u64 = 14_000;
+/// How far an earlier run's estimate of ledger time can be ahead of the header at which this run caught up.
+pub(super) const RESTART_MARGIN_MS: u64 = 3_000;
+/// The ledger time between two scans for leases to renew.
+const RENEWAL_INTERVAL_MS: u64 = 1_000;
+/// A younger lease is not renewed, so an order that trades within this time costs no further write.
+const MIN_RENEWAL_AGE_MS: u64 = 2_000;
 /// No attempt starts unless it can outlive the quote timeout by this much.
 const MIN_ATTEMPT_MARGIN_MS: u64 = 1_000;
 
@@ -30,7 +38,7 @@ pub(crate) struct Lifetime {
     pub deadline_ms: u64,
     /// The same instant in Unix time, which also passes while the ledger is halted.
     pub wall_deadline_ms: u64,
-    /// On ledger time. No attempt that this state can lead to after a restart is valid after it.
+    /// On ledger time. No signed attempt is valid after it, and a process that starts after it signs none.
     pub lease_end_ms: u64,
 }
 
@@ -65,10 +73,14 @@ impl Lifetime {
     }
 
     /// Returns the bounds of an order that an earlier process stored. `header` is the current one.
+    ///
+    /// The lease is renewable only if no earlier process can have seen its end, and so reported a final failure.
     pub(super) fn resume(&self, now_ms: u64, header: &Header) -> AttemptBounds {
-        let remaining_ms = (self.lease_end_ms.saturating_sub(header.ledger_time_ms))
+        let is_renewable = header.ledger_time_ms + RESTART_MARGIN_MS < self.lease_end_ms;
+        let max_expiry_ms = if is_renewable { self.deadline_ms } else { self.lease_end_ms };
+        let remaining_ms = (max_expiry_ms.saturating_sub(header.ledger_time_ms))
             .min(self.wall_deadline_ms.saturating_sub(header.wall_time_ms));
-        AttemptBounds { max_expiry_ms: self.lease_end_ms, stop_ms: now_ms + remaining_ms }
+        AttemptBounds { max_expiry_ms, stop_ms: now_ms + remaining_ms }
     }
 }
 
@@ -86,6 +98,35 @@ impl AttemptBounds {
     /// Returns the end of a lease that starts now, which is never before [`Self::compute_expiry_ms`].
     pub fn compute_lease_end_ms(&self, context: &Context) -> u64 {
         self.max_expiry_ms.min(context.estimate_ledger_time_ms() + get_lease_duration_ms(&context.market))
+    }
+}
+
+impl Orders {
+    /// Renews the leases of the orders that have not failed, so that a waiting order survives a restart too.
+    pub(super) fn renew_leases(&mut self, context: &mut Context) {
+        let ledger_time_ms = context.estimate_ledger_time_ms();
+        if ledger_time_ms < self.next_renewal_ms {
+            return;
+        }
+        self.next_renewal_ms = ledger_time_ms + RENEWAL_INTERVAL_MS;
+        let max_due_end_ms = ledger_time_ms + get_lease_duration_ms(&context.market) - MIN_RENEWAL_AGE_MS;
+        for (&nullifier, order) in self.orders.iter_mut().filter(|(_, order)| order.stored.failure.is_none())
+        {
+            let (lifetime, lease_end_ms) =
+                (&mut order.stored.lifetime, order.bounds.compute_lease_end_ms(context));
+            if lifetime.lease_end_ms < lease_end_ms.min(max_due_end_ms) {
+                lifetime.lease_end_ms = lease_end_ms;
+                context.log.append_change(Change::LeaseRenewed { nullifier, lease_end_ms });
+                context.log.request_sync();
+            }
+        }
+    }
+
+    /// Applies a [`Change::LeaseRenewed`].
+    pub fn restore_lease(&mut self, nullifier: &Nullifier, lease_end_ms: u64) {
+        if let Some(order) = self.orders.get_mut(nullifier) {
+            order.stored.lifetime.lease_end_ms = lease_end_ms;
+        }
     }
 }
 

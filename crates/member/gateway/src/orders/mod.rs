@@ -140,6 +140,8 @@ pub(crate) struct Orders {
     has_resumed: bool,
     /// No failure is final before this ledger time, since another disk may hold a later lease of the order.
     min_failure_time_ms: Option<u64>,
+    /// The ledger time of the next scan for leases to renew.
+    next_renewal_ms: u64,
     admission: Admission,
     dealer_refusals: RefusalHistory<PublicKey>,
     wall_clock: WallClock,
@@ -223,6 +225,7 @@ impl Orders {
         if !self.has_resumed && header.height > *self.start_height.get_or_insert(header.height) {
             self.resume_orders(context, header);
         }
+        self.renew_leases(context);
         let mut attempt_count = self.count_attempts();
         while let Some(nullifier) = self.admission.pop_order(now_ms, attempt_count) {
             attempt_count += 1;

@@ -108,7 +108,10 @@ impl Orders {
         order.history.expired_dealers.extend((refusal == Refusal::QuoteExpired).then_some(trade.dealer));
         if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
             order.history.refused_dealers.push(trade.dealer);
-            if let Some(exclusion_ms) = self.dealer_refusals.record_refusal(context.now_ms, trade.dealer) {
+            // A winning quote lasts as long as its order requires, so only a slow venue or ledger lets it expire.
+            if refusal == Refusal::DealerInputSpent
+                && let Some(exclusion_ms) = self.dealer_refusals.record_refusal(context.now_ms, trade.dealer)
+            {
                 tracing::warn!(dealer = %trade.dealer, exclusion_ms, "leaving out a dealer whose quotes the ledger refuses");
             }
         }

@@ -18,7 +18,7 @@ impl Fixture {
         }
     }
 
-    fn cancel_order(&mut self, order_id: &str) -> Result<OrderState, ErrorCode> {
+    pub fn cancel_order(&mut self, order_id: &str) -> Result<OrderState, ErrorCode> {
         let call = Call::CancelOrder { member: parse_member(CLIENT), order_id: order_id.to_owned() };
         match self.send_call(CLIENT, call).map_err(|error| error.code)? {
             Reply::Order(report) => Ok(report.status.state),
@@ -26,7 +26,7 @@ impl Fixture {
         }
     }
 
-    fn set_venues_paused(&mut self, is_paused: bool) {
+    pub fn set_venues_paused(&mut self, is_paused: bool) {
         for node in self.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes) {
             if is_paused { self.simulation.pause_node(node) } else { self.simulation.resume_node(node) }
         }

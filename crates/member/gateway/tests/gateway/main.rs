@@ -19,5 +19,7 @@ mod order_ids;
 mod order_limits;
 mod orders;
 mod payments;
+mod restarts;
+mod venue_faults;
 mod venue_lists;
 mod watcher;

@@ -1,0 +1,93 @@
+//! A slow venue or a second path excludes no client, but the reuse of a traded order's id does.
+
+use std::{cell::RefCell, rc::Rc};
+
+use vireo_gateway::api::*;
+use vireo_protocol::{Mode, Submission};
+
+use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
+
+fn set_instruction_nodes_paused(fixture: &mut Fixture, is_paused: bool) {
+    for &node in &fixture.instruction_nodes {
+        if is_paused { fixture.simulation.pause_node(node) } else { fixture.simulation.resume_node(node) }
+    }
+}
+
+fn count_requests(fixture: &Fixture) -> usize {
+    let events = fixture.events.iter().filter(|event| event.member.as_str() == DEALERS[1]);
+    events.filter(|event| matches!(event.kind, EventKind::Request(_))).count()
+}
+
+#[test]
+fn keep_quoting_to_a_client_whose_later_attempts_the_ledger_refuses() {
+    let mut fixture = Fixture::new_funded(1);
+
+    for index in 0..5 {
+        // `DEALERS[0]` wins the first attempt, and `DEALERS[1]` the one after the restart.
+        let order = create_order(&format!("order-{index}"), MILLION / 10, Mode::Proven);
+        let (batches, nodes) = (Rc::new(RefCell::new(Vec::new())), fixture.instruction_nodes.clone());
+        let delayed_batches = batches.clone();
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            let is_delayed = nodes.contains(&envelope.peer);
+            delayed_batches.borrow_mut().extend(is_delayed.then(|| (*sender, envelope.clone())));
+            !is_delayed
+        });
+        fixture.prices.insert(DEALERS[1], "100");
+        fixture.submit_order(&order).unwrap();
+        fixture.run_for(500);
+        let first_batches = batches.take();
+        fixture.prices.insert(DEALERS[1], "99.5");
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+        fixture.run_for(2_000);
+        fixture.simulation.set_message_filter(|_, _| true);
+        for batches in [first_batches, batches.take()] {
+            batches
+                .into_iter()
+                .for_each(|(sender, envelope)| fixture.simulation.send_message(sender, envelope));
+            fixture.run_for(1_500);
+        }
+    }
+
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (5, 5));
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn decline_only_short_requests_after_a_paused_venue_has_let_matches_expire() {
+    let mut fixture = Fixture::with_instruction_nodes(2).fund_members();
+    set_instruction_nodes_paused(&mut fixture, true);
+    let lifetime_ms = Some(fixture.network.market.quote_timeout_ms + 2_000);
+    for index in 0..5 {
+        // The requests reach the dealers 500 ms late.
+        fixture.set_venues_paused(true);
+        let order = create_order(&format!("order-{index}"), MILLION, Mode::Proven);
+        fixture.submit_order(&NewOrder { lifetime_ms, ..order }).unwrap();
+        fixture.run_for(500);
+        fixture.set_venues_paused(false);
+        fixture.run_for(4_000);
+    }
+    set_instruction_nodes_paused(&mut fixture, false);
+    assert_eq!(count_requests(&fixture), 3);
+
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn exclude_a_client_that_keeps_signing_the_id_of_a_traded_order() {
+    let mut fixture = Fixture::new_funded(3);
+
+    for _ in 0..12 {
+        let notes = vec![(fixture.network.get_asset_id("USD"), 2 * MILLION)];
+        let funding = fixture.network.create_funding(FAULTY_CLIENT, notes);
+        fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
+        fixture.run_for(1_000);
+        let order = fixture.sign_order(MILLION, "110", &[DEALERS[1]], &funding);
+        fixture.send_to_coordinator(0, &order, 0);
+        fixture.run_for(1_500);
+    }
+
+    assert_eq!((fixture.count_trades(), fixture.count_refusals(), count_requests(&fixture)), (1, 7, 8));
+}
