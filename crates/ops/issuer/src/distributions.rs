@@ -90,7 +90,7 @@ impl Admission<'_> {
         Ok(coupon_dates.into_iter().map(create_operation).collect())
     }
 
-    /// Returns the payment of a valid `claim` that is neither paid nor pending. Its nullifier names the holder.
+    /// Returns the payment of a valid `claim` that is due, and neither paid nor pending. Its nullifier names the holder.
     pub fn create_coupon(
         &self,
         caller: &PublicKey,
@@ -107,6 +107,10 @@ impl Admission<'_> {
             return None;
         }
         let (bond, coupon_date) = (self.find_bond(&distribution.instrument).ok()?, distribution.coupon_date?);
+        // In an ex-dividend period the holders are recorded before the coupon is due.
+        if coupon_date > signer.market.settlement_date {
+            return None;
+        }
         // A correction of the terms must not give one coupon a second set of holders.
         let record_time_ms = (self.book.find_distribution(&distribution)?.record_time_ms)
             .or_else(|| self.find_record_time_ms(&bond, coupon_date))?;

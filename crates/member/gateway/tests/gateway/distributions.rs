@@ -4,7 +4,9 @@ use std::{cell::RefCell, rc::Rc};
 
 use vireo_gateway::api::*;
 use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest};
-use vireo_market::{Distribution, MarketChange, ROLL_OVERLAP_MS, RollSchedule};
+use vireo_market::{
+    BondInstrument, Distribution, Instrument, InstrumentKind, MarketChange, ROLL_OVERLAP_MS, RollSchedule,
+};
 use vireo_protocol::{Mode, Submission, wire::Envelope};
 use vireo_prover::testing::{BOND_ID, derive_test_key};
 
@@ -196,9 +198,9 @@ fn pay_each_holder_once_whichever_disks_are_lost() {
     assert_eq!(read_cash(&mut fixture), [11 * MILLION, 10 * COUPON_PER_MILLION, 10 * COUPON_PER_MILLION]);
 }
 
-#[test]
-fn reveal_no_holding_before_the_announcement_and_pay_no_altered_claim() {
-    let (mut fixture, claims) = (create_fixture(4), Rc::new(RefCell::new(Vec::new())));
+/// Drops every coupon claim, and collects it in the result.
+fn intercept_claims(fixture: &mut Fixture) -> Rc<RefCell<Vec<CouponClaim>>> {
+    let claims = Rc::new(RefCell::new(Vec::new()));
     let intercepted_claims = claims.clone();
     fixture.simulation.set_message_filter(move |_, envelope| {
         let Ok(IssuerRequest { call: IssuerCall::ClaimCoupons(claims), .. }) = envelope.decode() else {
@@ -207,6 +209,51 @@ fn reveal_no_holding_before_the_announcement_and_pay_no_altered_claim() {
         intercepted_claims.borrow_mut().extend(claims);
         false
     });
+    claims
+}
+
+/// Returns the ledger's event count after the issuer has had time to pay `claim`.
+fn send_claim(fixture: &mut Fixture, member: &str, claim: CouponClaim) -> usize {
+    let request = IssuerRequest { request_id: 0, call: IssuerCall::ClaimCoupons(vec![claim]) };
+    fixture.simulation.send_message(get_gateway(member), Envelope::new(derive_test_key("issuer"), &request));
+    fixture.run_for(1_000);
+    fixture.committee.list_events().len()
+}
+
+#[test]
+fn pay_no_coupon_that_a_modified_gateway_claims_in_the_ex_dividend_period() {
+    let [(mut source, claims), (mut fixture, _)] = [(); 2].map(|()| {
+        let mut fixture = create_fixture(4);
+        let claims = intercept_claims(&mut fixture);
+        let previous = fixture.network.market.get_instrument(&BOND_ID.parse().unwrap()).unwrap().clone();
+        let bond = BondInstrument { ex_dividend_days: 7, ..previous.get_bond_terms().unwrap().clone() };
+        let instrument = Instrument { kind: InstrumentKind::Bond(bond), ..previous.clone() };
+        change_market(&mut fixture, MarketChange::CorrectInstrument { previous, instrument });
+        let roll = create_roll(&fixture, "2027-02-12");
+        change_market(&mut fixture, roll);
+        announce_coupon(&mut fixture);
+        fixture.run_for(15_000);
+        (fixture, claims)
+    });
+    // The two runs are equal so far, so the first supplies the claim that a modified gateway sends in the second.
+    roll_to_coupon_date(&mut source);
+    let claim = claims.take().into_iter().find(|claim| claim.account == derive_test_key(DEALERS[0])).unwrap();
+    DEALERS.into_iter().for_each(|dealer| fixture.simulation.pause_node(get_gateway(dealer)));
+    fixture.simulation.set_message_filter(|_, _| true);
+    let count_payments = |fixture: &mut Fixture| {
+        let event_count = fixture.committee.list_events().len();
+        send_claim(fixture, DEALERS[0], claim.clone()) - event_count
+    };
+
+    assert_eq!(count_payments(&mut fixture), 0);
+    roll_to_coupon_date(&mut fixture);
+    assert_eq!(count_payments(&mut fixture), 1);
+}
+
+#[test]
+fn reveal_no_holding_before_the_announcement_and_pay_no_altered_claim() {
+    let mut fixture = create_fixture(4);
+    let claims = intercept_claims(&mut fixture);
     roll_to_coupon_date(&mut fixture);
     fixture.run_for(5_000);
     assert!(claims.borrow().is_empty());
@@ -215,14 +262,6 @@ fn reveal_no_holding_before_the_announcement_and_pay_no_altered_claim() {
         || claims.borrow().iter().find(|claim| claim.account == derive_test_key(DEALERS[0])).cloned();
     fixture.run_until(|_| find_claim().is_some());
     let claim = find_claim().unwrap();
-    let send_claim = |fixture: &mut Fixture, member, claim| {
-        let request = IssuerRequest { request_id: 0, call: IssuerCall::ClaimCoupons(vec![claim]) };
-        fixture
-            .simulation
-            .send_message(get_gateway(member), Envelope::new(derive_test_key("issuer"), &request));
-        fixture.run_for(1_000);
-        fixture.committee.list_events().len()
-    };
     DEALERS.into_iter().for_each(|dealer| fixture.simulation.pause_node(get_gateway(dealer)));
     fixture.simulation.set_message_filter(|_, _| true);
     let event_count = fixture.committee.list_events().len();
