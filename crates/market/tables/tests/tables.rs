@@ -1,5 +1,6 @@
 //! Tables in which a row, a cell or a column could be lost, and files that a market must not accept.
 
+use vireo_market::{DayCount, InstrumentKind};
 use vireo_tables::{Column, ColumnKind, InputError, Table, TableOptions, instruments::InstrumentFile};
 
 const ID: Column = Column::required("id", ColumnKind::Text);
@@ -82,5 +83,30 @@ fn refuse_listings_that_must_be_mistakes() {
             Some(field),
             "{new}"
         );
+    }
+}
+
+#[test]
+fn read_spellings_of_a_day_count_and_refuse_ambiguous_ones() {
+    let read_day_count = |text: &str| {
+        let file = write_file(&format!(
+            "instrument_id,kind,currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date\n\
+             NOTE,bond,USD,3.875,2,{text},2024-08-15,2034-08-15\n"
+        ));
+        InstrumentFile::load_listings(file.path(), &Default::default()).map(|listings| {
+            let InstrumentKind::Bond(bond) = &listings.instruments[0].kind else { panic!("expected a bond") };
+            bond.day_count
+        })
+    };
+    for (text, expected) in [
+        ("ACT/360", DayCount::Actual360),
+        ("Actual/360", DayCount::Actual360),
+        ("Actual/365 (Fixed)", DayCount::Actual365Fixed),
+        ("Actual/Actual (ICMA)", DayCount::ActualActualIcma),
+    ] {
+        assert_eq!(read_day_count(text).unwrap(), expected, "{text}");
+    }
+    for text in ["Actual/Actual", "Actual/365", "30/360"] {
+        assert_eq!(read_day_count(text).unwrap_err().field, Some("day_count"), "{text}");
     }
 }

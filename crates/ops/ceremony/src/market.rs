@@ -118,3 +118,34 @@ pub fn write_market(
     write_secret_json::<MarketSpec>(descriptors.layout.get_market_file(), &market)?;
     Ok(market)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_plan(settlement_date: &str, holidays: &str) -> Result<MarketPlan, toml::de::Error> {
+        toml::from_str(&format!(
+            "version = 1\nsettlement_date = {settlement_date}\nholidays = [{holidays}]\n\
+             quote_timeout_ms = 2000\nasset_salt = \"{}\"\n",
+            "00".repeat(32)
+        ))
+    }
+
+    #[test]
+    fn read_dates_with_or_without_quotes() {
+        let holidays = BTreeSet::from([Date::new(2027, 1, 18).unwrap(), Date::new(2027, 2, 15).unwrap()]);
+        for settlement_date in ["2027-01-15", "\"2027-01-15\""] {
+            let plan = parse_plan(settlement_date, "2027-01-18, \"2027-02-15\"").unwrap();
+            assert_eq!(plan.settlement_date, Date::new(2027, 1, 15).unwrap());
+            assert_eq!(plan.holidays, holidays);
+        }
+    }
+
+    #[test]
+    fn refuse_a_value_that_is_not_a_date() {
+        for value in ["23:30:00", "2027-02-30", "true"] {
+            assert!(parse_plan(value, "").is_err(), "settlement_date = {value} was accepted");
+            assert!(parse_plan("2027-01-15", value).is_err(), "holidays = [{value}] was accepted");
+        }
+    }
+}
