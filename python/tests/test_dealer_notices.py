@@ -1,6 +1,6 @@
 """What a dealer is told about a request and its outcome."""
 
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 
 from support import create_line, read_until, wait_for_request
 
@@ -24,11 +24,11 @@ def test_link_a_trade_to_its_request_without_showing_the_nullifier(sandbox, clie
 def test_give_a_request_its_deadline(client, dealer, order_id):
     quote_timeout = timedelta(seconds=2)
     with dealer.stream_events() as events:
-        start = datetime.now(timezone.utc) - timedelta(milliseconds=1)
+        start = datetime.now(UTC) - timedelta(milliseconds=1)
         client.submit_order(order_id, [create_line()], reference=order_id)
         request = wait_for_request(events, order_id)
 
-        assert start <= request.deadline - quote_timeout <= datetime.now(timezone.utc)
+        assert start <= request.deadline - quote_timeout <= datetime.now(UTC)
         dealer.decline_request(request.request_id)
     assert client.wait_for_order(order_id).status == "settled"
 
