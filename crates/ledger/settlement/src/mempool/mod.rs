@@ -478,10 +478,10 @@ impl Mempool {
         })
     }
 
-    /// Fills each lane's share of a block in rank order, omitting the submissions of the block's `ancestors`.
+    /// Fills each lane's share of a block in rank order, with the submissions that pass `is_eligible`.
     ///
     /// A dispute with no new [`DisputeSubject`] comes after all the others of its lane.
-    pub fn select_submissions(&self, ancestors: &HashSet<Digest>) -> Vec<Digest> {
+    pub fn select_submissions(&self, is_eligible: impl Fn(&Digest) -> bool) -> Vec<Digest> {
         let mut usage = BlockUsage::default();
         let mut selected = Vec::new();
         for lane in Lane::ALL {
@@ -490,7 +490,7 @@ impl Mempool {
             let mut seen_subjects = HashSet::new();
             let (mut distinct, redundant): (Vec<Digest>, Vec<Digest>) = (ranked
                 .map(|(_, digest)| *digest)
-                .filter(|digest| !ancestors.contains(digest)))
+                .filter(&is_eligible))
             .partition(|digest| {
                 let seen_count = seen_subjects.len();
                 seen_subjects.extend(self.entries[digest].subjects.iter().copied());

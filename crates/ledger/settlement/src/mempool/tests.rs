@@ -62,12 +62,12 @@ fn acknowledge_serve_and_vote_only_after_verification_and_sync() {
     let verified = run_rounds(&mut mempool, 0);
     assert!(list_statuses(&mut mempool).is_empty());
     assert_eq!(mempool.check_availability(&[digest]), Availability::Pending);
-    assert!(mempool.select_submissions(&HashSet::new()).is_empty());
+    assert!(mempool.select_submissions(|_| true).is_empty());
 
     mempool.mark_synced(0, verified);
     assert_eq!(list_statuses(&mut mempool), [SubmitStatus::Stored]);
     assert_eq!(mempool.check_availability(&[digest]), Availability::Stored);
-    assert_eq!(mempool.select_submissions(&HashSet::new()), [digest]);
+    assert_eq!(mempool.select_submissions(|_| true), [digest]);
 }
 
 #[test]
@@ -77,7 +77,17 @@ fn propose_only_with_eleven_holders_and_outside_every_ancestor() {
         .map(|(index, peer_count)| store_candidate(&mut mempool, create_candidate(index), peer_count));
     mempool.mark_finalized(0, 1, &digests[1..2]);
     mempool.add_holder(0, digests[1], 15);
-    assert_eq!(mempool.select_submissions(&HashSet::from([digests[2]])), [digests[3]]);
+    assert_eq!(mempool.select_submissions(|digest| *digest != digests[2]), [digests[3]]);
+}
+
+#[test]
+fn propose_a_new_batch_behind_more_ineligible_ones_than_fit_in_a_block() {
+    let mut mempool = create_mempool();
+    let digests = [0, 1, 2, 3]
+        .map(|index| store_candidate(&mut mempool, create_ranked(index, Lane::Instructions, 0, 3 * MIB), 10));
+    assert!(!mempool.select_submissions(|_| true).contains(&digests[3]));
+
+    assert_eq!(mempool.select_submissions(|digest| *digest == digests[3]), [digests[3]]);
 }
 
 #[test]
@@ -106,7 +116,7 @@ fn reserve_block_capacity_for_disputes_in_deadline_order() {
             )
         })
         .collect();
-    let selected = mempool.select_submissions(&HashSet::new());
+    let selected = mempool.select_submissions(|_| true);
     assert_eq!(selected, [6, 5, 4, 0, 1].map(|index| digests[index]));
     assert_eq!(mempool.check_availability(&selected), Availability::Stored);
     assert_eq!(mempool.check_availability(&digests), Availability::OverCapacity);
@@ -285,7 +295,7 @@ fn propose_a_later_dispute_before_the_variants_of_an_earlier_one() {
         let variants: Vec<_> =
             (1..=Lane::MAX_BLOCK_COUNT as u64).map(|index| store_dispute(index, 10, early_subject)).collect();
         let late_dispute = store_dispute(0, 20, late_subject);
-        let selected = mempool.select_submissions(&HashSet::new());
+        let selected = mempool.select_submissions(|_| true);
         assert_eq!(selected[..3], [variants[0], late_dispute, variants[1]]);
         assert_eq!(selected.len(), Lane::MAX_BLOCK_COUNT);
     }
@@ -337,7 +347,7 @@ fn admit_and_propose_a_watchers_challenge_while_others_flood_its_lane() {
     mempool.mark_synced(60_000, verified);
     (1..=10).for_each(|peer| mempool.add_holder(60_000, digest, peer));
 
-    assert!(mempool.select_submissions(&HashSet::new()).contains(&digest));
+    assert!(mempool.select_submissions(|_| true).contains(&digest));
 }
 
 /// Returns a challenge by the key with `account_index`, of the size of the largest batch.

@@ -208,12 +208,14 @@ impl Replica {
         if let Some(release_ms) = timeline.get_next_release_ms() {
             *deadline_ms = (*deadline_ms).min(release_ms);
         }
-        let mut submissions = self.mempool.select_submissions(&ancestry.submissions);
         // A finalized block that this node has yet to fetch may name whatever it admitted before that height.
         let missing_height = self.chain.get_missing_height();
-        submissions.retain(|digest| self.mempool.get_admission_height(digest) >= Some(missing_height));
         let wall_time_ms = timeline.select_timestamp_ms();
-        submissions.retain(|digest| !self.mempool.is_stale(digest, now.monotonic_ms, wall_time_ms));
+        let submissions = self.mempool.select_submissions(|digest| {
+            !ancestry.submissions.contains(digest)
+                && self.mempool.get_admission_height(digest) >= Some(missing_height)
+                && !self.mempool.is_stale(digest, now.monotonic_ms, wall_time_ms)
+        });
         (!submissions.is_empty() || now.monotonic_ms >= *deadline_ms).then_some(submissions)
     }
 
