@@ -15,7 +15,11 @@ A gateway cannot tell its latest disk from an old copy, and the ledger records n
 | Consume the nullifier on the ledger | Needs a ledger rule, and shows settlement nodes every unfilled order. Not built. |
 | Wait for the order's deadline | Sound, but the cancellation of an order of one hour is provisional for that hour. Not built. |
 | Never resume an order after a restart | Sound, but a restart of one second fails every open order. Not built. |
-| A stored lease, which each attempt extends and a restart never does | Chosen. It rides on the sync that each attempt already had. |
+| A stored lease, which each attempt extends and a restart never does | Built first. In `dual-path-different-notes.toml`, which restarts the gateway eight times under a backlog, over 6,000 of 10,000 orders of one hour expired. |
+| The same, renewed every 2 to 3 s for waiting orders, and after a restart if over 3 s remain | Chosen. An order with the default lifetime, or one that trades within 2 s, costs no further write. |
+
+Forbidding renewal after a restart was more than safety needs. A failure is final only after the leases of all disks have ended, so a lease
+that has not ended shows that no failure is final. The 3 s cover a header that is older than one which the previous process saw.
 
 The lease is the quote timeout plus 14 s. It is a compromise that was not tuned: a gateway must restart within it to continue a long
 order, and no failure is final for that long plus 3 s after a start, because a lost disk may hold a later lease. Renewing the lease
@@ -23,6 +27,13 @@ when a member repeats the order was rejected, since an old disk could then trade
 
 Two cases remain, because only a ledger record could close them. An old disk may give `expired` as the reason of an order that failed for
 another. A disk that lacks a failed order treats its id as new if the member sends it again.
+
+## A backlog that never drained
+
+With renewal, that scenario still stopped at 1,689 trades, while blocks continued. The first guess was that dealers had excluded the client.
+They could: a second attempt's duplicate nullifier counted against it, as did a match that a paused venue let expire. Neither does now.
+But that run had no exclusion, and each settlement node held 222 batches, 23 MB, that no leader proposed. A leader filled its block with the oldest
+batches and only then dropped the stale ones, so those kept all others out until they were stale too. It now filters first.
 
 ## An attempt that is signed during a halt
 

@@ -488,14 +488,12 @@ impl Mempool {
             let ranked =
                 self.proposable.range(Rank::get_lowest(lane)..).take_while(|(rank, _)| rank.lane == lane);
             let mut seen_subjects = HashSet::new();
-            let (mut distinct, redundant): (Vec<Digest>, Vec<Digest>) = (ranked
-                .map(|(_, digest)| *digest)
-                .filter(&is_eligible))
-            .partition(|digest| {
-                let seen_count = seen_subjects.len();
-                seen_subjects.extend(self.entries[digest].subjects.iter().copied());
-                seen_subjects.len() > seen_count
-            });
+            let (mut distinct, redundant): (Vec<Digest>, Vec<Digest>) =
+                (ranked.map(|(_, digest)| *digest).filter(&is_eligible)).partition(|digest| {
+                    let seen_count = seen_subjects.len();
+                    seen_subjects.extend(self.entries[digest].subjects.iter().copied());
+                    seen_subjects.len() > seen_count
+                });
             if lane == Lane::Challenges {
                 // Four batches of the largest size fill the lane, so four bond accounts could displace all others.
                 distinct.sort_by_key(|digest| self.entries[digest].encoded.0.len());
