@@ -71,6 +71,7 @@
       <field name="TransactTime" required="N"/>
       <field name="Text" required="N"/>
       <field name="SettlementMode" required="N"/>
+      <field name="QuoteID" required="N"/>
     </message>
     <message name="NewOrderMultileg" msgtype="AB" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -181,7 +182,7 @@
     </message>
     <message name="QuoteRequest" msgtype="R" msgcat="app">
       <field name="QuoteReqID" required="Y"/>
-      <field name="ClOrdID" required="Y"/>
+      <field name="ClOrdID" required="N"/>
       <group name="NoRelatedSym" required="Y">
         <component name="Instrument" required="Y"/>
         <field name="QuoteType" required="N"/>
@@ -216,12 +217,18 @@
       <field name="PriceType" required="N"/>
       <field name="ValidUntilTime" required="N"/>
       <field name="TransactTime" required="N"/>
+      <field name="QuoteType" required="N"/>
+      <component name="Parties" required="N"/>
+      <field name="Side" required="N"/>
+      <field name="OrderQty" required="N"/>
+      <field name="SettlDate" required="N"/>
     </message>
     <message name="QuoteRequestReject" msgtype="AG" msgcat="app">
       <field name="QuoteReqID" required="Y"/>
       <field name="QuoteRequestRejectReason" required="Y"/>
       <group name="NoRelatedSym" required="Y">
         <component name="Instrument" required="Y"/>
+        <component name="Parties" required="N"/>
       </group>
       <field name="Text" required="N"/>
     </message>
@@ -313,6 +320,7 @@
     <field number="40" name="OrdType" type="CHAR">
       <value enum="1" description="MARKET"/>
       <value enum="2" description="LIMIT"/>
+      <value enum="D" description="PREVIOUSLY_QUOTED"/>
     </field>
     <field number="41" name="OrigClOrdID" type="STRING"/>
     <field number="43" name="PossDupFlag" type="BOOLEAN"/>

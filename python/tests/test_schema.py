@@ -17,6 +17,8 @@ MODELS = [
     *(models.Instrument, models.InstrumentLimits, models.Limits, models.Member, models.Order, models.Price),
     *(
         models.CurrencyValue,
+        models.DealerPrice,
+        models.PriceRequest,
         models.Quote,
         models.Receipt,
         models.RequestLine,
@@ -70,7 +72,7 @@ def test_find_no_server_error(sandbox, connect, tmp_path):
         member.set_limits(Limits())
 
     assert result.returncode == 0, result.stdout + result.stderr
-    assert "Tested: 26" in result.stdout
+    assert "Tested: 29" in result.stdout
 
 
 @pytest.mark.parametrize("name", ["DeclineReason", "OrderStatus", "PaymentPurpose", "QuoteStatus", "Reason"])

@@ -284,6 +284,8 @@ async fn trade_with_quickfix_through_gateway_restarts() {
         }
     }
 
+    accept_one_price(&mut client);
+
     client.send_message(&format!(
         "35=D|11=terms|55=EUR/USD|54=2|38=1000000|15=USD|40=2|44=1.0875|{ONE_DEALER}"
     ));
@@ -308,4 +310,32 @@ async fn trade_with_quickfix_through_gateway_restarts() {
     dealer.kill_process();
     client.send_message(&format!("35=D|11=away|55=EUR/USD|54=1|38=1000|40=1|{ONE_DEALER}"));
     client.wait_for_messages("11=away|58=no_trade", 1);
+}
+
+fn accept_one_price(client: &mut Engine) {
+    let terms = "55=EUR/USD|54=1|38=7000";
+    client.send_message(&format!("35=R|131=pass|146=1|55=USD/JPY|54=1|38=1000|{ONE_DEALER}"));
+    client.send_message("35=R|131=unlisted|146=1|55=ABC|54=1|38=1000");
+    client.send_message(&format!(
+        "35=R|131=ask|11=chosen|146=1|{terms}|453=2|448=dealer-1|452=35|448=auto-dealer-1|452=35"
+    ));
+    client.wait_for_messages("35=S|131=ask", 2);
+    let [chosen, other] = [DEALER, "auto-dealer-1"].map(|dealer| {
+        let is_quote =
+            |message: &&String| message.contains("|35=S|") && message.contains(&format!("|448={dealer}|"));
+        let quote = client.messages.iter().find(is_quote).unwrap();
+        let get_value = |prefix: &str| quote.split('|').find_map(|field| field.strip_prefix(prefix)).unwrap();
+        format!("35=D|11=chosen|{terms}|40=D|44={}|117={}", get_value("133="), get_value("117="))
+    });
+    client.send_message(&chosen.replace("38=7000", "38=7001"));
+    client.wait_for_messages("150=8|11=chosen|103=99", 1);
+    client.send_message(&chosen);
+    client.send_message(&other);
+    client.wait_for_messages("150=8|11=chosen|103=6", 1);
+    client.wait_for_messages("35=AK|11=chosen|6=1.0875", 1);
+    client.send_message(&chosen);
+    client.wait_for_messages("150=I|11=chosen|39=2", 1);
+    client.wait_for_messages("35=AG|131=pass|658=10|448=dealer-1|58=declined", 1);
+    client.wait_for_messages("35=AG|131=unlisted|658=99", 1);
+    assert_eq!(client.count_messages("150=F|11=chosen"), 1);
 }

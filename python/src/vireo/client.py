@@ -26,6 +26,7 @@ from vireo.models import (
     Mode,
     Order,
     OrderLine,
+    PriceRequest,
     Quote,
     Receipt,
     Statement,
@@ -137,6 +138,34 @@ class Client:
             ],
         }
         return self._parse_order(self._send_request("POST", "/v1/orders", body))
+
+    def request_prices(
+        self,
+        order_id: str,
+        lines: Sequence[OrderLine],
+        *,
+        dealers: Sequence[str] | None = None,
+        mode: Mode = "proven",
+        reference: str = "",
+    ) -> PriceRequest:
+        """Returns each dealer's answer within the quote timeout. Nothing trades without `accept_price`."""
+        body = {
+            "order_id": order_id,
+            "lines": [line.model_dump() for line in lines],
+            "dealers": dealers,
+            "mode": mode,
+            "reference": reference,
+        }
+        return PriceRequest.model_validate(self._send_request("POST", "/v1/price-requests", body))
+
+    def get_prices(self, order_id: str) -> PriceRequest:
+        path = f"/v1/price-requests/{_escape_segment(order_id)}"
+        return PriceRequest.model_validate(self._send_request("GET", path))
+
+    def accept_price(self, order_id: str, dealer: str, quote_id: str) -> Order:
+        """Submits the order `order_id` to `dealer` at its prices. An expired price is `refused`."""
+        path = f"/v1/price-requests/{_escape_segment(order_id)}/accept"
+        return self._parse_order(self._send_request("POST", path, {"dealer": dealer, "quote_id": quote_id}))
 
     def get_order(self, order_id: str) -> Order:
         return self._parse_order(self._read(f"/v1/orders/{_escape_segment(order_id)}"))

@@ -211,6 +211,18 @@ class DealerQuote(_Output):
     prices: list[Price]
 
 
+class DealerPrice(DealerQuote):
+    status: Literal["quoted", "expired", "declined", "unanswered"]
+    quote_id: str | None
+    valid_for_ms: int
+    """The time that remains to accept the prices."""
+
+
+class PriceRequest(_Output):
+    order_id: str
+    quotes: list[DealerPrice]
+
+
 class _Progress(_Output):
     nullifier: str
     status: OrderStatus
@@ -288,6 +300,7 @@ class RequestEvent(_Event):
     reference: str
     lines: list[RequestLine]
     settlement_date: date
+    is_price_request: bool = False
     deadline: datetime
 
 

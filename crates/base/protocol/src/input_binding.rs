@@ -34,7 +34,7 @@ impl OrderAuthorization {
     pub fn compute_tag_digest(&self) -> Digest {
         match self.input_binding {
             InputBinding::Withheld(_) => self.order_tag,
-            InputBinding::Direct | InputBinding::Salted(_) => hash("vireo/order-tag-digest", &self.order_tag),
+            InputBinding::Direct | InputBinding::Salted(_) => crate::hash_order_tag(&self.order_tag),
         }
     }
 

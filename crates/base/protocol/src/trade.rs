@@ -119,6 +119,11 @@ impl OrderAuthorization {
     }
 }
 
+/// Returns the digest that dealers see instead of `order_tag`.
+pub fn hash_order_tag(order_tag: &Digest) -> Digest {
+    hash("vireo/order-tag-digest", order_tag)
+}
+
 /// Depends on neither venue, attempt nor notes, so that a retry or a second path collides with it.
 pub fn compute_order_nullifier(network_id: &NetworkId, client: &PublicKey, order_tag: &Digest) -> Nullifier {
     Nullifier(hash("vireo/order-nullifier", &(network_id, client, order_tag)).0)

@@ -6,12 +6,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Blinding, Commitment, Digest, PublicKey, Secret, impl_redacted_debug};
 use vireo_protocol::{
-    Decision, DecisionCertificate, Memo, Nullifier, ProvedDecision, VenueId,
+    Decision, DecisionCertificate, Memo, Nullifier, ProvedDecision, Signed, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
     wire::{Channel, Message},
 };
 
-use crate::{Auction, CurrencyValue, Order, Request, Response, Unmatched};
+use crate::{Auction, CurrencyValue, Order, PriceMessage, Request, Response, Unmatched};
 
 /// How far beyond the quote timeout an order may expire. It bounds how long a venue keeps the order's witness.
 pub const MAX_ORDER_LIFETIME_MS: u64 = 120_000;
@@ -54,6 +54,8 @@ pub enum ToVenue {
     },
     /// From an instruction node, in answer to a [`CertificateRequest`].
     Certificate(DecisionCertificate),
+    /// For the node to relay to the gateway of the message's recipient.
+    Price(Signed<PriceMessage>),
 }
 
 impl Message for ToVenue {
@@ -141,6 +143,8 @@ pub enum ToMember {
     Unsigned { claims: Vec<Nullifier> },
     /// To winning dealers, from each signer of an auction, if the market shows cover prices.
     Covers { covers: Vec<SealedCover> },
+    /// A relayed [`ToVenue::Price`], whose signature the node has not verified.
+    Price(Signed<PriceMessage>),
 }
 
 impl Message for ToMember {

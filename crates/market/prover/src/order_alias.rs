@@ -1,7 +1,7 @@
 //! A dealer's id of a client's order, which stands in for the public nullifier.
 
 use rand::{CryptoRng, RngExt};
-use vireo_crypto::define_bytes;
+use vireo_crypto::{Digest, PublicKey, define_bytes};
 use vireo_protocol::{OrderAuthorization, TradeEffects};
 
 use crate::ViewingKey;
@@ -19,8 +19,11 @@ define_bytes! {
 
 impl OrderAlias {
     pub fn derive(dealer_key: &ViewingKey, order: &OrderAuthorization) -> Self {
-        let digest =
-            dealer_key.0.derive_digest("vireo/order-alias", &(order.client, order.compute_tag_digest()));
+        Self::from_tag_digest(dealer_key, order.client, order.compute_tag_digest())
+    }
+
+    pub fn from_tag_digest(dealer_key: &ViewingKey, client: PublicKey, tag_digest: Digest) -> Self {
+        let digest = dealer_key.0.derive_digest("vireo/order-alias", &(client, tag_digest));
         Self(*digest.0.first_chunk().expect("a digest is longer than an alias"))
     }
 

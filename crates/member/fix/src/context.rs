@@ -58,6 +58,9 @@ pub(crate) enum Purpose {
         quote_id: String,
     },
     Decline,
+    Prices {
+        request_id: String,
+    },
     Trades {
         first_sequence: Option<u64>,
     },

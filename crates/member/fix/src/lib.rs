@@ -17,6 +17,7 @@ mod instruments;
 mod member;
 mod order_entry;
 mod quote_entry;
+mod quote_id;
 mod reports;
 mod server;
 mod session;

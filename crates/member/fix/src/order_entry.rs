@@ -13,6 +13,7 @@ use crate::{
     codec::{FieldError, Message, MessageType, RejectReason, tag},
     context::Context,
     instruments::{format_date, get_dealt_currency},
+    quote_id::apply_quote_id,
     terms::{
         LEG_LINE_TAGS, LineTags, SINGLE_LINE_TAGS, TermsError, check_package, check_settlement, check_value,
         create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
@@ -33,7 +34,9 @@ pub(crate) fn decode_order(
 ) -> Result<NewOrder, TermsError> {
     let order_id = message.get_identifier(tag::CL_ORD_ID)?.to_owned();
     let now_ms = context.time.utc.0;
-    check_value(message, tag::ORD_TYPE, &["1", "2"])?;
+    let is_quoted =
+        message.find_text(tag::ORD_TYPE)? == Some("D") || message.find_text(tag::QUOTE_ID)?.is_some();
+    check_value(message, tag::ORD_TYPE, if is_quoted { &["2", "D"] } else { &["1", "2"] })?;
     // Day, immediate or cancel, fill or kill, and good till date all hold for one auction of the whole quantity.
     check_value(message, tag::TIME_IN_FORCE, &["0", "3", "4", "6"])?;
     // Quantities are in units.
@@ -53,7 +56,7 @@ pub(crate) fn decode_order(
     }
     let mut settlement_date = None;
     decode_date(context, message, &SINGLE_LINE_TAGS, &mut settlement_date)?;
-    let has_limit = message.get_text(tag::ORD_TYPE)? == "2";
+    let has_limit = message.get_text(tag::ORD_TYPE)? != "1";
     let lines = if message.get_type() == Some(MessageType::NewOrderMultileg) {
         decode_legs(context, message, &mut settlement_date)?
     } else {
@@ -76,7 +79,7 @@ pub(crate) fn decode_order(
     ] {
         check_count("length", count, 0, max_count).map_err(|error| create_value_error(tag, error))?;
     }
-    Ok(NewOrder {
+    let order = NewOrder {
         order_id,
         reference,
         lines,
@@ -91,6 +94,34 @@ pub(crate) fn decode_order(
         lifetime_ms: expiry.filter(|_| !is_stale).map(|expiry| expiry.0 - now_ms),
         received_unix_ms: Some(if is_stale { STALE_RECEIPT_TIME_MS } else { now_ms }),
         currency_values,
+    };
+    if is_quoted { apply_quote_id(context, order, message.get_identifier(tag::QUOTE_ID)?) } else { Ok(order) }
+}
+
+/// Returns the order for which a client's QuoteRequest asks for prices.
+pub(crate) fn decode_price_request(
+    context: &Context,
+    member: &MemberId,
+    message: &Message,
+) -> Result<NewOrder, TermsError> {
+    let id_tag =
+        if message.find_text(tag::CL_ORD_ID)?.is_some() { tag::CL_ORD_ID } else { tag::QUOTE_REQ_ID };
+    check_value(message, tag::NO_RELATED_SYM, &["1"])?;
+    check_value(message, tag::QUOTE_TYPE, &["1"])?;
+    check_value(message, tag::QTY_TYPE, &["0"])?;
+    let mut settlement_date = None;
+    decode_date(context, message, &SINGLE_LINE_TAGS, &mut settlement_date)?;
+    Ok(NewOrder {
+        order_id: message.get_identifier(id_tag)?.to_owned(),
+        reference: message.find_text(tag::TEXT)?.unwrap_or_default().to_owned(),
+        lines: vec![decode_single_line(context, message)?],
+        dealers: decode_counterparties(message, member)?,
+        mode: Mode::Proven,
+        path_count: 1,
+        settlement_date,
+        lifetime_ms: None,
+        received_unix_ms: None,
+        currency_values: Vec::new(),
     })
 }
 

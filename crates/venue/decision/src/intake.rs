@@ -22,6 +22,8 @@ const MIN_COLLECTION_MS: u64 = 150;
 const CLOSE_DELAY_MS: u64 = 10;
 /// The least time between two requests to the dealers of one order.
 const REQUEST_INTERVAL_MS: u64 = 250;
+/// A request of 128 lines with the longest instrument ids takes about 11 KiB.
+const MAX_PRICE_MESSAGE_BYTES: usize = 16 << 10;
 const BUSY_RETRY_MS: u32 = 200;
 const MARKET_RETRY_MS: u32 = 50;
 
@@ -69,6 +71,14 @@ impl DecisionCore {
                         self.request_certificate(now_ms, root, effects);
                     }
                     self.send_decisions(sender, trade_digests, effects);
+                }
+            }
+            ToVenue::Price(message) => {
+                if self.committee.find_gateway(&message.body.sender) == Some(sender)
+                    && let Some(gateway) = self.committee.find_gateway(&message.body.recipient)
+                    && count_bytes(&message) <= MAX_PRICE_MESSAGE_BYTES
+                {
+                    effects.outbox.send(gateway, &ToMember::Price(message));
                 }
             }
             ToVenue::Certificate(certificate) => {

@@ -57,7 +57,8 @@ pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> usize {
         ToVenue::Order { order, .. } => order.terms.dealers.len(),
         ToVenue::Response { .. } => 0,
         ToVenue::FetchDecisions { claims } => CLAIM_COST * claims.len(),
-        ToVenue::Certificate(_) => VERIFICATION_COST,
+        // The recipient of a price message verifies it, so this also bounds the work that a relay passes on.
+        ToVenue::Certificate(_) | ToVenue::Price(_) => VERIFICATION_COST,
     }
 }
 

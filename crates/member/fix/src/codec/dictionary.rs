@@ -49,7 +49,7 @@ impl MessageType {
             Self::Reject => (&[], &[&[45, 371, 372, 373], TEXT]),
             Self::BusinessMessageReject => (&[], &[&[45, 372, 379, 380], TEXT]),
             Self::NewOrderSingle => (
-                &[ORDER, PARTIES, INSTRUMENT, &[15, 110, 120, 423]],
+                &[ORDER, PARTIES, INSTRUMENT, &[15, 110, 117, 120, 423]],
                 &[ORDER_INFORMATION, PARTY_INFORMATION, INSTRUMENT_INFORMATION],
             ),
             Self::NewOrderMultileg => (
@@ -83,6 +83,10 @@ impl MessageType {
                     INSTRUMENT,
                     INSTRUMENT_INFORMATION,
                 ],
+            ),
+            Self::QuoteRequest => (
+                &[&[1, 11, 15, 38, 54, 58, 63, 64, 131, 146, 423, 537, 854], PARTIES, INSTRUMENT],
+                &[&[60, 303, 528], PARTY_INFORMATION, INSTRUMENT_INFORMATION],
             ),
             Self::Quote => (
                 &[
@@ -118,7 +122,6 @@ impl MessageType {
             Self::ExecutionReport
             | Self::OrderCancelReject
             | Self::Confirmation
-            | Self::QuoteRequest
             | Self::QuoteStatusReport
             | Self::QuoteResponse => return None,
         };

@@ -99,6 +99,7 @@ pub const LEG_SECURITY_TYPE: u32 = 609;
 pub const LEG_MATURITY_DATE: u32 = 611;
 pub const LEG_COUPON_RATE: u32 = 615;
 pub const LEG_SIDE: u32 = 624;
+pub const QUOTE_REQUEST_REJECT_REASON: u32 = 658;
 pub const CONFIRM_ID: u32 = 664;
 pub const CONFIRM_STATUS: u32 = 665;
 pub const CONFIRM_TRANS_TYPE: u32 = 666;

@@ -2,6 +2,7 @@
 
 mod cancellations;
 mod orders;
+mod prices;
 mod quotes;
 mod stored_order;
 mod trades;
@@ -117,6 +118,7 @@ impl Member {
             Some(MessageType::OrderStatusRequest) => self.handle_status_request(context, message),
             Some(MessageType::OrderCancelRequest) => self.handle_cancel_request(context, message),
             Some(MessageType::ConfirmationAck) => self.handle_confirmation_ack(context, message),
+            Some(MessageType::QuoteRequest) => self.handle_price_request(context, message),
             Some(MessageType::Quote) => self.handle_quote(context, message),
             Some(MessageType::QuoteRequestReject) => self.handle_decline(context, message),
             _ => {
@@ -153,6 +155,7 @@ impl Member {
             Purpose::Quote { request_id, quote_id } => {
                 self.handle_quote_reply(context, request_id, &quote_id, reply)
             }
+            Purpose::Prices { request_id } => self.report_prices(context, &request_id, reply),
             Purpose::Decline => {}
             Purpose::Trades { first_sequence } => self.handle_trade_page(context, first_sequence, reply),
         }

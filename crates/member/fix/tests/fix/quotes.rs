@@ -17,6 +17,7 @@ pub fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &s
         accrued: 0,
     };
     let request = QuoteRequest {
+        is_price_request: false,
         request_id: REQUEST_ID,
         order_alias: ORDER_ALIAS,
         client: parse_member(CLIENT),

@@ -244,6 +244,20 @@ pub enum Call {
         member: MemberId,
         after_nullifier: Option<Nullifier>,
     },
+    RequestPrices {
+        member: MemberId,
+        order: NewOrder,
+    },
+    GetPrices {
+        member: MemberId,
+        order_id: String,
+    },
+    AcceptPrice {
+        member: MemberId,
+        order_id: String,
+        dealer: MemberId,
+        quote_id: Digest,
+    },
 }
 
 impl_redacted_debug!(Call);
@@ -297,6 +311,7 @@ pub enum Reply {
         wall_time_ms: u64,
     },
     OpenOrders(Vec<OrderStatus>),
+    Prices(super::PriceReport),
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id that the caller chooses.

@@ -65,6 +65,8 @@ macro_rules! call {
     };
 }
 
+pub(super) use call;
+
 impl GatewayClient {
     /// Starts the client on the current Tokio runtime.
     pub async fn start(config: ClientConfig) -> anyhow::Result<Self> {

@@ -10,6 +10,7 @@ mod controls;
 mod error;
 mod events;
 mod members;
+mod prices;
 mod status;
 mod terms_amount;
 mod updates;
@@ -20,6 +21,7 @@ pub use controls::*;
 pub use error::*;
 pub use events::*;
 pub use members::*;
+pub use prices::*;
 pub use status::*;
 pub use updates::*;
 

@@ -228,6 +228,9 @@ pub struct QuoteRequest {
     pub lines: Vec<RequestedLine>,
     /// The date to which the lines' interest accrues. Around a roll it can be the previous business date.
     pub settlement_date: Date,
+    /// Whether the client sees the price first, and may accept it at any time within its lifetime.
+    #[serde(default)]
+    pub is_price_request: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -47,6 +47,10 @@ fn compute_lines_digest(lines: &[RequestLine]) -> Digest {
 }
 
 impl ClientLimits {
+    pub fn is_excluded(&self, now_ms: u64, pair: Pair) -> bool {
+        self.refusals.is_excluded(now_ms, &pair) || self.expired_matches.is_excluded(now_ms, &pair)
+    }
+
     pub fn is_admitted(&self, context: &Context, pair: Pair, expiry_ms: u64) -> bool {
         self.unfilled_requests.has_token(context.now_ms, &pair, get_unfilled_budget(context, pair.0))
             && !self.refusals.is_excluded(context.now_ms, &pair)

@@ -10,6 +10,7 @@ mod digest_index;
 mod exposure;
 mod outcomes;
 mod presence;
+mod prices;
 mod quotes;
 mod requests;
 
@@ -68,6 +69,8 @@ struct Answer {
     is_matched: bool,
     /// Whether the quote has lost or the ledger has refused it, so that it is sent nowhere again.
     is_withdrawn: bool,
+    /// The price request whose price the attempt accepts. The dealer knows only that id.
+    price_request_id: Option<Digest>,
 }
 
 /// A verified attempt at an order.
@@ -118,6 +121,7 @@ pub(crate) struct Dealers {
     /// The forged requests that each decision node may still send in the name of each client.
     forgery_budgets: Budgets<(PublicKey, PublicKey)>,
     exposures: Exposures,
+    prices: prices::Prices,
     client_limits: ClientLimits,
     ended_requests: EndedRequests,
     /// Without it, every dealer counts as connected.
@@ -168,7 +172,11 @@ impl Dealers {
     ) {
         let Some(answer) = self.find_answer(digest, dealer) else { return };
         answer.state = Some(state);
-        if !answer.has_traded {
+        if let Some(request_id) = answer.price_request_id {
+            if state == QuoteState::Matched {
+                self.prices.finish_price(context, request_id, state);
+            }
+        } else if !answer.has_traded {
             let order_alias = answer.order_alias;
             let cover_prices = (self.requests[digest].request.terms.lines.iter().zip(prices))
                 .map(|(line, price)| CoverPrice { instrument: line.instrument.clone(), price })

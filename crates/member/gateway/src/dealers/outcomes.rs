@@ -239,6 +239,7 @@ impl Dealers {
 
     /// Frees the notes of quotes that have no outcome, and forgets the requests that have expired.
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        self.prices.remove_expired_requests(context, ledger_time_ms);
         if let Some(presence) = &mut self.presence {
             presence.record_ready(context.now_ms);
         }

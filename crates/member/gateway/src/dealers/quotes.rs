@@ -56,18 +56,24 @@ impl Dealers {
                 *price = line.compute_signed_price(*price).unwrap_or(INVALID_PRICE);
             }
         }
+        if self.prices.list_instruments(dealer, &digest).is_some() {
+            return self.prices.answer_request(context, digest, quote);
+        }
         self.answer_request(context, dealer, digest, quote)?;
         self.callers.push((caller, digest, dealer));
         Ok(None)
     }
 
     pub fn list_instruments(&mut self, dealer: AccountIndex, digest: &Digest) -> CallResult {
+        if let Some(instruments) = self.prices.list_instruments(dealer, digest) {
+            return Ok(Some(Reply::Instruments(instruments)));
+        }
         self.find_answer(digest, dealer).ok_or_else(|| create_closed_error(digest))?;
         let lines = self.requests[digest].request.terms.lines.iter();
         Ok(Some(Reply::Instruments(lines.map(|line| line.instrument.clone()).collect())))
     }
 
-    fn answer_request(
+    pub(super) fn answer_request(
         &mut self,
         context: &mut Context,
         dealer: AccountIndex,
@@ -86,6 +92,7 @@ impl Dealers {
                 });
         }
         let order_alias = answer.order_alias;
+        let is_accepted_price = answer.price_request_id.is_some();
         let is_late =
             answer.is_closed() || context.now_ms >= answer.asked_ms + context.market.quote_timeout_ms;
         let Some(QuoteCall { prices, lifetime_ms }) = quote else {
@@ -97,7 +104,9 @@ impl Dealers {
         if prices.len() != line_count || prices.contains(&INVALID_PRICE) {
             return Err(create_argument_error(format!("prices must be {line_count} positive values")));
         }
-        check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
+        if !is_accepted_price {
+            check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
+        }
         if is_late {
             let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
             (answer.state, answer.prices) = (Some(QuoteState::Late), prices);

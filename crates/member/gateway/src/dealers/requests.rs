@@ -21,11 +21,11 @@ const MAX_DEFERRED_ASKS: usize = 1_024;
 /// How much longer than this gateway's own orders a quote may live, since estimates of ledger time differ.
 pub(super) const EXPIRY_TOLERANCE_MS: u64 = 3_000;
 /// An order that lasts less than this beyond the quote timeout has a short lifetime.
-const MIN_EXPIRY_MARGIN_MS: u64 = 2_000;
+pub(super) const MIN_EXPIRY_MARGIN_MS: u64 = 2_000;
 /// The requests of one job, which share a batch of signatures and openings.
 const MAX_ASKS_PER_JOB: usize = 64;
 /// A correct node forwards orders unverified, so its budget is for each client: no client can use up another's.
-const FORGERY_BUDGET: Budget = Budget { capacity: 8, period_ms: 60_000 };
+pub(super) const FORGERY_BUDGET: Budget = Budget { capacity: 8, period_ms: 60_000 };
 
 /// The valid ones of the `ask_count` asks of one job.
 pub(crate) struct VerifiedAsks {
@@ -106,6 +106,7 @@ impl OpenRequest {
             reference: terms.reference.clone(),
             lines: lines.collect(),
             settlement_date: terms.settlement_date,
+            is_price_request: false,
         })
     }
 }
@@ -128,12 +129,7 @@ impl Dealers {
             return;
         }
         let digest = authorization.compute_digest(context.configuration.get_network_id());
-        if self.find_answer(&digest, dealer).is_none()
-            && (!self.client_limits.is_admitted(
-                context,
-                (dealer, authorization.client),
-                authorization.expiry_ms,
-            ) || self.presence.as_ref().is_some_and(|presence| !presence.is_connected(context, dealer)))
+        if self.find_answer(&digest, dealer).is_none() && !self.is_request_admitted(context, dealer, &request)
         {
             return send_decline(context, sender, digest, dealer);
         }
@@ -248,6 +244,7 @@ impl Dealers {
                 has_traded: false,
                 is_matched: false,
                 is_withdrawn: false,
+                price_request_id: None,
             });
             if context.is_suspended(dealer) {
                 return self.decline_request(context, &digest, dealer, DeclineReason::Suspended);
@@ -255,6 +252,10 @@ impl Dealers {
             if context.accounts[dealer].controls.is_kill_switch_on {
                 return self.decline_request(context, &digest, dealer, DeclineReason::KillSwitch);
             }
+            if self.quote_accepted_price(context, digest, dealer) {
+                return;
+            }
+            let open = &self.requests[&digest];
             self.client_limits
                 .record_unfilled_request(context, (dealer, open.request.authorization.body.client));
             return context.emit_event(dealer, open.create_event(context, digest, order_alias), None);

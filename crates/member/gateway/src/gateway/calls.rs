@@ -19,6 +19,9 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
     match call {
         Call::SubmitOrder { member, .. }
         | Call::CheckOrder { member, .. }
+        | Call::RequestPrices { member, .. }
+        | Call::GetPrices { member, .. }
+        | Call::AcceptPrice { member, .. }
         | Call::CancelOrder { member, .. }
         | Call::GetOrder { member, .. }
         | Call::Quote { member, .. }
@@ -94,6 +97,11 @@ impl GatewayCore {
             Call::GetVenues { .. } => Ok(Some(get_venues(context, account))),
             Call::SetVenues { member, venues } => set_venues(context, caller, member, account, venues),
             Call::SubmitOrder { order, .. } => orders.submit_order(context, reads, caller, account, order),
+            Call::RequestPrices { order, .. } => orders.request_prices(context, caller, account, order),
+            Call::GetPrices { order_id, .. } => orders.price_requests.get_prices(context, account, &order_id),
+            Call::AcceptPrice { order_id, dealer, quote_id, .. } => {
+                orders.accept_price(context, reads, caller, account, order_id, (dealer, quote_id))
+            }
             Call::CheckOrder { order, .. } => orders.check_order(context, account, &order),
             Call::CancelOrder { order_id, .. } => {
                 orders.cancel_order(context, reads, caller, account, order_id)

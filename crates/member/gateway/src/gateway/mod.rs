@@ -13,7 +13,7 @@ use std::{
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_issuer::api::{IssuerReply, IssuerResponse};
 use vireo_ledger_client::LedgerUpdate;
-use vireo_market::{Market, messages::ToMember};
+use vireo_market::{Market, PriceContent, messages::ToMember};
 use vireo_protocol::wire::{Channel, Envelope};
 use vireo_runtime::{Core, Effects, Input, NodeContext};
 use vireo_wallet::{Allocation, Shortfall};
@@ -194,6 +194,17 @@ impl GatewayCore {
                 }
             }
             ToMember::Covers { covers } => dealers.handle_covers(context, sender, covers),
+            ToMember::Price(message) => {
+                match (context.accounts.find_account(&message.body.recipient), &message.body.content) {
+                    (Some(dealer), PriceContent::Request(_)) => {
+                        dealers.handle_price_request(context, envelope.peer, sender.venue, dealer, message)
+                    }
+                    (Some(client), PriceContent::Answer { .. }) => {
+                        orders.price_requests.handle_answer(context, sender, client, message)
+                    }
+                    (None, _) => {}
+                }
+            }
             ToMember::Unsigned { claims } => watcher.add_denials(sender, &claims),
             ToMember::Late { quotes } => {
                 for (order_digest, dealer) in quotes {
@@ -292,6 +303,7 @@ impl GatewayCore {
         self.apply_ledger_updates();
         self.dealers.spawn_verification_jobs(&mut self.context);
         self.orders.advance(&mut self.context);
+        self.orders.price_requests.advance(&mut self.context);
         self.serve_allocations();
         let Self { context, orders, dealers, watcher, .. } = self;
         orders.spawn_signing_jobs(context);
@@ -336,6 +348,7 @@ impl Core for GatewayCore {
             context.accounts.get_next_deadline_ms(),
             context.events.get_next_deadline_ms(),
             self.orders.get_next_deadline_ms(context.now_ms),
+            self.orders.price_requests.get_next_deadline_ms(),
             self.dealers.get_next_deadline_ms(),
             self.watcher.get_next_deadline_ms(),
         ];

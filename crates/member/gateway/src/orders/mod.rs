@@ -10,6 +10,7 @@ mod ending;
 mod funding;
 mod lifetime;
 mod limits;
+mod prices;
 mod retry;
 mod revocation;
 mod signing;
@@ -118,6 +119,7 @@ impl OpenOrder {
 
 #[derive(Default)]
 pub(crate) struct Orders {
+    pub price_requests: prices::PriceRequests,
     orders: BTreeMap<Nullifier, OpenOrder>,
     /// The order of each attempt in progress, by the attempt's digest.
     attempts: HashMap<Digest, Nullifier>,

@@ -66,10 +66,19 @@ impl Orders {
         if check_path_count(context, open.account, path_count).is_err() {
             return self.fail_order(context, nullifier, Failure::Refused);
         }
-        let venues = match context.get_venue_list(open.account).cloned() {
+        let mut venues = match context.get_venue_list(open.account).cloned() {
             Some(list) => context.venues.rotate_venues(context.now_ms, ledger_time_ms, &list),
             None => context.venues.rank_venues(&client),
         };
+        let mut min_quote_expiry_ms =
+            ledger_time_ms + context.market.quote_timeout_ms + REQUIRED_QUOTE_MARGIN_MS;
+        if let Some((venue, offer_expiry_ms)) =
+            self.price_requests.find_accepted_offer(context, open.account, &open.stored.order)
+        {
+            // The dealer trusts the venue that relayed its price, and its quote expires with that price.
+            venues.sort_by_key(|other| *other != venue);
+            min_quote_expiry_ms = min_quote_expiry_ms.min(offer_expiry_ms);
+        }
         let coordinators = context.venues.select_coordinators(context.now_ms, venues, path_count.into());
         let lease_end_ms = open.bounds.compute_lease_end_ms(context);
         open.inputs = inputs.to_vec();
@@ -89,7 +98,7 @@ impl Orders {
             lines: order.lines.iter().zip(&*limits).map(create_line).collect(),
             dealers: history.list_dealers(context, &self.dealer_refusals, stored),
             venues: coordinators.iter().map(|node| node.venue).collect(),
-            min_quote_expiry_ms: ledger_time_ms + context.market.quote_timeout_ms + REQUIRED_QUOTE_MARGIN_MS,
+            min_quote_expiry_ms,
             is_claim_allowed: order.mode == Mode::Optimistic,
             expiry_ms,
             funding: account.create_funding(inputs),

@@ -19,6 +19,7 @@ mod order_ids;
 mod order_limits;
 mod orders;
 mod payments;
+mod price_requests;
 mod restarts;
 mod venue_faults;
 mod venue_lists;

@@ -83,7 +83,7 @@ pub(crate) struct Price {
 }
 
 impl Price {
-    fn new(instrument: &ListedInstrument, price: u64) -> Self {
+    pub fn new(instrument: &ListedInstrument, price: u64) -> Self {
         Self {
             price: instrument.format_price(price),
             price_32nds: vireo_reports::format_thirty_seconds(instrument, price),

@@ -66,6 +66,8 @@ pub(crate) struct QuoteRequest {
     /// By the gateway's clock. The auction closes no later, so leave time for the answer to reach the venue.
     #[schema(format = DateTime)]
     deadline: String,
+    /// Whether the client sees the price first, and may accept it at any time within its lifetime.
+    is_price_request: bool,
 }
 
 impl QuoteRequest {
@@ -78,6 +80,7 @@ impl QuoteRequest {
             nullifier: request.order_alias,
             client: request.client.to_string(),
             reference: request.reference,
+            is_price_request: request.is_price_request,
             lines: request.lines.iter().map(create_line).collect::<Option<_>>()?,
             settlement_date: request.settlement_date.to_string(),
             deadline: format_time(now_ms + market.quote_timeout_ms),

@@ -9,6 +9,7 @@ mod market;
 mod order_list;
 mod orders;
 pub(crate) mod parameters;
+mod prices;
 mod statements;
 mod trades;
 
@@ -86,6 +87,9 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
         .routes(routes!(statements::get_statement))
         .routes(routes!(orders::get_order))
         .routes(routes!(orders::cancel_order))
+        .routes(routes!(prices::request_prices))
+        .routes(routes!(prices::get_prices))
+        .routes(routes!(prices::accept_price))
         .routes(routes!(dealers::submit_answers))
         .routes(routes!(dealers::submit_quote))
         .routes(routes!(dealers::decline_request))

@@ -90,7 +90,7 @@ pub(super) async fn cancel_order(
 }
 
 /// Everything that can refuse the request runs before `call`, so that a refusal means that it had no effect.
-async fn report_order(
+pub(super) async fn report_order(
     caller: &Caller,
     parameters: OrderParameters,
     call: impl Future<Output = Result<OrderReport>>,

@@ -18,6 +18,8 @@ use super::{AUTOMATIC_DEALERS, list_automatic_dealers, list_instruments};
 
 /// A currency pair's tick is its mid rate divided by this.
 const FX_TICK_DIVISOR: u64 = 10_000;
+/// Long enough for a person to accept a price by hand.
+const PRICE_LIFETIME_MS: u64 = 31_000;
 
 /// The quoter's connections to gateways need a key other than that of its own listener.
 pub(crate) fn derive_api_key(node_secret: &Secret) -> SigningKey {
@@ -105,6 +107,11 @@ async fn answer_requests(config: ClientConfig) -> Result<()> {
         let (client, prices) = (client.clone(), price_list.compute_prices(&member, &request));
         tokio::spawn(async move {
             let result = match prices {
+                Some(prices) if request.is_price_request => {
+                    client
+                        .submit_expiring_quote(member, request.request_id, prices, Some(PRICE_LIFETIME_MS))
+                        .await
+                }
                 Some(prices) => client.submit_quote(member, request.request_id, prices).await,
                 None => client.decline_request(member, request.request_id).await,
             };

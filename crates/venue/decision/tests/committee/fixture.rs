@@ -416,7 +416,7 @@ impl Fixture {
                     self.get_order_mut(&order_digest).late_dealers.push(dealer);
                 }
             }
-            ToMember::Unsigned { .. } | ToMember::Covers { .. } => {}
+            ToMember::Unsigned { .. } | ToMember::Price(_) | ToMember::Covers { .. } => {}
         }
     }
 }

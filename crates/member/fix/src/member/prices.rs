@@ -1,0 +1,96 @@
+//! A client's QuoteRequest, and the dealers' answers to it. None of this is logged or resent.
+
+use vireo_gateway::api::{ApiError, Call, ErrorCode, PriceAnswer, PriceReport, Reply};
+use vireo_protocol::Side;
+
+use super::Member;
+use crate::{
+    codec::{Body, FieldError, Message, MessageType, UtcTimestamp, tag},
+    context::{Context, Purpose},
+    instruments::{NO_SYMBOL, SINGLE_TAGS, format_date, format_side},
+    order_entry::decode_price_request,
+    quote_id::format_quote_id,
+    terms::TermsError,
+};
+
+/// Values of QuoteRequestRejectReason (658).
+#[derive(Clone, Copy)]
+enum RequestRejectReason {
+    Pass = 10,
+    Other = 99,
+}
+
+fn create_rejection(request_id: &str, reason: RequestRejectReason) -> Body {
+    Body::new(MessageType::QuoteRequestReject)
+        .add_field(tag::QUOTE_REQ_ID, request_id)
+        .add_field(tag::QUOTE_REQUEST_REJECT_REASON, reason as u8)
+        .add_field(tag::NO_RELATED_SYM, 1)
+        .add_field(tag::SYMBOL, NO_SYMBOL)
+}
+
+impl Member {
+    pub(super) fn handle_price_request(
+        &mut self,
+        context: &mut Context,
+        message: &Message,
+    ) -> Result<(), FieldError> {
+        let request_id = message.get_identifier(tag::QUOTE_REQ_ID)?;
+        match decode_price_request(context, &self.identity.member, message) {
+            Ok(order) => {
+                let call = Call::RequestPrices { member: self.identity.member.clone(), order };
+                self.start_call(context, Purpose::Prices { request_id: request_id.to_owned() }, call);
+            }
+            Err(TermsError::Field(error)) => return Err(error),
+            Err(TermsError::Refused(_, text)) => {
+                self.report_prices(context, request_id, Err(ApiError::new(ErrorCode::InvalidArgument, text)))
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends one message for each dealer, or one for a refused request.
+    pub(super) fn report_prices(
+        &mut self,
+        context: &mut Context,
+        request_id: &str,
+        reply: Result<Reply, ApiError>,
+    ) {
+        let PriceReport { mut order, answers } = match reply {
+            Ok(Reply::Prices(report)) => report,
+            reply => {
+                let body = create_rejection(request_id, RequestRejectReason::Other)
+                    .add_optional_field(tag::TEXT, reply.err().map(|error| error.message));
+                return self.session.send_transient(context, &body);
+            }
+        };
+        let (market, line) = (context.market.clone(), order.lines[0].clone());
+        let date = order.settlement_date.unwrap_or(market.settlement_date);
+        for (dealer, answer) in answers {
+            let body = match (answer, market.get_instrument(&line.instrument)) {
+                (PriceAnswer::Quoted { prices, valid_for_ms, .. }, Some(instrument)) => {
+                    let expiry = UtcTimestamp(context.time.utc.0 + valid_for_ms);
+                    (order.dealers, order.lines[0].limit_price) = (vec![dealer.clone()], Some(prices[0]));
+                    let price_tag = if line.side == Side::Buy { tag::OFFER_PX } else { tag::BID_PX };
+                    Body::new(MessageType::Quote)
+                        .add_field(tag::QUOTE_REQ_ID, request_id)
+                        .add_field(tag::QUOTE_ID, format_quote_id(&dealer, &order, date, expiry))
+                        .add_field(tag::QUOTE_TYPE, 1)
+                        .add_counterparty(&dealer)
+                        .add_instrument(&market, SINGLE_TAGS, &line.instrument)
+                        .add_field(tag::SIDE, format_side(line.side))
+                        .add_field(tag::ORDER_QTY, instrument.format_quantity(line.quantity))
+                        .add_field(tag::SETTL_DATE, format_date(date))
+                        .add_field(price_tag, instrument.format_price(prices[0]))
+                        .add_field(tag::VALID_UNTIL_TIME, expiry)
+                }
+                (answer, _) => create_rejection(request_id, RequestRejectReason::Pass)
+                    .add_counterparty(&dealer)
+                    .add_field(
+                        tag::TEXT,
+                        if answer == PriceAnswer::Unanswered { "unanswered" } else { "declined" },
+                    ),
+            };
+            self.session.send_transient(context, &body);
+        }
+    }
+}

@@ -1,0 +1,373 @@
+//! Price requests to hosted dealers. Their answers read no holding: only the order that accepts a price is funded.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{
+    ACCEPTANCE_MARGIN_MS, InstrumentId, MAX_PRICE_LIFETIME_MS, MAX_REFERENCE_BYTES, Market, MemberRole,
+    PriceContent, PriceMessage, PriceOffer, PriceRequest, Request, RequestLine, find_pair_id,
+    messages::ToVenue,
+};
+use vireo_protocol::{Side, Signed, VenueId, limits::MAX_LINES_PER_ORDER};
+use vireo_runtime::{Budget, Budgets};
+
+use super::{
+    Dealers, QuoteCall,
+    client_limits::Pair,
+    controls::{check_lifetime, find_broken_limit},
+    requests::{EXPIRY_TOLERANCE_MS, FORGERY_BUDGET, MIN_EXPIRY_MARGIN_MS},
+};
+use crate::{
+    accounts::AccountIndex,
+    api::{
+        ApiError, DeclineReason, ErrorCode, EventKind, OrderAlias, QuoteRequest, QuoteState, Reply,
+        RequestedLine,
+    },
+    context::{CallResult, Context, create_argument_error},
+};
+
+/// Past either count, requests are declined.
+const MAX_REQUESTS: usize = 65_536;
+const MAX_PAIR_REQUESTS: usize = 1_024;
+/// How long beyond the quote timeout a price lasts if neither it nor the dealer's controls state a lifetime.
+const DEFAULT_LIFETIME_MARGIN_MS: u64 = 4_000;
+/// Past this budget, a request that is not admitted gets no answer.
+const DECLINE_BUDGET: Budget = Budget { capacity: 2_000, period_ms: 60_000 };
+
+struct ReceivedRequest {
+    pair: Pair,
+    request: PriceRequest,
+    order_alias: OrderAlias,
+    /// The decision nodes that have relayed the request, each of which gets the answer.
+    relays: BTreeSet<PublicKey>,
+    /// `None` until the dealer answers.
+    state: Option<QuoteState>,
+    /// Without prices for a decline.
+    offer: PriceOffer,
+    /// Whether an attempt of the client's order has been answered with `offer`.
+    is_accepted: bool,
+    /// The ledger time at which the request is forgotten.
+    removal_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Prices {
+    /// By request id.
+    requests: HashMap<Digest, ReceivedRequest>,
+    /// The request id of each tag digest. A client's later request for one order is declined while it has one.
+    request_ids: BTreeMap<Pair, HashMap<Digest, Digest>>,
+    removals: BTreeSet<(u64, Digest)>,
+    /// By relay and client.
+    decline_budgets: Budgets<(PublicKey, PublicKey)>,
+}
+
+fn is_valid_request(market: &Market, request: &PriceRequest) -> bool {
+    let date = request.settlement_date;
+    let is_valid_line = |(_, line): &(Side, RequestLine)| {
+        market.get_instrument(&line.instrument).is_some_and(|instrument| {
+            line.quantity > 0
+                && find_pair_id(&line.instrument).is_none()
+                && market.check_tradable(instrument, date).is_ok()
+                && instrument.check_denomination(line.quantity).is_ok()
+                && instrument.compute_accrued(line.quantity, date) == Ok(line.accrued)
+        })
+    };
+    date == market.settlement_date
+        && request.reference.len() <= MAX_REFERENCE_BYTES
+        && (1..=MAX_LINES_PER_ORDER).contains(&request.lines.len())
+        && request.lines.iter().all(is_valid_line)
+}
+
+fn send_content(
+    context: &mut Context,
+    (dealer, client): Pair,
+    content: PriceContent,
+    relays: impl IntoIterator<Item = PublicKey>,
+) {
+    let keys = &context.accounts[dealer].keys;
+    let message = PriceMessage { sender: keys.get_account(), recipient: client, content };
+    let message = message.into_signed(context.configuration.get_network_id(), &keys.signing_key);
+    context.effects.outbox.broadcast(relays, &ToVenue::Price(message));
+}
+
+fn find_stop_reason(context: &Context, dealer: AccountIndex) -> Option<DeclineReason> {
+    (context.is_suspended(dealer).then_some(DeclineReason::Suspended))
+        .or(context.accounts[dealer].controls.is_kill_switch_on.then_some(DeclineReason::KillSwitch))
+}
+
+impl ReceivedRequest {
+    fn send_answer(
+        &self,
+        context: &mut Context,
+        request_id: Digest,
+        relays: impl IntoIterator<Item = PublicKey>,
+    ) {
+        let offer = match self.state {
+            Some(QuoteState::Sent) => Some(self.offer.clone()),
+            Some(QuoteState::Declined(_)) => None,
+            _ => return,
+        };
+        let content = PriceContent::Answer { tag_digest: self.request.tag_digest, request_id, offer };
+        send_content(context, self.pair, content, relays);
+    }
+
+    /// Moves a sent price to the final `state`.
+    fn finish_price(&mut self, context: &mut Context, request_id: Digest, state: QuoteState) {
+        if self.state == Some(QuoteState::Sent) {
+            self.state = Some(state);
+            let event = EventKind::Quote {
+                request_id,
+                order_alias: self.order_alias,
+                state,
+                cover_prices: Vec::new(),
+            };
+            context.emit_event(self.pair.0, event, None);
+        }
+    }
+}
+
+impl Prices {
+    /// Returns `None` unless `request_id` is a price request to `dealer`.
+    pub fn list_instruments(&self, dealer: AccountIndex, request_id: &Digest) -> Option<Vec<InstrumentId>> {
+        let received = self.requests.get(request_id).filter(|received| received.pair.0 == dealer)?;
+        Some(received.request.lines.iter().map(|(_, line)| line.instrument.clone()).collect())
+    }
+
+    /// Answers the known request `request_id`, with a decline if `quote` is `None`.
+    pub fn answer_request(
+        &mut self,
+        context: &mut Context,
+        request_id: Digest,
+        quote: Option<QuoteCall>,
+    ) -> CallResult {
+        let received = self.requests.get_mut(&request_id).expect("the caller has found the request");
+        let lines: Vec<_> = received.request.lines.iter().map(|(_, line)| line.clone()).collect();
+        if quote.as_ref().is_some_and(|quote| quote.prices.len() != lines.len() || quote.prices.contains(&0))
+        {
+            return Err(create_argument_error(format!("prices must be {} positive values", lines.len())));
+        }
+        let (prices, lifetime_ms) = quote.map(|quote| (quote.prices, quote.lifetime_ms)).unwrap_or_default();
+        check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
+        if received.state.is_none() {
+            let (dealer, ledger_time_ms) = (received.pair.0, context.estimate_ledger_time_ms());
+            let limits = &context.accounts[dealer].controls.limits;
+            let reason = (prices.is_empty().then_some(DeclineReason::Dealer))
+                .or_else(|| find_stop_reason(context, dealer))
+                .or_else(|| find_broken_limit(limits, &lines, &prices));
+            let lifetime_ms = (lifetime_ms.into_iter().chain(limits.quote_lifetime_ms).min())
+                .unwrap_or(context.market.quote_timeout_ms + DEFAULT_LIFETIME_MARGIN_MS);
+            received.offer =
+                PriceOffer { prices, expiry_ms: ledger_time_ms + lifetime_ms.min(MAX_PRICE_LIFETIME_MS) };
+            received.state = Some(match reason {
+                Some(reason) => QuoteState::Declined(reason),
+                None if ledger_time_ms >= received.request.deadline_ms => QuoteState::Late,
+                None => {
+                    self.removals.remove(&(received.removal_ms, request_id));
+                    received.removal_ms = received.offer.expiry_ms.max(received.request.deadline_ms);
+                    self.removals.insert((received.removal_ms, request_id));
+                    QuoteState::Sent
+                }
+            });
+            received.send_answer(context, request_id, received.relays.iter().copied());
+        } else if received.offer.prices != prices {
+            return Err(ApiError::new(
+                ErrorCode::Conflict,
+                format!("request_id {request_id} has another answer"),
+            ));
+        }
+        Ok(received.state.map(Reply::Quote))
+    }
+
+    /// Returns the id of the sent price whose order and terms are those of `order`.
+    pub fn find_price(&self, dealer: AccountIndex, order: &Request) -> Option<Digest> {
+        let (authorization, terms) = (&order.authorization.body, &order.terms);
+        let request_id = *self
+            .request_ids
+            .get(&(dealer, authorization.client))?
+            .get(&authorization.compute_tag_digest())?;
+        let ReceivedRequest { request, state, .. } = &self.requests[&request_id];
+        let lines = authorization.lines.iter().map(|line| line.assets.side).zip(&terms.lines);
+        let has_equal_terms = request.settlement_date == terms.settlement_date
+            && lines.eq(request.lines.iter().map(|(side, line)| (*side, line)));
+        (has_equal_terms && *state == Some(QuoteState::Sent)).then_some(request_id)
+    }
+
+    pub fn finish_price(&mut self, context: &mut Context, request_id: Digest, state: QuoteState) {
+        if let Some(received) = self.requests.get_mut(&request_id) {
+            received.finish_price(context, request_id, state);
+        }
+    }
+
+    pub fn remove_expired_requests(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        while let Some(&(_, request_id)) =
+            self.removals.first().filter(|(removal_ms, _)| *removal_ms <= ledger_time_ms)
+        {
+            self.removals.pop_first();
+            let mut received = self.requests.remove(&request_id).expect("a removal belongs to a request");
+            received.finish_price(context, request_id, QuoteState::Expired);
+            let request_ids = self.request_ids.entry(received.pair).or_default();
+            request_ids.remove(&received.request.tag_digest);
+            if request_ids.is_empty() {
+                self.request_ids.remove(&received.pair);
+            }
+        }
+    }
+}
+
+impl Dealers {
+    pub fn handle_price_request(
+        &mut self,
+        context: &mut Context,
+        relay: PublicKey,
+        venue: VenueId,
+        dealer: AccountIndex,
+        message: Signed<PriceMessage>,
+    ) {
+        let request_id = message.body.compute_digest(context.configuration.get_network_id());
+        let PriceMessage { sender, recipient, content: PriceContent::Request(request) } = message.body else {
+            return;
+        };
+        let (pair, tag_digest, now_ms) = ((dealer, sender), request.tag_digest, context.now_ms);
+        let is_trusted = context.is_venue_trusted(dealer, venue);
+        let Prices { requests, request_ids, removals, decline_budgets } = &mut self.prices;
+        if let Some(received) = requests.get_mut(&request_id) {
+            if is_trusted && received.relays.insert(relay) {
+                received.send_answer(context, request_id, [relay]);
+            }
+            return;
+        }
+        let client = context
+            .market
+            .get_member_by_account(&sender)
+            .filter(|client| !client.is_suspended && sender != recipient);
+        let is_live = context.complete.is_some_and(|complete| complete.ledger_time_ms < request.deadline_ms);
+        let has_budget = self.forgery_budgets.has_token(now_ms, &(relay, sender), FORGERY_BUDGET);
+        let Some(client) = client.filter(|_| is_live && has_budget).map(|client| client.id.clone()) else {
+            return;
+        };
+        if sender.verify(&request_id, &message.signature).is_err() {
+            self.forgery_budgets.spend_tokens(now_ms, (relay, sender), FORGERY_BUDGET, 1);
+            return;
+        }
+        let max_deadline_ms =
+            context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + EXPIRY_TOLERANCE_MS;
+        let is_admitted = is_trusted
+            && context
+                .market
+                .get_member_by_account(&recipient)
+                .is_some_and(|member| member.role == MemberRole::Dealer)
+            && request.deadline_ms <= max_deadline_ms
+            && requests.len() < MAX_REQUESTS
+            && request_ids
+                .get(&pair)
+                .is_none_or(|ids| ids.len() < MAX_PAIR_REQUESTS && !ids.contains_key(&tag_digest))
+            && find_stop_reason(context, dealer).is_none()
+            && self.client_limits.is_admitted(context, pair, request.deadline_ms)
+            && self.presence.as_ref().is_none_or(|presence| presence.is_connected(context, dealer))
+            && is_valid_request(&context.market, &request);
+        if !is_admitted {
+            if decline_budgets.try_spend_tokens(now_ms, (relay, sender), DECLINE_BUDGET, 1) {
+                send_content(
+                    context,
+                    pair,
+                    PriceContent::Answer { tag_digest, request_id, offer: None },
+                    [relay],
+                );
+            }
+            return;
+        }
+        self.client_limits.record_unfilled_request(context, pair);
+        let order_alias =
+            OrderAlias::from_tag_digest(&context.accounts[dealer].keys.viewing_key, sender, tag_digest);
+        let lines =
+            request.lines.iter().cloned().map(|(side, RequestLine { instrument, quantity, accrued })| {
+                RequestedLine { instrument, side, quantity, accrued }
+            });
+        let event = QuoteRequest {
+            request_id,
+            order_alias,
+            client,
+            reference: request.reference.clone(),
+            lines: lines.collect(),
+            settlement_date: request.settlement_date,
+            is_price_request: true,
+        };
+        context.emit_event(dealer, EventKind::Request(event), None);
+        let (removal_ms, offer) =
+            (request.deadline_ms + EXPIRY_TOLERANCE_MS, PriceOffer { prices: Vec::new(), expiry_ms: 0 });
+        removals.insert((removal_ms, request_id));
+        request_ids.entry(pair).or_default().insert(tag_digest, request_id);
+        requests.insert(
+            request_id,
+            ReceivedRequest {
+                pair,
+                request,
+                order_alias,
+                relays: [relay].into(),
+                state: None,
+                offer,
+                is_accepted: false,
+                removal_ms,
+            },
+        );
+    }
+
+    /// Quotes for the new attempt `digest` at the price that it accepts. Returns `false` if it accepts no valid price.
+    pub(super) fn quote_accepted_price(
+        &mut self,
+        context: &mut Context,
+        digest: Digest,
+        dealer: AccountIndex,
+    ) -> bool {
+        let open = self.requests.get_mut(&digest).expect("the request is open");
+        let Some(request_id) = self.prices.find_price(dealer, &open.request) else { return false };
+        let received = self.prices.requests.get_mut(&request_id).expect("the price was just found");
+        let PriceOffer { prices, expiry_ms } = received.offer.clone();
+        let lifetime_ms = expiry_ms.saturating_sub(context.estimate_ledger_time_ms());
+        if lifetime_ms < ACCEPTANCE_MARGIN_MS / 2 {
+            return false;
+        }
+        open.has_short_lifetime |= lifetime_ms < MIN_EXPIRY_MARGIN_MS;
+        let is_repeated = std::mem::replace(&mut received.is_accepted, true);
+        if is_repeated {
+            self.client_limits.record_unfilled_request(context, received.pair);
+        }
+        self.find_answer(&digest, dealer).expect("the answer is open").price_request_id = Some(request_id);
+        if self
+            .answer_request(
+                context,
+                dealer,
+                digest,
+                Some(QuoteCall { prices, lifetime_ms: Some(lifetime_ms) }),
+            )
+            .is_err()
+        {
+            self.decline_request(context, &digest, dealer, DeclineReason::SizeLimit);
+        }
+        // The quote for an earlier attempt could still trade, so only the first attempt's decline is final.
+        if let (Some(state @ QuoteState::Declined(_)), false) = (self.get_state(&digest, dealer), is_repeated)
+        {
+            self.prices.finish_price(context, request_id, state);
+        }
+        true
+    }
+
+    /// Returns whether `request` may be answered. The first attempt that accepts a price was counted with its price
+    /// request, and no attempt that accepts one needs the dealer's program.
+    pub(super) fn is_request_admitted(
+        &self,
+        context: &Context,
+        dealer: AccountIndex,
+        request: &Request,
+    ) -> bool {
+        let pair = (dealer, request.authorization.body.client);
+        match self.prices.find_price(dealer, request).map(|id| self.prices.requests[&id].is_accepted) {
+            Some(false) => !self.client_limits.is_excluded(context.now_ms, pair),
+            Some(true) => self.client_limits.is_admitted(context, pair, request.authorization.body.expiry_ms),
+            None => {
+                self.client_limits.is_admitted(context, pair, request.authorization.body.expiry_ms)
+                    && self.presence.as_ref().is_none_or(|presence| presence.is_connected(context, dealer))
+            }
+        }
+    }
+}

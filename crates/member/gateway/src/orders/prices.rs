@@ -1,0 +1,324 @@
+//! A client's price requests. They are not logged, since only the order that accepts a price commits the client.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_market::{
+    ACCEPTANCE_MARGIN_MS, MAX_PRICE_LIFETIME_MS, MemberId, PriceContent, PriceMessage, PriceOffer,
+    PriceRequest, RequestLine, find_pair_id, messages::ToVenue,
+};
+use vireo_protocol::{Signed, VenueId, hash_order_tag, limits::VENUE_COMMITTEE_SIZE};
+
+use super::{Orders, compute_nullifier, terms::list_open_dealers};
+use crate::{
+    accounts::AccountIndex,
+    api::{ApiError, ErrorCode, NewOrder, PriceAnswer, PriceReport, Reply, create_acceptance_conflict},
+    context::{CallResult, Caller, Context, create_argument_error},
+    identity::{check_repetition, compute_fingerprint},
+    reads::Reads,
+    venues::DecisionNode,
+};
+
+const MAX_REQUESTS: usize = 65_536;
+const MAX_MEMBER_REQUESTS: usize = 1_024;
+const MAX_CALLERS_PER_REQUEST: usize = 16;
+/// How long a request is kept after its last answer.
+const RETENTION_MS: u64 = MAX_PRICE_LIFETIME_MS + 10_000;
+/// The relays that a request tries within the quote timeout: three members of one venue, which include a correct
+/// one, and then a member of the next venue.
+const RELAY_COUNT: usize = 4;
+
+/// The client, and the tag digest of the order.
+type RequestKey = (AccountIndex, Digest);
+
+struct AskedDealer {
+    account: PublicKey,
+    /// The venue that relayed the answer, and the offer unless the dealer declined.
+    answer: Option<(VenueId, Option<PriceOffer>)>,
+}
+
+struct OwnRequest {
+    order: NewOrder,
+    request: PriceRequest,
+    dealers: BTreeMap<MemberId, AskedDealer>,
+    /// The nodes that have not been tried, last first. `None` once the request takes no further answer.
+    relays: Option<Vec<DecisionNode>>,
+    callers: BTreeSet<Caller>,
+    /// The request's entry in the timers.
+    due_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct PriceRequests {
+    requests: BTreeMap<RequestKey, OwnRequest>,
+    timers: BTreeSet<(u64, RequestKey)>,
+}
+
+fn compute_key(context: &Context, account: AccountIndex, order_id: &str) -> RequestKey {
+    (account, hash_order_tag(&context.accounts[account].keys.viewing_key.derive_order_tag(order_id)))
+}
+
+fn list_relays(context: &mut Context, account: AccountIndex) -> Vec<DecisionNode> {
+    let mut venues = context.venues.rank_venues(&context.accounts[account].keys.get_account());
+    venues.retain(|venue| context.is_venue_trusted(account, *venue));
+    let coordinators = context.venues.select_coordinators(context.now_ms, venues, 2);
+    let select_relay = |offset| {
+        let node = if offset + 1 < RELAY_COUNT { coordinators.first() } else { coordinators.last() }?;
+        Some(DecisionNode { venue: node.venue, index: (node.index + offset) % VENUE_COMMITTEE_SIZE })
+    };
+    (0..RELAY_COUNT).rev().filter_map(select_relay).collect()
+}
+
+fn compute_validity_ms(context: &Context, offer: &PriceOffer) -> u64 {
+    let remaining_ms =
+        offer.expiry_ms.saturating_sub(context.estimate_ledger_time_ms() + ACCEPTANCE_MARGIN_MS);
+    remaining_ms.min(MAX_PRICE_LIFETIME_MS)
+}
+
+impl OwnRequest {
+    /// `order` must be valid.
+    fn new(context: &mut Context, (account, tag_digest): RequestKey, order: NewOrder) -> Self {
+        let (relays, market) = (list_relays(context, account), &context.market);
+        let lines = order.lines.iter().map(|line| {
+            let accrued = (market.get_instrument(&line.instrument))
+                .and_then(|instrument| instrument.compute_accrued(line.quantity, market.settlement_date).ok())
+                .expect("the line is valid");
+            (line.side, RequestLine { instrument: line.instrument.clone(), quantity: line.quantity, accrued })
+        });
+        let request = PriceRequest {
+            tag_digest,
+            reference: order.reference.clone(),
+            lines: lines.collect(),
+            settlement_date: market.settlement_date,
+            deadline_ms: context.estimate_ledger_time_ms() + market.quote_timeout_ms,
+        };
+        let dealers = list_open_dealers(market, &context.accounts[account].keys.get_account(), &order)
+            .filter_map(|account| {
+                Some((
+                    market.get_member_by_account(&account)?.id.clone(),
+                    AskedDealer { account, answer: None },
+                ))
+            })
+            .collect();
+        Self {
+            order,
+            request,
+            dealers,
+            relays: Some(relays),
+            callers: BTreeSet::new(),
+            due_ms: context.now_ms,
+        }
+    }
+
+    fn create_message(&self, sender: PublicKey, recipient: PublicKey) -> PriceMessage {
+        PriceMessage { sender, recipient, content: PriceContent::Request(self.request.clone()) }
+    }
+
+    fn list_unanswered_dealers(&self) -> impl Iterator<Item = PublicKey> {
+        self.dealers.values().filter(|dealer| dealer.answer.is_none()).map(|dealer| dealer.account)
+    }
+
+    fn find_offer(&self, dealer: &MemberId) -> Option<(VenueId, &PriceOffer)> {
+        let (venue, offer) = self.dealers.get(dealer)?.answer.as_ref()?;
+        Some((*venue, offer.as_ref()?))
+    }
+
+    /// An order id can be asked for again once it is forgotten, so an acceptance names the terms that its sender saw.
+    fn compute_quote_id(&self, offer: &PriceOffer) -> Digest {
+        hash("vireo/price-quote-id", &(&self.request, offer))
+    }
+
+    fn create_dated_order(&self) -> NewOrder {
+        NewOrder {
+            settlement_date: Some(self.request.settlement_date),
+            received_unix_ms: None,
+            ..self.order.clone()
+        }
+    }
+
+    fn create_reply(&self, context: &Context) -> Reply {
+        let convert_answer = |dealer: &AskedDealer| match &dealer.answer {
+            None => PriceAnswer::Unanswered,
+            Some((_, None)) => PriceAnswer::Declined,
+            Some((_, Some(offer))) => PriceAnswer::Quoted {
+                quote_id: self.compute_quote_id(offer),
+                prices: offer.prices.clone(),
+                valid_for_ms: compute_validity_ms(context, offer),
+            },
+        };
+        let answers = self.dealers.iter().map(|(id, dealer)| (id.clone(), convert_answer(dealer))).collect();
+        Reply::Prices(PriceReport { order: self.create_dated_order(), answers })
+    }
+}
+
+impl PriceRequests {
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.timers.first().map(|(due_ms, _)| *due_ms)
+    }
+
+    /// Sends each due request through its next relay, completes it, or forgets it.
+    pub fn advance(&mut self, context: &mut Context) {
+        while let Some(&(_, key)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= context.now_ms) {
+            self.timers.pop_first();
+            let own = self.requests.get_mut(&key).expect("a timer belongs to a request");
+            let Some(relay) = own.relays.as_mut().map(Vec::pop) else {
+                self.requests.remove(&key);
+                continue;
+            };
+            if let Some(relay) = relay.filter(|_| own.list_unanswered_dealers().next().is_some()) {
+                let (keys, configuration) = (&context.accounts[key.0].keys, &context.configuration);
+                let node = configuration.venues[usize::from(relay.venue)].decision_nodes[relay.index];
+                for dealer in own.list_unanswered_dealers() {
+                    let message = own.create_message(keys.get_account(), dealer);
+                    let message = message.into_signed(configuration.get_network_id(), &keys.signing_key);
+                    context.effects.outbox.send(node, &ToVenue::Price(message));
+                }
+                own.due_ms = context.now_ms + context.market.quote_timeout_ms.div_ceil(RELAY_COUNT as u64);
+            } else {
+                for caller in std::mem::take(&mut own.callers) {
+                    context.send_reply(caller, Ok(own.create_reply(context)));
+                }
+                (own.relays, own.due_ms) = (None, context.now_ms + RETENTION_MS);
+            }
+            self.timers.insert((own.due_ms, key));
+        }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        relay: DecisionNode,
+        account: AccountIndex,
+        message: Signed<PriceMessage>,
+    ) {
+        let (Signed { body, signature }, network_id) = (message, context.configuration.get_network_id());
+        let PriceContent::Answer { tag_digest, request_id, offer } = &body.content else { return };
+        let key = (account, *tag_digest);
+        let Some(own) = self.requests.get_mut(&key).filter(|own| own.relays.is_some()) else { return };
+        let expected_id = own.create_message(body.recipient, body.sender).compute_digest(network_id);
+        let Some(dealer) =
+            own.dealers.values_mut().find(|dealer| dealer.account == body.sender && dealer.answer.is_none())
+        else {
+            return;
+        };
+        if *request_id != expected_id
+            || body.sender.verify(&body.compute_digest(network_id), &signature).is_err()
+        {
+            return;
+        }
+        let is_valid =
+            |offer: &PriceOffer| offer.prices.len() == own.request.lines.len() && !offer.prices.contains(&0);
+        dealer.answer = Some((relay.venue, offer.clone().filter(is_valid)));
+        if own.list_unanswered_dealers().next().is_none() {
+            self.timers.remove(&(std::mem::replace(&mut own.due_ms, context.now_ms), key));
+            self.timers.insert((own.due_ms, key));
+        }
+    }
+
+    pub fn get_prices(&self, context: &Context, account: AccountIndex, order_id: &str) -> CallResult {
+        let own = (self.requests.get(&compute_key(context, account, order_id)))
+            .ok_or_else(|| ApiError::new(ErrorCode::NotFound, "order_id has no recent price request"))?;
+        Ok(Some(own.create_reply(context)))
+    }
+
+    /// Returns the venue and the expiry of the unexpired offer that `order` accepts, if there is one.
+    pub(super) fn find_accepted_offer(
+        &self,
+        context: &Context,
+        account: AccountIndex,
+        order: &NewOrder,
+    ) -> Option<(VenueId, u64)> {
+        let ([dealer], false) = (&order.dealers[..], self.requests.is_empty()) else { return None };
+        let (venue, offer) =
+            self.requests.get(&compute_key(context, account, &order.order_id))?.find_offer(dealer)?;
+        (offer.expiry_ms >= context.estimate_ledger_time_ms() + ACCEPTANCE_MARGIN_MS / 2)
+            .then_some((venue, offer.expiry_ms))
+    }
+}
+
+impl Orders {
+    /// Replies once every dealer has answered, or at the quote timeout.
+    pub fn request_prices(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        account: AccountIndex,
+        order: NewOrder,
+    ) -> CallResult {
+        let key = compute_key(context, account, &order.order_id);
+        if !self.price_requests.requests.contains_key(&key) {
+            if order
+                .lines
+                .iter()
+                .any(|line| line.limit_price.is_some() || find_pair_id(&line.instrument).is_some())
+            {
+                return Err(create_argument_error(
+                    "a price request takes neither limit_price nor terms_amount",
+                ));
+            }
+            if self.check_order(context, account, &order)? != Some(Reply::OrderChecked { is_new: true }) {
+                return Err(ApiError::new(
+                    ErrorCode::Conflict,
+                    format!("order_id {:?} already has an order", order.order_id),
+                ));
+            }
+            let PriceRequests { requests, timers } = &mut self.price_requests;
+            let member_request_count =
+                requests.range((account, Digest([0; 32]))..(account + 1, Digest([0; 32]))).count();
+            if requests.len() >= MAX_REQUESTS || member_request_count >= MAX_MEMBER_REQUESTS {
+                return Err(ApiError::new(ErrorCode::Overloaded, "there are too many recent price requests"));
+            }
+            requests.insert(key, OwnRequest::new(context, key, order.clone()));
+            timers.insert((context.now_ms, key));
+        }
+        let own = self.price_requests.requests.get_mut(&key).expect("the request was found or inserted");
+        check_repetition(&order, Some(compute_fingerprint(&own.order)), None)?;
+        if own.relays.is_none() {
+            return Ok(Some(own.create_reply(context)));
+        }
+        if own.callers.len() >= MAX_CALLERS_PER_REQUEST {
+            return Err(ApiError::new(ErrorCode::Overloaded, "too many calls wait for this price request"));
+        }
+        own.callers.insert(caller);
+        Ok(None)
+    }
+
+    /// Every acceptance of one request has the same order id, so the ledger lets at most one trade.
+    pub fn accept_price(
+        &mut self,
+        context: &mut Context,
+        reads: &mut Reads,
+        caller: Caller,
+        account: AccountIndex,
+        order_id: String,
+        (dealer, quote_id): (MemberId, Digest),
+    ) -> CallResult {
+        let Some(own) = self.price_requests.requests.get(&compute_key(context, account, &order_id)) else {
+            let open = self.orders.get(&compute_nullifier(context, account, &order_id));
+            if open.is_some_and(|open| open.stored.order.dealers != [dealer]) {
+                return Err(create_acceptance_conflict(&order_id));
+            }
+            return self.get_order(context, reads, caller, account, order_id);
+        };
+        let (_, offer) = (own.find_offer(&dealer)).ok_or_else(|| {
+            ApiError::new(ErrorCode::Refused, format!("dealer {dealer} has given no price"))
+        })?;
+        if quote_id != own.compute_quote_id(offer) {
+            return Err(ApiError::new(
+                ErrorCode::Conflict,
+                format!("quote_id is not that of dealer {dealer}"),
+            ));
+        }
+        let mut order = NewOrder { dealers: vec![dealer.clone()], ..own.create_dated_order() };
+        order.lines.iter_mut().zip(&offer.prices).for_each(|(line, price)| line.limit_price = Some(*price));
+        if compute_validity_ms(context, offer) == 0
+            && self.check_order(context, account, &order)? == Some(Reply::OrderChecked { is_new: true })
+        {
+            return Err(ApiError::new(
+                ErrorCode::Refused,
+                format!("the price of dealer {dealer} has expired"),
+            ));
+        }
+        self.submit_order(context, reads, caller, account, order)
+    }
+}

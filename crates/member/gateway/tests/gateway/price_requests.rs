@@ -1,0 +1,149 @@
+//! Asking for prices, and accepting one or none.
+
+use vireo_crypto::Digest;
+use vireo_gateway::api::*;
+use vireo_market::{PriceContent, messages::ToMember};
+use vireo_protocol::{Mode, wire::Envelope};
+use vireo_prover::testing::BOND_ID;
+
+use crate::fixture::*;
+
+fn request_prices(fixture: &mut Fixture, order_id: &str) -> Vec<PriceAnswer> {
+    let order = create_order(order_id, MILLION, Mode::Proven);
+    match fixture.send_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order }) {
+        Ok(Reply::Prices(report)) => report.answers.into_iter().map(|(_, answer)| answer).collect(),
+        reply => panic!("unexpected reply {reply:?}"),
+    }
+}
+
+fn count_quotes(answers: &[PriceAnswer]) -> usize {
+    answers.iter().filter(|answer| matches!(answer, PriceAnswer::Quoted { valid_for_ms: 1.., .. })).count()
+}
+
+fn accept_price(fixture: &mut Fixture, order_id: &str, dealer: &str) -> Result<(), ErrorCode> {
+    let index = DEALERS.iter().position(|other| *other == dealer).unwrap();
+    let quote_id = match fixture
+        .send_call(CLIENT, Call::GetPrices { member: parse_member(CLIENT), order_id: order_id.to_owned() })
+    {
+        Ok(Reply::Prices(report)) if let PriceAnswer::Quoted { quote_id, .. } = report.answers[index].1 => {
+            quote_id
+        }
+        _ => Digest([0; 32]),
+    };
+    let call = Call::AcceptPrice {
+        quote_id,
+        member: parse_member(CLIENT),
+        order_id: order_id.to_owned(),
+        dealer: parse_member(dealer),
+    };
+    fixture.send_call(CLIENT, call).map(drop).map_err(|error| error.code)
+}
+
+#[test]
+fn trade_once_at_the_accepted_price_without_asking_the_dealer_again() {
+    let mut fixture = Fixture::new_funded(1);
+    assert_eq!(count_quotes(&request_prices(&mut fixture, "a")), 2);
+    fixture.prices.clear();
+    fixture.run_for(3_500);
+    assert_eq!(fixture.count_trades(), 0);
+
+    assert_eq!(accept_price(&mut fixture, "a", DEALERS[0]), Ok(()));
+    assert_eq!(accept_price(&mut fixture, "a", DEALERS[1]), Err(ErrorCode::Conflict));
+    let trade = fixture.wait_for_settlement("a", DEALERS[0]);
+    assert_eq!(Ok(trade.lines[0].price), fixture.get_bond().parse_price("99.75"));
+    let quote = fixture.auctions[0].1.responses[0].as_quote().unwrap();
+    assert!(quote.authorization.body.expiry_ms < trade.accepted.ledger_time_ms + 2_000);
+
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    assert_eq!(accept_price(&mut fixture, "a", DEALERS[0]), Ok(()));
+    fixture.run_for(10_000);
+    assert_eq!(fixture.count_trades(), 1);
+    assert_eq!(
+        DEALERS.map(|dealer| fixture.list_quote_states(dealer)),
+        [[QuoteState::Matched], [QuoteState::Expired]]
+    );
+}
+
+#[test]
+fn show_the_same_prices_at_the_same_time_whatever_the_dealer_holds() {
+    let [small, large] = [1, 10 * MILLION].map(|holding| {
+        let mut fixture = Fixture::new(2);
+        fixture.deposit_notes(DEALERS[0], BOND_ID, &[holding]);
+        fixture.run_for(1_000);
+        let answers = ["a", "b"].map(|order_id| request_prices(&mut fixture, order_id)).concat();
+        let time_ms = fixture.simulation.get_time_ms();
+        assert_eq!(fixture.get_balance(DEALERS[0], BOND_ID), [holding, 0, 0, 0]);
+        (answers, time_ms)
+    });
+    assert_eq!(count_quotes(&small.0), 4);
+    assert_eq!(small, large);
+}
+
+#[test]
+fn release_the_dealer_when_its_price_expires() {
+    let mut fixture = Fixture::new_funded(3);
+    request_prices(&mut fixture, "a");
+    fixture.prices.clear();
+    fixture.run_for(5_000);
+    assert_eq!(count_quotes(&request_prices(&mut fixture, "a")), 0);
+    assert_eq!(accept_price(&mut fixture, "a", DEALERS[0]), Err(ErrorCode::Refused));
+
+    // An ordinary order with the same id omits the client's own check of the expiry.
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_state("a", OrderStatus::is_final);
+    assert_eq!(fixture.count_trades(), 0);
+}
+
+#[test]
+fn apply_a_price_to_no_other_quantity_or_order() {
+    let mut fixture = Fixture::new_funded(4);
+    request_prices(&mut fixture, "a");
+    fixture.prices.clear();
+    for (order_id, quantity) in [("a", 2 * MILLION), ("b", MILLION)] {
+        fixture.submit_order(&create_order(order_id, quantity, Mode::Proven)).unwrap();
+    }
+    fixture.run_for(6_000);
+    assert_eq!(fixture.count_trades(), 0);
+}
+
+#[test]
+fn apply_the_kill_switch_and_the_limit_on_unfilled_requests_to_prices() {
+    let mut fixture = Fixture::new_funded(5);
+    let limits = DealerLimits { max_client_unfilled_requests: 2, ..DealerLimits::default() };
+    fixture
+        .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
+        .unwrap();
+    assert_eq!(["a", "b"].map(|order_id| count_quotes(&request_prices(&mut fixture, order_id))), [2, 2]);
+    fixture
+        .send_call(DEALERS[0], Call::SetKillSwitch { member: parse_member(DEALERS[0]), is_on: true })
+        .unwrap();
+    assert_eq!(request_prices(&mut fixture, "c"), [PriceAnswer::Declined, PriceAnswer::Declined]);
+
+    accept_price(&mut fixture, "b", DEALERS[1]).unwrap();
+    fixture.wait_for_settlement("b", DEALERS[1]);
+    accept_price(&mut fixture, "a", DEALERS[0]).unwrap();
+    fixture.wait_for_state("a", OrderStatus::is_final);
+    assert_eq!(fixture.count_trades(), 1);
+}
+
+#[test]
+fn obtain_the_signed_prices_although_two_relays_alter_them() {
+    let mut fixture = Fixture::new_funded(6);
+    let mut faulty_relays = std::collections::BTreeSet::new();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        if let Ok(ToMember::Price(mut message)) = envelope.decode()
+            && let PriceContent::Answer { offer: Some(offer), .. } = &mut message.body.content
+            && (faulty_relays.len() < 2 || faulty_relays.contains(sender))
+        {
+            faulty_relays.insert(*sender);
+            offer.prices[0] += 1;
+            *envelope = Envelope::new(envelope.peer, &ToMember::Price(message));
+        }
+        true
+    });
+    for (answer, price) in request_prices(&mut fixture, "a").iter().zip(["99.75", "99.5"]) {
+        let expected = [fixture.get_bond().parse_price(price).unwrap()];
+        assert!(matches!(answer, PriceAnswer::Quoted { prices, .. } if *prices == expected));
+    }
+}
