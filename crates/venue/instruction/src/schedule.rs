@@ -101,6 +101,10 @@ impl Schedule {
         self.remove_turn(id);
     }
 
+    pub fn get_owner(&self, id: BatchId) -> Option<usize> {
+        self.turns.get(&id).map(|turn| turn.owner)
+    }
+
     pub fn list_own_batches(&self) -> BTreeSet<BatchId> {
         self.own_turns.iter().map(|(_, id)| *id).collect()
     }

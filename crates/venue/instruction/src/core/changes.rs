@@ -75,7 +75,7 @@ impl InstructionCore {
             self.backlog.insert_batch(now_ms, sender, batch, byte_count);
         }
         self.handle_backlog_events(now_ms);
-        self.retry_parked_proposals(now_ms, outbox);
+        self.retry_parked_proposals(outbox);
     }
 
     /// Switches to the share of the current group key, unless this member has it or has no use for it.

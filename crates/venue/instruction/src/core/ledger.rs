@@ -116,7 +116,7 @@ impl InstructionCore {
         self.coordinator.close_session(batch_digest);
         self.parked_proposals
             .iter_mut()
-            .for_each(|parked| parked.retain(|(digest, _)| digest != batch_digest));
+            .for_each(|parked| parked.retain(|received| received.batch_digest != *batch_digest));
         if let Some(execution) = self.proposals.add_execution(*batch_digest, refusals) {
             self.apply_execution(now_ms, execution);
         }

@@ -22,13 +22,12 @@ use vireo_protocol::{
 use vireo_prover::{DefenceResult, Defender, Rotation};
 use vireo_runtime::{Budget, Budgets, Core, Effects, Input, Priority};
 
-use self::changes::KeyShareSource;
+use self::{changes::KeyShareSource, peers::ReceivedProposal};
 use crate::{
     KeyShare,
     backlog::{Backlog, BacklogEvent, BatchId},
     capacity::Capacity,
     liveness::Liveness,
-    messages::Proposal,
     proposals::Proposals,
     schedule::{Schedule, Time},
     signing::{Coordinator, NoncePool},
@@ -82,7 +81,7 @@ pub struct InstructionCore {
     schedule: Schedule,
     proposals: Proposals,
     /// Each peer's proposals that name a trade whose batch has not arrived yet.
-    parked_proposals: [VecDeque<(Digest, Proposal)>; VENUE_COMMITTEE_SIZE],
+    parked_proposals: [VecDeque<ReceivedProposal>; VENUE_COMMITTEE_SIZE],
     nonce_pool: NoncePool,
     coordinator: Coordinator,
     submitter: Submitter,
@@ -185,7 +184,7 @@ impl InstructionCore {
                 if let Some(batch) = self.admit_batch(envelope) {
                     self.backlog.insert_batch(now_ms, envelope.peer, batch, envelope.payload.len());
                     self.handle_backlog_events(now_ms);
-                    self.retry_parked_proposals(now_ms, &mut effects.outbox);
+                    self.retry_parked_proposals(&mut effects.outbox);
                 }
             }
             Channel::CertificateRequest if self.venue.decision_nodes.contains(&envelope.peer) => {

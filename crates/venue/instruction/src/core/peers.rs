@@ -11,9 +11,17 @@ use super::InstructionCore;
 use crate::{
     messages::{PeerMessage, Proposal},
     proposals::push_bounded,
+    schedule::Time,
 };
 
 const MAX_PARKED_PROPOSALS_PER_PEER: usize = 16;
+
+pub(super) struct ReceivedProposal {
+    pub batch_digest: Digest,
+    proposal: Proposal,
+    /// The proposer's turn counts from this time, even if the certified batch arrives later.
+    arrival_time: Time,
+}
 
 impl InstructionCore {
     pub(super) fn advance_liveness(&mut self, now_ms: u64, outbox: &mut Outbox) {
@@ -65,7 +73,9 @@ impl InstructionCore {
                 if let Some(batch_digest) =
                     self.register_proposal(now_ms, peer_index, proposal.revisions, &proposal.summaries)
                 {
-                    self.answer_proposal(now_ms, peer_index, batch_digest, proposal, outbox);
+                    let arrival_time = self.get_time(now_ms);
+                    let received = ReceivedProposal { batch_digest, proposal, arrival_time };
+                    self.answer_proposal(peer_index, received, outbox);
                 }
             }
             PeerMessage::Share { batch_digest, commitment, share } => {
@@ -78,10 +88,10 @@ impl InstructionCore {
         }
     }
 
-    pub(super) fn retry_parked_proposals(&mut self, now_ms: u64, outbox: &mut Outbox) {
+    pub(super) fn retry_parked_proposals(&mut self, outbox: &mut Outbox) {
         for peer_index in 0..VENUE_COMMITTEE_SIZE {
-            for (batch_digest, proposal) in std::mem::take(&mut self.parked_proposals[peer_index]) {
-                self.answer_proposal(now_ms, peer_index, batch_digest, proposal, outbox);
+            for received in std::mem::take(&mut self.parked_proposals[peer_index]) {
+                self.answer_proposal(peer_index, received, outbox);
             }
         }
     }
@@ -104,24 +114,23 @@ impl InstructionCore {
     }
 
     /// Counts the proposal's claims as in flight, and gives `proposer` time for the ledger to execute it.
-    pub(super) fn extend_turns(&mut self, now_ms: u64, proposer: usize, summaries: &[InstructionSummary]) {
+    pub(super) fn extend_turns(
+        &mut self,
+        proposal_time: Time,
+        proposer: usize,
+        summaries: &[InstructionSummary],
+    ) {
         for id in self.backlog.record_proposal(summaries) {
-            self.schedule.record_proposal(self.get_time(now_ms), id, proposer);
+            self.schedule.record_proposal(proposal_time, id, proposer);
         }
     }
 
     /// Signs if this member is among the signers, and has verified every instruction against a certified decision.
-    fn answer_proposal(
-        &mut self,
-        now_ms: u64,
-        peer_index: usize,
-        batch_digest: Digest,
-        proposal: Proposal,
-        outbox: &mut Outbox,
-    ) {
-        let Proposal { revisions, summaries, signers } = &proposal;
+    fn answer_proposal(&mut self, peer_index: usize, received: ReceivedProposal, outbox: &mut Outbox) {
+        let ReceivedProposal { batch_digest, arrival_time, .. } = received;
+        let Proposal { revisions, summaries, signers } = &received.proposal;
         if self.backlog.has_trades(summaries) {
-            self.extend_turns(now_ms, peer_index, summaries);
+            self.extend_turns(arrival_time, peer_index, summaries);
             let Some(&(_, commitment)) =
                 signers.iter().find(|(index, _)| usize::from(*index) == self.member_index)
             else {
@@ -138,10 +147,6 @@ impl InstructionCore {
                 return outbox.send(self.venue.instruction_nodes[peer_index], &message);
             }
         }
-        push_bounded(
-            &mut self.parked_proposals[peer_index],
-            (batch_digest, proposal),
-            MAX_PARKED_PROPOSALS_PER_PEER,
-        );
+        push_bounded(&mut self.parked_proposals[peer_index], received, MAX_PARKED_PROPOSALS_PER_PEER);
     }
 }

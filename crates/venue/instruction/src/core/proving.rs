@@ -14,7 +14,7 @@ impl InstructionCore {
     pub(super) fn advance_proving(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
         let steps = self.submitter.advance(now_ms);
         self.run_steps(now_ms, steps, &mut effects.outbox);
-        self.end_overdue_turns(now_ms);
+        self.end_overdue_turns(now_ms, &mut effects.outbox);
         while !self.submitter.is_proving() && self.schedule.get_ready_batch().is_some() {
             self.propose_batch(now_ms, effects);
         }
@@ -54,7 +54,7 @@ impl InstructionCore {
         }
     }
 
-    fn end_overdue_turns(&mut self, now_ms: u64) {
+    fn end_overdue_turns(&mut self, now_ms: u64, outbox: &mut Outbox) {
         let ledger_time_ms = self.get_certified_time_ms();
         let is_expired = |id| self.backlog.is_expired(now_ms, ledger_time_ms, id);
         let (overdue, needs_header) = self.schedule.list_overdue_batches(now_ms, ledger_time_ms, is_expired);
@@ -67,11 +67,21 @@ impl InstructionCore {
                 self.backlog.clear_drafts(id);
                 self.metrics.turn_timeout_count += 1;
                 self.schedule.time_out_turn(self.get_time(now_ms), id);
+                self.forward_batch_to_owner(id, outbox);
             } else {
                 self.schedule.discard_batch(id);
             }
         }
         self.handle_backlog_events(now_ms);
+    }
+
+    /// A faulty coordinator may have withheld batch `id` from the member that now has the turn.
+    fn forward_batch_to_owner(&self, id: BatchId, outbox: &mut Outbox) {
+        if let Some(owner) = self.schedule.get_owner(id).filter(|owner| *owner != self.member_index)
+            && let Some(batch) = self.backlog.get_batch(id)
+        {
+            outbox.send(self.venue.instruction_nodes[owner], batch);
+        }
     }
 
     /// Merges ready batches, oldest first, and starts their proof and their signature.
@@ -103,7 +113,7 @@ impl InstructionCore {
             return;
         };
         tracing::debug!(%batch_digest, instruction_count = summaries.len(), source_count = selection.sources.len(), "proposing");
-        self.extend_turns(now_ms, self.member_index, &summaries);
+        self.extend_turns(self.get_time(now_ms), self.member_index, &summaries);
         self.coordinator.open_session(batch_digest, draft.revisions, summaries);
         let prove = self.submitter.start_batch(now_ms, batch_digest, draft, selection.sources);
         effects.spawn_job(Priority::Normal, move || Completion::Proof(prove()));

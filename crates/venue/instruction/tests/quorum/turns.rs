@@ -1,6 +1,8 @@
 use vireo_crypto::hash;
 use vireo_instruction::messages::PeerMessage;
-use vireo_protocol::{Parameters, Side, limits::MAX_INSTRUCTIONS_PER_BATCH, rpc::LedgerRequest};
+use vireo_protocol::{
+    Parameters, Side, limits::MAX_INSTRUCTIONS_PER_BATCH, rpc::LedgerRequest, wire::Channel,
+};
 use vireo_prover::testing::BOND_ID;
 
 use crate::fixture::{Quorum, list_turns};
@@ -183,6 +185,48 @@ fn settle_a_batch_that_only_the_last_member_in_line_received() {
     let batch = quorum.create_batch(1);
     quorum.send_batch_to("decision-0-0", &batch, [list_turns(&batch)[6]]);
     quorum.wait_for_trades(1_000, (1, 0));
+}
+
+fn drop_submissions_and_batches(quorum: &mut Quorum, faulty_index: usize) {
+    quorum.set_filter(move |index, envelope| {
+        let is_submission = matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)));
+        index != faulty_index || !(is_submission || envelope.channel == Channel::ToInstruction)
+    });
+}
+
+#[test]
+fn forward_a_batch_to_the_next_owner_when_a_turn_times_out() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let batch = quorum.create_batch(1);
+    let turns = list_turns(&batch);
+    let faulty_index = turns[0];
+    drop_submissions_and_batches(&mut quorum, faulty_index);
+    let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
+    let other_batch = batches.find(|batch| list_turns(batch)[0] != faulty_index).unwrap();
+
+    quorum.send_batch_to("decision-0-0", &batch, (0..7).filter(|index| *index != turns[1]));
+    quorum.simulation.run_for(1_000);
+    // Other work makes the next owner send heartbeats, so it is not skipped as absent.
+    quorum.send_batch(&other_batch);
+
+    quorum.wait_for_trades(1_200, (2, 0));
+    assert_eq!(quorum.list_provers().last(), Some(&(turns[1], 1)));
+}
+
+#[test]
+fn count_a_turn_from_a_proposal_that_arrived_before_its_batch() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let batch = quorum.create_batch(1);
+    let turns = list_turns(&batch);
+    let faulty_index = turns[0];
+    drop_submissions_and_batches(&mut quorum, faulty_index);
+
+    quorum.send_batch_to("decision-0-0", &batch, (0..7).filter(|index| *index != turns[1]));
+    quorum.simulation.run_for(1_200);
+    quorum.send_batch(&batch);
+
+    quorum.wait_for_trades(1_000, (1, 0));
+    assert_eq!(quorum.list_provers(), [(turns[1], 1)]);
 }
 
 #[test]
