@@ -29,7 +29,7 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Request, Response, messages::ToVenue};
 use vireo_protocol::{Memo, VenueId};
 use vireo_runtime::Budgets;
-use vireo_wallet::Need;
+use vireo_wallet::{GroupId, Need};
 
 use crate::{
     accounts::{AccountIndex, Holder},
@@ -118,12 +118,16 @@ pub(crate) struct Dealers {
     quote_expiries: BTreeSet<(u64, Digest, AccountIndex)>,
     /// When each waiting quote stops waiting and shares notes.
     share_times: BTreeSet<(u64, Digest, AccountIndex)>,
+    /// The waiting quotes whose granted inputs are outputs of a pending split. `share_times` bounds their wait.
+    deferred_grants: Vec<(Digest, AccountIndex, Vec<GroupId>)>,
     /// The forged requests that each decision node may still send in the name of each client.
     forgery_budgets: Budgets<(PublicKey, PublicKey)>,
     exposures: Exposures,
     prices: prices::Prices,
     client_limits: ClientLimits,
     ended_requests: EndedRequests,
+    /// When every quote from before this gateway started has expired. It is 0 if no account had events by then.
+    recovery_end_ms: Option<u64>,
     /// Without it, every dealer counts as connected.
     pub presence: Option<Presence>,
 }

@@ -9,7 +9,7 @@ use vireo_protocol::{
     limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
 };
 
-use super::{Answer, Dealers, client_limits::Pair};
+use super::{Answer, Dealers, client_limits::Pair, requests::EXPIRY_TOLERANCE_MS};
 use crate::{
     accounts::{AccountIndex, Holder},
     api::{OrderAlias, QuoteState},
@@ -162,9 +162,18 @@ impl Dealers {
             let is_waiting = answer.state == Some(QuoteState::Waiting);
             self.release_notes(context, digest, dealer);
             if is_waiting {
-                self.finish_waiting(context, digest, dealer, QuoteState::Late);
+                self.finish_waiting(context, digest, dealer, self.select_late_state(digest));
             }
         }
+    }
+
+    /// Returns the state of an unsigned quote that has missed the auction.
+    ///
+    /// A quote from before a restart can still trade, so such a request stays `Sent` until its outcome is known.
+    pub(super) fn select_late_state(&self, digest: &Digest) -> QuoteState {
+        let may_be_signed =
+            self.recovery_end_ms.is_some_and(|end_ms| self.requests[digest].received_ms < end_ms);
+        if may_be_signed { QuoteState::Sent } else { QuoteState::Late }
     }
 
     /// Ends the quotes of `winner` for every attempt at the order that it has traded.
@@ -243,6 +252,15 @@ impl Dealers {
         if let Some(presence) = &mut self.presence {
             presence.record_ready(context.now_ms);
         }
+        self.recovery_end_ms.get_or_insert_with(|| {
+            let has_history =
+                context.accounts.iter().any(|account| account.get_wallet().get_event_count() > 0);
+            if has_history {
+                context.now_ms + context.get_order_lifetime_ms() + EXPIRY_TOLERANCE_MS
+            } else {
+                0
+            }
+        });
         let (now_ms, max_age_ms) = (context.now_ms, context.market.quote_timeout_ms + OUTCOME_GRACE_MS);
         while let Some((_, digest)) =
             self.arrivals.pop_front_if(|(time_ms, _)| *time_ms + max_age_ms <= now_ms)

@@ -91,6 +91,10 @@ impl Dealers {
                     ApiError::new(ErrorCode::Conflict, format!("request_id {digest} has another answer"))
                 });
         }
+        // A quote from before this gateway started has traded, so no state of a second answer would be true.
+        if answer.has_traded {
+            return Err(create_closed_error(&digest));
+        }
         let order_alias = answer.order_alias;
         let is_accepted_price = answer.price_request_id.is_some();
         let is_late =
@@ -108,8 +112,9 @@ impl Dealers {
             check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
         }
         if is_late {
+            let state = self.select_late_state(&digest);
             let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
-            (answer.state, answer.prices) = (Some(QuoteState::Late), prices);
+            (answer.state, answer.prices) = (Some(state), prices);
             return Ok(());
         }
         let limits = &context.accounts[dealer].controls.limits;
@@ -184,7 +189,14 @@ impl Dealers {
     }
 
     /// Lets each quote that has waited too long share notes, so that fragmentation never costs it the auction.
+    ///
+    /// It first sends the deferred quotes whose inputs are now on the ledger.
     pub fn share_overdue_notes(&mut self, context: &mut Context) {
+        for (digest, dealer, inputs) in std::mem::take(&mut self.deferred_grants) {
+            if self.get_state(&digest, dealer) == Some(QuoteState::Waiting) {
+                self.handle_grant(context, &digest, dealer, &inputs);
+            }
+        }
         while let Some(&(_, digest, dealer)) =
             self.share_times.first().filter(|(due_ms, ..)| *due_ms <= context.now_ms)
         {
@@ -192,6 +204,29 @@ impl Dealers {
             if self.get_state(&digest, dealer) == Some(QuoteState::Waiting) {
                 self.share_notes(context, &digest, dealer);
             }
+        }
+    }
+
+    /// Sends the waiting quote, or defers it if it follows a withdrawn quote and `inputs` are not on the ledger yet.
+    ///
+    /// One delayed split could otherwise cause two refusals, after which the order excludes the dealer.
+    pub fn handle_grant(
+        &mut self,
+        context: &mut Context,
+        digest: &Digest,
+        dealer: AccountIndex,
+        inputs: &[GroupId],
+    ) {
+        let Some(order_alias) = self.find_answer(digest, dealer).map(|answer| answer.order_alias) else {
+            return;
+        };
+        if !context.accounts[dealer].get_funds().are_on_ledger(inputs)
+            && (self.digests.list_digests(order_alias).into_iter())
+                .any(|other| self.find_answer(&other, dealer).is_some_and(|answer| answer.is_withdrawn))
+        {
+            self.deferred_grants.push((*digest, dealer, inputs.to_vec()));
+        } else {
+            self.send_quote(context, digest, dealer, inputs);
         }
     }
 
@@ -308,7 +343,7 @@ impl Dealers {
 fn create_closed_error(digest: &Digest) -> ApiError {
     ApiError::new(
         ErrorCode::NotFound,
-        format!("request_id {digest} is not open: it is unknown or has expired"),
+        format!("request_id {digest} is not open: it is unknown, has traded or has expired"),
     )
 }
 

@@ -277,7 +277,7 @@ impl GatewayCore {
                 match allocation {
                     Allocation::Granted { holder, inputs } => match holder {
                         Holder::Order(nullifier) => orders.start_attempt(context, nullifier, &inputs),
-                        Holder::Quote(digest) => dealers.send_quote(context, &digest, account, &inputs),
+                        Holder::Quote(digest) => dealers.handle_grant(context, &digest, account, &inputs),
                         Holder::Payment(nullifier) => payments.start_attempt(context, &nullifier, &inputs),
                     },
                     Allocation::Insufficient { holder } => match holder {

@@ -235,6 +235,21 @@ fn tell_both_parties_that_a_quote_was_late() {
 }
 
 #[test]
+fn report_a_late_quote_only_at_its_expiry_after_a_restart() {
+    let mut fixture = Fixture::with_instruction_nodes(9).fund_members();
+    fixture.prices.clear();
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+    // The fixture repeats its lost poll within this time.
+    fixture.run_for(5_000);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_state("a", |status| status.state != OrderState::Open);
+
+    assert_eq!(send_best_quote(&mut fixture), Reply::Quote(QuoteState::Sent));
+    fixture.run_for(12_000);
+    assert_eq!(fixture.list_quote_states(DEALERS[1]), [QuoteState::Late]);
+}
+
+#[test]
 fn report_a_signed_quote_that_never_reached_the_venue_as_late() {
     let mut fixture = Fixture::with_instruction_nodes(11).fund_members();
     let gateway = get_gateway(DEALERS[1]);
