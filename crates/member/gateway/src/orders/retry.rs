@@ -20,6 +20,8 @@ const MIN_DEALER_REFUSALS: usize = 2;
 /// Once less than this remains of an order's lifetime beyond the quote timeout, a dealer that has been refused twice
 /// is excluded, so that the other dealers' quotes still have time to trade.
 const MIN_REPEAT_MARGIN_MS: u64 = 6_000;
+/// If the other dealers give no trade, such a dealer is readmitted while this much remains beyond the quote timeout.
+const MIN_READMISSION_MARGIN_MS: u64 = 2_500;
 const MAX_INVALID_OUTCOMES: u32 = 3;
 /// How often an auction without a trade is repeated because its venue was disrupted.
 const MAX_DISRUPTED_RETRIES: u32 = 2;
@@ -41,6 +43,10 @@ pub(super) struct RetryHistory {
     refused_dealers: Vec<PublicKey>,
     /// The dealer of each winning quote that has expired. Each costs seconds, so near the deadline one excludes it.
     expired_dealers: Vec<PublicKey>,
+    /// The dealers that the latest attempt named.
+    pub asked_dealers: Vec<PublicKey>,
+    /// The verdict after which the dealers that were excluded near the deadline were readmitted.
+    readmission_verdict: Option<Failure>,
     invalid_count: u32,
     disrupted_count: u32,
     busy_count: u32,
@@ -72,17 +78,40 @@ impl RetryHistory {
         let is_deadline_near =
             context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_REPEAT_MARGIN_MS
                 > stored.lifetime.deadline_ms;
+        let is_refusal_limit_reduced = is_deadline_near && self.readmission_verdict.is_none();
         let is_excluded = |account: &PublicKey| {
             let expiry_count = self.expired_dealers.iter().filter(|other| *other == account).count();
             refusals.is_excluded(context.now_ms, account)
                 || expiry_count >= MIN_DEALER_REFUSALS
-                || (is_deadline_near && (expiry_count > 0 || count_refusals(account) >= MIN_DEALER_REFUSALS))
+                || (is_deadline_near && expiry_count > 0)
+                || (is_refusal_limit_reduced && count_refusals(account) >= MIN_DEALER_REFUSALS)
         };
         let (excluded, admitted): (Vec<_>, Vec<_>) =
             list_open_dealers(&context.market, &stored.client, &stored.order)
                 .filter(has_attempts_left)
                 .partition(is_excluded);
         if admitted.is_empty() { excluded } else { admitted }
+    }
+
+    /// Readmits, once for each order, the refused dealers that the attempt with `verdict` omitted only because the
+    /// deadline was near. Returns whether there are any.
+    pub fn readmit_dealers(
+        &mut self,
+        context: &Context,
+        refusals: &RefusalHistory<PublicKey>,
+        stored: &StoredOrder,
+        verdict: Failure,
+    ) -> bool {
+        let min_deadline_ms =
+            context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_READMISSION_MARGIN_MS;
+        if self.readmission_verdict.is_some() || stored.lifetime.deadline_ms < min_deadline_ms {
+            return false;
+        }
+        self.readmission_verdict = Some(verdict);
+        let has_omitted_dealer = (self.list_dealers(context, refusals, stored).iter())
+            .any(|dealer| self.refused_dealers.contains(dealer) && !self.asked_dealers.contains(dealer));
+        self.readmission_verdict = has_omitted_dealer.then_some(verdict);
+        has_omitted_dealer
     }
 }
 
@@ -115,7 +144,13 @@ impl Orders {
                 tracing::warn!(dealer = %trade.dealer, exclusion_ms, "leaving out a dealer whose quotes the ledger refuses");
             }
         }
-        if order.history.list_dealers(context, &self.dealer_refusals, &order.stored).is_empty() {
+        let refusal_count =
+            order.history.refused_dealers.iter().filter(|dealer| **dealer == trade.dealer).count();
+        if let Some(verdict) = order.history.readmission_verdict
+            && refusal_count > MIN_DEALER_REFUSALS
+        {
+            self.fail_order(context, nullifier, verdict);
+        } else if order.history.list_dealers(context, &self.dealer_refusals, &order.stored).is_empty() {
             let failure = order.history.select_failure(false);
             self.fail_order(context, nullifier, failure);
         } else {

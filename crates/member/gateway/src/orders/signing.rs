@@ -104,6 +104,7 @@ impl Orders {
             funding: account.create_funding(inputs),
         };
         history.has_expected_inputs = !account.get_funds().are_on_ledger(inputs);
+        history.asked_dealers.clone_from(&draft.dealers);
         history.is_unfunded = !is_funded(&context.market, order, limits, &draft.funding);
         self.unsigned_attempts.push(UnsignedAttempt {
             nullifier,

@@ -15,16 +15,21 @@ impl Orders {
     }
 
     pub(super) fn apply_verdict(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
-        let order = &self.orders[&nullifier];
+        let order = self.orders.get_mut(&nullifier).expect("a verdict belongs to an open order");
         let are_unspent = context.accounts[order.account].get_funds().are_on_ledger(&order.inputs);
         if are_unspent && !order.history.has_expected_inputs {
-            self.fail_order(context, nullifier, failure);
+            if order.history.readmit_dealers(context, &self.dealer_refusals, &order.stored, failure) {
+                self.retry_order(context, nullifier, 0);
+            } else {
+                self.fail_order(context, nullifier, failure);
+            }
         } else if are_unspent
             && validate_hosted_order(context, order.account, &order.stored.order)
                 .is_ok_and(|limits| limits == order.limits)
         {
             // Other notes could be those of another split in progress.
-            self.start_attempt(context, nullifier, &order.inputs.clone());
+            let inputs = order.inputs.clone();
+            self.start_attempt(context, nullifier, &inputs);
         } else {
             self.retry_order(context, nullifier, 0);
         }
