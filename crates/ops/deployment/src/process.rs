@@ -128,7 +128,8 @@ impl Process {
                 if let Some(path) = lock_holders.get(&proc_entry.pid) {
                     return Some((path.clone(), Self::open(proc_entry).ok()?));
                 }
-                let path = proc_entry.cwd().unwrap_or_default().join(config_file);
+                let path = Some(proc_entry.cwd().unwrap_or_default().join(config_file))
+                    .filter(|path| path.is_absolute())?;
                 // The path as given still identifies a node whose file is deleted or is a symbolic link.
                 let mut paths = path.canonicalize().into_iter().chain([path.clone()]);
                 let path = paths.find(|path| path.starts_with(layout.get_directory()))?;
