@@ -10,6 +10,10 @@ use crate::{
     submitter::{Selection, Step},
 };
 
+/// An idle ledger has a block every 500 ms. Turns run on estimated time this far past the latest header, and then stop,
+/// so that neither the gaps between blocks lengthen a turn nor a halt ends one.
+const MAX_HEADER_AGE_MS: u64 = 600;
+
 impl InstructionCore {
     pub(super) fn advance_proving(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
         let steps = self.submitter.advance(now_ms);
@@ -57,7 +61,9 @@ impl InstructionCore {
     fn end_overdue_turns(&mut self, now_ms: u64, outbox: &mut Outbox) {
         let ledger_time_ms = self.get_certified_time_ms();
         let is_expired = |id| self.backlog.is_expired(now_ms, ledger_time_ms, id);
-        let (overdue, needs_header) = self.schedule.list_overdue_batches(now_ms, ledger_time_ms, is_expired);
+        let turn_time_ms =
+            self.get_time(now_ms).ledger_ms.clamp(ledger_time_ms, ledger_time_ms + MAX_HEADER_AGE_MS);
+        let (overdue, needs_header) = self.schedule.list_overdue_batches(now_ms, turn_time_ms, is_expired);
         if needs_header {
             self.client.request_audit(now_ms);
         }
