@@ -90,6 +90,20 @@ The oracle has three allowances, which were reviewed apart from their author:
 | A conflict on an order's own terms after a forged trade and a lost disk | Sound. It needs a venue beyond the fault bound, and the terms may then exist nowhere. |
 | A failure's reason changes after a lost disk | The ledger has no record of a failure, so the reason cannot be recovered. The order must still never trade. |
 
+### The second run of 10,000 seeds
+
+Seven seeds failed on `413bd33`. Each fix is in the product, and the oracle is unchanged.
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 7315 | A restarted dealer's gateway called an answer late although its earlier quote had traded. | After a restart, `late` waits until the request has expired. |
+| 9906 | The best dealer was excluded after two refusals, apparently for outputs of its pending splits. | A repeated quote waits for its inputs. |
+| 7235 | An order left out its only eligible dealer and ended `no_trade`. | That dealer is asked once more if the quote timeout and 2.5 s remain. A margin of 3.5 s failed this seed. |
+| 6355, 9581, 4796 | A coordinator withheld a batch, so turns went to members that lacked it or started late. | A timed-out turn forwards the batch, and turns count from the proposal. |
+| 3343 | Turns ended only on certified time, which an idle ledger advances every 500 ms. Two lying provers took 5 s instead of 3. | Turns use estimated time, for at most 600 ms past the latest header. |
+
+Runs of 400 seeds had found none of these. They were fixed on the seeds that found them, so another range may well find more.
+
 ## Comparing views
 
 Two histories differ in every digest, so their bytes cannot be compared, and sizes alone would miss a plaintext number. A view therefore
