@@ -102,7 +102,9 @@ Seven seeds failed on `413bd33`. Each fix is in the product, and the oracle is u
 | 6355, 9581, 4796 | A coordinator withheld a batch, so turns went to members that lacked it or started late. | A timed-out turn forwards the batch, and turns count from the proposal. |
 | 3343 | Turns ended only on certified time, which an idle ledger advances every 500 ms. Two lying provers took 5 s instead of 3. | Turns use estimated time, for at most 600 ms past the latest header. |
 
-Runs of 400 seeds had found none of these. They were fixed on the seeds that found them, so another range may well find more.
+Runs of 400 seeds had found none of these. On `a1ff057` only 3343 failed. Its fix changed the timing of other seeds, and on `693bc4d` **seeds 5591 and 8575
+fail.** In both, the ledger refuses a dishonest dealer's winning quote two or three times, at a venue with two lying decision members and two lying provers, and the order's
+10 s run out. Shortening one delay at a time only moves the failure. The attempts that one dealer can spoil, and what each costs behind lying members, need a common bound.
 
 ## Comparing views
 
