@@ -56,7 +56,7 @@ enum Command {
     Replay(replay::ReplayArguments),
     /// Verify a replay's history and the settlement nodes' logs against each promise
     Check(check::CheckArguments),
-    /// Run the whole system on virtual time, under seeded faults and lies, and check every promise
+    /// Run the whole system on virtual time, under seeded crash and Byzantine faults, and check every promise
     Simulate(simulate::SimulateArguments),
     /// Find the peak order rate of this machine, and write an HTML report
     Bench(bench::BenchArguments),

@@ -127,7 +127,7 @@ fn verify_with_reference((public_key, digest, signature): Item) -> Option<()> {
     residue.is_small_order().then_some(())
 }
 
-/// Nodes batch differently, so they diverge unless a verdict is independent of the batch's size and order.
+/// Nodes batch differently, so they diverge unless a result is independent of the batch's size and order.
 #[test]
 fn agree_with_the_reference_on_unusual_encodings_at_any_index_of_a_batch() {
     let rng = &mut ChaCha20Rng::seed_from_u64(2);
@@ -137,7 +137,7 @@ fn agree_with_the_reference_on_unusual_encodings_at_any_index_of_a_batch() {
         encodings.push(std::array::from_fn(|index| if index == 0 { low_byte } else { 0 }));
         encodings.push(std::array::from_fn(|index| if index == 0 { 0xed + low_byte } else { 0xff }));
     }
-    let mut verdict_counts = [0; 2];
+    let mut result_counts = [0; 2];
     for (mut encoding, sign_bit) in encodings.into_iter().flat_map(|bytes| [(bytes, 0), (bytes, 0x80)]) {
         encoding[31] ^= sign_bit;
         let [secret, nonce] = [(); 2].map(|()| Scalar::random(rng));
@@ -154,7 +154,7 @@ fn agree_with_the_reference_on_unusual_encodings_at_any_index_of_a_batch() {
             let signature = Signature([nonce_bytes, response.to_bytes()].as_flattened().try_into().unwrap());
             let item = (public_key, digest, signature);
             let expected = verify_with_reference(item).is_some();
-            verdict_counts[usize::from(expected)] += 1;
+            result_counts[usize::from(expected)] += 1;
             assert_eq!(is_valid(item), expected, "{item:?}");
             for other_count in [1, 3, 4, 7, 8, 16, rng.random_range(17..=valid_items.len())] {
                 let mut items = valid_items[..other_count].to_vec();
@@ -163,7 +163,7 @@ fn agree_with_the_reference_on_unusual_encodings_at_any_index_of_a_batch() {
             }
         }
     }
-    assert!(verdict_counts.iter().all(|&count| count > 100), "{verdict_counts:?}");
+    assert!(result_counts.iter().all(|&count| count > 100), "{result_counts:?}");
 }
 
 #[test]

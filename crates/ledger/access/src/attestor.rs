@@ -89,9 +89,9 @@ impl HoldingAttestor {
         };
         let record_count = scan.visit_blocks(ledger, self.max_records_per_query)?;
         let is_long = was_saved || record_count >= self.max_records_per_query / MIN_SAVED_SHARE_DIVISOR;
-        let verdict = scan.get_verdict();
+        let result = scan.get_result();
         if is_long
-            && verdict != Some(false)
+            && result != Some(false)
             && let Some(now_ms) =
                 ledger.inspect_block(ledger.get_certified_height(), |block, _| block.header.ledger_time_ms)?
         {
@@ -102,7 +102,7 @@ impl HoldingAttestor {
                 self.saved_scans.insert(digest, SavedScan { scan, account, note_count, expiry_ms });
             }
         }
-        Ok(verdict == Some(true))
+        Ok(result == Some(true))
     }
 
     fn can_save(&self, query: &HoldingQuery) -> bool {

@@ -65,7 +65,7 @@ impl Scan {
         max_record_count: usize,
     ) -> Result<usize, L::Error> {
         let (stream, mut record_count) = (Stream::Account(self.account), 0);
-        while self.get_verdict().is_none() && record_count < max_record_count {
+        while self.get_result().is_none() && record_count < max_record_count {
             let Some(height) =
                 ledger.find_record_height(Cursor { stream, sequence: self.unscanned_count - 1 })?
             else {
@@ -91,7 +91,7 @@ impl Scan {
     }
 
     /// Returns whether the account held the notes, once the visited blocks decide that.
-    pub fn get_verdict(&self) -> Option<bool> {
+    pub fn get_result(&self) -> Option<bool> {
         (self.is_refuted || self.unscanned_count == 0)
             .then_some(!self.is_refuted && self.unproven_ids.is_empty())
     }

@@ -54,7 +54,7 @@ impl ReadPolicy {
         keys.contains_any(&configuration.settlement_nodes) || keys.contains_any(&self.auditor_keys)
     }
 
-    /// The verdict never depends on an account's records, so a refusal reveals nothing of them.
+    /// The result never depends on an account's records, so a refusal reveals nothing of them.
     pub fn permits_query(
         &self,
         configuration: &Configuration,

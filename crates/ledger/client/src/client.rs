@@ -19,9 +19,9 @@ use crate::{
     capabilities::Capabilities,
     confirmations::Confirmations,
     nodes::NodeSelector,
+    quorum_read::QuorumRead,
     submissions::Submissions,
     subscription::Subscription,
-    survey::Survey,
     verifier::{ResponseError, Verifier},
 };
 
@@ -101,7 +101,7 @@ pub struct LedgerClient {
     subscription: Subscription,
     submissions: Submissions,
     /// Audits start when it ends.
-    survey: Option<Survey>,
+    quorum_read: Option<QuorumRead>,
     tasks: BTreeMap<Purpose, Task>,
     sent_requests: BTreeMap<u64, SentRequest>,
     next_id: u64,
@@ -126,11 +126,11 @@ impl LedgerClient {
             nodes: NodeSelector::default(),
             subscription: Subscription::default(),
             submissions: Submissions::default(),
-            survey: None,
+            quorum_read: None,
             tasks: BTreeMap::new(),
             sent_requests: BTreeMap::new(),
         };
-        client.survey = Some(Survey::new(client.allocate_id()));
+        client.quorum_read = Some(QuorumRead::new(client.allocate_id()));
         client
     }
 
@@ -239,7 +239,7 @@ impl LedgerClient {
             &LedgerResponse::Read { request_id, .. } => {
                 self.sent_requests.contains_key(&request_id)
                     || self.confirmations.is_pending(request_id)
-                    || self.is_survey(request_id)
+                    || self.is_quorum_read(request_id)
             }
             LedgerResponse::Changes { .. } => false,
         }
@@ -263,8 +263,8 @@ impl LedgerClient {
                 if result == ReadResult::Unauthorized {
                     self.capabilities.reset_node(node_index);
                 }
-                if self.is_survey(request_id) {
-                    self.handle_survey_result(now_ms, node_index, &result);
+                if self.is_quorum_read(request_id) {
+                    self.handle_quorum_read_result(now_ms, node_index, &result);
                 } else if self.confirmations.is_pending(request_id) {
                     self.handle_confirmation(now_ms, node_index, request_id, &result, &mut updates);
                 } else {
@@ -309,8 +309,8 @@ impl LedgerClient {
         let mut updates: Vec<_> = expired_digests
             .map(|digest| LedgerUpdate::Submission { digest, outcome: outcome.clone() })
             .collect();
-        if let Some(survey) = &mut self.survey {
-            survey.advance(now_ms, &self.verifier.configuration.settlement_nodes, &mut self.requests);
+        if let Some(quorum_read) = &mut self.quorum_read {
+            quorum_read.advance(now_ms, &self.verifier.configuration.settlement_nodes, &mut self.requests);
         }
         let due_tasks = self.tasks.iter().filter(|(_, task)| task.due_ms <= now_ms);
         for purpose in due_tasks.map(|(purpose, _)| *purpose).collect::<Vec<_>>() {
@@ -337,12 +337,12 @@ impl LedgerClient {
         if self.is_configuration_new || self.change_source.is_some() || !self.requests.envelopes.is_empty() {
             return Some(0);
         }
-        let survey_ms = self.survey.as_ref().map(|survey| survey.resend_ms);
+        let quorum_read_ms = self.quorum_read.as_ref().map(|quorum_read| quorum_read.resend_ms);
         self.tasks
             .values()
             .map(|task| task.due_ms)
             .chain(self.submissions.get_next_deadline_ms())
-            .chain(survey_ms)
+            .chain(quorum_read_ms)
             .min()
     }
 
@@ -364,8 +364,8 @@ impl LedgerClient {
         (change_count > previous_count).then(|| {
             self.is_configuration_new = true;
             (0..SETTLEMENT_NODE_COUNT).for_each(|node_index| self.capabilities.reset_node(node_index));
-            if let Some(survey) = &mut self.survey {
-                *survey = Survey::new(survey.request_id);
+            if let Some(quorum_read) = &mut self.quorum_read {
+                *quorum_read = QuorumRead::new(quorum_read.request_id);
             }
             self.change_source = (node_change_count > change_count).then_some(node);
             LedgerUpdate::Configuration(self.verifier.configuration.clone())
@@ -376,8 +376,8 @@ impl LedgerClient {
         self.verifier.configuration.settlement_nodes.iter().position(|node| node == peer)
     }
 
-    fn is_survey(&self, request_id: u64) -> bool {
-        self.survey.as_ref().is_some_and(|survey| survey.request_id == request_id)
+    fn is_quorum_read(&self, request_id: u64) -> bool {
+        self.quorum_read.as_ref().is_some_and(|quorum_read| quorum_read.request_id == request_id)
     }
 
     /// Moves the requests to `outbox`, after the capabilities that their nodes lack.
@@ -432,10 +432,15 @@ impl LedgerClient {
         );
     }
 
-    fn handle_survey_result(&mut self, now_ms: u64, node_index: usize, result: &ReadResult) {
+    fn handle_quorum_read_result(&mut self, now_ms: u64, node_index: usize, result: &ReadResult) {
         let Some(state) = result.find_state() else { return };
         match self.verifier.check_state(now_ms, 0, 0, state) {
-            Ok(()) if self.survey.take_if(|survey| survey.add_responder(node_index)).is_some() => {
+            Ok(())
+                if self
+                    .quorum_read
+                    .take_if(|quorum_read| quorum_read.add_responder(node_index))
+                    .is_some() =>
+            {
                 self.add_task(now_ms, Purpose::Audit, None);
             }
             Err(ResponseError::UnknownChange) => {

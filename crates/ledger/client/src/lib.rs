@@ -9,9 +9,9 @@ mod capabilities;
 mod client;
 mod confirmations;
 mod nodes;
+mod quorum_read;
 mod submissions;
 mod subscription;
-mod survey;
 mod verifier;
 
 use std::sync::Arc;

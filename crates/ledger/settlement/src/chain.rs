@@ -81,7 +81,7 @@ pub(crate) struct Chain {
     /// The block of the latest finalization, while it is unknown and therefore has no height.
     missing_tip: Option<Digest>,
     /// The block that the current proposal or vote waits for.
-    missing_for_duty: Option<Digest>,
+    missing_for_consensus_request: Option<Digest>,
     changes: ChainChanges,
 }
 
@@ -102,7 +102,7 @@ impl Chain {
             missing_finalized: BTreeMap::new(),
             finalized_view: 0,
             missing_tip: None,
-            missing_for_duty: None,
+            missing_for_consensus_request: None,
             changes: ChainChanges::default(),
         };
         for (digest, block) in logged_blocks {
@@ -136,7 +136,7 @@ impl Chain {
         self.changes.added.push((digest, block.clone()));
         self.blocks
             .insert(digest, KnownBlock { block, added_at_ms: now_ms, is_synced: false, is_accepted: false });
-        self.missing_for_duty.take_if(|missing| *missing == digest);
+        self.missing_for_consensus_request.take_if(|missing| *missing == digest);
         let is_tip = self.missing_tip.take_if(|missing| *missing == digest).is_some();
         if is_tip || self.missing_finalized.get(&height) == Some(&digest) {
             self.finalize_height(now_ms, height, digest);
@@ -169,20 +169,20 @@ impl Chain {
         proposals.find(|(proposal_digest, _)| proposal_digest == digest).map(|(_, block)| block.clone())
     }
 
-    pub fn is_missing_for_duty(&self, digest: &Digest) -> bool {
-        self.missing_for_duty == Some(*digest)
+    pub fn is_missing_for_consensus_request(&self, digest: &Digest) -> bool {
+        self.missing_for_consensus_request == Some(*digest)
     }
 
     /// Returns a known or buffered block without adding it, or records it as missing.
     pub fn find_block(&mut self, digest: &Digest) -> Option<Arc<Block>> {
         let block =
             self.blocks.get(digest).map(|known| known.block.clone()).or_else(|| self.find_proposal(digest));
-        self.missing_for_duty = block.is_none().then_some(*digest);
+        self.missing_for_consensus_request = block.is_none().then_some(*digest);
         block
     }
 
-    pub fn clear_duty(&mut self) {
-        self.missing_for_duty = None;
+    pub fn clear_consensus_request(&mut self) {
+        self.missing_for_consensus_request = None;
     }
 
     /// Returns the ancestry of a child of the notarized block `parent`, or records a missing ancestor.
@@ -273,7 +273,7 @@ impl Chain {
     /// Returns the blocks to request. A node that lags further catches up from certified blocks first.
     pub fn list_missing(&self) -> impl Iterator<Item = Digest> {
         let finalized = self.missing_finalized.range(..=self.certified_height + MAX_UNCERTIFIED_BLOCKS).rev();
-        (self.missing_for_duty.into_iter().chain(self.missing_tip))
+        (self.missing_for_consensus_request.into_iter().chain(self.missing_tip))
             .chain(finalized.map(|(_, digest)| *digest))
     }
 

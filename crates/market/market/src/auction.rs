@@ -150,7 +150,7 @@ impl Auction {
     }
 
     /// Returns what the client is told if the auction has no trade.
-    pub fn get_verdict(&self) -> Unmatched {
+    pub fn get_no_match_reason(&self) -> Unmatched {
         if self.is_complete() { Unmatched::NoTrade } else { Unmatched::Timeout }
     }
 
@@ -193,7 +193,10 @@ impl Auction {
             .collect();
         let mut candidates =
             self.rank_quotes().into_iter().map(|quote| quote.into_candidate(order, &order_values));
-        Ok(Match { winner: candidates.next().ok_or(self.get_verdict())?, rivals: candidates.collect() })
+        Ok(Match {
+            winner: candidates.next().ok_or(self.get_no_match_reason())?,
+            rivals: candidates.collect(),
+        })
     }
 }
 

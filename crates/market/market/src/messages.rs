@@ -20,8 +20,8 @@ pub const REQUIRED_QUOTE_MARGIN_MS: u64 = 500;
 /// The share of the quote timeout, from the arrival of its request, for which a quote may wait for notes of its own.
 pub const MAX_NOTE_WAIT_PERCENT: u64 = 40;
 /// The share of the quote timeout after which a complete auction without a winner closes. A decline is faster than a
-/// quote that waits for notes, so an earlier verdict would show the client whether a dealer holds enough.
-pub const VERDICT_DELAY_PERCENT: u64 = MAX_NOTE_WAIT_PERCENT + 20;
+/// quote that waits for notes, so an earlier no-match result would show the client whether a dealer holds enough.
+pub const NO_MATCH_DELAY_PERCENT: u64 = MAX_NOTE_WAIT_PERCENT + 20;
 pub const MAX_FETCHED_DECISIONS: usize = 1_024;
 
 /// Returns the decision member to which gateways send a venue's orders unless they suspect it.
@@ -132,8 +132,8 @@ pub enum ToMember {
     Request { dealer: PublicKey, request: Request },
     /// To the clients and the winning dealers of a certified batch.
     Matched { certificate: DecisionCertificate, notices: Vec<SealedNotice> },
-    /// To the client, from each member that has checked the auction. Five equal verdicts are the outcome.
-    Unmatched { order_digest: Digest, verdict: Unmatched },
+    /// To the client, from each member that has checked the auction. Five equal no-match results are the outcome.
+    Unmatched { order_digest: Digest, no_match_reason: Unmatched },
     /// To dealers, as (order digest, dealer), from each signer of an auction: it has signed no decision in which the
     /// quote wins, and will sign none. After five such reports the venue cannot certify the quote.
     Lost { quotes: Vec<(Digest, PublicKey)> },

@@ -16,13 +16,13 @@ use crate::{
     session::{SentMessage, SequenceNumbers},
 };
 
-/// Version 2 appends [`Change::Order`], so one decoder reads both.
+/// Version 2 appends [`LogRecord::Order`], so one decoder reads both.
 const LOG_VERSION: u32 = 2;
 const RETAINED_GENERATION_COUNT: u64 = 8;
 
 /// A value of `None` deletes the record.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Change {
+pub(crate) enum LogRecord {
     Sequences(SequenceNumbers),
     /// Deletes every sent message.
     SequencesReset,
@@ -62,7 +62,7 @@ struct EntryHeader {
 
 pub(crate) struct LogWriter {
     header: EntryHeader,
-    changes: Vec<(MemberId, Change)>,
+    changes: Vec<(MemberId, LogRecord)>,
     generation_bytes: usize,
     /// The size of the current generation, without the records that it renews.
     written_bytes: usize,
@@ -74,7 +74,7 @@ impl LogWriter {
         network_id: NetworkId,
         generation_bytes: usize,
         entries: &[Vec<u8>],
-        mut restore_change: impl FnMut(&MemberId, Change, u64),
+        mut restore_change: impl FnMut(&MemberId, LogRecord, u64),
     ) -> anyhow::Result<Self> {
         let header = match entries.last() {
             Some(entry) => EntryHeader { version: LOG_VERSION, ..split_entry(entry, network_id)?.0 },
@@ -87,7 +87,7 @@ impl LogWriter {
                 continue;
             }
             // The decoder's own message is omitted, as it can quote the entry.
-            let changes: Vec<(MemberId, Change)> = (borsh::from_slice(body).ok())
+            let changes: Vec<(MemberId, LogRecord)> = (borsh::from_slice(body).ok())
                 .with_context(|| format!("a FIX log entry of {} bytes is malformed", entry.len()))?;
             changes.into_iter().for_each(|(member, change)| restore_change(&member, change, generation));
             written_bytes += if generation == header.generation { entry.len() } else { 0 };
@@ -95,7 +95,7 @@ impl LogWriter {
         Ok(Self { header, changes: Vec::new(), generation_bytes, written_bytes })
     }
 
-    pub fn append_change(&mut self, member: &MemberId, change: Change) {
+    pub fn append_change(&mut self, member: &MemberId, change: LogRecord) {
         self.changes.push((member.clone(), change));
     }
 
@@ -104,7 +104,7 @@ impl LogWriter {
         &mut self,
         member: &MemberId,
         value: T,
-        create_change: impl FnOnce(Arc<T>) -> Change,
+        create_change: impl FnOnce(Arc<T>) -> LogRecord,
     ) -> Logged<T> {
         let value = Arc::new(value);
         self.append_change(member, create_change(value.clone()));

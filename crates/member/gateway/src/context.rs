@@ -16,7 +16,7 @@ use crate::{
         MemberEvent, Reply,
     },
     auctions::AuctionRecorder,
-    dealers::{SignedQuote, VerifiedAsks},
+    dealers::{SignedQuote, VerifiedQuoteRequests},
     event_buffer::EventBuffer,
     failures::FailureLog,
     finished::FinishedIndex,
@@ -56,7 +56,7 @@ pub(crate) enum Completed {
     CheckpointEncoded(Vec<u8>),
     CheckpointPartSynced,
     Signed(Vec<SignedAttempt>),
-    VerifiedAsks(VerifiedAsks),
+    VerifiedQuoteRequests(VerifiedQuoteRequests),
     SignedQuotes(Vec<SignedQuote>),
     /// The attempt of operation `nullifier` that expires at `expiry_ms` is proved.
     Proved {

@@ -47,7 +47,7 @@ pub(crate) struct StoredOrder {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Change {
+pub(crate) enum LogRecord {
     OrderAccepted(StoredOrder),
     AttemptSigned {
         nullifier: Nullifier,
@@ -69,7 +69,7 @@ pub(crate) enum Change {
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum EntryKind {
-    /// A list of [`Change`].
+    /// A list of [`LogRecord`].
     Changes,
     /// The parts of one generation concatenate to a [`Checkpoint`], which precedes all changes of that generation.
     CheckpointPart,
@@ -110,7 +110,7 @@ struct Checkpoint {
 /// Collects the changes of one burst of inputs into one entry and one sync.
 #[derive(Default)]
 pub(crate) struct LogWriter {
-    changes: Vec<Change>,
+    changes: Vec<LogRecord>,
     actions: Vec<SyncAction>,
     is_sync_requested: bool,
     generation: u64,
@@ -124,7 +124,7 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn append_change(&mut self, change: Change) {
+    pub fn append_change(&mut self, change: LogRecord) {
         self.changes.push(change);
         self.change_count += 1;
     }
@@ -241,7 +241,7 @@ pub fn abandon_open_orders(data_directory: &Path, network_id: NetworkId) -> anyh
     let EntryHeader { generation, .. } =
         EntryHeader::deserialize(&mut &last_entry[..]).context("a log entry has no header")?;
     let header = EntryHeader { version: LOG_VERSION, network_id, generation, kind: EntryKind::Changes };
-    log.append(&encode(&(header, vec![Change::Restored])), generation)?;
+    log.append(&encode(&(header, vec![LogRecord::Restored])), generation)?;
     Ok(log.sync()?)
 }
 
@@ -296,11 +296,11 @@ pub(crate) fn recover_state(
     for change in change_lists.into_iter().rev().flatten() {
         context.log.change_count += 1;
         match change {
-            Change::OrderAccepted(order) => orders.restore_order(context, order),
-            Change::AttemptSigned { nullifier, lease_end_ms } => {
+            LogRecord::OrderAccepted(order) => orders.restore_order(context, order),
+            LogRecord::AttemptSigned { nullifier, lease_end_ms } => {
                 orders.restore_attempt(&nullifier, lease_end_ms)
             }
-            Change::Finished(nullifier, finished) => {
+            LogRecord::Finished(nullifier, finished) => {
                 if let Some((_, stored)) = orders.remove_order(context, &nullifier)
                     && let Outcome::Failed(failure) = finished.outcome
                 {
@@ -309,13 +309,13 @@ pub(crate) fn recover_state(
                 }
                 context.finished.insert(&nullifier, finished);
             }
-            Change::OrderFailed(nullifier, failure) => orders.record_failure(nullifier, failure),
-            Change::LeaseRenewed { nullifier, lease_end_ms } => {
+            LogRecord::OrderFailed(nullifier, failure) => orders.record_failure(nullifier, failure),
+            LogRecord::LeaseRenewed { nullifier, lease_end_ms } => {
                 orders.restore_lease(&nullifier, lease_end_ms)
             }
-            Change::Restored => orders.refuse_open_orders(),
-            Change::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
-            Change::ControlsSet(key, controls) => {
+            LogRecord::Restored => orders.refuse_open_orders(),
+            LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
+            LogRecord::ControlsSet(key, controls) => {
                 if let Some(index) = context.accounts.find_account(&key) {
                     context.accounts[index].controls = controls;
                 }
@@ -325,9 +325,9 @@ pub(crate) fn recover_state(
     Ok(())
 }
 
-fn decode_changes(version: u32, body: &[u8]) -> anyhow::Result<Vec<Change>> {
+fn decode_changes(version: u32, body: &[u8]) -> anyhow::Result<Vec<LogRecord>> {
     if version == version3::VERSION {
-        return Ok(decode_body::<Vec<version3::Change>>(body)?.into_iter().map(Into::into).collect());
+        return Ok(decode_body::<Vec<version3::LogRecord>>(body)?.into_iter().map(Into::into).collect());
     }
     decode_body(body)
 }

@@ -64,13 +64,13 @@ pub(crate) struct AuctionAudit<'a> {
     refused_matches: HashSet<(Nullifier, Fingerprint)>,
     trade_count: usize,
     timely_rival_count: usize,
-    excused_trade_count: usize,
+    exempt_trade_count: usize,
 }
 
 impl<'a> AuctionAudit<'a> {
     pub fn new(context: Context<'a>, observations: &'a Observations) -> Self {
-        let (refused_matches, trade_count, timely_rival_count, excused_trade_count) = Default::default();
-        Self { context, observations, refused_matches, trade_count, timely_rival_count, excused_trade_count }
+        let (refused_matches, trade_count, timely_rival_count, exempt_trade_count) = Default::default();
+        Self { context, observations, refused_matches, trade_count, timely_rival_count, exempt_trade_count }
     }
 
     pub fn record_refusal(&mut self, reference: &TradeReference) {
@@ -130,7 +130,7 @@ impl<'a> AuctionAudit<'a> {
             |request: &Fingerprint| timely.iter().any(|quote| quote.request == *request && is_better(quote));
         let is_best = requests.is_empty() || !requests.iter().all(has_better_quote);
         if require!(self.context, P12, is_best, "order {nullifier:.16} had a better quote in time") {
-            self.excused_trade_count += usize::from(rivals.into_iter().any(is_better));
+            self.exempt_trade_count += usize::from(rivals.into_iter().any(is_better));
         }
     }
 
@@ -155,7 +155,7 @@ impl<'a> AuctionAudit<'a> {
         let findings = self.context.findings;
         findings.add_count(Promise::P12, "trades compared with their orders", self.trade_count);
         findings.add_count(Promise::P12, "timely rival quotes", self.timely_rival_count);
-        if let count @ 1.. = self.excused_trade_count {
+        if let count @ 1.. = self.exempt_trade_count {
             let remark = format!(
                 "{count} trades had a better quote that was late, unsent, refused by the ledger or within reach of a fault"
             );

@@ -26,7 +26,7 @@ use std::{
 };
 
 pub use self::{
-    plan::{Fault, FaultKind, Lie, Plan},
+    plan::{ByzantineBehavior, Fault, FaultKind, Plan},
     report::{Counter, Counters, Promise, Report, Violation},
 };
 use self::{report::Recorder, world::World};

@@ -25,7 +25,7 @@ const MAX_SHORT_FAULT_MS: u64 = 2_500;
 const MAX_LONG_FAULT_MS: u64 = 12_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lie {
+pub enum ByzantineBehavior {
     /// A leader sends different blocks to different nodes, some of them invalid, and all faulty nodes vote for each.
     EquivocatingLeader,
     /// A node signs a false header, and overstates its height.
@@ -37,7 +37,7 @@ pub enum Lie {
     IncompleteRead,
     /// A node alters the records, counts or header of an answer, and confirms only false answers of others.
     ForgedRead,
-    /// A coordinator proposes an auction without its best quote, and ignores the objections.
+    /// A coordinator proposes an auction without its best quote, and ignores the rejections.
     HiddenBestQuote,
     /// A coordinator gives its certificate to only some parties, and the faulty nodes never serve it or defend with it.
     WithheldCertificate,
@@ -96,8 +96,8 @@ impl std::fmt::Debug for Fault {
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     /// The lies of settlement nodes, members and the challenger. They go on after healing.
-    pub lies: BTreeSet<Lie>,
-    pub venue_lies: [BTreeSet<Lie>; 2],
+    pub behaviors: BTreeSet<ByzantineBehavior>,
+    pub venue_behaviors: [BTreeSet<ByzantineBehavior>; 2],
     pub lying_nodes: BTreeSet<String>,
     pub faults: Vec<Fault>,
     pub conditions: Conditions,
@@ -114,15 +114,23 @@ pub(crate) fn create_rng(seed: u64, purpose: &str) -> ChaCha8Rng {
     ChaCha8Rng::from_seed(vireo_crypto::hash("vireo/simulator", &(seed, purpose)).0)
 }
 
-fn select_lies(rng: &mut ChaCha8Rng, lies: &[Lie], probability: f64) -> BTreeSet<Lie> {
-    lies.iter().copied().filter(|_| rng.random_bool(probability)).collect()
+fn select_behaviors(
+    rng: &mut ChaCha8Rng,
+    behaviors: &[ByzantineBehavior],
+    probability: f64,
+) -> BTreeSet<ByzantineBehavior> {
+    behaviors.iter().copied().filter(|_| rng.random_bool(probability)).collect()
 }
 
 impl Plan {
     pub fn generate(seed: u64) -> Self {
         let (rng, mut plan) = (&mut create_rng(seed, "plan"), Self::default());
-        plan.lies = select_lies(rng, &[Lie::DoubleSpend, Lie::NonexistentNote], 0.25);
-        plan.lies.extend(select_lies(rng, &[Lie::FrivolousChallenge], 0.6));
+        plan.behaviors = select_behaviors(
+            rng,
+            &[ByzantineBehavior::DoubleSpend, ByzantineBehavior::NonexistentNote],
+            0.25,
+        );
+        plan.behaviors.extend(select_behaviors(rng, &[ByzantineBehavior::FrivolousChallenge], 0.6));
         // A slow disk leaves more unsynced writes for a crash to lose.
         let max_delay_ms = *[3, 10, 30].choose(rng).expect("it is not empty");
         (plan.conditions.job_delay_ms, plan.conditions.sync_delay_ms) = (1..=max_delay_ms, 1..=max_delay_ms);
@@ -137,7 +145,15 @@ impl Plan {
             }
         }
         let rng = &mut create_rng(seed, "members");
-        plan.lies.extend(select_lies(rng, &[Lie::LateNote, Lie::ExpiredQuote, Lie::OffMarketPrice], 0.25));
+        plan.behaviors.extend(select_behaviors(
+            rng,
+            &[
+                ByzantineBehavior::LateNote,
+                ByzantineBehavior::ExpiredQuote,
+                ByzantineBehavior::OffMarketPrice,
+            ],
+            0.25,
+        ));
         if rng.random_bool(0.3) {
             plan.add_disk_faults(rng);
         }
@@ -145,18 +161,18 @@ impl Plan {
     }
 
     pub fn has_lying_members(&self) -> bool {
-        use Lie::*;
+        use ByzantineBehavior::*;
         [DoubleSpend, NonexistentNote, LateNote, ExpiredQuote, OffMarketPrice]
             .iter()
-            .any(|lie| self.lies.contains(lie))
+            .any(|behavior| self.behaviors.contains(behavior))
     }
 
     pub fn list_faults<'a>(&'a self, node: &'a str) -> impl Iterator<Item = &'a Fault> {
         self.faults.iter().filter(move |fault| fault.nodes.iter().any(|name| name == node))
     }
 
-    pub fn has_venue_lie(&self, venue: VenueId, lie: Lie) -> bool {
-        self.venue_lies[usize::from(venue)].contains(&lie)
+    pub fn has_venue_behavior(&self, venue: VenueId, behavior: ByzantineBehavior) -> bool {
+        self.venue_behaviors[usize::from(venue)].contains(&behavior)
     }
 
     /// Returns the time after funding from which no fault is in force.
@@ -185,7 +201,7 @@ impl Plan {
     }
 
     fn add_settlement_faults(&mut self, rng: &mut ChaCha8Rng) {
-        use Lie::*;
+        use ByzantineBehavior::*;
         let mut nodes = list_committee("settlement", 16);
         // Adjacent nodes lead consecutive views.
         if rng.random() {
@@ -195,9 +211,9 @@ impl Plan {
         }
         let faulty_count = *[0, 0, 2, 5, 5, 5].choose(rng).expect("it is not empty");
         if faulty_count > 0 {
-            let consensus_lies = [EquivocatingLeader, FalseHeaderSignature, Censorship, ClockSkew];
-            self.lies.extend(select_lies(rng, &consensus_lies, 0.4));
-            self.lies.extend(select_lies(rng, &[StaleRead, IncompleteRead, ForgedRead], 0.4));
+            let consensus_behaviors = [EquivocatingLeader, FalseHeaderSignature, Censorship, ClockSkew];
+            self.behaviors.extend(select_behaviors(rng, &consensus_behaviors, 0.4));
+            self.behaviors.extend(select_behaviors(rng, &[StaleRead, IncompleteRead, ForgedRead], 0.4));
         }
         self.lying_nodes.extend(nodes.drain(..faulty_count));
         for node in &nodes[..SETTLEMENT_FAULT_BOUND - faulty_count] {
@@ -217,17 +233,19 @@ impl Plan {
     }
 
     fn add_venue_faults(&mut self, rng: &mut ChaCha8Rng, venue: VenueId) {
-        use Lie::*;
+        use ByzantineBehavior::*;
         let kind = rng.random_range(0..10);
-        let lies = match kind {
-            0..4 => {
-                select_lies(rng, &[HiddenBestQuote, WithheldCertificate, BadProof, LeaderOnlySubmission], 0.5)
-            }
-            4..6 => select_lies(rng, &[ConflictingInstructions, FalseClaim], 0.7),
+        let behaviors = match kind {
+            0..4 => select_behaviors(
+                rng,
+                &[HiddenBestQuote, WithheldCertificate, BadProof, LeaderOnlySubmission],
+                0.5,
+            ),
+            4..6 => select_behaviors(rng, &[ConflictingInstructions, FalseClaim], 0.7),
             6 => [ForgedTrade].into(),
             _ => BTreeSet::new(),
         };
-        self.venue_lies[usize::from(venue)] = lies;
+        self.venue_behaviors[usize::from(venue)] = behaviors;
         let coordinator_index = get_coordinator_index(venue);
         for (role, first_index) in [("decision", coordinator_index), ("instruction", rng.random_range(0..7))]
         {

@@ -5,7 +5,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::wire::Envelope;
 
-use crate::{FaultKind, Lie};
+use crate::{ByzantineBehavior, FaultKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
@@ -55,7 +55,7 @@ pub struct Violation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Counter {
     /// A message was forged, altered or withheld.
-    Lie(Lie),
+    ByzantineBehavior(ByzantineBehavior),
     Fault(FaultKind),
     LostUnsyncedEntries,
     Messages,
@@ -143,8 +143,8 @@ impl Recorder {
         self.add_count(counter, 1);
     }
 
-    pub fn record_lie(&self, lie: Lie) {
-        self.increment_counter(Counter::Lie(lie));
+    pub fn record_behavior(&self, behavior: ByzantineBehavior) {
+        self.increment_counter(Counter::ByzantineBehavior(behavior));
     }
 
     pub fn append_log(&self, line: std::fmt::Arguments) {

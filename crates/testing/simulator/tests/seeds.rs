@@ -12,15 +12,15 @@ fn check_report(report: &Report) {
 }
 
 #[test]
-fn keep_every_promise_under_every_kind_of_fault_and_lie() {
-    use vireo_simulator::{Counter::*, FaultKind::*, Lie::*};
+fn keep_every_promise_under_every_kind_of_fault_and_byzantine_behavior() {
+    use vireo_simulator::{ByzantineBehavior::*, Counter::*, FaultKind::*};
     let mut counters = BTreeSet::new();
     for report in run_seeds(QUICK_SEEDS, thread::available_parallelism().unwrap()) {
         check_report(&report);
         counters
             .extend(report.counters.into_iter().filter(|(_, count)| *count > 0).map(|(counter, _)| counter));
     }
-    let lies = [
+    let behaviors = [
         EquivocatingLeader,
         FalseHeaderSignature,
         Censorship,
@@ -64,7 +64,7 @@ fn keep_every_promise_under_every_kind_of_fault_and_lie() {
         RestoredWallets,
         PlaintextAtVenues,
     ];
-    for counter in lies.map(Lie).into_iter().chain(faults.map(Fault)).chain(effects) {
+    for counter in behaviors.map(ByzantineBehavior).into_iter().chain(faults.map(Fault)).chain(effects) {
         assert!(counters.contains(&counter), "no seed in {QUICK_SEEDS:?} has {counter:?}");
     }
 }

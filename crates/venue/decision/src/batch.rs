@@ -138,7 +138,14 @@ pub(crate) fn verify_batch(
     let mut outcomes: Vec<_> = valid_entries
         .map(|entry| {
             let is_funded = !missing_notes.contains_key(&entry.order_digest);
-            (entry, if is_funded { entry.auction.select_winner() } else { Err(entry.auction.get_verdict()) })
+            (
+                entry,
+                if is_funded {
+                    entry.auction.select_winner()
+                } else {
+                    Err(entry.auction.get_no_match_reason())
+                },
+            )
         })
         .collect();
     let parts: Vec<_> = outcomes

@@ -7,7 +7,7 @@ use std::{
 
 use borsh::BorshSerialize;
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::{Auction, Response, Unmatched, messages::VERDICT_DELAY_PERCENT};
+use vireo_market::{Auction, Response, Unmatched, messages::NO_MATCH_DELAY_PERCENT};
 
 use crate::{
     batch::{BatchEntry, Part},
@@ -23,13 +23,13 @@ const MAX_BOOK_BYTES: usize = 56 << 20;
 
 /// What this member still has to do for an auction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Duty {
+pub(crate) enum AuctionState {
     /// Nothing, until another message concerns the auction.
     Idle,
     /// Another member coordinates, and this one takes over if no certificate comes.
     Watching,
     /// It has asked for existing certificates, and takes over next.
-    Inquiring,
+    QueryingCertificates,
     /// It coordinates, and waits for responses.
     Collecting,
     /// It coordinates, and has closed the auction.
@@ -41,18 +41,18 @@ pub(crate) struct TrackedAuction {
     pub entry: BatchEntry,
     pub deadline_ms: u64,
     /// The earliest time at which the auction closes without a winner. No message moves it.
-    verdict_ms: u64,
+    no_match_ms: u64,
     /// When this member last sent the request to the dealers.
     pub asked_ms: Option<u64>,
-    /// The verdict that this member has sent to the client.
-    pub verdict: Option<Unmatched>,
+    /// The no-match result that this member has sent to the client.
+    pub no_match_reason: Option<Unmatched>,
     pub funding: FundingState,
     pub watch: Watch,
     /// Whether this member is or was the coordinator.
     pub is_coordinated: bool,
     /// Dealers whose gateways have sent an invalid response, and get no second try.
     excluded_dealers: Vec<PublicKey>,
-    duty: Duty,
+    state: AuctionState,
     timer_ms: Option<u64>,
     byte_count: usize,
     /// What the auction adds to [`Book::get_shares`] until it is idle, by gateway.
@@ -60,16 +60,16 @@ pub(crate) struct TrackedAuction {
 }
 
 impl TrackedAuction {
-    pub fn get_duty(&self) -> Duty {
-        self.duty
+    pub fn get_state(&self) -> AuctionState {
+        self.state
     }
 
     pub fn get_timer_ms(&self) -> Option<u64> {
         self.timer_ms
     }
 
-    pub fn get_verdict_ms(&self) -> u64 {
-        self.verdict_ms
+    pub fn get_no_match_ms(&self) -> u64 {
+        self.no_match_ms
     }
 
     fn has_funded_winner(&self) -> bool {
@@ -91,8 +91,8 @@ impl TrackedAuction {
     /// Returns the time from which a response is late. A client can bring `deadline_ms` forward, but must not thereby
     /// tell a quote that waits for notes from a decline.
     pub fn get_response_deadline_ms(&self) -> u64 {
-        let is_extended = self.deadline_ms < self.verdict_ms && !self.has_funded_winner();
-        if is_extended { self.verdict_ms } else { self.deadline_ms }
+        let is_extended = self.deadline_ms < self.no_match_ms && !self.has_funded_winner();
+        if is_extended { self.no_match_ms } else { self.deadline_ms }
     }
 
     /// Returns when the auction closes, if that is before its response deadline. Without a winner the time does not
@@ -103,7 +103,7 @@ impl TrackedAuction {
         } else if self.has_funded_winner() {
             Some(now_ms)
         } else {
-            (now_ms <= self.verdict_ms).then_some(self.verdict_ms)
+            (now_ms <= self.no_match_ms).then_some(self.no_match_ms)
         }
     }
 }
@@ -114,7 +114,7 @@ pub(crate) struct Book {
     expiries: VecDeque<(u64, Digest)>,
     timers: BTreeSet<(u64, Digest)>,
     retention_ms: u64,
-    verdict_delay_ms: u64,
+    no_match_delay_ms: u64,
     byte_count: usize,
     shares: MemoryShares,
 }
@@ -131,7 +131,7 @@ impl Book {
             timers: BTreeSet::new(),
             retention_ms: quote_timeout_ms.saturating_add(RETENTION_MS),
             byte_count: 0,
-            verdict_delay_ms: quote_timeout_ms * VERDICT_DELAY_PERCENT / 100,
+            no_match_delay_ms: quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100,
             shares: MemoryShares::default(),
         }
     }
@@ -152,8 +152,8 @@ impl Book {
         self.auctions.get_mut(order_digest)
     }
 
-    pub fn get_duty(&self, order_digest: &Digest) -> Duty {
-        self.get(order_digest).map_or(Duty::Idle, TrackedAuction::get_duty)
+    pub fn get_state(&self, order_digest: &Digest) -> AuctionState {
+        self.get(order_digest).map_or(AuctionState::Idle, TrackedAuction::get_state)
     }
 
     pub fn get_shares(&self) -> &MemoryShares {
@@ -174,15 +174,15 @@ impl Book {
         let tracked = TrackedAuction {
             entry,
             deadline_ms,
-            verdict_ms: now_ms.saturating_add(self.verdict_delay_ms),
+            no_match_ms: now_ms.saturating_add(self.no_match_delay_ms),
             charges: Vec::new(),
             asked_ms: None,
-            verdict: None,
+            no_match_reason: None,
             funding: FundingState::Unchecked,
             watch: Watch::default(),
             is_coordinated: false,
             excluded_dealers: Vec::new(),
-            duty: Duty::Idle,
+            state: AuctionState::Idle,
             timer_ms: None,
             byte_count,
         };
@@ -249,11 +249,11 @@ impl Book {
         }
     }
 
-    /// Replaces the auction's duty and its one timer.
-    pub fn set_duty(&mut self, order_digest: &Digest, duty: Duty, timer_ms: Option<u64>) {
+    /// Replaces the auction's state and its one timer.
+    pub fn set_state(&mut self, order_digest: &Digest, state: AuctionState, timer_ms: Option<u64>) {
         let Some(tracked) = self.auctions.get_mut(order_digest) else { return };
-        tracked.duty = duty;
-        if duty == Duty::Idle {
+        tracked.state = state;
+        if state == AuctionState::Idle {
             tracked
                 .charges
                 .drain(..)
@@ -270,11 +270,11 @@ impl Book {
     }
 
     /// Cancels the first timer that is due, and returns its auction.
-    pub fn pop_due_timer(&mut self, now_ms: u64) -> Option<(Digest, Duty)> {
+    pub fn pop_due_timer(&mut self, now_ms: u64) -> Option<(Digest, AuctionState)> {
         let &(_, order_digest) = self.timers.first().filter(|(timer_ms, _)| *timer_ms <= now_ms)?;
-        let duty = self.get_duty(&order_digest);
-        self.set_duty(&order_digest, duty, None);
-        Some((order_digest, duty))
+        let state = self.get_state(&order_digest);
+        self.set_state(&order_digest, state, None);
+        Some((order_digest, state))
     }
 
     pub fn remove_expired(&mut self, now_ms: u64) {
@@ -284,11 +284,14 @@ impl Book {
         {
             self.expiries.pop_front();
             unvisited_count = unvisited_count.saturating_sub(1);
-            if expiry_ms > now_ms && unvisited_count > 0 && self.get_duty(&order_digest) != Duty::Idle {
+            if expiry_ms > now_ms
+                && unvisited_count > 0
+                && self.get_state(&order_digest) != AuctionState::Idle
+            {
                 self.expiries.push_back((expiry_ms, order_digest));
                 continue;
             }
-            self.set_duty(&order_digest, Duty::Idle, None);
+            self.set_state(&order_digest, AuctionState::Idle, None);
             self.byte_count -= self.auctions.remove(&order_digest).map_or(0, |tracked| tracked.byte_count);
         }
     }

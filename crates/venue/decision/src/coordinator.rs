@@ -1,7 +1,7 @@
 //! Proposes closed auctions in pipelined batches, and collects five signatures for each.
 //!
-//! A proposal goes to the four members that signed last, and to all six after a timeout or an objection. One
-//! member's objection never stops a batch, since that member may lie. A batch is split when objections rule out
+//! A proposal goes to the four members that signed last, and to all six after a timeout or a rejection. One
+//! member's rejection never stops a batch, since that member may lie. A batch is split when rejections rule out
 //! a quorum, or when it is still uncertified at a retry.
 
 use std::{
@@ -24,11 +24,11 @@ use vireo_protocol::{
 use crate::{
     DecisionCore,
     batch::{BatchEntry, InvalidPart, Part, VerifiedAuction, VerifiedBatch},
-    book::Duty,
+    book::AuctionState,
     committee::{Committee, HONEST_WITNESS_COUNT, MemberIndex, MemberSet, Signatures},
     funding::FundingState,
     machine::Effects,
-    peer::{MAX_AUCTIONS_PER_BATCH, Objection, PeerMessage},
+    peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage, RejectReason},
 };
 
 /// The least time between two batches that are not full. Each costs five syncs and a certificate.
@@ -64,7 +64,7 @@ struct Proposal {
     asked: MemberSet,
     signatures: Signatures,
     objectors: MemberSet,
-    objections: BTreeMap<Digest, Objectors>,
+    rejections: BTreeMap<Digest, Objectors>,
     /// The members that have sent an invalid signature or response.
     faulty: MemberSet,
     /// When to ask the remaining members, or else to retry.
@@ -223,7 +223,7 @@ impl DecisionCore {
         effects: &mut Effects,
     ) {
         let entries = (auctions.iter().filter_map(|verified| self.book.get(&verified.order_digest)))
-            .filter(|tracked| tracked.get_duty() == Duty::Proposing)
+            .filter(|tracked| tracked.get_state() == AuctionState::Proposing)
             .map(|tracked| tracked.entry.clone())
             .collect();
         self.start_batch(now_ms, entries, is_contested, effects);
@@ -253,7 +253,7 @@ impl DecisionCore {
             && let Some((_, order_digest)) = self.coordinator.queue.front()
         {
             if let Some(tracked) =
-                self.book.get(order_digest).filter(|tracked| tracked.get_duty() == Duty::Proposing)
+                self.book.get(order_digest).filter(|tracked| tracked.get_state() == AuctionState::Proposing)
             {
                 byte_count += tracked.get_byte_count();
                 value_count += count_proved_values(&tracked.entry.auction);
@@ -313,7 +313,7 @@ impl DecisionCore {
         };
         if batch.auctions.iter().any(|verified| self.losses.has_winner_lost(verified)) {
             for verified in batch.auctions.iter().filter(|verified| self.losses.has_winner_lost(verified)) {
-                self.book.set_duty(&verified.order_digest, Duty::Idle, None);
+                self.book.set_state(&verified.order_digest, AuctionState::Idle, None);
             }
             return self.restart_batch(now_ms, &batch.auctions, pending.is_contested, effects);
         }
@@ -330,7 +330,7 @@ impl DecisionCore {
             asked: MemberSet::default(),
             signatures: Signatures::new(),
             objectors: MemberSet::default(),
-            objections: BTreeMap::new(),
+            rejections: BTreeMap::new(),
             faulty: MemberSet::default(),
             timer_ms: now_ms + WIDEN_TIMEOUT_MS + self.signer.get_latency_ms(),
         };
@@ -355,7 +355,7 @@ impl DecisionCore {
                         self.book.exclude_dealer(&order_digest, *dealer)
                     }
                     Part::Order => {
-                        self.book.set_duty(&order_digest, Duty::Idle, None);
+                        self.book.set_state(&order_digest, AuctionState::Idle, None);
                         let refusal = OrderRefusal::Invalid { reason: error.to_string() };
                         self.metrics.count_refusal(&refusal);
                         self.send_to_client(
@@ -366,7 +366,7 @@ impl DecisionCore {
                     }
                 }
             }
-            if self.book.get_duty(&order_digest) == Duty::Proposing {
+            if self.book.get_state(&order_digest) == AuctionState::Proposing {
                 self.collect_responses(now_ms, order_digest);
             }
         }
@@ -413,7 +413,9 @@ impl DecisionCore {
         self.metrics.record_batch(started_ms, now_ms, auctions.len());
         self.coordinator.peers.sort_by_key(|peer| !signatures.contains_key(peer));
         let order_digests: Vec<_> = auctions.iter().map(|verified| verified.order_digest).collect();
-        order_digests.iter().for_each(|order_digest| self.book.set_duty(order_digest, Duty::Idle, None));
+        order_digests
+            .iter()
+            .for_each(|order_digest| self.book.set_state(order_digest, AuctionState::Idle, None));
         let message = PeerMessage::Certificate { certificate: certificate.clone(), order_digests };
         effects.outbox.broadcast(self.committee.list_peer_keys(), &message);
         self.announce_batch(&certificate, &auctions, effects);
@@ -425,7 +427,7 @@ impl DecisionCore {
         now_ms: u64,
         sender: MemberIndex,
         batch_id: u64,
-        objections: Vec<(Digest, Objection)>,
+        rejections: Vec<(Digest, RejectReason)>,
         effects: &mut Effects,
     ) {
         let Some(proposal) = self.coordinator.get_proposal_mut(batch_id) else { return };
@@ -434,13 +436,13 @@ impl DecisionCore {
         }
         proposal.objectors.insert(sender);
         let mut omitted_responses = Vec::new();
-        for (order_digest, objection) in objections {
+        for (order_digest, reject_reason) in rejections {
             if proposal.auctions.iter().any(|verified| verified.order_digest == order_digest) {
-                let objectors = proposal.objections.entry(order_digest).or_default();
-                match objection {
-                    Objection::Early => objectors.deferring.insert(sender),
-                    Objection::Decided | Objection::Invalid => objectors.refusing.insert(sender),
-                    Objection::Omitted(responses) => {
+                let objectors = proposal.rejections.entry(order_digest).or_default();
+                match reject_reason {
+                    RejectReason::Early => objectors.deferring.insert(sender),
+                    RejectReason::Decided | RejectReason::Invalid => objectors.refusing.insert(sender),
+                    RejectReason::Omitted(responses) => {
                         objectors.refusing.insert(sender);
                         omitted_responses
                             .extend(responses.into_iter().map(|response| (order_digest, response)));
@@ -477,7 +479,7 @@ impl DecisionCore {
         };
         let age_ms = now_ms - *started_ms;
         if age_ms < BATCH_TIMEOUT_MS.saturating_add(self.committee.market.quote_timeout_ms) {
-            *is_contested |= proposal.objections.len() == proposal.auctions.len();
+            *is_contested |= proposal.rejections.len() == proposal.auctions.len();
             proposal.timer_ms = now_ms + (age_ms / 2).max(FIRST_RETRY_MS);
             let members =
                 self.committee.list_peers().filter(|member| !proposal.signatures.contains_key(member));
@@ -489,7 +491,7 @@ impl DecisionCore {
                 "abandoning an uncertified batch"
             );
             for verified in &proposal.auctions {
-                self.book.set_duty(&verified.order_digest, Duty::Idle, None);
+                self.book.set_state(&verified.order_digest, AuctionState::Idle, None);
             }
             self.coordinator.batches.remove(&batch_id);
         }
@@ -504,8 +506,9 @@ impl DecisionCore {
         let (mut groups, mut dropped_digests) = (BTreeMap::<Objectors, Vec<BatchEntry>>::new(), Vec::new());
         let mut unchanged_count = 0;
         for VerifiedAuction { order_digest, auction, .. } in &proposal.auctions {
-            let tracked = self.book.get(order_digest).filter(|tracked| tracked.get_duty() == Duty::Proposing);
-            let objectors = proposal.objections.get(order_digest).copied().unwrap_or_default();
+            let tracked =
+                self.book.get(order_digest).filter(|tracked| tracked.get_state() == AuctionState::Proposing);
+            let objectors = proposal.rejections.get(order_digest).copied().unwrap_or_default();
             match tracked.map(|tracked| &tracked.entry) {
                 Some(entry) if entry.auction.responses.len() > auction.responses.len() => {
                     groups.entry(Objectors::default()).or_default().push(entry.clone());
@@ -521,7 +524,9 @@ impl DecisionCore {
             return false;
         }
         self.coordinator.batches.remove(&batch_id);
-        dropped_digests.iter().for_each(|order_digest| self.book.set_duty(order_digest, Duty::Idle, None));
+        dropped_digests
+            .iter()
+            .for_each(|order_digest| self.book.set_state(order_digest, AuctionState::Idle, None));
         for (objectors, entries) in groups {
             self.start_batch(now_ms, entries, objectors != Objectors::default(), effects);
         }

@@ -25,7 +25,7 @@ use vireo_runtime::Priority;
 use crate::{
     DecisionCore, StartError,
     batch::build_decision_tree,
-    book::Duty,
+    book::AuctionState,
     committee::{Committee, MemberIndex},
     log_entry::LogEntry,
     machine::{Completion, CompletionKind, Effects},
@@ -221,7 +221,10 @@ impl DecisionCore {
     fn attach_certificate(&mut self, now_ms: u64, certificate: Arc<DecisionCertificate>) -> Option<u64> {
         let batch = self.store.set_certificate(now_ms, certificate.clone())?;
         if !batch.auctions.is_empty() {
-            batch.trades.iter().for_each(|trade| self.book.set_duty(&trade.order_digest, Duty::Idle, None));
+            batch
+                .trades
+                .iter()
+                .for_each(|trade| self.book.set_state(&trade.order_digest, AuctionState::Idle, None));
         }
         let leaves = batch.trades.iter().map(|trade| (&trade.decision, trade.witness.as_ref()));
         self.disputes

@@ -13,16 +13,16 @@ use vireo_runtime::Priority;
 use crate::{
     DecisionCore,
     batch::{BatchEntry, Part, VerifiedAuction, verify_orders},
-    book::Duty,
+    book::AuctionState,
     machine::{Completion, CompletionKind, Effects},
     note_reads::{NoteReads, NoteUpdate, OrderNote},
-    peer::{MAX_AUCTIONS_PER_BATCH, Objection, PeerMessage},
+    peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage, RejectReason},
 };
 
 /// The least time between two checks, each of which costs a job and a read.
 const CHECK_INTERVAL_MS: u64 = 20;
-/// This share of the quote timeout before a verdict is due, all members start to confirm that a note is missing, so that
-/// the verdict is on time. Until then the note is likely the output of a split that the ledger is about to execute.
+/// This share of the quote timeout before a no-match result is due, all members start to confirm that a note is missing, so that
+/// the no-match result is on time. Until then the note is likely the output of a split that the ledger is about to execute.
 const TALLY_LEAD_PERCENT: u64 = 35;
 /// How often a proposal is reviewed again while a tally is undecided.
 const REVIEW_INTERVAL_MS: u64 = 50;
@@ -153,13 +153,13 @@ impl DecisionCore {
         let Some(tracked) = self.book.get(&order_digest) else { return false };
         let is_open = match tracked.funding {
             FundingState::Checking => true,
-            FundingState::Missing(_) => tracked.get_duty() == Duty::Collecting,
+            FundingState::Missing(_) => tracked.get_state() == AuctionState::Collecting,
             _ => false,
         };
         self.funding.queue.extend(is_open.then_some(order_digest));
         let lead_ms = self.committee.market.quote_timeout_ms * TALLY_LEAD_PERCENT / 100;
         is_open
-            && now_ms + lead_ms >= tracked.get_verdict_ms()
+            && now_ms + lead_ms >= tracked.get_no_match_ms()
             && self.funding.reads.start_tally(now_ms, note)
     }
 
@@ -169,14 +169,14 @@ impl DecisionCore {
             return;
         }
         tracked.funding = state;
-        match (tracked.get_duty(), tracked.get_timer_ms()) {
+        match (tracked.get_state(), tracked.get_timer_ms()) {
             // The timer is already that of an auction without a winner.
             (_, Some(_)) if state != FundingState::Confirmed => {}
-            (Duty::Collecting, Some(close_ms)) if now_ms < close_ms => {
+            (AuctionState::Collecting, Some(close_ms)) if now_ms < close_ms => {
                 self.collect_responses(now_ms, order_digest)
             }
-            (Duty::Collecting, _) => self.close_auction(now_ms, order_digest),
-            (Duty::Watching, _) => self.schedule_inquiry(now_ms, order_digest),
+            (AuctionState::Collecting, _) => self.close_auction(now_ms, order_digest),
+            (AuctionState::Watching, _) => self.schedule_certificate_query(now_ms, order_digest),
             _ => {}
         }
     }
@@ -186,13 +186,13 @@ impl DecisionCore {
         &mut self,
         now_ms: u64,
         verified: &VerifiedAuction,
-    ) -> Result<u64, Objection> {
+    ) -> Result<u64, RejectReason> {
         let Some(note_id) = verified.missing_note else { return Ok(0) };
         let note = (verified.order_digest, note_id);
         match self.funding.reads.is_missing(&note) {
-            _ if !has_input(&verified.auction, &note_id) => Err(Objection::Invalid),
+            _ if !has_input(&verified.auction, &note_id) => Err(RejectReason::Invalid),
             Some(true) => Ok(0),
-            Some(false) => Err(Objection::Invalid),
+            Some(false) => Err(RejectReason::Invalid),
             None => {
                 self.funding.reads.start_tally(now_ms, note);
                 Ok(now_ms + REVIEW_INTERVAL_MS)

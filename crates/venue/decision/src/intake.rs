@@ -11,7 +11,7 @@ use vireo_market::{
 use crate::{
     DecisionCore,
     batch::{BatchEntry, is_valid_response},
-    book::{Duty, count_bytes},
+    book::{AuctionState, count_bytes},
     machine::Effects,
     quotas::{MAX_UNCOUNTED_RESPONSE_BYTES, VERIFICATION_COST, estimate_auction_bytes},
 };
@@ -121,7 +121,7 @@ impl DecisionCore {
         if self.repeat_certified_outcome(now_ms, gateway, order_digest, effects) {
             return;
         }
-        let was_idle = self.book.get_duty(&order_digest) == Duty::Idle;
+        let was_idle = self.book.get_state(&order_digest) == AuctionState::Idle;
         if was_idle && let Err(refusal) = self.check_admission(now_ms, &gateway, &order, is_escalated) {
             self.metrics.count_refusal(&refusal);
             return effects.outbox.send(gateway, &ToMember::Refused { order_digest, refusal });
@@ -133,11 +133,11 @@ impl DecisionCore {
             self.handle_escalation(now_ms, gateway, order_digest, effects);
         } else {
             effects.outbox.send(gateway, &ToMember::Opened { order_digest });
-            if self.book.get_duty(&order_digest) != Duty::Proposing {
+            if self.book.get_state(&order_digest) != AuctionState::Proposing {
                 self.collect_responses(now_ms, order_digest);
             }
         }
-        if was_idle && self.book.get_duty(&order_digest) != Duty::Idle {
+        if was_idle && self.book.get_state(&order_digest) != AuctionState::Idle {
             self.book.charge_gateway(&order_digest, gateway, byte_count);
         }
     }
@@ -270,9 +270,9 @@ impl DecisionCore {
     pub(crate) fn handle_new_response(&mut self, now_ms: u64, order_digest: Digest) {
         self.check_funding(order_digest);
         let Some(tracked) = self.book.get(&order_digest) else { return };
-        match tracked.get_duty() {
-            Duty::Collecting if tracked.is_complete() => self.collect_responses(now_ms, order_digest),
-            Duty::Watching => self.schedule_inquiry(now_ms, order_digest),
+        match tracked.get_state() {
+            AuctionState::Collecting if tracked.is_complete() => self.collect_responses(now_ms, order_digest),
+            AuctionState::Watching => self.schedule_certificate_query(now_ms, order_digest),
             _ => {}
         }
     }
@@ -286,13 +286,13 @@ impl DecisionCore {
         if now_ms >= close_ms {
             self.close_auction(now_ms, order_digest);
         } else {
-            self.book.set_duty(&order_digest, Duty::Collecting, Some(close_ms));
+            self.book.set_state(&order_digest, AuctionState::Collecting, Some(close_ms));
         }
     }
 
     pub(crate) fn close_auction(&mut self, now_ms: u64, order_digest: Digest) {
         if !self.defer_until_checked(order_digest) {
-            self.book.set_duty(&order_digest, Duty::Proposing, None);
+            self.book.set_state(&order_digest, AuctionState::Proposing, None);
             self.coordinator.enqueue_auction(now_ms, order_digest);
         }
     }
@@ -301,7 +301,7 @@ impl DecisionCore {
     pub(crate) fn defer_until_checked(&mut self, order_digest: Digest) -> bool {
         let is_checking = self.check_funding(order_digest);
         if is_checking {
-            self.book.set_duty(&order_digest, Duty::Collecting, None);
+            self.book.set_state(&order_digest, AuctionState::Collecting, None);
         }
         is_checking
     }

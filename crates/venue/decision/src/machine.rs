@@ -15,7 +15,7 @@ use vireo_runtime::{Core, Input, Priority};
 use crate::{
     StartError,
     batch::{BatchEntry, VerifiedBatch, verify_batch},
-    book::{Book, Duty},
+    book::{AuctionState, Book},
     clock::Clock,
     committee::{Committee, MemberIndex},
     coordinator::Coordinator,
@@ -158,9 +158,9 @@ impl DecisionCore {
     ) {
         let item_count = match &message {
             PeerMessage::Proposal { auctions, .. } => auctions.len(),
-            PeerMessage::Refusal { objections, .. } => objections.len(),
+            PeerMessage::Refusal { rejections, .. } => rejections.len(),
             PeerMessage::Certificate { order_digests, .. }
-            | PeerMessage::Inquiry { order_digests }
+            | PeerMessage::CertificateQuery { order_digests }
             | PeerMessage::Pending { order_digests } => order_digests.len(),
             PeerMessage::SuspectedNotes { notes } => notes.len(),
             _ => 0,
@@ -189,14 +189,16 @@ impl DecisionCore {
             PeerMessage::Endorsement { batch_id, signature, .. } => {
                 self.handle_endorsement(now_ms, sender, batch_id, signature, effects);
             }
-            PeerMessage::Refusal { batch_id, objections } => {
-                self.handle_refusal(now_ms, sender, batch_id, objections, effects);
+            PeerMessage::Refusal { batch_id, rejections } => {
+                self.handle_refusal(now_ms, sender, batch_id, rejections, effects);
             }
             PeerMessage::Certificate { certificate, order_digests } => {
                 self.handle_certificate(now_ms, certificate, effects);
                 self.handle_conclusion_hints(now_ms, sender, &order_digests);
             }
-            PeerMessage::Inquiry { order_digests } => self.handle_inquiry(sender, order_digests, effects),
+            PeerMessage::CertificateQuery { order_digests } => {
+                self.handle_certificate_query(sender, order_digests, effects)
+            }
             PeerMessage::Pending { order_digests } => {
                 order_digests.iter().for_each(|order_digest| self.postpone_takeover(order_digest));
             }
@@ -224,19 +226,19 @@ impl DecisionCore {
     }
 
     fn handle_auction_timers(&mut self, now_ms: u64, effects: &mut Effects) {
-        let mut inquiries = Vec::new();
-        while let Some((order_digest, duty)) = self.book.pop_due_timer(now_ms) {
-            match duty {
-                Duty::Collecting => self.close_auction(now_ms, order_digest),
-                Duty::Watching => inquiries.push(order_digest),
-                Duty::Inquiring => {
+        let mut certificate_queries = Vec::new();
+        while let Some((order_digest, state)) = self.book.pop_due_timer(now_ms) {
+            match state {
+                AuctionState::Collecting => self.close_auction(now_ms, order_digest),
+                AuctionState::Watching => certificate_queries.push(order_digest),
+                AuctionState::QueryingCertificates => {
                     self.metrics.takeover_count += 1;
                     self.take_over(now_ms, order_digest);
                 }
-                Duty::Idle | Duty::Proposing => {}
+                AuctionState::Idle | AuctionState::Proposing => {}
             }
         }
-        self.send_inquiries(now_ms, &inquiries, effects);
+        self.send_certificate_queries(now_ms, &certificate_queries, effects);
     }
 
     fn find_deadline_ms(&self) -> Option<u64> {

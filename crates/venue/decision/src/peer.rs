@@ -10,7 +10,7 @@ use vireo_protocol::{
     wire::{Channel, Message},
 };
 
-/// Also bounds every list of digests or objections in a [`PeerMessage`].
+/// Also bounds every list of digests or rejections in a [`PeerMessage`].
 pub const MAX_AUCTIONS_PER_BATCH: usize = 256;
 
 /// By order digest, an input note of the client that is spent or does not exist. Such an auction has no winner.
@@ -18,7 +18,7 @@ pub type MissingNotes = BTreeMap<Digest, Nullifier>;
 
 /// Why a member does not sign one auction of a proposal.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Objection {
+pub enum RejectReason {
     /// The member's own timer is still running. It keeps the proposal, and reviews it again at the timeout.
     Early,
     /// The auction omits these valid responses, which the member received in time.
@@ -45,13 +45,13 @@ pub enum PeerMessage {
     SuspectedNotes { notes: Vec<(Digest, Nullifier)> },
     /// The signature over the root that the sender has derived from a proposal and synced.
     Endorsement { batch_id: u64, revision: Revision, signature: Signature },
-    /// Objections by order digest. The sender would sign the rest of the proposal.
-    Refusal { batch_id: u64, objections: Vec<(Digest, Objection)> },
+    /// Rejections by order digest. The sender would sign the rest of the proposal.
+    Refusal { batch_id: u64, rejections: Vec<(Digest, RejectReason)> },
     /// `order_digests` are the orders that the batch concludes. Only its signers can check them.
     Certificate { certificate: DecisionCertificate, order_digests: Vec<Digest> },
     /// Asks for existing certificates before the sender takes these orders over.
-    Inquiry { order_digests: Vec<Digest> },
-    /// Answers an inquiry: the sender is coordinating these orders.
+    CertificateQuery { order_digests: Vec<Digest> },
+    /// Answers a certificate query: the sender is coordinating these orders.
     Pending { order_digests: Vec<Digest> },
     /// Asks for the certificate of a root that the sender has signed.
     FetchCertificate { root: Digest },

@@ -64,10 +64,10 @@ pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> usize {
 
 pub(crate) fn estimate_peer_cost(message: &PeerMessage) -> usize {
     match message {
-        PeerMessage::Inquiry { order_digests } | PeerMessage::Pending { order_digests } => {
+        PeerMessage::CertificateQuery { order_digests } | PeerMessage::Pending { order_digests } => {
             order_digests.len()
         }
-        PeerMessage::Refusal { objections, .. } => objections.len(),
+        PeerMessage::Refusal { rejections, .. } => rejections.len(),
         PeerMessage::SuspectedNotes { notes } => TALLY_COST * notes.len(),
         _ => VERIFICATION_COST,
     }

@@ -19,7 +19,7 @@ use crate::{
     funding::{FundingState, has_input},
     log_entry::LogEntry,
     machine::{Completion, CompletionKind, Effects},
-    peer::{MissingNotes, Objection, PeerMessage},
+    peer::{MissingNotes, PeerMessage, RejectReason},
     quotas::FORGERY_COST,
 };
 
@@ -110,7 +110,7 @@ impl DecisionCore {
             || *total_byte_count + byte_count > MAX_REVIEW_BYTES
             || self.signer.reviews.contains_key(&(coordinator, batch_id))
             || auctions.iter().any(|auction| auction.check_response_order().is_err())
-            // The coordinator repeats an unanswered proposal, whereas objections would make it drop the auctions.
+            // The coordinator repeats an unanswered proposal, whereas rejections would make it drop the auctions.
             || auctions.iter().any(|auction| self.committee.is_ahead_of_market(&auction.order))
         {
             return;
@@ -187,23 +187,23 @@ impl DecisionCore {
     /// Endorses the batch, refuses it, or holds it until this member's timers have run out.
     fn review_batch(&mut self, now_ms: u64, id: ProposalId, batch: VerifiedBatch, effects: &mut Effects) {
         let (coordinator, batch_id) = id;
-        let mut objections: BTreeMap<Digest, Objection> =
-            batch.invalid_parts.iter().map(|invalid| (invalid.order_digest, Objection::Invalid)).collect();
+        let mut rejections: BTreeMap<Digest, RejectReason> =
+            batch.invalid_parts.iter().map(|invalid| (invalid.order_digest, RejectReason::Invalid)).collect();
         let mut last_deadline_ms = now_ms;
         for verified in &batch.auctions {
             match self.review_auction(now_ms, verified, &batch.root) {
                 Ok(deadline_ms) => {
                     last_deadline_ms = last_deadline_ms.max(deadline_ms);
                     if deadline_ms > now_ms + MAX_SILENT_WAIT_MS {
-                        objections.entry(verified.order_digest).or_insert(Objection::Early);
+                        rejections.entry(verified.order_digest).or_insert(RejectReason::Early);
                     }
                 }
-                Err(objection) => drop(objections.insert(verified.order_digest, objection)),
+                Err(reject_reason) => drop(rejections.insert(verified.order_digest, reject_reason)),
             }
         }
-        let is_refused = objections.values().any(|objection| *objection != Objection::Early);
-        if !objections.is_empty() {
-            let refusal = PeerMessage::Refusal { batch_id, objections: objections.into_iter().collect() };
+        let is_refused = rejections.values().any(|reject_reason| *reject_reason != RejectReason::Early);
+        if !rejections.is_empty() {
+            let refusal = PeerMessage::Refusal { batch_id, rejections: rejections.into_iter().collect() };
             effects.outbox.send(self.committee.get_key(coordinator), &refusal);
         }
         if is_refused {
@@ -223,25 +223,25 @@ impl DecisionCore {
         now_ms: u64,
         verified: &VerifiedAuction,
         root: &Digest,
-    ) -> Result<u64, Objection> {
+    ) -> Result<u64, RejectReason> {
         let VerifiedAuction { order_digest, auction, .. } = verified;
-        self.check_expiry(&auction.order).map_err(|_| Objection::Invalid)?;
+        self.check_expiry(&auction.order).map_err(|_| RejectReason::Invalid)?;
         if self
             .store
             .find_resendable_root(*order_digest)
             .is_some_and(|certified_root| certified_root != *root)
         {
-            return Err(Objection::Decided);
+            return Err(RejectReason::Decided);
         }
         let deadline_ms = if auction.is_complete() { 0 } else { self.review_omissions(verified)? };
         let deadline_ms = deadline_ms.max(self.review_missing_note(now_ms, verified)?);
-        if self.losses.has_winner_lost(verified) { Err(Objection::Decided) } else { Ok(deadline_ms) }
+        if self.losses.has_winner_lost(verified) { Err(RejectReason::Decided) } else { Ok(deadline_ms) }
     }
 
     /// Returns this member's deadline of an incomplete auction, unless it holds a valid response that the auction lacks.
-    fn review_omissions(&mut self, verified: &VerifiedAuction) -> Result<u64, Objection> {
+    fn review_omissions(&mut self, verified: &VerifiedAuction) -> Result<u64, RejectReason> {
         let VerifiedAuction { order_digest, auction, .. } = verified;
-        let tracked = self.book.get(order_digest).ok_or(Objection::Invalid)?;
+        let tracked = self.book.get(order_digest).ok_or(RejectReason::Invalid)?;
         let (entry, deadline_ms) = (tracked.entry.clone(), tracked.deadline_ms);
         let mut omitted_responses = Vec::new();
         for response in &entry.auction.responses {
@@ -259,11 +259,11 @@ impl DecisionCore {
         if omitted_responses.is_empty() {
             Ok(deadline_ms)
         } else {
-            Err(Objection::Omitted(omitted_responses))
+            Err(RejectReason::Omitted(omitted_responses))
         }
     }
 
-    /// Sends the verdicts of an acceptable batch, and signs its root as soon as its trades are on disk.
+    /// Sends the no-match results of an acceptable batch, and signs its root as soon as its trades are on disk.
     pub(crate) fn endorse_batch(
         &mut self,
         now_ms: u64,
@@ -277,15 +277,15 @@ impl DecisionCore {
         for &VerifiedAuction { order_digest, ref auction, ref outcome, .. } in &auctions {
             self.postpone_takeover(&order_digest);
             match outcome.clone() {
-                Err(verdict) => self.send_to_client(
+                Err(no_match_reason) => self.send_to_client(
                     &order_digest,
-                    &ToMember::Unmatched { order_digest, verdict },
+                    &ToMember::Unmatched { order_digest, no_match_reason },
                     effects,
                 ),
                 Ok(_) => matched_auctions.push(auction.clone()),
             }
             if let Some(tracked) = self.book.get_mut(&order_digest) {
-                tracked.verdict = outcome.clone().err();
+                tracked.no_match_reason = outcome.clone().err();
             }
         }
         if !trades.is_empty() && self.store.get(&root).is_none() {

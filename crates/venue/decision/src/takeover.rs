@@ -10,18 +10,18 @@ use vireo_market::messages::ToMember;
 
 use crate::{
     DecisionCore,
-    book::Duty,
+    book::AuctionState,
     committee::{HONEST_WITNESS_COUNT, MemberIndex, MemberSet},
     machine::Effects,
     peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage},
 };
 
 /// How long after an auction could close the first member in rank asks for its certificate.
-const INQUIRY_DELAY_MS: u64 = 100;
-/// What each earlier member in rank adds to [`INQUIRY_DELAY_MS`].
+const CERTIFICATE_QUERY_DELAY_MS: u64 = 100;
+/// What each earlier member in rank adds to [`CERTIFICATE_QUERY_DELAY_MS`].
 const RANK_DELAY_MS: u64 = 70;
-/// How long a member waits for answers to an inquiry.
-const INQUIRY_TIMEOUT_MS: u64 = 50;
+/// How long a member waits for answers to a certificate query.
+const CERTIFICATE_QUERY_TIMEOUT_MS: u64 = 50;
 const POSTPONEMENT_MS: u64 = 150;
 const MAX_POSTPONEMENTS: u8 = 2;
 /// A member takes over no auction while a proposal has waited this long for its workers.
@@ -55,26 +55,26 @@ impl DecisionCore {
         effects: &mut Effects,
     ) {
         let Some(tracked) = self.book.get_mut(&order_digest) else { return };
-        if let Some(verdict) = tracked.verdict.clone() {
-            effects.outbox.send(gateway, &ToMember::Unmatched { order_digest, verdict });
+        if let Some(no_match_reason) = tracked.no_match_reason.clone() {
+            effects.outbox.send(gateway, &ToMember::Unmatched { order_digest, no_match_reason });
         }
-        match tracked.get_duty() {
-            Duty::Collecting | Duty::Proposing => {
+        match tracked.get_state() {
+            AuctionState::Collecting | AuctionState::Proposing => {
                 effects.outbox.send(gateway, &ToMember::Opened { order_digest })
             }
-            Duty::Idle
+            AuctionState::Idle
                 if tracked.watch.hinted_ms.is_none_or(|hinted_ms| now_ms >= hinted_ms + CROSSING_MS) =>
             {
                 // A watch that resumes starts over, or else every member would take over at the same moment.
                 (tracked.watch.closable_ms, tracked.watch.hint_senders) = (None, MemberSet::default());
-                self.schedule_inquiry(now_ms, order_digest);
+                self.schedule_certificate_query(now_ms, order_digest);
             }
-            Duty::Idle | Duty::Watching | Duty::Inquiring => {}
+            AuctionState::Idle | AuctionState::Watching | AuctionState::QueryingCertificates => {}
         }
     }
 
-    /// Starts watching the auction, or brings its inquiry forward once it is complete.
-    pub(crate) fn schedule_inquiry(&mut self, now_ms: u64, order_digest: Digest) {
+    /// Starts watching the auction, or brings its certificate query forward once it is complete.
+    pub(crate) fn schedule_certificate_query(&mut self, now_ms: u64, order_digest: Digest) {
         let Some(tracked) = self.book.get_mut(&order_digest) else { return };
         let closable_ms = tracked
             .find_early_close_ms(now_ms)
@@ -82,35 +82,49 @@ impl DecisionCore {
         if tracked.watch.closable_ms.is_none_or(|previous_ms| closable_ms < previous_ms) {
             tracked.watch.closable_ms = Some(closable_ms);
             let rank = self.committee.get_rank(self.committee.own_index);
-            let delay_ms = INQUIRY_DELAY_MS + rank * RANK_DELAY_MS + 2 * self.signer.get_latency_ms();
-            self.book.set_duty(&order_digest, Duty::Watching, Some(closable_ms.saturating_add(delay_ms)));
+            let delay_ms =
+                CERTIFICATE_QUERY_DELAY_MS + rank * RANK_DELAY_MS + 2 * self.signer.get_latency_ms();
+            self.book.set_state(
+                &order_digest,
+                AuctionState::Watching,
+                Some(closable_ms.saturating_add(delay_ms)),
+            );
         }
     }
 
     pub(crate) fn postpone_takeover(&mut self, order_digest: &Digest) {
         let Some(tracked) = self.book.get_mut(order_digest) else { return };
-        if let (Duty::Watching | Duty::Inquiring, Some(timer_ms)) =
-            (tracked.get_duty(), tracked.get_timer_ms())
+        if let (AuctionState::Watching | AuctionState::QueryingCertificates, Some(timer_ms)) =
+            (tracked.get_state(), tracked.get_timer_ms())
             && tracked.watch.postponement_count < MAX_POSTPONEMENTS
         {
             tracked.watch.postponement_count += 1;
             let delay_ms = POSTPONEMENT_MS + 2 * self.signer.get_latency_ms();
-            self.book.set_duty(order_digest, Duty::Watching, Some(timer_ms.saturating_add(delay_ms)));
+            self.book.set_state(
+                order_digest,
+                AuctionState::Watching,
+                Some(timer_ms.saturating_add(delay_ms)),
+            );
         }
     }
 
-    pub(crate) fn send_inquiries(&mut self, now_ms: u64, order_digests: &[Digest], effects: &mut Effects) {
-        let timer_ms = now_ms + INQUIRY_TIMEOUT_MS + self.signer.get_latency_ms();
+    pub(crate) fn send_certificate_queries(
+        &mut self,
+        now_ms: u64,
+        order_digests: &[Digest],
+        effects: &mut Effects,
+    ) {
+        let timer_ms = now_ms + CERTIFICATE_QUERY_TIMEOUT_MS + self.signer.get_latency_ms();
         for order_digest in order_digests {
-            self.book.set_duty(order_digest, Duty::Inquiring, Some(timer_ms));
+            self.book.set_state(order_digest, AuctionState::QueryingCertificates, Some(timer_ms));
         }
         for chunk in order_digests.chunks(MAX_AUCTIONS_PER_BATCH) {
-            let inquiry = PeerMessage::Inquiry { order_digests: chunk.to_vec() };
-            effects.outbox.broadcast(self.committee.list_peer_keys(), &inquiry);
+            let certificate_query = PeerMessage::CertificateQuery { order_digests: chunk.to_vec() };
+            effects.outbox.broadcast(self.committee.list_peer_keys(), &certificate_query);
         }
     }
 
-    pub(crate) fn handle_inquiry(
+    pub(crate) fn handle_certificate_query(
         &mut self,
         sender: MemberIndex,
         order_digests: Vec<Digest>,
@@ -126,11 +140,13 @@ impl DecisionCore {
                 digests.push(order_digest);
                 continue;
             }
-            match self.book.get_duty(&order_digest) {
-                Duty::Collecting | Duty::Proposing => pending_digests.push(order_digest),
-                Duty::Watching => self.postpone_takeover(&order_digest),
-                Duty::Inquiring if is_sender_earlier => self.postpone_takeover(&order_digest),
-                Duty::Inquiring | Duty::Idle => {}
+            match self.book.get_state(&order_digest) {
+                AuctionState::Collecting | AuctionState::Proposing => pending_digests.push(order_digest),
+                AuctionState::Watching => self.postpone_takeover(&order_digest),
+                AuctionState::QueryingCertificates if is_sender_earlier => {
+                    self.postpone_takeover(&order_digest)
+                }
+                AuctionState::QueryingCertificates | AuctionState::Idle => {}
             }
         }
         let sender_key = self.committee.get_key(sender);
@@ -153,12 +169,12 @@ impl DecisionCore {
     ) {
         for order_digest in order_digests {
             let Some(tracked) = self.book.get_mut(order_digest) else { continue };
-            if matches!(tracked.get_duty(), Duty::Watching | Duty::Inquiring) {
+            if matches!(tracked.get_state(), AuctionState::Watching | AuctionState::QueryingCertificates) {
                 let watch = &mut tracked.watch;
                 watch.hint_senders.insert(sender);
                 if watch.hinted_ms.is_none() || watch.hint_senders.len() >= HONEST_WITNESS_COUNT {
                     watch.hinted_ms = Some(now_ms);
-                    self.book.set_duty(order_digest, Duty::Idle, None);
+                    self.book.set_state(order_digest, AuctionState::Idle, None);
                 }
             }
         }
@@ -174,7 +190,7 @@ impl DecisionCore {
             .is_some_and(|received_ms| now_ms >= received_ms + MAX_REVIEW_BACKLOG_MS);
         if has_backlog || self.coordinator.is_overloaded(now_ms) {
             tracked.watch.closable_ms = None;
-            self.schedule_inquiry(now_ms, order_digest);
+            self.schedule_certificate_query(now_ms, order_digest);
         } else {
             tracing::debug!(%order_digest, "taking over an auction");
             self.collect_responses(now_ms, order_digest);

@@ -1,6 +1,6 @@
 //! The instruction quorum node, which proves and threshold-signs certified decisions.
 //!
-//! Every member receives every certified batch. One member at a time has the turn to prove it, and collects a
+//! Every member receives every certified batch. One member at a time has the lease to prove it, and collects a
 //! FROST signature meanwhile; the others watch the ledger and take over if it shows no execution. Nothing here is
 //! needed for uniqueness, which the ledger decides, so a member keeps no log and a duplicate only costs CPU.
 

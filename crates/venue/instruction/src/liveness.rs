@@ -44,7 +44,7 @@ impl Liveness {
         self.is_absent[peer_index] = now_ms < self.joining_until_ms[peer_index];
     }
 
-    /// A successor lacks the batches that went to its predecessor, so it gets no turn at them.
+    /// A successor lacks the batches that went to its predecessor, so it gets no lease at them.
     pub fn record_replacement(&mut self, now_ms: u64, peer_index: usize) {
         (self.joining_until_ms[peer_index], self.is_absent[peer_index]) = (now_ms + JOINING_MS, true);
     }

@@ -22,7 +22,7 @@ pub struct Proposal {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
-    /// Says that the sender takes its turns, and asks for nonce commitments.
+    /// Says that the sender takes its leases, and asks for nonce commitments.
     Heartbeat {
         missing_commitment_count: u8,
     },

@@ -1,8 +1,8 @@
-//! Decides which member has the turn to prove each open batch.
+//! Decides which member has the lease to prove each open batch.
 //!
-//! The root selects a [`Rotation`], so members agree without a message while they agree on who is absent. A turn
+//! The root selects a [`Rotation`], so members agree without a message while they agree on who is absent. A lease
 //! passes on at once if its owner is absent. An owner that is present but achieves nothing loses it only when the
-//! delay is evidently its own: ledger time has advanced by twice what turns usually take, and this member's
+//! delay is evidently its own: ledger time has advanced by twice what leases usually take, and this member's
 //! batches of the same age have executed. A member without recent batches compares with those of three others.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,12 +13,12 @@ use vireo_prover::Rotation;
 use crate::backlog::BatchId;
 
 /// The least time for the owner to propose, and then again for the ledger to execute the proposal.
-const TURN_MS: u64 = 1_500;
-/// Replaces [`TURN_MS`] for an owner under a penalty.
-const SHORT_TURN_MS: u64 = 50;
-/// A turn ends after this much ledger time even if everything is slow.
-const MAX_TURN_MS: u64 = 10_000;
-/// An own turn that began at most this much later than another shows how long that one may take.
+const LEASE_MS: u64 = 1_500;
+/// Replaces [`LEASE_MS`] for an owner under a penalty.
+const SHORT_LEASE_MS: u64 = 50;
+/// A lease ends after this much ledger time even if everything is slow.
+const MAX_LEASE_MS: u64 = 10_000;
+/// An own lease that began at most this much later than another shows how long that one may take.
 const COMPARISON_MARGIN_MS: u64 = 500;
 const RECHECK_INTERVAL_MS: u64 = 200;
 /// A penalty doubles if the previous one ended less than the maximum ago.
@@ -32,12 +32,12 @@ pub struct Time {
     pub ledger_ms: u64,
 }
 
-/// What this member has seen of another's turns.
+/// What this member has seen of another's leases.
 #[derive(Clone, Copy, Default)]
-struct Conduct {
-    /// The ledger time that the member's latest completed turn took, and when it ended.
-    turn_duration_ms: u64,
-    turn_end_ms: u64,
+struct ProverBackoff {
+    /// The ledger time that the member's latest completed lease took, and when it ended.
+    lease_duration_ms: u64,
+    lease_end_ms: u64,
     penalty_ms: u64,
     penalty_end_ms: u64,
     /// The penalty is for a missing proposal, so the next proposal ends it. No execution can end a penalty, since
@@ -45,10 +45,10 @@ struct Conduct {
     is_ended_by_proposal: bool,
 }
 
-struct Turn {
+struct ProverLease {
     rotation: Rotation,
     owner: usize,
-    has_had_turn: [bool; VENUE_COMMITTEE_SIZE],
+    has_had_lease: [bool; VENUE_COMMITTEE_SIZE],
     has_proposal: bool,
     is_short: bool,
     started: Time,
@@ -58,12 +58,12 @@ struct Turn {
 pub struct Schedule {
     member_index: usize,
     is_absent: [bool; VENUE_COMMITTEE_SIZE],
-    conduct: [Conduct; VENUE_COMMITTEE_SIZE],
-    turns: BTreeMap<BatchId, Turn>,
+    backoffs: [ProverBackoff; VENUE_COMMITTEE_SIZE],
+    leases: BTreeMap<BatchId, ProverLease>,
     timers: BTreeSet<(u64, BatchId)>,
-    /// This member's turns, by their start.
-    own_turns: BTreeSet<(u64, BatchId)>,
-    /// This member's turns that have trades left to propose.
+    /// This member's leases, by their start.
+    own_leases: BTreeSet<(u64, BatchId)>,
+    /// This member's leases that have trades left to propose.
     ready: BTreeSet<BatchId>,
 }
 
@@ -72,41 +72,41 @@ impl Schedule {
         Self {
             member_index,
             is_absent: Default::default(),
-            conduct: Default::default(),
-            turns: BTreeMap::new(),
+            backoffs: Default::default(),
+            leases: BTreeMap::new(),
             timers: BTreeSet::new(),
-            own_turns: BTreeSet::new(),
+            own_leases: BTreeSet::new(),
             ready: BTreeSet::new(),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.turns.is_empty()
+        self.leases.is_empty()
     }
 
     pub fn open_batch(&mut self, time: Time, id: BatchId, rotation: Rotation) {
-        self.start_next_turn(time, id, rotation, Default::default());
+        self.start_next_lease(time, id, rotation, Default::default());
     }
 
     pub fn close_batch(&mut self, time: Time, id: BatchId) {
-        if let Some(turn) = self.remove_turn(id).filter(|turn| turn.has_proposal) {
-            let conduct = &mut self.conduct[turn.owner];
-            conduct.turn_duration_ms = time.ledger_ms.saturating_sub(turn.started.ledger_ms);
-            conduct.turn_end_ms = time.now_ms;
+        if let Some(lease) = self.remove_lease(id).filter(|lease| lease.has_proposal) {
+            let backoff = &mut self.backoffs[lease.owner];
+            backoff.lease_duration_ms = time.ledger_ms.saturating_sub(lease.started.ledger_ms);
+            backoff.lease_end_ms = time.now_ms;
         }
     }
 
-    /// Ends the turn at an expired or invalid batch, whose duration says nothing about how long turns take.
+    /// Ends the lease at an expired or invalid batch, whose duration says nothing about how long leases take.
     pub fn discard_batch(&mut self, id: BatchId) {
-        self.remove_turn(id);
+        self.remove_lease(id);
     }
 
     pub fn get_owner(&self, id: BatchId) -> Option<usize> {
-        self.turns.get(&id).map(|turn| turn.owner)
+        self.leases.get(&id).map(|lease| lease.owner)
     }
 
     pub fn list_own_batches(&self) -> BTreeSet<BatchId> {
-        self.own_turns.iter().map(|(_, id)| *id).collect()
+        self.own_leases.iter().map(|(_, id)| *id).collect()
     }
 
     /// Returns the oldest batch that this member should propose.
@@ -119,52 +119,52 @@ impl Schedule {
         self.ready.remove(&id);
     }
 
-    /// Passes on the turns of absent members.
+    /// Passes on the leases of absent members.
     pub fn set_absent_members(&mut self, time: Time, is_absent: [bool; VENUE_COMMITTEE_SIZE]) {
         if std::mem::replace(&mut self.is_absent, is_absent) == is_absent {
             return;
         }
-        let abandoned = self.turns.iter().filter(|(_, turn)| is_absent[turn.owner]);
+        let abandoned = self.leases.iter().filter(|(_, lease)| is_absent[lease.owner]);
         for id in abandoned.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.pass_turn(time, id);
+            self.pass_lease(time, id);
         }
     }
 
-    /// Extends the turn, once, if `proposer` owns it.
+    /// Extends the lease, once, if `proposer` owns it.
     ///
-    /// Another member's takeover can execute before this member has the header that ends the turn, so an owner
-    /// whose turn is overdue by the estimate gets its penalty here.
+    /// Another member's takeover can execute before this member has the header that ends the lease, so an owner
+    /// whose lease is overdue by the estimate gets its penalty here.
     pub fn record_proposal(&mut self, time: Time, id: BatchId, proposer: usize) {
-        if self.conduct[proposer].is_ended_by_proposal {
-            self.conduct[proposer].penalty_end_ms = self.conduct[proposer].penalty_end_ms.min(time.now_ms);
+        if self.backoffs[proposer].is_ended_by_proposal {
+            self.backoffs[proposer].penalty_end_ms = self.backoffs[proposer].penalty_end_ms.min(time.now_ms);
         }
-        if self.turns.get(&id).is_some_and(|turn| turn.owner == proposer && !turn.has_proposal) {
+        if self.leases.get(&id).is_some_and(|lease| lease.owner == proposer && !lease.has_proposal) {
             let is_ready = self.ready.contains(&id);
-            self.restart_turn(time, id, true, is_ready);
-        } else if self.turns.get(&id).is_some_and(|turn| {
-            turn.owner != proposer
-                && time.ledger_ms >= turn.started.ledger_ms + self.compute_timeout_ms(time.now_ms)
+            self.restart_lease(time, id, true, is_ready);
+        } else if self.leases.get(&id).is_some_and(|lease| {
+            lease.owner != proposer
+                && time.ledger_ms >= lease.started.ledger_ms + self.compute_timeout_ms(time.now_ms)
         }) {
             self.penalize_owner(time, id);
         }
     }
 
-    /// Gives the owner a new turn, in which to send throttled claims as proven, or to sign with a new key.
-    pub fn renew_turn(&mut self, time: Time, id: BatchId) {
-        self.restart_turn(time, id, false, true);
+    /// Gives the owner a new lease, in which to send throttled claims as proven, or to sign with a new key.
+    pub fn renew_lease(&mut self, time: Time, id: BatchId) {
+        self.restart_lease(time, id, false, true);
     }
 
-    /// Passes on a turn in which this member has failed.
-    pub fn abandon_turn(&mut self, time: Time, id: BatchId) {
-        if self.turns.get(&id).is_some_and(|turn| turn.owner == self.member_index) {
-            self.pass_turn(time, id);
+    /// Passes on a lease in which this member has failed.
+    pub fn abandon_lease(&mut self, time: Time, id: BatchId) {
+        if self.leases.get(&id).is_some_and(|lease| lease.owner == self.member_index) {
+            self.pass_lease(time, id);
         }
     }
 
-    /// Returns the batches whose turn is over, for [`Self::time_out_turn`], and whether a turn awaits a header
+    /// Returns the batches whose lease is over, for [`Self::time_out_lease`], and whether a lease awaits a header
     /// that is later than `certified_ledger_ms`.
     ///
-    /// The ledger drops an expired batch without an event, and its turn would make every later one look equally slow.
+    /// The ledger drops an expired batch without an event, and its lease would make every later one look equally slow.
     pub fn list_overdue_batches(
         &mut self,
         now_ms: u64,
@@ -178,21 +178,21 @@ impl Schedule {
         {
             let timeout_ms = self.compute_timeout_ms(now_ms);
             let oldest_correct_ms =
-                *oldest_correct_ms.get_or_insert_with(|| self.find_oldest_correct_turn_ms(now_ms));
-            let turn = self.turns.get_mut(&id).expect("every timer has a turn");
+                *oldest_correct_ms.get_or_insert_with(|| self.find_oldest_correct_lease_ms(now_ms));
+            let lease = self.leases.get_mut(&id).expect("every timer has a lease");
             self.timers.pop_first();
-            turn.timer_ms = now_ms + RECHECK_INTERVAL_MS;
-            self.timers.insert((turn.timer_ms, id));
-            let elapsed_ms = certified_ledger_ms.saturating_sub(turn.started.ledger_ms);
-            let oldest_own_ms = self.own_turns.first().map_or(u64::MAX, |(started_ms, _)| *started_ms);
+            lease.timer_ms = now_ms + RECHECK_INTERVAL_MS;
+            self.timers.insert((lease.timer_ms, id));
+            let elapsed_ms = certified_ledger_ms.saturating_sub(lease.started.ledger_ms);
+            let oldest_own_ms = self.own_leases.first().map_or(u64::MAX, |(started_ms, _)| *started_ms);
             let is_equally_slow =
-                oldest_own_ms.min(oldest_correct_ms) <= turn.started.now_ms + COMPARISON_MARGIN_MS;
-            let is_overloaded = now_ms.saturating_sub(oldest_own_ms) > TURN_MS;
-            // A penalty also shortens the turns that its owner already had.
-            turn.is_short |= now_ms < self.conduct[turn.owner].penalty_end_ms;
-            if (turn.is_short && !is_overloaded)
+                oldest_own_ms.min(oldest_correct_ms) <= lease.started.now_ms + COMPARISON_MARGIN_MS;
+            let is_overloaded = now_ms.saturating_sub(oldest_own_ms) > LEASE_MS;
+            // A penalty also shortens the leases that its owner already had.
+            lease.is_short |= now_ms < self.backoffs[lease.owner].penalty_end_ms;
+            if (lease.is_short && !is_overloaded)
                 || is_expired(id)
-                || elapsed_ms >= if is_equally_slow { MAX_TURN_MS } else { timeout_ms }
+                || elapsed_ms >= if is_equally_slow { MAX_LEASE_MS } else { timeout_ms }
             {
                 overdue.push(id);
             } else {
@@ -202,44 +202,48 @@ impl Schedule {
         (overdue, needs_header)
     }
 
-    /// Returns the earliest time since which three members have had a turn open. One of them is correct.
+    /// Returns the earliest time since which three members have had a lease open. One of them is correct.
     ///
-    /// It is `u64::MAX` if this member has recently completed a turn, which is the better comparison.
-    fn find_oldest_correct_turn_ms(&self, now_ms: u64) -> u64 {
-        let Conduct { turn_end_ms, .. } = self.conduct[self.member_index];
-        if turn_end_ms > 0 && now_ms < turn_end_ms + MAX_TURN_MS {
+    /// It is `u64::MAX` if this member has recently completed a lease, which is the better comparison.
+    fn find_oldest_correct_lease_ms(&self, now_ms: u64) -> u64 {
+        let ProverBackoff { lease_end_ms, .. } = self.backoffs[self.member_index];
+        if lease_end_ms > 0 && now_ms < lease_end_ms + MAX_LEASE_MS {
             return u64::MAX;
         }
         let mut starts_ms = [u64::MAX; VENUE_COMMITTEE_SIZE];
-        for turn in self.turns.values().filter(|turn| turn.has_proposal) {
-            starts_ms[turn.owner] = starts_ms[turn.owner].min(turn.started.now_ms);
+        for lease in self.leases.values().filter(|lease| lease.has_proposal) {
+            starts_ms[lease.owner] = starts_ms[lease.owner].min(lease.started.now_ms);
         }
         starts_ms.sort_unstable();
         starts_ms[INSTRUCTION_THRESHOLD - 1]
     }
 
     /// Penalizes the owner, and passes its turn on.
-    pub fn time_out_turn(&mut self, time: Time, id: BatchId) {
+    pub fn time_out_lease(&mut self, time: Time, id: BatchId) {
         self.penalize_owner(time, id);
-        self.pass_turn(time, id);
+        self.pass_lease(time, id);
     }
 
     fn penalize_owner(&mut self, time: Time, id: BatchId) {
-        let Some(turn) = self.turns.get(&id) else { return };
-        let conduct = &mut self.conduct[turn.owner];
-        if turn.owner != self.member_index && !turn.is_short && time.now_ms >= conduct.penalty_end_ms {
-            let is_repeated = time.now_ms < conduct.penalty_end_ms + MAX_PENALTY_MS;
+        let Some(lease) = self.leases.get(&id) else { return };
+        let backoff = &mut self.backoffs[lease.owner];
+        if lease.owner != self.member_index && !lease.is_short && time.now_ms >= backoff.penalty_end_ms {
+            let is_repeated = time.now_ms < backoff.penalty_end_ms + MAX_PENALTY_MS;
             let penalty_ms =
-                (2 * conduct.penalty_ms * u64::from(is_repeated)).clamp(MIN_PENALTY_MS, MAX_PENALTY_MS);
+                (2 * backoff.penalty_ms * u64::from(is_repeated)).clamp(MIN_PENALTY_MS, MAX_PENALTY_MS);
             tracing::warn!(
-                member_index = turn.owner,
-                has_proposal = turn.has_proposal,
+                member_index = lease.owner,
+                has_proposal = lease.has_proposal,
                 penalty_ms,
-                "a turn timed out"
+                "a lease timed out"
             );
             let penalty_end_ms = time.now_ms + penalty_ms;
-            *conduct =
-                Conduct { penalty_ms, penalty_end_ms, is_ended_by_proposal: !turn.has_proposal, ..*conduct };
+            *backoff = ProverBackoff {
+                penalty_ms,
+                penalty_end_ms,
+                is_ended_by_proposal: !lease.has_proposal,
+                ..*backoff
+            };
         }
     }
 
@@ -247,74 +251,74 @@ impl Schedule {
         self.timers.first().map(|(timer_ms, _)| *timer_ms)
     }
 
-    /// Returns twice this member's latest turn, or twice the third longest of all members' latest turns if that is
+    /// Returns twice this member's latest lease, or twice the third longest of all members' latest leases if that is
     /// more. Two faulty members can inflate neither.
     fn compute_timeout_ms(&self, now_ms: u64) -> u64 {
-        let mut durations_ms = self
-            .conduct
-            .map(|conduct| conduct.turn_duration_ms * u64::from(now_ms < conduct.turn_end_ms + MAX_TURN_MS));
+        let mut durations_ms = self.backoffs.map(|backoff| {
+            backoff.lease_duration_ms * u64::from(now_ms < backoff.lease_end_ms + MAX_LEASE_MS)
+        });
         let own_duration_ms = durations_ms[self.member_index];
         durations_ms.sort_unstable();
         (2 * durations_ms[VENUE_COMMITTEE_SIZE - INSTRUCTION_THRESHOLD].max(own_duration_ms))
-            .clamp(TURN_MS, MAX_TURN_MS)
+            .clamp(LEASE_MS, MAX_LEASE_MS)
     }
 
-    fn pass_turn(&mut self, time: Time, id: BatchId) {
-        if let Some(turn) = self.remove_turn(id) {
-            self.start_next_turn(time, id, turn.rotation, turn.has_had_turn);
+    fn pass_lease(&mut self, time: Time, id: BatchId) {
+        if let Some(lease) = self.remove_lease(id) {
+            self.start_next_lease(time, id, lease.rotation, lease.has_had_lease);
         }
     }
 
-    /// Once every present member has had a turn, the rotation starts again.
-    fn start_next_turn(
+    /// Once every present member has had a lease, the rotation starts again.
+    fn start_next_lease(
         &mut self,
         time: Time,
         id: BatchId,
         rotation: Rotation,
-        mut has_had_turn: [bool; VENUE_COMMITTEE_SIZE],
+        mut has_had_lease: [bool; VENUE_COMMITTEE_SIZE],
     ) {
         let Some(owner) =
-            rotation.list_members().find(|&index| !has_had_turn[index] && !self.is_absent[index])
+            rotation.list_members().find(|&index| !has_had_lease[index] && !self.is_absent[index])
         else {
             return self.open_batch(time, id, rotation);
         };
-        has_had_turn[owner] = true;
-        let turn = Turn {
+        has_had_lease[owner] = true;
+        let lease = ProverLease {
             rotation,
             owner,
-            has_had_turn,
+            has_had_lease,
             has_proposal: false,
             is_short: false,
             started: time,
             timer_ms: 0,
         };
-        self.insert_turn(id, turn, true);
+        self.insert_lease(id, lease, true);
     }
 
-    fn restart_turn(&mut self, time: Time, id: BatchId, has_proposal: bool, is_ready: bool) {
-        if let Some(turn) = self.remove_turn(id) {
-            self.insert_turn(id, Turn { has_proposal, started: time, ..turn }, is_ready);
+    fn restart_lease(&mut self, time: Time, id: BatchId, has_proposal: bool, is_ready: bool) {
+        if let Some(lease) = self.remove_lease(id) {
+            self.insert_lease(id, ProverLease { has_proposal, started: time, ..lease }, is_ready);
         }
     }
 
-    /// Derives the turn's length and its timer. `is_ready` matters only if this member is the owner.
-    fn insert_turn(&mut self, id: BatchId, mut turn: Turn, is_ready: bool) {
-        let now_ms = turn.started.now_ms;
-        turn.is_short = now_ms < self.conduct[turn.owner].penalty_end_ms;
-        turn.timer_ms = now_ms + if turn.is_short { SHORT_TURN_MS } else { TURN_MS };
-        self.timers.insert((turn.timer_ms, id));
-        if turn.owner == self.member_index {
-            self.own_turns.insert((now_ms, id));
+    /// Derives the lease's length and its timer. `is_ready` matters only if this member is the owner.
+    fn insert_lease(&mut self, id: BatchId, mut lease: ProverLease, is_ready: bool) {
+        let now_ms = lease.started.now_ms;
+        lease.is_short = now_ms < self.backoffs[lease.owner].penalty_end_ms;
+        lease.timer_ms = now_ms + if lease.is_short { SHORT_LEASE_MS } else { LEASE_MS };
+        self.timers.insert((lease.timer_ms, id));
+        if lease.owner == self.member_index {
+            self.own_leases.insert((now_ms, id));
             self.ready.extend(is_ready.then_some(id));
         }
-        self.turns.insert(id, turn);
+        self.leases.insert(id, lease);
     }
 
-    fn remove_turn(&mut self, id: BatchId) -> Option<Turn> {
-        let turn = self.turns.remove(&id)?;
-        self.timers.remove(&(turn.timer_ms, id));
-        self.own_turns.remove(&(turn.started.now_ms, id));
+    fn remove_lease(&mut self, id: BatchId) -> Option<ProverLease> {
+        let lease = self.leases.remove(&id)?;
+        self.timers.remove(&(lease.timer_ms, id));
+        self.own_leases.remove(&(lease.started.now_ms, id));
         self.ready.remove(&id);
-        Some(turn)
+        Some(lease)
     }
 }

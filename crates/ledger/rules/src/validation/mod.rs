@@ -25,7 +25,7 @@ pub use self::{shape::check_shape, verified::VerifiedSubmission};
 pub enum ValidationError {
     #[error(transparent)]
     Shape(#[from] ShapeError),
-    /// The only error that is no verdict: the verifier must first learn more changes.
+    /// The only error that is not final: the verifier must first learn more changes.
     #[error("the submission relies on change {required_count}, but the last known one is {change_count}")]
     UnknownChange { required_count: u32, change_count: u32 },
     #[error(transparent)]

@@ -9,9 +9,8 @@ use vireo_protocol::limits::SETTLEMENT_QUORUM;
 use vireo_store::Backfill;
 
 use super::{
-    HistoryClient, HistoryContext,
-    filing::is_assigned,
-    needs_proofs,
+    HistoryClient, HistoryContext, needs_proofs,
+    pack_replication::is_assigned,
     packs::{HEIGHTS_PER_PACK, Pack, get_pack_heights},
 };
 

@@ -16,8 +16,8 @@ use vireo_transport::Endpoint;
 
 use super::{
     BlockProofs, HistoryStatus,
-    filing::get_rank,
     message::{HistoryMessage, HistoryQuery, HistoryResult, MAX_HEIGHTS_PER_QUERY},
+    pack_replication::get_rank,
     packs::get_pack_index,
 };
 

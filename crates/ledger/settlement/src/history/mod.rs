@@ -9,8 +9,8 @@
 
 mod backfill;
 mod client;
-mod filing;
 mod message;
+mod pack_replication;
 mod packs;
 mod retention;
 mod service;

@@ -19,8 +19,8 @@ use vireo_transport::Endpoint;
 use super::{
     BlockProofs, ClientStopped, HistoryClient, HistoryStatus, Pack, ProofStore,
     backfill::run_backfill,
-    filing::run_filing,
     message::{HistoryMessage, HistoryQuery, HistoryResult, MAX_HEIGHTS_PER_QUERY},
+    pack_replication::run_pack_replication,
     packs::HEIGHTS_PER_PACK,
 };
 use crate::{
@@ -188,7 +188,7 @@ impl HistoryContext {
 pub(crate) struct HistoryService {
     context: Arc<HistoryContext>,
     requests: SyncSender<(PublicKey, HistoryMessage)>,
-    filing: SyncSender<Option<(u64, NodeIndex)>>,
+    pack_replication: SyncSender<Option<(u64, NodeIndex)>>,
     backfill: SyncSender<Option<Envelope>>,
 }
 
@@ -204,11 +204,11 @@ impl HistoryService {
             let context = context.clone();
             move || context.serve_requests(&request_receiver)
         })?;
-        let ((filing, reports), (backfill, inbox)) =
+        let ((pack_replication, reports), (backfill, inbox)) =
             (sync_channel(QUEUE_CAPACITY), sync_channel(QUEUE_CAPACITY));
-        threads.spawn("proof-filing", {
+        threads.spawn("pack-replication", {
             let (context, backfill) = (context.clone(), backfill.clone());
-            move || run_filing(&context, &reports, &backfill)
+            move || run_pack_replication(&context, &reports, &backfill)
         })?;
         threads.spawn("backfill", {
             let context = context.clone();
@@ -218,19 +218,19 @@ impl HistoryService {
                 result => result,
             }
         })?;
-        Ok(Self { requests, context, filing, backfill })
+        Ok(Self { requests, context, pack_replication, backfill })
     }
 
     pub fn notify_caught_up(&self) {
         self.context.caught_up.get_or_init(|| ());
-        let _ = self.filing.try_send(None);
+        let _ = self.pack_replication.try_send(None);
     }
 
-    /// Wakes the filing thread if the certified height has passed the end of a pack since `previous_height`.
+    /// Wakes the replication thread if the certified height has passed the end of a pack since `previous_height`.
     pub fn notify_certified(&self, previous_height: u64, height: u64) {
         if previous_height / HEIGHTS_PER_PACK < height / HEIGHTS_PER_PACK {
             // If the queue is full, that thread is awake.
-            let _ = self.filing.try_send(None);
+            let _ = self.pack_replication.try_send(None);
         }
     }
 
@@ -249,7 +249,7 @@ impl HistoryService {
                 _ = self.backfill.try_send(Some(envelope.clone()))
             }
             (Some(HistoryMessage::PackFiled { index }), Some(peer)) => {
-                _ = self.filing.try_send(Some((index, peer)))
+                _ = self.pack_replication.try_send(Some((index, peer)))
             }
             (Some(HistoryMessage::Query { request_id, query }), _)
                 if !is_authorized || matches!(query, HistoryQuery::Status) =>

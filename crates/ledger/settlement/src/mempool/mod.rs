@@ -13,9 +13,9 @@ mod metrics;
 mod queue;
 mod quotas;
 mod reserves;
-mod roster;
 #[cfg(test)]
 mod tests;
+mod verifier_selector;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -34,7 +34,7 @@ use self::{
     queue::Queue,
     quotas::{ChallengerQuotas, find_challenger},
     reserves::ClientReserves,
-    roster::Roster,
+    verifier_selector::VerifierSelector,
 };
 pub use self::{
     lane::{DisputeSubject, Lane},
@@ -178,7 +178,7 @@ pub(crate) struct Mempool {
     reserves: ClientReserves,
     quotas: ChallengerQuotas,
     queue: Queue,
-    roster: Roster,
+    verifier_selector: VerifierSelector,
     fetcher: Fetcher,
     replies: Vec<(PublicKey, Digest, SubmitStatus)>,
     reply_counts: vireo_metrics::Counts,
@@ -199,7 +199,7 @@ impl Mempool {
             reserves: ClientReserves::default(),
             quotas: ChallengerQuotas::default(),
             queue: Queue::new(worker_count),
-            roster: Roster::new(own_index),
+            verifier_selector: VerifierSelector::new(own_index),
             fetcher: Fetcher::new(own_index),
             replies: Vec::new(),
             reply_counts: vireo_metrics::Counts::new(<SubmitStatus as strum::VariantNames>::VARIANTS),
@@ -378,7 +378,7 @@ impl Mempool {
             self.queue.promote(rank, true);
         } else if is_first_challenge {
             self.queue.promote(rank, false);
-        } else if lane == Lane::Instructions && self.roster.is_standby(now_ms, &digest) {
+        } else if lane == Lane::Instructions && self.verifier_selector.is_standby(now_ms, &digest) {
             self.queue.stand_by(now_ms, rank);
         }
         self.insert(digest, entry);
@@ -452,7 +452,7 @@ impl Mempool {
 
     /// Records that node `holder` has announced `digest`.
     pub fn add_holder(&mut self, now_ms: u64, digest: Digest, holder: NodeIndex) {
-        self.roster.record_announcement(now_ms, holder);
+        self.verifier_selector.record_announcement(now_ms, holder);
         if self.is_finalized(&digest) {
             return;
         }

@@ -267,7 +267,7 @@ fn stand_by_until_eleven_announcements_or_the_delay() {
     for (announcement_count, expected_start_ms, is_attested) in [(11, 1, true), (10, STANDBY_DELAY_MS, false)]
     {
         let mut mempool = create_mempool();
-        (1..16).for_each(|peer| mempool.roster.record_announcement(0, peer));
+        (1..16).for_each(|peer| mempool.verifier_selector.record_announcement(0, peer));
         let digest = Digest([0; 32]);
         mempool.admit(0, CLIENT, Candidate { digest, ..create_ranked(0, Lane::Instructions, 0, 1) });
         assert!(mempool.take_round(0).is_none());

@@ -13,7 +13,7 @@ use vireo_protocol::{Header, Parameters};
 
 use super::{
     BLOCK_INTERVAL_MS, Now,
-    duty::{MAX_TIMESTAMP_AGE_MS, MIN_REWIND_LEAD_MS},
+    consensus_request::{MAX_TIMESTAMP_AGE_MS, MIN_REWIND_LEAD_MS},
 };
 use crate::{
     Block,

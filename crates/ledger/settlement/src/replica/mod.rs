@@ -5,7 +5,7 @@
 
 mod barrier;
 mod claim_windows;
-mod duty;
+mod consensus_request;
 mod io;
 mod peers;
 mod recovery;
@@ -24,10 +24,10 @@ use vireo_protocol::{
 use self::{
     barrier::Barrier,
     claim_windows::ClaimWindows,
-    duty::{Duty, Proposal, Step},
+    consensus_request::{ConsensusRequest, Proposal, Step},
 };
 pub use self::{
-    duty::{BLOCK_INTERVAL_MS, IDLE_BLOCK_INTERVAL_MS, MAX_CLOCK_SKEW_MS},
+    consensus_request::{BLOCK_INTERVAL_MS, IDLE_BLOCK_INTERVAL_MS, MAX_CLOCK_SKEW_MS},
     io::{BlockLogCommand, Command, Effects, Input, Job, Now, StoreCommand, SubmissionLogCommand},
     recovery::{RecoveredState, ReplicaConfig, ReplicaRecovery},
 };
@@ -48,7 +48,7 @@ pub struct Replica {
     chain: Chain,
     certifier: Certifier,
     catch_up: CatchUp,
-    duty: Option<Duty>,
+    consensus_request: Option<ConsensusRequest>,
     claim_windows: ClaimWindows,
     /// The last height whose certificate the store has synced.
     certified_height: u64,
@@ -77,25 +77,28 @@ impl Replica {
                     effects.commands.push(Command::Run(job));
                 }
             }
-            Input::Propose { view, parent } => {
-                self.set_duty(Some(Duty { view, step: Step::ResolveParent { parent } }))
-            }
+            Input::Propose { view, parent } => self
+                .set_consensus_request(Some(ConsensusRequest { view, step: Step::ResolveParent { parent } })),
             Input::Validate { view, leader, parent, digest, slowdown } => {
-                self.set_duty(Some(Duty {
+                self.set_consensus_request(Some(ConsensusRequest {
                     view,
                     step: Step::CheckProposal(Proposal { leader, parent, digest, slowdown }),
                 }));
             }
             Input::Finalized { view, digest } => {
-                if self.duty.as_ref().is_some_and(|duty| duty.view <= view) {
-                    self.set_duty(None);
+                if self
+                    .consensus_request
+                    .as_ref()
+                    .is_some_and(|consensus_request| consensus_request.view <= view)
+                {
+                    self.set_consensus_request(None);
                 }
                 self.chain.finalize_view(now_ms, view, digest);
             }
             Input::RoundVerified { is_dispute, results } => {
-                if let Some(duty) = &mut self.duty {
+                if let Some(consensus_request) = &mut self.consensus_request {
                     let invalid = results.iter().filter(|(_, result)| result.is_err());
-                    invalid.for_each(|(digest, _)| duty.handle_invalid_submission(*digest));
+                    invalid.for_each(|(digest, _)| consensus_request.handle_invalid_submission(*digest));
                 }
                 let records = self.mempool.finish_round(now_ms, is_dispute, results);
                 if !records.is_empty() {
@@ -127,7 +130,7 @@ impl Replica {
             self.claim_windows.record_header(&base);
             self.claim_windows.add_block(now_ms, now.wall_time_ms.saturating_sub(base.wall_time_ms), &base);
         }
-        self.advance_duty(now, effects);
+        self.advance_consensus_request(now, effects);
         self.apply_chain_changes(now_ms, effects);
         while let Some(certificate) = self.certifier.take_certificate(&mut self.rng) {
             effects.commands.push(Command::Store(StoreCommand::AddCertificate(certificate)));
@@ -147,7 +150,7 @@ impl Replica {
 
     pub fn get_next_deadline_ms(&self) -> u64 {
         let deadlines = [
-            self.duty.as_ref().and_then(Duty::get_deadline_ms),
+            self.consensus_request.as_ref().and_then(ConsensusRequest::get_deadline_ms),
             self.mempool.get_next_deadline_ms(),
             self.block_request_at_ms,
             self.catch_up.get_next_deadline_ms().filter(|_| !self.is_catch_up_backlogged()),

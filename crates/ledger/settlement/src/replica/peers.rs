@@ -80,7 +80,7 @@ impl Replica {
         }
         let digest = block.compute_digest(self.configuration.get_network_id());
         let was_known = self.chain.get_block(&digest).is_some();
-        let is_buffered = is_proposal || self.chain.is_missing_for_duty(&digest);
+        let is_buffered = is_proposal || self.chain.is_missing_for_consensus_request(&digest);
         self.chain.receive_block(now_ms, digest, block, is_buffered.then_some(peer));
         if !is_proposal && !was_known && self.chain.get_block(&digest).is_some() {
             // Its parent may be missing too, and is not in flight.

@@ -86,7 +86,7 @@ impl ReplicaRecovery {
             chain,
             certifier,
             catch_up: CatchUp::new(own_index),
-            duty: None,
+            consensus_request: None,
             claim_windows,
             certified_height,
             scheduled_height,

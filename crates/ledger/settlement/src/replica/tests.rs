@@ -1,7 +1,7 @@
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::wire::Envelope;
 
-use super::{duty::MAX_TIMESTAMP_AGE_MS, *};
+use super::{consensus_request::MAX_TIMESTAMP_AGE_MS, *};
 use crate::{
     Block, Candidate, PeerMessage, ReplicaMessage, Slowdown, Source, SubmissionRecord,
     chain::MAX_UNCERTIFIED_BLOCKS, compute_genesis_digest, mempool::TIME_TO_LIVE_BLOCKS, parse_submission,

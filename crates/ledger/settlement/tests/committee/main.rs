@@ -208,7 +208,7 @@ fn keep_receipts_and_proofs_while_every_node_restarts_from_a_snapshot() {
 }
 
 #[test]
-fn file_six_copies_of_the_proofs_without_five_nodes_and_backfill_their_share() {
+fn store_six_copies_of_the_proofs_without_five_nodes_and_backfill_their_share() {
     let mut network = Network::start();
     network.stop_nodes(0..5);
     network.submit_top_ups(10);

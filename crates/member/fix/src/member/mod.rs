@@ -23,7 +23,7 @@ use crate::{
     codec::{FieldError, Message, MessageType, tag},
     context::{Context, Purpose},
     session::{BusinessRejectReason, Session},
-    storage::{Change, LogWriter, Logged},
+    storage::{LogRecord, LogWriter, Logged},
 };
 
 /// Requests are refused while this many of the member's calls are unanswered.
@@ -66,22 +66,22 @@ impl Member {
         &self.identity.member
     }
 
-    pub fn restore_change(&mut self, change: Change, generation: u64) {
+    pub fn restore_change(&mut self, change: LogRecord, generation: u64) {
         match change {
-            Change::Sequences(numbers) => self.session.restore_numbers(numbers),
-            Change::SequencesReset => self.session.restore_reset(),
-            Change::Message(sequence, value) => {
+            LogRecord::Sequences(numbers) => self.session.restore_numbers(numbers),
+            LogRecord::SequencesReset => self.session.restore_reset(),
+            LogRecord::Message(sequence, value) => {
                 self.session.restore_report(sequence, Logged { value, generation })
             }
-            Change::Cursor(cursor) => self.trades.restore_cursor(cursor),
-            Change::OrderV1(nullifier, order) => self.restore_change(
-                Change::Order(nullifier, order.map(|order| Arc::new(order.into()))),
+            LogRecord::Cursor(cursor) => self.trades.restore_cursor(cursor),
+            LogRecord::OrderV1(nullifier, order) => self.restore_change(
+                LogRecord::Order(nullifier, order.map(|order| Arc::new(order.into()))),
                 generation,
             ),
-            Change::Order(nullifier, order) => {
+            LogRecord::Order(nullifier, order) => {
                 self.orders.restore_order(nullifier, order.map(|value| Logged { value, generation }))
             }
-            Change::Trade(nullifier, trade) => {
+            LogRecord::Trade(nullifier, trade) => {
                 self.trades.restore_trade(nullifier, trade.map(|value| Logged { value, generation }))
             }
         }

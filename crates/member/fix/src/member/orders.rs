@@ -25,7 +25,7 @@ use crate::{
     context::{Context, Purpose},
     order_entry::{STALE_RECEIPT_TIME_MS, decode_order},
     reports::{OrderReporter, Status, Subject, describe_failure},
-    storage::{Change, LogWriter, Logged},
+    storage::{LogRecord, LogWriter, Logged},
     terms::{OrderRejectReason, TermsError},
 };
 
@@ -86,7 +86,7 @@ impl Orders {
     pub fn renew_records(&mut self, log: &mut LogWriter, member: &MemberId, first_generation: u64) {
         for (&nullifier, order) in &mut self.open {
             if let Some(stored) = order.stored.renew_record(log, first_generation) {
-                log.append_change(member, Change::Order(nullifier, Some(stored)));
+                log.append_change(member, LogRecord::Order(nullifier, Some(stored)));
             }
         }
     }
@@ -335,7 +335,7 @@ impl Member {
         let open = self.orders.open.remove(&nullifier)?;
         self.orders.traded.remove(&nullifier);
         self.orders.deferred.remove(&nullifier);
-        context.log.append_change(&self.identity.member, Change::Order(nullifier, None));
+        context.log.append_change(&self.identity.member, LogRecord::Order(nullifier, None));
         Some(open.stored.value)
     }
 
@@ -458,7 +458,7 @@ impl Member {
     ) -> &mut OpenOrder {
         let stored = context
             .log
-            .append_record(&self.identity.member, stored, |stored| Change::Order(nullifier, Some(stored)));
+            .append_record(&self.identity.member, stored, |stored| LogRecord::Order(nullifier, Some(stored)));
         let call_id = self.orders.open.get(&nullifier).and_then(|open| open.call_id);
         self.orders
             .open

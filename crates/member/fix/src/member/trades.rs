@@ -17,7 +17,7 @@ use crate::{
     codec::UtcTimestamp,
     context::{Context, Purpose},
     reports::{Status, TradeReporter},
-    storage::{Change, LogWriter, Logged},
+    storage::{LogRecord, LogWriter, Logged},
 };
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,11 +76,11 @@ impl Trades {
 
     pub fn renew_records(&mut self, log: &mut LogWriter, member: &MemberId, first_generation: u64) {
         if self.has_cursor() {
-            log.append_change(member, Change::Cursor(self.cursor));
+            log.append_change(member, LogRecord::Cursor(self.cursor));
         }
         for (&nullifier, trade) in &mut self.pending {
             if let Some(trade) = trade.renew_record(log, first_generation) {
-                log.append_change(member, Change::Trade(nullifier, Some(trade)));
+                log.append_change(member, LogRecord::Trade(nullifier, Some(trade)));
             }
         }
     }
@@ -88,7 +88,7 @@ impl Trades {
     pub fn log_cursor(&mut self, log: &mut LogWriter, member: &MemberId) {
         if self.logged_cursor != self.cursor {
             self.logged_cursor = self.cursor;
-            log.append_change(member, Change::Cursor(self.cursor));
+            log.append_change(member, LogRecord::Cursor(self.cursor));
         }
     }
 
@@ -217,7 +217,7 @@ impl Member {
                 if !trade.status.is_final() {
                     let trade = context
                         .log
-                        .append_record(member, trade, |trade| Change::Trade(nullifier, Some(trade)));
+                        .append_record(member, trade, |trade| LogRecord::Trade(nullifier, Some(trade)));
                     self.trades.pending.insert(nullifier, trade);
                 }
                 reports
@@ -230,7 +230,7 @@ impl Member {
                 let member = &self.identity.member;
                 if matches!(stage, TradeStage::Settled(_) | TradeStage::Rejected(_)) {
                     self.trades.pending.remove(&nullifier);
-                    context.log.append_change(member, Change::Trade(nullifier, None));
+                    context.log.append_change(member, LogRecord::Trade(nullifier, None));
                 }
                 TradeReporter { market: &context.market, member, trade: &trade, time }
                     .list_stage_reports(stage)

@@ -5,7 +5,7 @@ use crate::{
     ACCEPTOR_COMP_ID, ConnectionId,
     codec::{Body, FieldError, Message, MessageType, RejectReason, is_valid_message_type, tag},
     context::Context,
-    storage::Change,
+    storage::LogRecord,
 };
 
 const MAX_CLOCK_SKEW_MS: u64 = 120_000;
@@ -94,7 +94,7 @@ impl Session {
             unconfirmed_reports =
                 std::mem::take(&mut self.reports).split_off(&self.numbers.first_unconfirmed);
             (self.numbers, self.unconfirmed_count) = (SequenceNumbers::INITIAL, 0);
-            context.log.append_change(&self.member, Change::SequencesReset);
+            context.log.append_change(&self.member, LogRecord::SequencesReset);
         } else if sequence < self.numbers.next_inbound {
             self.refuse_low_sequence(context, sequence);
         }

@@ -13,7 +13,7 @@ use crate::{
     Action, ConnectionId,
     codec::{Body, MessageType, UtcTimestamp, tag},
     context::Context,
-    storage::{Change, LogWriter, Logged},
+    storage::{LogRecord, LogWriter, Logged},
 };
 
 /// Trades wait on the ledger while this many reports are unconfirmed.
@@ -108,11 +108,11 @@ impl Session {
     /// Logs again what must outlive the generations below `first_generation`, and forgets the rest.
     pub fn renew_records(&mut self, log: &mut LogWriter, first_generation: u64) {
         if self.numbers != SequenceNumbers::INITIAL {
-            log.append_change(&self.member, Change::Sequences(self.numbers));
+            log.append_change(&self.member, LogRecord::Sequences(self.numbers));
         }
         for (&sequence, report) in self.reports.range_mut(self.numbers.first_unconfirmed..) {
             if let Some(message) = report.renew_record(log, first_generation) {
-                log.append_change(&self.member, Change::Message(sequence, message));
+                log.append_change(&self.member, LogRecord::Message(sequence, message));
             }
         }
         self.reports.retain(|_, report| report.generation >= first_generation);
@@ -121,7 +121,7 @@ impl Session {
     pub fn log_numbers(&mut self, log: &mut LogWriter) {
         if self.logged_numbers != self.numbers {
             self.logged_numbers = self.numbers;
-            log.append_change(&self.member, Change::Sequences(self.numbers));
+            log.append_change(&self.member, LogRecord::Sequences(self.numbers));
         }
     }
 

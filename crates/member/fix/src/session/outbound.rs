@@ -5,7 +5,7 @@ use crate::{
     ACCEPTOR_COMP_ID,
     codec::{Body, FieldError, Header, Message, MessageType, UtcTimestamp, tag},
     context::Context,
-    storage::Change,
+    storage::LogRecord,
 };
 
 /// A resend pauses while this much output waits for the connection.
@@ -34,7 +34,7 @@ impl Session {
         self.write_frame(context, &body, sequence, None, is_possible_resend);
         let message = SentMessage { body, sending_time: context.time.utc, is_possible_resend };
         let report =
-            context.log.append_record(&self.member, message, |message| Change::Message(sequence, message));
+            context.log.append_record(&self.member, message, |message| LogRecord::Message(sequence, message));
         self.reports.insert(sequence, report);
         self.unconfirmed_count += 1;
     }

@@ -10,7 +10,7 @@ use crate::{
         Reply,
     },
     context::{CallResult, Caller, Context, SyncAction, create_argument_error},
-    storage::Change,
+    storage::LogRecord,
 };
 
 pub(super) fn check_lifetime(market: &Market, field: &str, lifetime_ms: Option<u64>) -> Result<(), ApiError> {
@@ -90,7 +90,7 @@ fn update_controls(
 ) -> CallResult {
     let account = &mut context.accounts[index];
     update(&mut account.controls);
-    context.log.append_change(Change::ControlsSet(account.keys.get_account(), account.controls.clone()));
+    context.log.append_change(LogRecord::ControlsSet(account.keys.get_account(), account.controls.clone()));
     get_controls(context, caller, index)
 }
 

@@ -24,7 +24,7 @@ use outcomes::{EndedRequests, VenueReports};
 pub(crate) use presence::Presence;
 use quotes::UnsignedQuote;
 pub(crate) use quotes::{QuoteCall, SignedQuote};
-pub(crate) use requests::VerifiedAsks;
+pub(crate) use requests::VerifiedQuoteRequests;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Request, Response, messages::ToVenue};
 use vireo_protocol::{Memo, VenueId};
@@ -85,7 +85,7 @@ struct OpenRequest {
 }
 
 /// A request as it arrived from one decision node.
-struct Ask {
+struct InboundQuoteRequest {
     sender: PublicKey,
     venue: VenueId,
     dealer: AccountIndex,
@@ -96,13 +96,13 @@ struct Ask {
 #[derive(Default)]
 pub(crate) struct Dealers {
     /// The requests of the current burst of inputs, which are verified together.
-    unverified_asks: Vec<Ask>,
+    unverified_requests: Vec<InboundQuoteRequest>,
     /// The number of requests in jobs that have not completed.
-    verifying_ask_count: usize,
+    verifying_request_count: usize,
     /// The funded quotes of the current burst of inputs.
     unsigned_quotes: Vec<UnsignedQuote>,
     /// The requests that may be valid only under a market update that this gateway lacks.
-    deferred_asks: VecDeque<Ask>,
+    deferred_requests: VecDeque<InboundQuoteRequest>,
     /// The quote calls of the current burst of inputs.
     callers: Vec<(Caller, Digest, AccountIndex)>,
     /// By order digest. They are boxed, since a rehash copies every value at once.

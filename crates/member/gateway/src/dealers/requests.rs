@@ -7,7 +7,7 @@ use vireo_protocol::{Configuration, VenueId};
 use vireo_prover::create_decline;
 use vireo_runtime::Budget;
 
-use super::{Answer, Ask, Dealers, OpenRequest, VenueReports};
+use super::{Answer, Dealers, InboundQuoteRequest, OpenRequest, VenueReports};
 use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, EventKind, OrderAlias, QuoteRequest, RequestedLine},
@@ -17,59 +17,66 @@ use crate::{
 /// Past this count, requests are dropped and their auctions close without the dealer.
 const MAX_OPEN_REQUESTS: usize = 1 << 17;
 /// Past this count, the oldest request that waits for a market change is dropped.
-const MAX_DEFERRED_ASKS: usize = 1_024;
+const MAX_DEFERRED_INBOUND_REQUESTS: usize = 1_024;
 /// How much longer than this gateway's own orders a quote may live, since estimates of ledger time differ.
 pub(super) const EXPIRY_TOLERANCE_MS: u64 = 3_000;
 /// An order that lasts less than this beyond the quote timeout has a short lifetime.
 pub(super) const MIN_EXPIRY_MARGIN_MS: u64 = 2_000;
 /// The requests of one job, which share a batch of signatures and openings.
-const MAX_ASKS_PER_JOB: usize = 64;
+const MAX_INBOUND_REQUESTS_PER_JOB: usize = 64;
 /// A correct node forwards orders unverified, so its budget is for each client: no client can use up another's.
 pub(super) const FORGERY_BUDGET: Budget = Budget { capacity: 8, period_ms: 60_000 };
 
-/// The valid ones of the `ask_count` asks of one job.
-pub(crate) struct VerifiedAsks {
-    ask_count: usize,
-    valid_asks: Vec<Ask>,
-    forged_asks: Vec<Ask>,
+/// The valid ones of the `request_count` requests of one job.
+pub(crate) struct VerifiedQuoteRequests {
+    request_count: usize,
+    valid_requests: Vec<InboundQuoteRequest>,
+    forged_requests: Vec<InboundQuoteRequest>,
 }
 
 struct VerificationInputs<'a> {
     configuration: &'a Configuration,
     market: &'a Market,
     rng: &'a mut ChaCha12Rng,
-    /// Collects the asks whose errors no market update can explain.
-    forged_asks: Vec<Ask>,
+    /// Collects the requests whose errors no market update can explain.
+    forged_requests: Vec<InboundQuoteRequest>,
 }
 
-fn verify_asks(inputs: &mut VerificationInputs, asks: &[Ask]) -> Result<(), VerificationError> {
+fn verify_requests(
+    inputs: &mut VerificationInputs,
+    requests: &[InboundQuoteRequest],
+) -> Result<(), VerificationError> {
     let mut verifier = Verifier::new(inputs.configuration, inputs.market);
-    for (index, ask) in asks.iter().enumerate() {
-        let is_repeated =
-            index > 0 && asks[index - 1].venue == ask.venue && asks[index - 1].request == ask.request;
+    for (index, inbound) in requests.iter().enumerate() {
+        let is_repeated = index > 0
+            && requests[index - 1].venue == inbound.venue
+            && requests[index - 1].request == inbound.request;
         if !is_repeated {
-            verifier.add_request(&ask.request, ask.venue)?;
+            verifier.add_request(&inbound.request, inbound.venue)?;
         }
     }
     verifier.verify(inputs.rng)
 }
 
-/// Returns the valid ones of `asks`, which it finds by bisection.
-fn select_valid_asks(inputs: &mut VerificationInputs, mut asks: Vec<Ask>) -> Vec<Ask> {
-    match verify_asks(inputs, &asks) {
-        Ok(()) => asks,
-        Err(error) if asks.len() == 1 => {
-            tracing::debug!(sender = %asks[0].sender, %error, "dropping an invalid request");
+/// Returns the valid ones of `requests`, which it finds by bisection.
+fn select_valid_requests(
+    inputs: &mut VerificationInputs,
+    mut requests: Vec<InboundQuoteRequest>,
+) -> Vec<InboundQuoteRequest> {
+    match verify_requests(inputs, &requests) {
+        Ok(()) => requests,
+        Err(error) if requests.len() == 1 => {
+            tracing::debug!(sender = %requests[0].sender, %error, "dropping an invalid request");
             if matches!(error, VerificationError::InvalidSignature | VerificationError::InvalidOpening) {
-                inputs.forged_asks.append(&mut asks);
+                inputs.forged_requests.append(&mut requests);
             }
             Vec::new()
         }
         Err(_) => {
-            let later_asks = asks.split_off(asks.len() / 2);
-            let mut valid_asks = select_valid_asks(inputs, asks);
-            valid_asks.append(&mut select_valid_asks(inputs, later_asks));
-            valid_asks
+            let later_requests = requests.split_off(requests.len() / 2);
+            let mut valid_requests = select_valid_requests(inputs, requests);
+            valid_requests.append(&mut select_valid_requests(inputs, later_requests));
+            valid_requests
         }
     }
 }
@@ -136,61 +143,71 @@ impl Dealers {
         if !context.is_venue_trusted(dealer, venue) {
             return send_decline(context, sender, digest, dealer);
         }
-        let ask = Ask { sender, venue, dealer, digest, request };
+        let inbound = InboundQuoteRequest { sender, venue, dealer, digest, request };
         if self.requests.contains_key(&digest) {
-            self.add_ask(context, ask);
-        } else if ask.request.terms.market_sequence > context.market.get_sequence()
-            && check_request(&context.market, &ask.request, venue).is_err()
+            self.add_inbound_request(context, inbound);
+        } else if inbound.request.terms.market_sequence > context.market.get_sequence()
+            && check_request(&context.market, &inbound.request, venue).is_err()
         {
-            if self.deferred_asks.len() == MAX_DEFERRED_ASKS {
-                self.deferred_asks.pop_front();
+            if self.deferred_requests.len() == MAX_DEFERRED_INBOUND_REQUESTS {
+                self.deferred_requests.pop_front();
             }
-            self.deferred_asks.push_back(ask);
-        } else if self.requests.len() + self.unverified_asks.len() + self.verifying_ask_count
+            self.deferred_requests.push_back(inbound);
+        } else if self.requests.len() + self.unverified_requests.len() + self.verifying_request_count
             < MAX_OPEN_REQUESTS
         {
-            self.unverified_asks.push(ask);
+            self.unverified_requests.push(inbound);
         }
     }
 
     /// Handles the requests that were ahead of the previous market.
     pub fn handle_market_change(&mut self, context: &mut Context) {
-        for Ask { sender, venue, dealer, request, .. } in std::mem::take(&mut self.deferred_asks) {
+        for InboundQuoteRequest { sender, venue, dealer, request, .. } in
+            std::mem::take(&mut self.deferred_requests)
+        {
             self.handle_request(context, sender, venue, dealer, request);
         }
     }
 
     pub fn spawn_verification_jobs(&mut self, context: &mut Context) {
-        self.unverified_asks.sort_by_key(|ask| (ask.digest, ask.venue));
-        self.verifying_ask_count += self.unverified_asks.len();
+        self.unverified_requests.sort_by_key(|inbound| (inbound.digest, inbound.venue));
+        self.verifying_request_count += self.unverified_requests.len();
         let (configuration, market) = (context.configuration.clone(), context.market.clone());
-        context.spawn_jobs(&mut self.unverified_asks, MAX_ASKS_PER_JOB, move |asks, rng| {
-            let ask_count = asks.len();
-            let mut inputs = VerificationInputs {
-                configuration: &configuration,
-                market: &market,
-                rng,
-                forged_asks: Vec::new(),
-            };
-            Completed::VerifiedAsks(VerifiedAsks {
-                ask_count,
-                valid_asks: select_valid_asks(&mut inputs, asks),
-                forged_asks: inputs.forged_asks,
-            })
-        });
+        context.spawn_jobs(
+            &mut self.unverified_requests,
+            MAX_INBOUND_REQUESTS_PER_JOB,
+            move |requests, rng| {
+                let request_count = requests.len();
+                let mut inputs = VerificationInputs {
+                    configuration: &configuration,
+                    market: &market,
+                    rng,
+                    forged_requests: Vec::new(),
+                };
+                Completed::VerifiedQuoteRequests(VerifiedQuoteRequests {
+                    request_count,
+                    valid_requests: select_valid_requests(&mut inputs, requests),
+                    forged_requests: inputs.forged_requests,
+                })
+            },
+        );
     }
 
-    pub fn handle_verified_asks(&mut self, context: &mut Context, asks: VerifiedAsks) {
-        self.verifying_ask_count -= asks.ask_count;
-        for Ask { sender, request, .. } in asks.forged_asks {
+    pub fn handle_verified_requests(&mut self, context: &mut Context, requests: VerifiedQuoteRequests) {
+        self.verifying_request_count -= requests.request_count;
+        for InboundQuoteRequest { sender, request, .. } in requests.forged_requests {
             let key = (sender, request.authorization.body.client);
             self.forgery_budgets.spend_tokens(context.now_ms, key, FORGERY_BUDGET, 1);
         }
-        asks.valid_asks.into_iter().for_each(|ask| self.add_ask(context, ask));
+        requests.valid_requests.into_iter().for_each(|inbound| self.add_inbound_request(context, inbound));
     }
 
-    /// Adds an ask whose request is verified, or whose digest names one that is.
-    fn add_ask(&mut self, context: &mut Context, Ask { sender, venue, dealer, digest, request }: Ask) {
+    /// Adds a request that is verified, or whose digest names one that is.
+    fn add_inbound_request(
+        &mut self,
+        context: &mut Context,
+        InboundQuoteRequest { sender, venue, dealer, digest, request }: InboundQuoteRequest,
+    ) {
         // The order can expire, and be forgotten, while this copy of it is verified.
         if !is_request_live(context, &request) {
             return;

@@ -172,8 +172,8 @@ impl GatewayCore {
             ToMember::Refused { order_digest, refusal } => {
                 orders.handle_refusal(context, sender, &order_digest, &refusal)
             }
-            ToMember::Unmatched { order_digest, verdict } => {
-                orders.handle_verdict(context, sender, &order_digest, verdict)
+            ToMember::Unmatched { order_digest, no_match_reason } => {
+                orders.handle_no_match(context, sender, &order_digest, no_match_reason)
             }
             ToMember::Request { dealer, request } => {
                 if let Some(dealer) = context.accounts.find_account(&dealer) {
@@ -241,7 +241,7 @@ impl GatewayCore {
             Completed::Signed(attempts) => {
                 attempts.into_iter().for_each(|attempt| orders.handle_signed(context, attempt))
             }
-            Completed::VerifiedAsks(asks) => dealers.handle_verified_asks(context, asks),
+            Completed::VerifiedQuoteRequests(requests) => dealers.handle_verified_requests(context, requests),
             Completed::SignedQuotes(quotes) => {
                 quotes.into_iter().for_each(|quote| dealers.handle_signed_quote(context, quote))
             }

@@ -25,8 +25,8 @@ const MAX_ADAPTIVE_TIMEOUT_MS: u64 = 2_000;
 const MIN_ESCALATION_INTERVAL_MS: u64 = 300;
 /// How long after the quote timeout a venue without an outcome counts as unresponsive.
 const OUTCOME_GRACE_MS: u64 = 2_000;
-/// A verdict that comes later than this after the quote timeout shows that the venue was disrupted.
-const VERDICT_GRACE_MS: u64 = 500;
+/// A no-match result that comes later than this after the quote timeout shows that the venue was disrupted.
+const NO_MATCH_GRACE_MS: u64 = 500;
 /// A match that is not on the ledger is escalated after this time, or after [`MATCH_TIMEOUT_RATIO`] times the mean
 /// latency up to the limit, and then at up to the maximum interval. Each escalation sends a whole batch again.
 const MIN_MATCH_INTERVAL_MS: u64 = 1_500;
@@ -41,7 +41,7 @@ const CORRECT_MEMBER_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
 pub(super) enum AttemptOutcome {
     /// `was_disrupted` means that a fault at the venue may have kept quotes out of the auction.
     Unmatched {
-        verdict: Unmatched,
+        no_match_reason: Unmatched,
         was_disrupted: bool,
     },
     /// The winning quote of this dealer has expired on its way to the ledger.
@@ -54,7 +54,7 @@ pub(super) enum AttemptOutcome {
 impl AttemptOutcome {
     fn get_rank(&self) -> u8 {
         match self {
-            Self::Unmatched { verdict: Unmatched::Timeout, .. } => 1,
+            Self::Unmatched { no_match_reason: Unmatched::Timeout, .. } => 1,
             Self::Unmatched { .. } => 0,
             Self::QuoteExpired(_) | Self::Unresponsive => 2,
             Self::Busy(_) => 3,
@@ -69,8 +69,8 @@ struct Path {
     opened_ms: Option<u64>,
     /// The age that the first escalation gave the auction.
     escalated_age_ms: Option<u32>,
-    /// The latest verdict of each member.
-    verdicts: [Option<Unmatched>; VENUE_COMMITTEE_SIZE],
+    /// The latest no-match result of each member.
+    no_match_reasons: [Option<Unmatched>; VENUE_COMMITTEE_SIZE],
     is_invalid_at: [bool; VENUE_COMMITTEE_SIZE],
     /// The winner whose quote each member has reported as expired, by member index.
     expired_winners: BTreeMap<usize, PublicKey>,
@@ -98,7 +98,7 @@ impl Attempt {
             coordinator,
             opened_ms: None,
             escalated_age_ms: None,
-            verdicts: Default::default(),
+            no_match_reasons: Default::default(),
             is_invalid_at: Default::default(),
             expired_winners: BTreeMap::new(),
             outcome: None,
@@ -180,13 +180,20 @@ impl Attempt {
         }
     }
 
-    pub fn handle_verdict(&mut self, context: &mut Context, sender: DecisionNode, verdict: Unmatched) {
+    pub fn handle_no_match(
+        &mut self,
+        context: &mut Context,
+        sender: DecisionNode,
+        no_match_reason: Unmatched,
+    ) {
         let Some(path) = find_open_path(&mut self.paths, sender) else { return };
-        path.verdicts[sender.index] = Some(verdict.clone());
-        if path.verdicts.iter().flatten().filter(|other| **other == verdict).count() >= DECISION_QUORUM {
-            let grace_ms = if path.opened_ms.is_some() { VERDICT_GRACE_MS } else { 0 };
+        path.no_match_reasons[sender.index] = Some(no_match_reason.clone());
+        if path.no_match_reasons.iter().flatten().filter(|other| **other == no_match_reason).count()
+            >= DECISION_QUORUM
+        {
+            let grace_ms = if path.opened_ms.is_some() { NO_MATCH_GRACE_MS } else { 0 };
             let was_disrupted = context.now_ms >= self.sent_ms + context.market.quote_timeout_ms + grace_ms;
-            path.outcome = Some(AttemptOutcome::Unmatched { verdict, was_disrupted });
+            path.outcome = Some(AttemptOutcome::Unmatched { no_match_reason, was_disrupted });
             context.venues.get_venue_health(sender.venue).record_success();
             if !path.is_escalated() {
                 context.venues.get_node_health(path.coordinator).record_success();

@@ -18,7 +18,7 @@ use crate::{
     finished::{Finished, Outcome},
     identity::{check_repetition, compute_fingerprint, open_fingerprint},
     reads::Reads,
-    storage::{Change, StoredOrder},
+    storage::{LogRecord, StoredOrder},
     trades::{OrderIdentity, create_trade_status},
 };
 
@@ -78,7 +78,7 @@ impl Orders {
         let (lifetime, bounds) =
             Lifetime::start(context, self.wall_clock.estimate_time_ms(context.now_ms), &order);
         let stored = StoredOrder { client, order, attempt_count: 0, lifetime, failure: None };
-        context.log.append_change(Change::OrderAccepted(stored.clone()));
+        context.log.append_change(LogRecord::OrderAccepted(stored.clone()));
         context.log.run_after_sync(SyncAction::ConfirmOrder(nullifier));
         self.insert_order(account, nullifier, stored);
         self.queue_order(context, nullifier, bounds);

@@ -12,7 +12,7 @@ use crate::{
     context::{Context, SyncAction},
     finished::{Finished, Outcome},
     identity::compute_fingerprint,
-    storage::Change,
+    storage::LogRecord,
 };
 
 impl Orders {
@@ -23,7 +23,7 @@ impl Orders {
             return;
         };
         order.report_state(context, nullifier, OrderState::Failed { failure, is_final: false });
-        context.log.append_change(Change::OrderFailed(nullifier, failure));
+        context.log.append_change(LogRecord::OrderFailed(nullifier, failure));
         let is_revoked = matches!(failure, Failure::Cancelled | Failure::Expired)
             && self.schedule_revocation(context, nullifier);
         if !is_revoked {
@@ -32,7 +32,7 @@ impl Orders {
         self.record_failure(nullifier, failure);
     }
 
-    /// Applies a [`Change::OrderFailed`].
+    /// Applies a [`LogRecord::OrderFailed`].
     pub fn record_failure(&mut self, nullifier: Nullifier, failure: Failure) {
         self.replace_phase(nullifier, Phase::Failed);
         let Some(order) = self.orders.get_mut(&nullifier) else { return };
@@ -41,7 +41,7 @@ impl Orders {
         self.failed_orders.insert((order.stored.lifetime.lease_end_ms, nullifier));
     }
 
-    /// Applies a [`Change::Restored`]. An earlier attempt can still trade.
+    /// Applies a [`LogRecord::Restored`]. An earlier attempt can still trade.
     pub fn refuse_open_orders(&mut self) {
         for nullifier in self.list_nullifiers(|order| order.stored.failure.is_none()) {
             self.record_failure(nullifier, Failure::Refused);
@@ -84,7 +84,7 @@ impl Orders {
             outcome: Outcome::Failed(failure),
         };
         context.finished.insert(&nullifier, finished);
-        context.log.append_change(Change::Finished(nullifier, finished));
+        context.log.append_change(LogRecord::Finished(nullifier, finished));
         let order = context.failures.push_failure(stored, nullifier, failure);
         context.log.run_after_sync(SyncAction::ReportFailure(account, order));
     }

@@ -12,7 +12,7 @@ use super::Orders;
 use crate::{
     api::{DEFAULT_LIFETIME_MARGIN_MS, NewOrder},
     context::Context,
-    storage::Change,
+    storage::LogRecord,
 };
 
 /// How long beyond the quote timeout a lease lasts. It is both the time in which a gateway must restart to continue
@@ -116,13 +116,13 @@ impl Orders {
                 (&mut order.stored.lifetime, order.bounds.compute_lease_end_ms(context));
             if lifetime.lease_end_ms < lease_end_ms.min(max_due_end_ms) {
                 lifetime.lease_end_ms = lease_end_ms;
-                context.log.append_change(Change::LeaseRenewed { nullifier, lease_end_ms });
+                context.log.append_change(LogRecord::LeaseRenewed { nullifier, lease_end_ms });
                 context.log.request_sync();
             }
         }
     }
 
-    /// Applies a [`Change::LeaseRenewed`].
+    /// Applies a [`LogRecord::LeaseRenewed`].
     pub fn restore_lease(&mut self, nullifier: &Nullifier, lease_end_ms: u64) {
         if let Some(order) = self.orders.get_mut(nullifier) {
             order.stored.lifetime.lease_end_ms = lease_end_ms;

@@ -10,12 +10,12 @@ mod ending;
 mod funding;
 mod lifetime;
 mod limits;
+mod no_match;
 mod prices;
 mod retry;
 mod revocation;
 mod signing;
 mod terms;
-mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -62,7 +62,7 @@ enum Phase {
     /// Waits for a worker's signature, and for the sync of the attempt's expiry.
     Signing(Box<Signing>),
     Attempting(Box<Attempt>),
-    /// Has a verdict, and keeps its notes until the gateway has read the ledger up to this ledger time.
+    /// Has a no-match result, and keeps its notes until the gateway has read the ledger up to this ledger time.
     Unmatched(Failure, u64),
     /// Waits for the end of its lease.
     Failed,
@@ -270,15 +270,15 @@ impl Orders {
         });
     }
 
-    pub fn handle_verdict(
+    pub fn handle_no_match(
         &mut self,
         context: &mut Context,
         sender: DecisionNode,
         digest: &Digest,
-        verdict: Unmatched,
+        no_match_reason: Unmatched,
     ) {
         self.update_attempt(context, digest, |attempt, context| {
-            attempt.handle_verdict(context, sender, verdict)
+            attempt.handle_no_match(context, sender, no_match_reason)
         });
     }
 
@@ -369,8 +369,8 @@ impl Orders {
                     self.admission.record_congestion(context.now_ms);
                     self.retry_order(context, nullifier, 0);
                 }
-                &Phase::Unmatched(failure, verdict_ms) if verdict_ms <= ledger_time_ms => {
-                    self.apply_verdict(context, nullifier, failure)
+                &Phase::Unmatched(failure, no_match_ms) if no_match_ms <= ledger_time_ms => {
+                    self.apply_no_match(context, nullifier, failure)
                 }
                 Phase::Signing(signing) if signing.expiry_ms <= ledger_time_ms => {
                     self.retry_order(context, nullifier, 0)

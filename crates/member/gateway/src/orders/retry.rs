@@ -45,8 +45,8 @@ pub(super) struct RetryHistory {
     expired_dealers: Vec<PublicKey>,
     /// The dealers that the latest attempt named.
     pub asked_dealers: Vec<PublicKey>,
-    /// The verdict after which the dealers that were excluded near the deadline were readmitted.
-    readmission_verdict: Option<Failure>,
+    /// The no-match result after which the dealers that were excluded near the deadline were readmitted.
+    readmission_reason: Option<Failure>,
     invalid_count: u32,
     disrupted_count: u32,
     busy_count: u32,
@@ -78,7 +78,7 @@ impl RetryHistory {
         let is_deadline_near =
             context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_REPEAT_MARGIN_MS
                 > stored.lifetime.deadline_ms;
-        let is_refusal_limit_reduced = is_deadline_near && self.readmission_verdict.is_none();
+        let is_refusal_limit_reduced = is_deadline_near && self.readmission_reason.is_none();
         let is_excluded = |account: &PublicKey| {
             let expiry_count = self.expired_dealers.iter().filter(|other| *other == account).count();
             refusals.is_excluded(context.now_ms, account)
@@ -93,24 +93,24 @@ impl RetryHistory {
         if admitted.is_empty() { excluded } else { admitted }
     }
 
-    /// Readmits, once for each order, the refused dealers that the attempt with `verdict` omitted only because the
+    /// Readmits, once for each order, the refused dealers that the attempt with `no_match_reason` omitted only because the
     /// deadline was near. Returns whether there are any.
     pub fn readmit_dealers(
         &mut self,
         context: &Context,
         refusals: &RefusalHistory<PublicKey>,
         stored: &StoredOrder,
-        verdict: Failure,
+        no_match_reason: Failure,
     ) -> bool {
         let min_deadline_ms =
             context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_READMISSION_MARGIN_MS;
-        if self.readmission_verdict.is_some() || stored.lifetime.deadline_ms < min_deadline_ms {
+        if self.readmission_reason.is_some() || stored.lifetime.deadline_ms < min_deadline_ms {
             return false;
         }
-        self.readmission_verdict = Some(verdict);
+        self.readmission_reason = Some(no_match_reason);
         let has_omitted_dealer = (self.list_dealers(context, refusals, stored).iter())
             .any(|dealer| self.refused_dealers.contains(dealer) && !self.asked_dealers.contains(dealer));
-        self.readmission_verdict = has_omitted_dealer.then_some(verdict);
+        self.readmission_reason = has_omitted_dealer.then_some(no_match_reason);
         has_omitted_dealer
     }
 }
@@ -146,10 +146,10 @@ impl Orders {
         }
         let refusal_count =
             order.history.refused_dealers.iter().filter(|dealer| **dealer == trade.dealer).count();
-        if let Some(verdict) = order.history.readmission_verdict
+        if let Some(no_match_reason) = order.history.readmission_reason
             && refusal_count > MIN_DEALER_REFUSALS
         {
-            self.fail_order(context, nullifier, verdict);
+            self.fail_order(context, nullifier, no_match_reason);
         } else if order.history.list_dealers(context, &self.dealer_refusals, &order.stored).is_empty() {
             let failure = order.history.select_failure(false);
             self.fail_order(context, nullifier, failure);
@@ -166,12 +166,12 @@ impl Orders {
     ) {
         let Some(history) = self.orders.get_mut(&nullifier).map(|order| &mut order.history) else { return };
         match outcome {
-            AttemptOutcome::Unmatched { verdict, was_disrupted } => {
-                let is_timeout = verdict == Unmatched::Timeout;
+            AttemptOutcome::Unmatched { no_match_reason, was_disrupted } => {
+                let is_timeout = no_match_reason == Unmatched::Timeout;
                 history.disrupted_count += 1;
                 if !(is_timeout && was_disrupted) || history.disrupted_count > MAX_DISRUPTED_RETRIES {
                     let failure = history.select_failure(is_timeout);
-                    return self.defer_verdict(context, nullifier, failure);
+                    return self.defer_no_match(context, nullifier, failure);
                 }
             }
             AttemptOutcome::Invalid => {

@@ -16,7 +16,7 @@ use crate::{
     context::{Completed, Context, SyncAction},
     finished::Fingerprint,
     identity::{compute_fingerprint, seal_fingerprint},
-    storage::Change,
+    storage::LogRecord,
     venue_lists::check_path_count,
     venues::DecisionNode,
 };
@@ -122,7 +122,7 @@ impl Orders {
         self.signing_count += 1;
         self.expiries.insert((expiry_ms, nullifier));
         self.restore_attempt(&nullifier, lease_end_ms);
-        context.log.append_change(Change::AttemptSigned { nullifier, lease_end_ms });
+        context.log.append_change(LogRecord::AttemptSigned { nullifier, lease_end_ms });
         context.log.run_after_sync(SyncAction::ConfirmAttempt((nullifier, number)));
     }
 

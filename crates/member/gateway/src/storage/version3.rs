@@ -40,7 +40,7 @@ impl From<StoredOrder> for super::StoredOrder {
 }
 
 #[derive(BorshDeserialize)]
-pub(super) enum Change {
+pub(super) enum LogRecord {
     OrderAccepted(StoredOrder),
     AttemptSigned { nullifier: Nullifier, expiry_ms: u64 },
     Finished(Nullifier, Finished),
@@ -49,17 +49,17 @@ pub(super) enum Change {
     Restored,
 }
 
-impl From<Change> for super::Change {
-    fn from(change: Change) -> Self {
+impl From<LogRecord> for super::LogRecord {
+    fn from(change: LogRecord) -> Self {
         match change {
-            Change::OrderAccepted(order) => Self::OrderAccepted(order.into()),
-            Change::AttemptSigned { nullifier, expiry_ms } => {
+            LogRecord::OrderAccepted(order) => Self::OrderAccepted(order.into()),
+            LogRecord::AttemptSigned { nullifier, expiry_ms } => {
                 Self::AttemptSigned { nullifier, lease_end_ms: expiry_ms }
             }
-            Change::Finished(nullifier, finished) => Self::Finished(nullifier, finished),
-            Change::ClaimsBacked(claims) => Self::ClaimsBacked(claims),
-            Change::ControlsSet(key, controls) => Self::ControlsSet(key, controls.into()),
-            Change::Restored => Self::Restored,
+            LogRecord::Finished(nullifier, finished) => Self::Finished(nullifier, finished),
+            LogRecord::ClaimsBacked(claims) => Self::ClaimsBacked(claims),
+            LogRecord::ControlsSet(key, controls) => Self::ControlsSet(key, controls.into()),
+            LogRecord::Restored => Self::Restored,
         }
     }
 }

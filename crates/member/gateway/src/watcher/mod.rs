@@ -35,7 +35,7 @@ use crate::{
     accounts::BOND_ACCOUNT,
     api::{ApiError, ErrorCode, Reply},
     context::{CallResult, Caller, Completed, Completion, Context, create_argument_error},
-    storage::Change,
+    storage::LogRecord,
     venues::DecisionNode,
 };
 
@@ -229,7 +229,7 @@ impl Watcher {
             self.own_claims.add_notice(&nullifier, notice);
         }
         if !backed_claims.is_empty() {
-            context.log.append_change(Change::ClaimsBacked(backed_claims));
+            context.log.append_change(LogRecord::ClaimsBacked(backed_claims));
             context.log.request_sync();
         }
         let (ledger_time_ms, window_ms) =

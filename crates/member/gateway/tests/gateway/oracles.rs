@@ -41,7 +41,7 @@ fn is_same_view(left: &[(Vec<u8>, u64)], right: &[(Vec<u8>, u64)]) -> bool {
 }
 
 #[test]
-fn show_the_same_verdicts_at_the_same_times_whatever_the_dealer_answers() {
+fn show_the_same_no_match_reasons_at_the_same_times_whatever_the_dealer_answers() {
     for age_ms in [0, 5_000] {
         let declined = record_view(MILLION - 1, "110", 2 * MILLION, age_ms);
 

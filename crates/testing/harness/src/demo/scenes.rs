@@ -82,7 +82,7 @@ pub(super) const SCENES: [Scene; 6] = [
     },
     Scene {
         title: "A false claim",
-        description: "Three corrupt signers claim the second-best quote while their other_members are paused. A gateway \
+        description: "Three corrupt signers claim the second-best quote while the other members are paused. A gateway \
                       finds no certified decision behind the claim and challenges it, and no evidence can exist.",
         order_id: "false-claim",
         attack: Attack::FalseClaim,

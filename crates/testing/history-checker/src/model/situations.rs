@@ -22,7 +22,7 @@ struct Counts {
     forfeited_by_honest_venues: usize,
     forfeited_by_watchers: usize,
     settled_false_claims: usize,
-    excused_losses: usize,
+    exempt_loss_count: usize,
     max_answer_ms: u64,
 }
 
@@ -50,9 +50,9 @@ impl<'a> Situations<'a> {
         self.observations.false_claims.contains(&reference.trade_digest)
     }
 
-    fn record_lost_bond(&mut self, is_excused: bool, message: std::fmt::Arguments) {
-        self.counts.excused_losses += usize::from(is_excused);
-        for promise in [Promise::P15, Promise::S2].into_iter().filter(|_| !is_excused) {
+    fn record_lost_bond(&mut self, exceeds_fault_bound: bool, message: std::fmt::Arguments) {
+        self.counts.exempt_loss_count += usize::from(exceeds_fault_bound);
+        for promise in [Promise::P15, Promise::S2].into_iter().filter(|_| !exceeds_fault_bound) {
             self.context.findings.add_violation(promise, message);
         }
     }
@@ -90,9 +90,10 @@ impl<'a> Situations<'a> {
         if self.watchers.contains(&challenger) {
             self.counts.forfeited_by_watchers += 1;
             let nullifier = reference.nullifier;
-            let is_excused = self.observations.has_decision_outage(reference.venue, &unchallenged_ms);
+            let exceeds_fault_bound =
+                self.observations.has_decision_outage(reference.venue, &unchallenged_ms);
             self.record_lost_bond(
-                is_excused,
+                exceeds_fault_bound,
                 format_args!("a watcher lost its bond on the honest claim {nullifier:.16}"),
             );
         }
@@ -103,10 +104,16 @@ impl<'a> Situations<'a> {
         self.counts.settled += 1;
         if self.is_false_claim(reference) {
             self.counts.settled_false_claims += 1;
-            let is_excused = [reference.client, reference.dealer]
+            let exceeds_fault_bound = [reference.client, reference.dealer]
                 .iter()
                 .all(|account| self.observations.has_gateway_outage(account, &pending_ms));
-            require!(self.context, P5, is_excused, "the false claim {:.16} settled", reference.nullifier);
+            require!(
+                self.context,
+                P5,
+                exceeds_fault_bound,
+                "the false claim {:.16} settled",
+                reference.nullifier
+            );
         }
     }
 
@@ -121,10 +128,10 @@ impl<'a> Situations<'a> {
         if !self.is_false_claim(reference) {
             self.counts.forfeited_by_honest_venues += 1;
             let TradeReference { venue, nullifier, .. } = reference;
-            let is_excused = self.observations.has_decision_outage(*venue, &response_ms)
+            let exceeds_fault_bound = self.observations.has_decision_outage(*venue, &response_ms)
                 || self.observations.has_decision_data_loss(*venue, &unchallenged_ms);
             self.record_lost_bond(
-                is_excused,
+                exceeds_fault_bound,
                 format_args!("venue {venue} lost the bond of the honest claim {nullifier:.16}"),
             );
         }
@@ -166,10 +173,10 @@ impl<'a> Situations<'a> {
             );
             findings.add_remark(Promise::S2, remark);
         }
-        if counts.excused_losses > 0 {
+        if counts.exempt_loss_count > 0 {
             let remark = format!(
                 "{} lost bonds are no violation: their venue's decision committee exceeded its fault bound at the time",
-                counts.excused_losses
+                counts.exempt_loss_count
             );
             findings.add_remark(Promise::S2, remark);
         }

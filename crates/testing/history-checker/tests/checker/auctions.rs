@@ -61,7 +61,7 @@ fn catch_a_better_quote_only_if_it_was_in_time() {
 }
 
 #[test]
-fn excuse_a_better_quote_only_for_a_fault_beyond_the_bound_of_its_venue() {
+fn permit_a_better_quote_only_for_a_fault_beyond_the_bound_of_its_venue() {
     for (committee, count, verdict) in [
         ("decision-0", 3, Verdict::Holds),
         ("decision-0", 2, Verdict::Violated),

@@ -1,4 +1,4 @@
-//! An outage excuses a loss only for its own committee, party and time.
+//! An outage permits a loss only for its own committee, party and time.
 
 use std::{fs, ops::Range};
 
@@ -34,8 +34,8 @@ fn list_nodes(committee: &str, count: usize) -> Vec<String> {
 }
 
 #[test]
-fn excuse_a_lost_venue_bond_only_for_a_timely_outage_of_its_decision_committee() {
-    for (action, committee, count, interval_ms, is_excused) in [
+fn permit_a_lost_venue_bond_only_for_a_timely_outage_of_its_decision_committee() {
+    for (action, committee, count, interval_ms, exceeds_fault_bound) in [
         (Kill, "decision-0", 3, RESPONSE_MS, true),
         (Wipe, "decision-0", 3, ACCEPTANCE_MS, true),
         (Kill, "decision-0", 2, RESPONSE_MS, false),
@@ -49,7 +49,7 @@ fn excuse_a_lost_venue_bond_only_for_a_timely_outage_of_its_decision_committee()
 
         let report = check_with_fault(output, action, list_nodes(committee, count), interval_ms);
 
-        if is_excused {
+        if exceeds_fault_bound {
             assert!(report.get_promise(S2).violations.is_empty(), "{report}");
         } else {
             assert_violation(&report, S2, "venue 0 lost the bond of the honest claim");
@@ -81,8 +81,8 @@ fn create_settled_false_claim() -> (Output, Vec<String>) {
 }
 
 #[test]
-fn excuse_a_settled_false_claim_only_for_a_timely_outage_of_both_gateways() {
-    for (indexes, interval_ms, is_excused) in [
+fn permit_a_settled_false_claim_only_for_a_timely_outage_of_both_gateways() {
+    for (indexes, interval_ms, exceeds_fault_bound) in [
         (0..2, RESPONSE_MS, true),
         (0..1, RESPONSE_MS, false),
         (1..2, RESPONSE_MS, false),
@@ -92,7 +92,7 @@ fn excuse_a_settled_false_claim_only_for_a_timely_outage_of_both_gateways() {
 
         let report = check_with_fault(output, Kill, names[indexes].to_vec(), interval_ms);
 
-        if is_excused {
+        if exceeds_fault_bound {
             assert!(report.get_promise(P5).violations.is_empty(), "{report}");
         } else {
             assert_violation(&report, P5, "the false claim");

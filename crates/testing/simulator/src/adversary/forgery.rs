@@ -11,7 +11,7 @@ use vireo_protocol::{Mode, Side, Submission, VenueId};
 use vireo_prover::{BatchDraft, DerivedTrade, InstructionDraft, derive_trade, testing::TestNetwork};
 
 use super::Adversary;
-use crate::{Lie, directory::DIRECTORY};
+use crate::{ByzantineBehavior, directory::DIRECTORY};
 
 const TRIPLES: [[usize; 3]; 2] = [[0, 1, 2], [4, 5, 6]];
 
@@ -26,11 +26,13 @@ impl Adversary {
     pub(super) fn misuse_batch(&mut self, batch: &CertifiedBatch) {
         let (venue, index) = (batch.certificate.venue, self.rng.random_range(0..batch.auctions.len()));
         let (plan, auction) = (self.plan.clone(), &batch.auctions[index]);
-        if plan.has_venue_lie(venue, Lie::FalseClaim) && self.rng.random_bool(0.5) {
+        if plan.has_venue_behavior(venue, ByzantineBehavior::FalseClaim) && self.rng.random_bool(0.5) {
             self.submit_false_claim(venue, auction);
-        } else if plan.has_venue_lie(venue, Lie::ConflictingInstructions) && self.rng.random_bool(0.5) {
+        } else if plan.has_venue_behavior(venue, ByzantineBehavior::ConflictingInstructions)
+            && self.rng.random_bool(0.5)
+        {
             self.submit_conflicting_instructions(batch, index);
-        } else if plan.has_venue_lie(venue, Lie::ForgedTrade) {
+        } else if plan.has_venue_behavior(venue, ByzantineBehavior::ForgedTrade) {
             self.submit_forged_trade(venue, auction);
         }
     }
@@ -53,10 +55,16 @@ impl Adversary {
     }
 
     /// Certifies `derived` with the decision members' keys. The certificate reaches the ledger only if proven.
-    fn submit_forgery(&mut self, lie: Lie, venue: VenueId, mut derived: DerivedTrade, mode: Mode) {
+    fn submit_forgery(
+        &mut self,
+        behavior: ByzantineBehavior,
+        venue: VenueId,
+        mut derived: DerivedTrade,
+        mode: Mode,
+    ) {
         derived.decision.trade_digest = derived.trade.compute_digest();
         self.oracle.borrow_mut().forged_trades.insert(derived.decision.trade_digest);
-        self.recorder.record_lie(lie);
+        self.recorder.record_behavior(behavior);
         let signers = TestNetwork {
             configuration: DIRECTORY.configuration.clone(),
             market: DIRECTORY.market.clone(),
@@ -76,7 +84,7 @@ impl Adversary {
             self.submit_instruction(venue, verified.create_draft(index, Mode::Optimistic), TRIPLES[0]);
         }
         self.submit_instruction(venue, verified.create_draft(index, Mode::Proven), TRIPLES[1]);
-        self.recorder.record_lie(Lie::ConflictingInstructions);
+        self.recorder.record_behavior(ByzantineBehavior::ConflictingInstructions);
     }
 
     fn submit_false_claim(&mut self, venue: VenueId, auction: &Auction) {
@@ -87,7 +95,7 @@ impl Adversary {
             derived.trade.client_memo.0.fill(0);
             derived.trade.dealer_memo.0.fill(0);
         }
-        self.submit_forgery(Lie::FalseClaim, venue, derived, Mode::Optimistic);
+        self.submit_forgery(ByzantineBehavior::FalseClaim, venue, derived, Mode::Optimistic);
     }
 
     /// Submits a trade that differs from what the parties signed in one respect, with the best proof that exists.
@@ -129,6 +137,6 @@ impl Adversary {
             7 => order.order_tag.0[0] ^= 1,
             _ => {}
         }
-        self.submit_forgery(Lie::ForgedTrade, venue, derived, mode);
+        self.submit_forgery(ByzantineBehavior::ForgedTrade, venue, derived, mode);
     }
 }

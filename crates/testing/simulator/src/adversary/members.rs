@@ -17,7 +17,7 @@ use vireo_prover::{
 
 use super::{Adversary, list_submission_messages};
 use crate::{
-    Lie,
+    ByzantineBehavior,
     directory::{DEALERS, DIRECTORY, LYING_CLIENT, LYING_DEALER, get_key, get_keys, get_member, get_name},
 };
 
@@ -91,13 +91,24 @@ impl Adversary {
 
     /// Returns the member's whole deposit, spent or not, or else notes that exist only later or never.
     fn create_funding(&mut self, member: &str) -> Funding {
-        let lies = [Lie::DoubleSpend, Lie::DoubleSpend, Lie::NonexistentNote, Lie::LateNote];
-        let lie = lies.into_iter().filter(|lie| self.plan.lies.contains(lie)).choose(&mut self.rng);
-        let (lie, mut notes) = (lie.unwrap_or(Lie::DoubleSpend), self.notes[&get_key(member)].clone());
-        self.recorder.record_lie(lie);
-        match lie {
-            Lie::NonexistentNote => notes.iter_mut().for_each(|(note, _)| note.origin.output_index += 100),
-            Lie::LateNote => notes = self.schedule_note_creation(member),
+        let behaviors = [
+            ByzantineBehavior::DoubleSpend,
+            ByzantineBehavior::DoubleSpend,
+            ByzantineBehavior::NonexistentNote,
+            ByzantineBehavior::LateNote,
+        ];
+        let behavior = behaviors
+            .into_iter()
+            .filter(|behavior| self.plan.behaviors.contains(behavior))
+            .choose(&mut self.rng);
+        let (behavior, mut notes) =
+            (behavior.unwrap_or(ByzantineBehavior::DoubleSpend), self.notes[&get_key(member)].clone());
+        self.recorder.record_behavior(behavior);
+        match behavior {
+            ByzantineBehavior::NonexistentNote => {
+                notes.iter_mut().for_each(|(note, _)| note.origin.output_index += 100)
+            }
+            ByzantineBehavior::LateNote => notes = self.schedule_note_creation(member),
             _ => {}
         }
         sum_notes(notes)
@@ -146,10 +157,10 @@ impl Adversary {
     }
 
     fn select_quote_expiry_ms(&mut self) -> u64 {
-        if !self.plan.lies.contains(&Lie::ExpiredQuote) {
+        if !self.plan.behaviors.contains(&ByzantineBehavior::ExpiredQuote) {
             return self.get_expiry_ms();
         }
-        self.recorder.record_lie(Lie::ExpiredQuote);
+        self.recorder.record_behavior(ByzantineBehavior::ExpiredQuote);
         self.oracle.borrow().get_header().ledger_time_ms.saturating_add_signed(self.quote_lifetime_ms)
     }
 
@@ -160,7 +171,7 @@ impl Adversary {
         if !self.responses.contains_key(&order_digest) {
             let planned = &self.workload.orders[&request.terms.reference];
             if planned.has_off_market_quote {
-                self.recorder.record_lie(Lie::OffMarketPrice);
+                self.recorder.record_behavior(ByzantineBehavior::OffMarketPrice);
             }
             let prices = planned.get_prices(LYING_DEALER).expect("the dealer is named").clone();
             let (funding, expiry_ms) = (self.create_funding(LYING_DEALER), self.select_quote_expiry_ms());
@@ -181,7 +192,8 @@ impl Adversary {
     /// Sends the lying client's orders to alternate venues, and at times a transfer, all at once.
     pub(super) fn send_lying_orders(&mut self) {
         let (configuration, gateway) = (&DIRECTORY.configuration, get_member(LYING_CLIENT).gateway);
-        let (workload, has_late_notes) = (self.workload.clone(), self.plan.lies.contains(&Lie::LateNote));
+        let (workload, has_late_notes) =
+            (self.workload.clone(), self.plan.behaviors.contains(&ByzantineBehavior::LateNote));
         let orders = workload.orders.values().filter(|planned| planned.client == LYING_CLIENT);
         for (venue, order) in [0, 1].into_iter().cycle().zip(orders.map(|planned| &planned.order)) {
             let venues = if has_late_notes { vec![0, 1] } else { vec![venue] };

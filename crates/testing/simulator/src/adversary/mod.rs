@@ -25,7 +25,7 @@ use self::members::OwnedNote;
 #[cfg(test)]
 pub use self::members::sign_order;
 use crate::{
-    Lie, Plan,
+    ByzantineBehavior, Plan,
     directory::{CHALLENGER, DIRECTORY, get_key, get_keys},
     oracle::SharedOracle,
     report::Recorder,
@@ -137,7 +137,8 @@ impl Adversary {
         match event {
             Event::PaymentApplied(effects) => self.record_deposit(effects),
             Event::ClaimAccepted { effects, .. }
-                if self.plan.lies.contains(&Lie::FrivolousChallenge) && self.rng.random_bool(0.6) =>
+                if self.plan.behaviors.contains(&ByzantineBehavior::FrivolousChallenge)
+                    && self.rng.random_bool(0.6) =>
             {
                 // The challenge comes at once, or about at the deadline.
                 let delay_ms = if self.rng.random_bool(0.7) {
@@ -153,7 +154,7 @@ impl Adversary {
     }
 
     fn challenge_claims(&mut self, claims: Vec<Nullifier>) {
-        claims.iter().for_each(|_| self.recorder.record_lie(Lie::FrivolousChallenge));
+        claims.iter().for_each(|_| self.recorder.record_behavior(ByzantineBehavior::FrivolousChallenge));
         self.outgoing.extend(list_challenge_messages(claims, self.get_expiry_ms()));
     }
 

@@ -1,7 +1,7 @@
 //! The lies of two decision members, the coordinator among them, and of two instruction members.
 
 use vireo_crypto::{Digest, PublicKey, hash};
-use vireo_decision::peer::{Objection, PeerMessage};
+use vireo_decision::peer::{PeerMessage, RejectReason};
 use vireo_market::messages::{CertifiedBatch, ToMember, ToVenue};
 use vireo_protocol::{
     EncodedSubmission, Submission, VenueId,
@@ -11,7 +11,7 @@ use vireo_protocol::{
 
 use super::Adversary;
 use crate::{
-    Lie,
+    ByzantineBehavior,
     directory::{DIRECTORY, get_key},
 };
 
@@ -28,17 +28,17 @@ impl Adversary {
             Channel::ToInstruction if is_new_payload => self.capture_batch(envelope),
             _ => {}
         }
-        let mut lie = None;
+        let mut behavior = None;
         if let Some(&venue) = self.faulty_venue_nodes.get(sender) {
-            lie = self.filter_outbound(venue, envelope);
+            behavior = self.filter_outbound(venue, envelope);
         }
         if let Some(&venue) = self.faulty_venue_nodes.get(&envelope.peer)
-            && self.plan.has_venue_lie(venue, Lie::HiddenBestQuote)
+            && self.plan.has_venue_behavior(venue, ByzantineBehavior::HiddenBestQuote)
             && self.is_about_best_quote(envelope)
         {
-            lie = Some(Lie::HiddenBestQuote);
+            behavior = Some(ByzantineBehavior::HiddenBestQuote);
         }
-        lie.inspect(|lie| self.recorder.record_lie(*lie)).is_none()
+        behavior.inspect(|behavior| self.recorder.record_behavior(*behavior)).is_none()
     }
 
     fn capture_batch(&mut self, envelope: &Envelope) {
@@ -62,19 +62,19 @@ impl Adversary {
             (Ok(ToVenue::Response { order_digest, response }), _) => {
                 self.best_dealers.get(&order_digest) == Some(response.get_dealer())
             }
-            (_, Ok(PeerMessage::Refusal { objections, .. })) => {
-                objections.iter().any(|(_, objection)| matches!(objection, Objection::Omitted(_)))
+            (_, Ok(PeerMessage::Refusal { rejections, .. })) => {
+                rejections.iter().any(|(_, reject_reason)| matches!(reject_reason, RejectReason::Omitted(_)))
             }
             _ => false,
         }
     }
 
     /// Returns the lie for which a faulty node's message is dropped.
-    fn filter_outbound(&mut self, venue: VenueId, envelope: &mut Envelope) -> Option<Lie> {
+    fn filter_outbound(&mut self, venue: VenueId, envelope: &mut Envelope) -> Option<ByzantineBehavior> {
         if envelope.channel == Channel::LedgerRequest {
             return self.filter_submission(venue, envelope);
         }
-        let is_withheld = self.plan.has_venue_lie(venue, Lie::WithheldCertificate)
+        let is_withheld = self.plan.has_venue_behavior(venue, ByzantineBehavior::WithheldCertificate)
             && match (envelope.decode(), envelope.decode(), envelope.decode()) {
                 (Ok(PeerMessage::Certificate { .. } | PeerMessage::RootSignature { .. }), ..) => true,
                 (_, Ok(ToMember::Matched { certificate, .. }), _) => {
@@ -86,7 +86,7 @@ impl Adversary {
                 }
                 _ => matches!(envelope.decode(), Ok(ToVenue::Certificate(_))),
             };
-        is_withheld.then_some(Lie::WithheldCertificate)
+        is_withheld.then_some(ByzantineBehavior::WithheldCertificate)
     }
 
     /// Returns whether `recipient` is among the half of the parties that get the certificate of `root`.
@@ -94,31 +94,31 @@ impl Adversary {
         hash("vireo/simulator", &(self.withholding_seed, root, recipient)).0[0] < 128
     }
 
-    fn filter_submission(&mut self, venue: VenueId, envelope: &mut Envelope) -> Option<Lie> {
+    fn filter_submission(&mut self, venue: VenueId, envelope: &mut Envelope) -> Option<ByzantineBehavior> {
         let Ok(LedgerRequest::Submit(encoded)) = envelope.decode() else { return None };
         let mut submission = encoded.decode().ok()?;
-        let has_lie = |lie| self.plan.has_venue_lie(venue, lie);
+        let has_behavior = |behavior| self.plan.has_venue_behavior(venue, behavior);
         let proof = match &mut submission {
-            Submission::Evidence(_) if has_lie(Lie::WithheldCertificate) => {
-                return Some(Lie::WithheldCertificate);
+            Submission::Evidence(_) if has_behavior(ByzantineBehavior::WithheldCertificate) => {
+                return Some(ByzantineBehavior::WithheldCertificate);
             }
             Submission::Evidence(batch) => &mut batch.proof,
             Submission::Instructions(batch) => &mut batch.proof,
             _ => return None,
         };
         let selector = usize::from(encoded.compute_digest().0[0]);
-        if has_lie(Lie::BadProof)
+        if has_behavior(ByzantineBehavior::BadProof)
             && !proof.0.is_empty()
-            && (selector % 2 == 0 || !has_lie(Lie::LeaderOnlySubmission))
+            && (selector % 2 == 0 || !has_behavior(ByzantineBehavior::LeaderOnlySubmission))
         {
             let index = selector * proof.0.len() / 256;
             proof.0[index] ^= 1;
             *envelope =
                 Envelope::new(envelope.peer, &LedgerRequest::Submit(EncodedSubmission::new(&submission)));
-            self.recorder.record_lie(Lie::BadProof);
+            self.recorder.record_behavior(ByzantineBehavior::BadProof);
             return None;
         }
-        (has_lie(Lie::LeaderOnlySubmission) && envelope.peer != self.leader)
-            .then_some(Lie::LeaderOnlySubmission)
+        (has_behavior(ByzantineBehavior::LeaderOnlySubmission) && envelope.peer != self.leader)
+            .then_some(ByzantineBehavior::LeaderOnlySubmission)
     }
 }

@@ -8,7 +8,7 @@ use vireo_protocol::{BondBalance, Event, Header, Nullifier, TradeReference};
 
 use super::Oracle;
 use crate::{
-    Lie,
+    ByzantineBehavior,
     directory::{CHALLENGER, DIRECTORY, get_name},
     report::{CheckResult, require},
 };
@@ -143,7 +143,8 @@ impl Oracle {
         let is_forged = self.forged_trades.contains(&reference.trade_digest);
         let is_certified = self.certified_trades.contains(&reference.trade_digest);
         // A corrupt triple submits a claim whether or not any correct member holds its certificate.
-        let has_corrupt_quorum = self.plan.has_venue_lie(reference.venue, Lie::ConflictingInstructions);
+        let has_corrupt_quorum =
+            self.plan.has_venue_behavior(reference.venue, ByzantineBehavior::ConflictingInstructions);
         match event {
             Event::ClaimDefended { challenger, .. } => {
                 let name = get_name(challenger);

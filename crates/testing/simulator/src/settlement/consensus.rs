@@ -15,7 +15,7 @@ use vireo_settlement::{IDLE_BLOCK_INTERVAL_MS, Input, NodeIndex, Slowdown, compu
 
 use super::{SettlementNode, SharedCommittee};
 use crate::{
-    Counter, Lie, Plan,
+    ByzantineBehavior, Counter, Plan,
     directory::{DIRECTORY, get_name},
     oracle::SharedOracle,
     report::Recorder,
@@ -55,7 +55,7 @@ struct View {
 pub struct Consensus {
     nodes: Vec<NodeHandle<SettlementNode>>,
     participants: [Participant; SETTLEMENT_NODE_COUNT],
-    lies: BTreeSet<Lie>,
+    behaviors: BTreeSet<ByzantineBehavior>,
     view: View,
     /// The notarized block that the next proposal extends.
     parent: Digest,
@@ -80,11 +80,11 @@ impl Consensus {
             ..Participant::default()
         });
         let parent = compute_genesis_digest(DIRECTORY.configuration.get_network_id());
-        let (lies, view) = (plan.lies.clone(), View { number: 1, ..View::default() });
+        let (behaviors, view) = (plan.behaviors.clone(), View { number: 1, ..View::default() });
         Self {
             nodes,
             participants,
-            lies,
+            behaviors,
             view,
             parent,
             finalization: (0, parent),
@@ -214,7 +214,8 @@ impl Consensus {
         } else {
             return;
         }
-        let are_faulty_nodes_abstaining = self.lies.contains(&Lie::Censorship) && self.rng.random();
+        let are_faulty_nodes_abstaining =
+            self.behaviors.contains(&ByzantineBehavior::Censorship) && self.rng.random();
         self.view = View {
             number: self.view.number + 1,
             started_ms: now_ms,

@@ -1,8 +1,8 @@
 //! The settlement committee: production replicas and ledgers, on modelled disks and a model of Simplex.
 
+mod byzantine;
 mod consensus;
 mod disk;
-mod lies;
 mod node;
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
@@ -25,7 +25,7 @@ pub struct Committee {
     /// By view and recipient, the block that a lying leader sent instead of its replica's.
     substituted_proposals: BTreeMap<(u64, NodeIndex), Digest>,
     /// Validation is stateless, so each submission is verified once for all nodes.
-    verdicts: BTreeMap<Digest, Result<VerifiedSubmission, String>>,
+    verification_results: BTreeMap<Digest, Result<VerifiedSubmission, String>>,
 }
 
 pub type SharedCommittee = Rc<RefCell<Committee>>;
@@ -35,25 +35,26 @@ impl Committee {
         let Round { is_dispute, is_required, mut items } = round;
         let digests: Vec<_> = items.iter().map(|item| item.digest).collect();
         for item in items.iter().filter(|item| item.is_attested) {
-            if !self.verdicts.get(&item.digest).is_some_and(Result::is_ok) {
+            if !self.verification_results.get(&item.digest).is_some_and(Result::is_ok) {
                 let message =
                     format!("a node trusts submission {:.8}, which no node found valid", item.digest);
                 recorder.report_violation(Promise::P9, message);
             }
         }
-        items.retain(|item| !self.verdicts.contains_key(&item.digest));
+        items.retain(|item| !self.verification_results.contains_key(&item.digest));
         if let Input::RoundVerified { results, .. } =
             Job::VerifyRound(Round { is_dispute, is_required, items }).run(&DIRECTORY.configuration, rng)
         {
-            for (digest, verdict) in results {
-                if let Err(reason) = &verdict {
+            for (digest, result) in results {
+                if let Err(reason) = &result {
                     recorder.increment_counter(Counter::InvalidSubmissions);
                     recorder.append_log(format_args!("submission {digest:.8} is invalid: {reason}"));
                 }
-                self.verdicts.insert(digest, verdict);
+                self.verification_results.insert(digest, result);
             }
         }
-        let results = digests.into_iter().map(|digest| (digest, self.verdicts[&digest].clone())).collect();
+        let results =
+            digests.into_iter().map(|digest| (digest, self.verification_results[&digest].clone())).collect();
         Input::RoundVerified { is_dispute, results }
     }
 }

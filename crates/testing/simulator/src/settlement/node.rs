@@ -22,8 +22,8 @@ use vireo_settlement::{
 
 use super::{
     SharedCommittee,
+    byzantine::FaultyBehavior,
     disk::{BLOCK_LOG, Disk, Entry, LOG_COUNT, STORE_LOG},
-    lies::FaultyBehavior,
 };
 use crate::{
     Plan,

@@ -20,7 +20,7 @@ pub use self::{
     ranking::is_within_limits,
 };
 use crate::{
-    Lie, Plan,
+    ByzantineBehavior, Plan,
     directory::{CLIENTS, DEALERS, LYING_CLIENT, LYING_DEALER},
     plan::{FAULT_PERIOD_MS, create_rng},
 };
@@ -74,13 +74,13 @@ impl Workload {
         workload
     }
 
-    fn add_burst(&mut self, rng: &mut ChaCha8Rng, plan: &Plan, burst_index: usize, has_lies: bool) {
+    fn add_burst(&mut self, rng: &mut ChaCha8Rng, plan: &Plan, burst_index: usize, is_byzantine: bool) {
         let select_client = |rng: &mut ChaCha8Rng| CLIENTS[rng.random_range(0..CLIENTS.len())];
         let is_healed = burst_index == BURST_COUNT;
         let mut burst = Vec::new();
         for index in 0..ORDERS_PER_BURST {
             let client = select_client(rng);
-            burst.push(orders::create_order(rng, client, has_lies && index < 2));
+            burst.push(orders::create_order(rng, client, is_byzantine && index < 2));
         }
         let client = select_client(rng);
         if rng.random() {
@@ -88,9 +88,9 @@ impl Workload {
         } else if !is_healed {
             burst.push(orders::create_ending_order(rng, client));
         }
-        if has_lies {
+        if is_byzantine {
             burst.extend((0..3).map(|_| orders::create_order(rng, LYING_CLIENT, false)));
-            if plan.lies.contains(&Lie::OffMarketPrice) {
+            if plan.behaviors.contains(&ByzantineBehavior::OffMarketPrice) {
                 burst.extend([
                     orders::create_off_market_order(rng, client),
                     orders::create_package(rng, client, true),

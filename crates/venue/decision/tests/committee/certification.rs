@@ -89,7 +89,7 @@ fn split_large_packages_into_batches_that_the_ledger_accepts() {
 }
 
 #[test]
-fn send_five_verdicts_when_no_quote_is_within_the_limit() {
+fn send_five_no_match_reasons_when_no_quote_is_within_the_limit() {
     let mut fixture = Fixture::new(5);
     let order_id = fixture.prepare_order();
     let line = fixture.network.create_line(BOND_ID, Side::Buy, "1000000", Some("99"));
@@ -100,7 +100,7 @@ fn send_five_verdicts_when_no_quote_is_within_the_limit() {
 
     let order = &fixture.orders[&order_digest];
     assert!(order.latency_ms >= Some(600));
-    assert_eq!(order.verdicts.values().cloned().collect::<Vec<_>>(), vec![Unmatched::NoTrade; 5]);
+    assert_eq!(order.no_match_reasons.values().cloned().collect::<Vec<_>>(), vec![Unmatched::NoTrade; 5]);
     assert_eq!(order.lost_dealers, derive_dealer_keys([0; 5]));
     assert!(fixture.certified_batches.is_empty());
 }

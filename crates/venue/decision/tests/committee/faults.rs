@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vireo_crypto::{Digest, SigningKey};
-use vireo_decision::peer::{Objection, PeerMessage};
+use vireo_decision::peer::{PeerMessage, RejectReason};
 use vireo_market::{Response, messages::ToMember};
 use vireo_protocol::{
     DecisionCertificate,
@@ -20,10 +20,10 @@ fn count_endorsements(fixture: &Fixture, expected_id: u64) -> usize {
     )
 }
 
-fn list_objections(fixture: &Fixture) -> Vec<(Digest, Objection)> {
+fn list_rejections(fixture: &Fixture) -> Vec<(Digest, RejectReason)> {
     let messages = fixture.list_peer_messages();
     let refusals = messages.iter().filter_map(|(.., message)| match message {
-        PeerMessage::Refusal { objections, .. } => Some(objections.clone()),
+        PeerMessage::Refusal { rejections, .. } => Some(rejections.clone()),
         _ => None,
     });
     refusals.flatten().collect()
@@ -90,10 +90,10 @@ fn refuse_a_timeout_that_hides_the_best_quote() {
     assert_eq!(count_endorsements(&fixture, 1), 0);
     let hidden_response =
         auction.responses.iter().find(|response| *response.get_dealer() == derive_test_key("dealer-1"));
-    let expected = (order_digest, Objection::Omitted(vec![hidden_response.unwrap().clone()]));
-    let objections = list_objections(&fixture);
-    assert_eq!(objections.iter().filter(|objection| **objection == expected).count(), 6);
-    assert!(objections.iter().all(|(digest, _)| *digest == order_digest));
+    let expected = (order_digest, RejectReason::Omitted(vec![hidden_response.unwrap().clone()]));
+    let rejections = list_rejections(&fixture);
+    assert_eq!(rejections.iter().filter(|reject_reason| **reject_reason == expected).count(), 6);
+    assert!(rejections.iter().all(|(digest, _)| *digest == order_digest));
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn refuse_only_the_invalid_auction_of_a_proposal() {
     fixture.run_for(100);
 
     assert_eq!(count_endorsements(&fixture, 1), 0);
-    assert_eq!(list_objections(&fixture), vec![(order_digest, Objection::Invalid); 6]);
+    assert_eq!(list_rejections(&fixture), vec![(order_digest, RejectReason::Invalid); 6]);
 }
 
 #[test]
@@ -193,13 +193,13 @@ fn certify_other_auctions_while_members_wait_for_an_unescalated_one() {
     let prompt_digest = fixture.submit_bond_order(PROMPT_DEALERS);
     fixture.wait_for_outcomes(1_300);
 
-    assert!(list_objections(&fixture).contains(&(unescalated_digest, Objection::Early)));
+    assert!(list_rejections(&fixture).contains(&(unescalated_digest, RejectReason::Early)));
     assert!(fixture.orders[&prompt_digest].latency_ms < Some(150));
     fixture.assert_decided_as(unescalated_digest, &omit_response(&auction, "dealer-1"));
 }
 
 #[test]
-fn certify_despite_false_objections_and_invalid_signatures() {
+fn certify_despite_false_rejections_and_invalid_signatures() {
     let mut fixture = Fixture::new(8);
     let auction = fixture.create_auction();
     let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
@@ -208,7 +208,7 @@ fn certify_despite_false_objections_and_invalid_signatures() {
         if let Ok(PeerMessage::Endorsement { batch_id, revision, mut signature }) = envelope.decode() {
             signature.0[0] ^= 1;
             let lies = [
-                PeerMessage::Refusal { batch_id, objections: vec![(order_digest, Objection::Decided)] },
+                PeerMessage::Refusal { batch_id, rejections: vec![(order_digest, RejectReason::Decided)] },
                 PeerMessage::Endorsement { batch_id, revision, signature },
             ];
             if let Some(index) = faulty_keys.iter().position(|key| key == sender) {
@@ -232,7 +232,7 @@ fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) 
         DecisionCertificate { venue: 0, revision: 0, root: order_digest, signatures: vec![(0, signature)] };
     let mut lies = vec![
         PeerMessage::Pending { order_digests: vec![order_digest] },
-        PeerMessage::Inquiry { order_digests: vec![order_digest] },
+        PeerMessage::CertificateQuery { order_digests: vec![order_digest] },
         PeerMessage::Proposal {
             batch_id: 1,
             auctions: vec![Arc::new(omit_response(&auction, "dealer-1"))],

@@ -70,7 +70,7 @@ pub struct ScriptedOrder {
     pub escalation_count: usize,
     pub notice: Option<SealedNotice>,
     pub winner_notice: Option<SealedNotice>,
-    pub verdicts: BTreeMap<PublicKey, Unmatched>,
+    pub no_match_reasons: BTreeMap<PublicKey, Unmatched>,
     pub refusal: Option<OrderRefusal>,
     pub lost_dealers: Vec<PublicKey>,
     pub late_dealers: Vec<PublicKey>,
@@ -229,7 +229,7 @@ impl Fixture {
             escalation_count: 0,
             notice: None,
             winner_notice: None,
-            verdicts: BTreeMap::new(),
+            no_match_reasons: BTreeMap::new(),
             refusal: None,
             lost_dealers: Vec::new(),
             late_dealers: Vec::new(),
@@ -399,10 +399,10 @@ impl Fixture {
                     }
                 }
             }
-            ToMember::Unmatched { order_digest, verdict } => {
-                let verdicts = &mut self.get_order_mut(&order_digest).verdicts;
-                verdicts.insert(member, verdict.clone());
-                if verdicts.values().filter(|other| **other == verdict).count() >= 5 {
+            ToMember::Unmatched { order_digest, no_match_reason } => {
+                let no_match_reasons = &mut self.get_order_mut(&order_digest).no_match_reasons;
+                no_match_reasons.insert(member, no_match_reason.clone());
+                if no_match_reasons.values().filter(|other| **other == no_match_reason).count() >= 5 {
                     self.conclude_order(&order_digest);
                 }
             }

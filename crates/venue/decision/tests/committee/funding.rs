@@ -14,7 +14,7 @@ use vireo_protocol::{
 use crate::fixture::*;
 
 #[test]
-fn send_no_verdict_on_a_coordinators_word_that_a_note_is_missing() {
+fn ignore_a_coordinators_unconfirmed_report_of_a_missing_note() {
     let mut fixture = Fixture::new(1);
     fixture.silence_member(0);
     let auction = fixture.create_auction();
@@ -29,7 +29,7 @@ fn send_no_verdict_on_a_coordinators_word_that_a_note_is_missing() {
 
     fixture.wait_for_outcomes(1_000);
 
-    assert!(fixture.orders[&order_digest].verdicts.is_empty());
+    assert!(fixture.orders[&order_digest].no_match_reasons.is_empty());
     fixture.assert_best_quote_won(order_digest);
 }
 

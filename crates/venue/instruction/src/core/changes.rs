@@ -61,7 +61,7 @@ impl InstructionCore {
             ids.extend(self.submitter.cancel_unsigned_batches());
             for id in ids {
                 self.backlog.clear_drafts(id);
-                self.schedule.renew_turn(self.get_time(now_ms), id);
+                self.schedule.renew_lease(self.get_time(now_ms), id);
             }
             for (index, previous_key) in previous_nodes.into_iter().enumerate() {
                 if index != self.member_index && previous_key != self.venue.instruction_nodes[index] {

@@ -70,7 +70,7 @@ impl InstructionCore {
             let refusal = refusals.next_if(|(refused_index, _)| *refused_index == index);
             if refusal.is_some_and(|(_, refusal)| refusal.is_claim_throttled()) {
                 for id in self.backlog.throttle_trade(summary.trade_digest) {
-                    self.schedule.renew_turn(self.get_time(now_ms), id);
+                    self.schedule.renew_lease(self.get_time(now_ms), id);
                 }
             } else {
                 self.backlog.finish_trade(now_ms, summary.trade_digest, refusal.is_some());

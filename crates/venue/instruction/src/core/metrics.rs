@@ -9,7 +9,7 @@ use crate::backlog::{BacklogEvent, BatchId};
 
 #[derive(Default)]
 pub(super) struct Metrics {
-    pub turn_timeout_count: u64,
+    pub lease_timeout_count: u64,
     /// When each open batch of the backlog arrived.
     opened_times_ms: BTreeMap<BatchId, u64>,
     batch_latency: Histogram,
@@ -43,8 +43,8 @@ pub(super) fn report_metrics(core: &InstructionCore, report: &mut Report) {
     );
     report.add_counter(
         "vireo_instruction_turn_timeouts",
-        "Turns in which a prover did not get its batch executed",
-        metrics.turn_timeout_count,
+        "Leases in which a prover did not get its batch executed",
+        metrics.lease_timeout_count,
     );
     report.add_gauge(
         "vireo_instruction_absent_members",

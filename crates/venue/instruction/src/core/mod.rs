@@ -35,7 +35,7 @@ use crate::{
 };
 
 /// A timer that fires this late means that the process was paused, and that its view is stale. The member then
-/// reads its inputs for as long again before it acts on any turn.
+/// reads its inputs for as long again before it acts on any lease.
 const STALL_MS: u64 = 400;
 /// What one venue node may send, in bytes. Further messages are dropped undecoded.
 const PEER_BUDGET: Budget = Budget { capacity: 128 << 20, period_ms: 1_000 };
@@ -266,7 +266,7 @@ impl Core for InstructionCore {
         self.backlog.remove_closed_batches(now_ms);
         self.handle_backlog_events(now_ms);
         let mut deadlines = Vec::new();
-        // A member that cannot follow the ledger or sign sends no heartbeat, so the others skip its turns.
+        // A member that cannot follow the ledger or sign sends no heartbeat, so the others skip its leases.
         if self.is_subscribed && self.is_signer() {
             self.advance_liveness(now_ms, &mut effects.outbox);
             deadlines.push(self.liveness.get_next_deadline_ms());

@@ -19,7 +19,7 @@ const MAX_PARKED_PROPOSALS_PER_PEER: usize = 16;
 pub(super) struct ReceivedProposal {
     pub batch_digest: Digest,
     proposal: Proposal,
-    /// The proposer's turn counts from this time, even if the certified batch arrives later.
+    /// The proposer's lease counts from this time, even if the certified batch arrives later.
     arrival_time: Time,
 }
 
@@ -114,7 +114,7 @@ impl InstructionCore {
     }
 
     /// Counts the proposal's claims as in flight, and gives `proposer` time for the ledger to execute it.
-    pub(super) fn extend_turns(
+    pub(super) fn extend_leases(
         &mut self,
         proposal_time: Time,
         proposer: usize,
@@ -130,7 +130,7 @@ impl InstructionCore {
         let ReceivedProposal { batch_digest, arrival_time, .. } = received;
         let Proposal { revisions, summaries, signers } = &received.proposal;
         if self.backlog.has_trades(summaries) {
-            self.extend_turns(arrival_time, peer_index, summaries);
+            self.extend_leases(arrival_time, peer_index, summaries);
             let Some(&(_, commitment)) =
                 signers.iter().find(|(index, _)| usize::from(*index) == self.member_index)
             else {

@@ -1,4 +1,4 @@
-//! This member's part as a prover: ending overdue turns, and drafting the batches whose turn is its own.
+//! This member's part as a prover: ending overdue leases, and drafting the batches whose lease is its own.
 
 use vireo_protocol::{Instruction, wire::Outbox};
 use vireo_prover::BatchDraft;
@@ -10,15 +10,15 @@ use crate::{
     submitter::{Selection, Step},
 };
 
-/// An idle ledger has a block every 500 ms. Turns run on estimated time this far past the latest header, and then stop,
-/// so that neither the gaps between blocks lengthen a turn nor a halt ends one.
+/// An idle ledger has a block every 500 ms. Leases run on estimated time this far past the latest header, and then stop,
+/// so that neither the gaps between blocks lengthen a lease nor a halt ends one.
 const MAX_HEADER_AGE_MS: u64 = 600;
 
 impl InstructionCore {
     pub(super) fn advance_proving(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
         let steps = self.submitter.advance(now_ms);
         self.run_steps(now_ms, steps, &mut effects.outbox);
-        self.end_overdue_turns(now_ms, &mut effects.outbox);
+        self.end_overdue_leases(now_ms, &mut effects.outbox);
         while !self.submitter.is_proving() && self.schedule.get_ready_batch().is_some() {
             self.propose_batch(now_ms, effects);
         }
@@ -54,16 +54,16 @@ impl InstructionCore {
     pub(super) fn abandon_batches(&mut self, now_ms: u64, ids: &[BatchId]) {
         for &id in ids {
             self.backlog.clear_drafts(id);
-            self.schedule.abandon_turn(self.get_time(now_ms), id);
+            self.schedule.abandon_lease(self.get_time(now_ms), id);
         }
     }
 
-    fn end_overdue_turns(&mut self, now_ms: u64, outbox: &mut Outbox) {
+    fn end_overdue_leases(&mut self, now_ms: u64, outbox: &mut Outbox) {
         let ledger_time_ms = self.get_certified_time_ms();
         let is_expired = |id| self.backlog.is_expired(now_ms, ledger_time_ms, id);
-        let turn_time_ms =
+        let lease_time_ms =
             self.get_time(now_ms).ledger_ms.clamp(ledger_time_ms, ledger_time_ms + MAX_HEADER_AGE_MS);
-        let (overdue, needs_header) = self.schedule.list_overdue_batches(now_ms, turn_time_ms, is_expired);
+        let (overdue, needs_header) = self.schedule.list_overdue_batches(now_ms, lease_time_ms, is_expired);
         if needs_header {
             self.client.request_audit(now_ms);
         }
@@ -71,8 +71,8 @@ impl InstructionCore {
             // The owner is not at fault for leaving out what is invalid or expired.
             if self.backlog.prepare_batch(now_ms, ledger_time_ms, id).is_some() {
                 self.backlog.clear_drafts(id);
-                self.metrics.turn_timeout_count += 1;
-                self.schedule.time_out_turn(self.get_time(now_ms), id);
+                self.metrics.lease_timeout_count += 1;
+                self.schedule.time_out_lease(self.get_time(now_ms), id);
                 self.forward_batch_to_owner(id, outbox);
             } else {
                 self.schedule.discard_batch(id);
@@ -81,7 +81,7 @@ impl InstructionCore {
         self.handle_backlog_events(now_ms);
     }
 
-    /// A faulty coordinator may have withheld batch `id` from the member that now has the turn.
+    /// A faulty coordinator may have withheld batch `id` from the member that now has the lease.
     fn forward_batch_to_owner(&self, id: BatchId, outbox: &mut Outbox) {
         if let Some(owner) = self.schedule.get_owner(id).filter(|owner| *owner != self.member_index)
             && let Some(batch) = self.backlog.get_batch(id)
@@ -119,7 +119,7 @@ impl InstructionCore {
             return;
         };
         tracing::debug!(%batch_digest, instruction_count = summaries.len(), source_count = selection.sources.len(), "proposing");
-        self.extend_turns(self.get_time(now_ms), self.member_index, &summaries);
+        self.extend_leases(self.get_time(now_ms), self.member_index, &summaries);
         self.coordinator.open_session(batch_digest, draft.revisions, summaries);
         let prove = self.submitter.start_batch(now_ms, batch_digest, draft, selection.sources);
         effects.spawn_job(Priority::Normal, move || Completion::Proof(prove()));

@@ -45,8 +45,8 @@ pub struct Quorum {
     order_count: usize,
 }
 
-/// Returns the members in the order of their turns at `batch`.
-pub fn list_turns(batch: &CertifiedBatch) -> Vec<usize> {
+/// Returns the members in the order of their leases at `batch`.
+pub fn list_lease_owners(batch: &CertifiedBatch) -> Vec<usize> {
     Rotation::from_digest(&batch.certificate.root).list_members().collect()
 }
 

@@ -3,6 +3,6 @@
 mod changes;
 mod defence;
 mod fixture;
+mod leases;
 mod modes;
 mod signers;
-mod turns;

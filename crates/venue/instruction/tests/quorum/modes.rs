@@ -1,7 +1,7 @@
 use vireo_protocol::{Event, Parameters, Side};
 use vireo_prover::testing::{BOND_ID, OPENING_BOND};
 
-use crate::fixture::{Quorum, list_turns};
+use crate::fixture::{Quorum, list_lease_owners};
 
 fn count_throttled_claims(quorum: &Quorum) -> usize {
     let count_refusals = |event: &Event| match event {
@@ -52,7 +52,7 @@ fn send_a_throttled_claim_again_as_proven_at_once() {
     quorum.simulation.conditions.message_delay_ms = 2..=2;
     let first = quorum.create_batch(1);
     let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
-    let second = batches.find(|batch| list_turns(batch)[0] != list_turns(&first)[0]).unwrap();
+    let second = batches.find(|batch| list_lease_owners(batch)[0] != list_lease_owners(&first)[0]).unwrap();
     quorum.send_batch(&first);
     quorum.send_batch(&second);
     quorum.wait_for_trades(250, (1, 1));

@@ -6,13 +6,13 @@ use vireo_instruction::{
 use vireo_market::{Response, messages::CertifiedBatch};
 use vireo_protocol::{InstructionSummary, Parameters, wire::Envelope};
 
-use crate::fixture::{Quorum, list_turns};
+use crate::fixture::{Quorum, list_lease_owners};
 
 /// The two signers that the owner asks first send `share` in place of theirs, or nothing.
 fn check_two_faulty_signers(share: Option<SignatureShare>) {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    let owner = list_turns(&batch)[0];
+    let owner = list_lease_owners(&batch)[0];
     quorum.set_filter(move |index, envelope| match envelope.decode() {
         Ok(PeerMessage::Share { batch_digest, commitment, .. })
             if matches!((index + 7 - owner) % 7, 1 | 2) =>

@@ -28,7 +28,7 @@ pub(super) const MAX_TIMESTAMP_AGE_MS: u64 = 1_350;
 /// stepping back and forth. See `journal/clock-steps.md`.
 pub(super) const MIN_REWIND_LEAD_MS: u64 = 2 * MAX_CLOCK_SKEW_MS;
 
-pub(super) struct Duty {
+pub(super) struct ConsensusRequest {
     pub view: u64,
     pub step: Step,
 }
@@ -92,7 +92,7 @@ fn check_wall_time(
     }
 }
 
-impl Duty {
+impl ConsensusRequest {
     pub fn get_deadline_ms(&self) -> Option<u64> {
         match self.step {
             Step::AwaitInterval { deadline_ms, .. } | Step::AwaitWindows { deadline_ms, .. } => {
@@ -112,14 +112,14 @@ impl Duty {
 }
 
 impl Replica {
-    pub(super) fn set_duty(&mut self, duty: Option<Duty>) {
-        self.chain.clear_duty();
-        self.duty = duty;
+    pub(super) fn set_consensus_request(&mut self, consensus_request: Option<ConsensusRequest>) {
+        self.chain.clear_consensus_request();
+        self.consensus_request = consensus_request;
     }
 
-    /// Takes the current duty through every step that is possible now.
-    pub(super) fn advance_duty(&mut self, now: Now, effects: &mut Effects) {
-        let Some(Duty { view, mut step }) = self.duty.take() else { return };
+    /// Takes the current consensus request through every step that is possible now.
+    pub(super) fn advance_consensus_request(&mut self, now: Now, effects: &mut Effects) {
+        let Some(ConsensusRequest { view, mut step }) = self.consensus_request.take() else { return };
         let vote = loop {
             let next_step = match &mut step {
                 Step::ResolveParent { parent } => self.resolve_parent(now, *parent, effects),
@@ -155,7 +155,7 @@ impl Replica {
             match next_step {
                 Some(next_step) => step = next_step,
                 None => {
-                    self.duty = Some(Duty { view, step });
+                    self.consensus_request = Some(ConsensusRequest { view, step });
                     return;
                 }
             }

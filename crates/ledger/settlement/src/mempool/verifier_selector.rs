@@ -2,7 +2,7 @@
 //!
 //! A batch needs 11 verifiers, so 12 responsive nodes verify it and the others wait for 11 announcements. That is
 //! as safe as verifying: the first correct node to accept an invalid batch would need 11 lying announcers. Nodes
-//! may disagree on the roster, which costs only time, since a standby node verifies after a delay.
+//! may disagree on the selection, which costs only time, since a standby node verifies after a delay.
 
 use vireo_crypto::Digest;
 use vireo_protocol::limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM};
@@ -14,12 +14,12 @@ const VERIFIER_COUNT: usize = SETTLEMENT_QUORUM + 1;
 /// How long a peer counts as responsive after it has announced a submission.
 const RESPONSIVE_MS: u64 = 400;
 
-pub(super) struct Roster {
+pub(super) struct VerifierSelector {
     own_index: NodeIndex,
     responsive_until_ms: [u64; SETTLEMENT_NODE_COUNT],
 }
 
-impl Roster {
+impl VerifierSelector {
     pub fn new(own_index: NodeIndex) -> Self {
         Self { own_index, responsive_until_ms: Default::default() }
     }
@@ -42,9 +42,9 @@ mod tests {
 
     fn count_verifiers(responsive_nodes: &[NodeIndex], digest: &Digest) -> usize {
         let is_verifier = |&&own_index: &&NodeIndex| {
-            let mut roster = Roster::new(own_index);
-            responsive_nodes.iter().for_each(|&peer| roster.record_announcement(0, peer));
-            !roster.is_standby(1, digest)
+            let mut verifier_selector = VerifierSelector::new(own_index);
+            responsive_nodes.iter().for_each(|&peer| verifier_selector.record_announcement(0, peer));
+            !verifier_selector.is_standby(1, digest)
         };
         responsive_nodes.iter().filter(is_verifier).count()
     }

@@ -17,14 +17,14 @@ const RESEND_INTERVAL_MS: u64 = 250;
 /// How long a node may wait for the certificate of its last executed block.
 const MAX_WAIT_MS: u32 = 3_000;
 
-pub(crate) struct Survey {
+pub(crate) struct QuorumRead {
     pub request_id: u64,
     pub resend_ms: u64,
     /// The indexes of the nodes that have answered with a valid certificate.
     responders: BTreeSet<usize>,
 }
 
-impl Survey {
+impl QuorumRead {
     pub fn new(request_id: u64) -> Self {
         Self { request_id, resend_ms: 0, responders: BTreeSet::new() }
     }

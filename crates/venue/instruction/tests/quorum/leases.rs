@@ -5,7 +5,7 @@ use vireo_protocol::{
 };
 use vireo_prover::testing::BOND_ID;
 
-use crate::fixture::{Quorum, list_turns};
+use crate::fixture::{Quorum, list_lease_owners};
 
 #[test]
 fn prove_each_batch_once_with_two_shares_and_then_fall_silent() {
@@ -22,7 +22,7 @@ fn prove_each_batch_once_with_two_shares_and_then_fall_silent() {
     quorum.simulation.run_for(5_000);
     assert_eq!(
         quorum.list_provers(),
-        batches.iter().map(|batch| (list_turns(batch)[0], 1)).collect::<Vec<_>>()
+        batches.iter().map(|batch| (list_lease_owners(batch)[0], 1)).collect::<Vec<_>>()
     );
     assert_eq!(quorum.traffic.borrow().share_count, 2 * 4);
     assert_eq!(quorum.traffic.borrow().peer_message_count, message_count);
@@ -33,12 +33,12 @@ fn prove_each_batch_once_with_two_shares_and_then_fall_silent() {
 fn skip_two_paused_members_after_the_first_batch_and_repeat_nothing_when_they_resume() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    let turns = list_turns(&batch);
-    let paused = [quorum.get_key(turns[0]), quorum.get_key(turns[1])];
+    let owners = list_lease_owners(&batch);
+    let paused = [quorum.get_key(owners[0]), quorum.get_key(owners[1])];
     paused.into_iter().for_each(|key| quorum.simulation.pause_node(key));
     quorum.send_batch(&batch);
     quorum.wait_for_trades(600, (1, 0));
-    assert_eq!(quorum.list_provers(), [(turns[2], 1)]);
+    assert_eq!(quorum.list_provers(), [(owners[2], 1)]);
     for trade_count in 2..=8 {
         let batch = quorum.create_batch(1);
         quorum.send_batch(&batch);
@@ -54,12 +54,12 @@ fn take_over_from_a_member_that_crashes_while_proving() {
     let mut quorum = Quorum::start(Parameters::default());
     quorum.simulation.conditions.job_delay_ms = 100..=100;
     let batch = quorum.create_batch(1);
-    let turns = list_turns(&batch);
+    let owners = list_lease_owners(&batch);
     quorum.send_batch(&batch);
     quorum.simulation.run_for(50);
-    quorum.simulation.crash_node(quorum.get_key(turns[0]));
+    quorum.simulation.crash_node(quorum.get_key(owners[0]));
     quorum.wait_for_trades(300, (1, 0));
-    assert_eq!(quorum.list_provers(), [(turns[1], 1)]);
+    assert_eq!(quorum.list_provers(), [(owners[1], 1)]);
 }
 
 #[test]
@@ -67,8 +67,8 @@ fn take_over_from_a_present_member_that_never_submits_and_wait_only_once() {
     for is_proposing in [true, false] {
         let mut quorum = Quorum::start(Parameters::default());
         let batch = quorum.create_batch(1);
-        let turns = list_turns(&batch);
-        let faulty_index = turns[0];
+        let owners = list_lease_owners(&batch);
+        let faulty_index = owners[0];
         quorum.set_filter(move |index, envelope| {
             let is_submission = matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)));
             let is_proposal = matches!(envelope.decode(), Ok(PeerMessage::Proposal(_)));
@@ -77,9 +77,9 @@ fn take_over_from_a_present_member_that_never_submits_and_wait_only_once() {
         quorum.send_batch(&batch);
         quorum.wait_for_trades(2_200, (1, 0));
         quorum.simulation.run_for(500);
-        assert_eq!(quorum.list_provers(), [(turns[1], 1)]);
+        assert_eq!(quorum.list_provers(), [(owners[1], 1)]);
         let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
-        let batch = batches.find(|batch| list_turns(batch)[0] == faulty_index).unwrap();
+        let batch = batches.find(|batch| list_lease_owners(batch)[0] == faulty_index).unwrap();
         quorum.send_batch(&batch);
         quorum.wait_for_trades(250, (2, 0));
     }
@@ -106,7 +106,7 @@ fn take_over_in_the_usual_time_after_a_halt_has_expired_batches() {
     quorum.committee.set_halted(false);
     quorum.simulation.run_for(3_000);
 
-    let faulty_index = list_turns(&batch)[0];
+    let faulty_index = list_lease_owners(&batch)[0];
     drop_submissions(&mut quorum, move |index| index == faulty_index);
     quorum.send_batch(&batch);
 
@@ -114,12 +114,12 @@ fn take_over_in_the_usual_time_after_a_halt_has_expired_batches() {
 }
 
 #[test]
-fn take_over_every_turn_of_a_member_once_one_has_timed_out() {
+fn take_over_every_lease_of_a_member_once_one_has_timed_out() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    let faulty_index = list_turns(&batch)[0];
+    let faulty_index = list_lease_owners(&batch)[0];
     let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
-    let later_batch = batches.find(|batch| list_turns(batch)[0] == faulty_index).unwrap();
+    let later_batch = batches.find(|batch| list_lease_owners(batch)[0] == faulty_index).unwrap();
     drop_submissions(&mut quorum, move |index| index == faulty_index);
 
     quorum.send_batch(&batch);
@@ -150,7 +150,7 @@ fn merge_queued_batches_and_prove_nothing_twice_while_every_prover_is_slow() {
 }
 
 #[test]
-fn take_no_turn_from_equally_slow_provers_as_a_member_without_a_batch() {
+fn take_no_lease_from_equally_slow_provers_as_a_member_without_a_batch() {
     check_slow_provers(Some(3));
 }
 
@@ -158,7 +158,8 @@ fn check_slow_provers(idle_index: Option<usize>) {
     let mut quorum = Quorum::start(Parameters::default());
     quorum.simulation.conditions.job_delay_ms = 3_000..=3_200;
     let batches = std::iter::repeat_with(|| quorum.create_batch(1));
-    let batches: Vec<_> = batches.filter(|batch| Some(list_turns(batch)[0]) != idle_index).take(28).collect();
+    let batches: Vec<_> =
+        batches.filter(|batch| Some(list_lease_owners(batch)[0]) != idle_index).take(28).collect();
     for batch in &batches {
         quorum.send_batch(batch);
         quorum.simulation.run_for(10);
@@ -174,7 +175,7 @@ fn check_slow_provers(idle_index: Option<usize>) {
 fn settle_a_batch_that_only_its_owner_received() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    quorum.send_batch_to("decision-0-0", &batch, [list_turns(&batch)[0]]);
+    quorum.send_batch_to("decision-0-0", &batch, [list_lease_owners(&batch)[0]]);
     quorum.wait_for_trades(450, (1, 0));
 }
 
@@ -183,7 +184,7 @@ fn settle_a_batch_that_only_the_last_member_in_line_received() {
     let mut quorum = Quorum::start(Parameters::default());
     quorum.simulation.run_for(2_000);
     let batch = quorum.create_batch(1);
-    quorum.send_batch_to("decision-0-0", &batch, [list_turns(&batch)[6]]);
+    quorum.send_batch_to("decision-0-0", &batch, [list_lease_owners(&batch)[6]]);
     quorum.wait_for_trades(1_000, (1, 0));
 }
 
@@ -195,38 +196,38 @@ fn drop_submissions_and_batches(quorum: &mut Quorum, faulty_index: usize) {
 }
 
 #[test]
-fn forward_a_batch_to_the_next_owner_when_a_turn_times_out() {
+fn forward_a_batch_to_the_next_owner_when_a_lease_times_out() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    let turns = list_turns(&batch);
-    let faulty_index = turns[0];
+    let owners = list_lease_owners(&batch);
+    let faulty_index = owners[0];
     drop_submissions_and_batches(&mut quorum, faulty_index);
     let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
-    let other_batch = batches.find(|batch| list_turns(batch)[0] != faulty_index).unwrap();
+    let other_batch = batches.find(|batch| list_lease_owners(batch)[0] != faulty_index).unwrap();
 
-    quorum.send_batch_to("decision-0-0", &batch, (0..7).filter(|index| *index != turns[1]));
+    quorum.send_batch_to("decision-0-0", &batch, (0..7).filter(|index| *index != owners[1]));
     quorum.simulation.run_for(1_000);
     // Other work makes the next owner send heartbeats, so it is not skipped as absent.
     quorum.send_batch(&other_batch);
 
     quorum.wait_for_trades(1_200, (2, 0));
-    assert_eq!(quorum.list_provers().last(), Some(&(turns[1], 1)));
+    assert_eq!(quorum.list_provers().last(), Some(&(owners[1], 1)));
 }
 
 #[test]
-fn count_a_turn_from_a_proposal_that_arrived_before_its_batch() {
+fn count_a_lease_from_a_proposal_that_arrived_before_its_batch() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    let turns = list_turns(&batch);
-    let faulty_index = turns[0];
+    let owners = list_lease_owners(&batch);
+    let faulty_index = owners[0];
     drop_submissions_and_batches(&mut quorum, faulty_index);
 
-    quorum.send_batch_to("decision-0-0", &batch, (0..7).filter(|index| *index != turns[1]));
+    quorum.send_batch_to("decision-0-0", &batch, (0..7).filter(|index| *index != owners[1]));
     quorum.simulation.run_for(1_200);
     quorum.send_batch(&batch);
 
     quorum.wait_for_trades(1_000, (1, 0));
-    assert_eq!(quorum.list_provers(), [(turns[1], 1)]);
+    assert_eq!(quorum.list_provers(), [(owners[1], 1)]);
 }
 
 #[test]
@@ -266,7 +267,7 @@ fn leave_out_expired_trades() {
     quorum.simulation.run_for(4_000);
     batches.iter().for_each(|batch| quorum.send_batch(batch));
     quorum.simulation.run_for(6_000);
-    assert_eq!(quorum.list_provers(), [(list_turns(&batches[0])[0], 1)]);
+    assert_eq!(quorum.list_provers(), [(list_lease_owners(&batches[0])[0], 1)]);
     assert!(quorum.members.iter().all(|member| quorum.simulation.get_core(*member).get_batch_count() == 0));
 }
 
@@ -293,7 +294,7 @@ fn split_a_batch_that_exceeds_the_limit_on_instructions() {
     let batch = quorum.create_batch(MAX_INSTRUCTIONS_PER_BATCH + 3);
     quorum.send_batch(&batch);
     quorum.wait_for_trades(300, (MAX_INSTRUCTIONS_PER_BATCH + 3, 0));
-    let owner = list_turns(&batch)[0];
+    let owner = list_lease_owners(&batch)[0];
     assert_eq!(quorum.list_provers(), [(owner, MAX_INSTRUCTIONS_PER_BATCH), (owner, 3)]);
 }
 
@@ -303,7 +304,7 @@ fn keep_a_valid_batch_while_invalid_ones_overflow_the_backlog() {
     let mut quorum = Quorum::start(Parameters::default());
     let (batch, mut invalid_batch) = (quorum.create_batch(1), quorum.create_batch(1));
     invalid_batch.auctions[0].order.request.terms.reference = "x".repeat(1 << 20);
-    let (owner, other) = (list_turns(&batch)[0], list_turns(&batch)[1]);
+    let (owner, other) = (list_lease_owners(&batch)[0], list_lease_owners(&batch)[1]);
     quorum.simulation.pause_node(quorum.get_key(owner));
     quorum.send_batch(&batch);
     for index in 0..INVALID_BATCH_COUNT {

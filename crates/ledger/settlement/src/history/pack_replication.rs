@@ -1,7 +1,7 @@
 //! Moves the proofs of certified heights from the pending log into packs.
 //!
-//! The nodes stand in a ring, which each pack enters at another node. The first 6 file the pack at once. Each later
-//! one waits a little longer than its predecessor, and files the pack too unless 6 nodes have reported it by then.
+//! Each pack ranks the nodes by a different rotation of their indexes. The first 6 store the pack at once. Each later
+//! one waits a little longer than its predecessor, and stores the pack too unless 6 nodes have reported it by then.
 
 use std::{
     collections::BTreeMap,
@@ -29,7 +29,7 @@ const SUBSTITUTE_DELAY_STEP_MS: u64 = 1_000;
 const MAX_REPORT_LEAD: u64 = 256;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Returns the position of `node` in the ring for pack `index`. The stride spreads consecutive packs' writes.
+/// Returns the position of `node` in the node order of pack `index`. The stride spreads consecutive packs' writes.
 pub(super) fn get_rank(index: u64, node: NodeIndex) -> usize {
     let first_node = (index % SETTLEMENT_NODE_COUNT as u64) as usize * 7 % SETTLEMENT_NODE_COUNT;
     (node + SETTLEMENT_NODE_COUNT - first_node) % SETTLEMENT_NODE_COUNT
@@ -40,12 +40,12 @@ pub(super) fn is_assigned(index: u64, node: NodeIndex) -> bool {
     get_rank(index, node) < COPY_COUNT
 }
 
-/// Decides which packs a node files, and when.
+/// Decides which packs a node stores, and when.
 struct Schedule {
     own_index: NodeIndex,
     /// The number of packs whose heights are all certified.
     certified_count: u64,
-    /// When to file each certified pack that the pending log still keeps.
+    /// When to store each certified pack that the pending log still keeps.
     deadlines_ms: BTreeMap<u64, u64>,
     holders: BTreeMap<u64, NodeSet>,
 }
@@ -102,7 +102,7 @@ impl Schedule {
 }
 
 /// Runs until `reports` closes. A report is a pack with its holder, or `None` after a new certificate.
-pub(super) fn run_filing(
+pub(super) fn run_pack_replication(
     context: &HistoryContext,
     reports: &Receiver<Option<(u64, NodeIndex)>>,
     backfill: &SyncSender<Option<Envelope>>,
@@ -176,37 +176,37 @@ fn file_pack(context: &HistoryContext, index: u64) -> anyhow::Result<()> {
 mod tests {
     use super::*;
 
-    /// Returns the nodes that file pack 0, if `is_filing` tells which of them file and report when it is due.
-    fn list_filing_nodes(is_filing: impl Fn(NodeIndex) -> bool) -> Vec<NodeIndex> {
+    /// Returns the nodes that store pack 0, if `is_replicating` tells which of them store it and report when it is due.
+    fn list_replica_nodes(is_replicating: impl Fn(NodeIndex) -> bool) -> Vec<NodeIndex> {
         let mut schedules: Vec<_> = (0..SETTLEMENT_NODE_COUNT).map(|node| Schedule::new(node, 0)).collect();
         schedules.iter_mut().for_each(|schedule| schedule.add_pack(0, true));
-        let mut filing_nodes = Vec::new();
+        let mut replica_nodes = Vec::new();
         for now_ms in (0..20_000).step_by(100) {
-            for node in (0..SETTLEMENT_NODE_COUNT).filter(|&node| is_filing(node)) {
-                let is_safe = filing_nodes.contains(&node) || filing_nodes.len() >= COPY_COUNT;
+            for node in (0..SETTLEMENT_NODE_COUNT).filter(|&node| is_replicating(node)) {
+                let is_safe = replica_nodes.contains(&node) || replica_nodes.len() >= COPY_COUNT;
                 assert!(is_safe || schedules[node].get_released_count() == 0);
                 if schedules[node].take_due_pack(now_ms) == Some(0) {
-                    filing_nodes.push(node);
+                    replica_nodes.push(node);
                     schedules.iter_mut().for_each(|schedule| schedule.add_holder(0, node));
                 }
             }
         }
         assert!(
             (0..SETTLEMENT_NODE_COUNT)
-                .all(|node| !is_filing(node) || schedules[node].get_released_count() == 1)
+                .all(|node| !is_replicating(node) || schedules[node].get_released_count() == 1)
         );
-        filing_nodes
+        replica_nodes
     }
 
     #[test]
-    fn file_exactly_six_copies_whichever_nodes_are_silent() {
-        assert_eq!(list_filing_nodes(|_| true), [0, 1, 2, 3, 4, 5]);
-        assert_eq!(list_filing_nodes(|node| node >= 5), [5, 6, 7, 8, 9, 10]);
-        assert_eq!(list_filing_nodes(|node| node % 3 != 1), [0, 2, 3, 5, 6, 8]);
+    fn store_exactly_six_copies_whichever_nodes_are_silent() {
+        assert_eq!(list_replica_nodes(|_| true), [0, 1, 2, 3, 4, 5]);
+        assert_eq!(list_replica_nodes(|node| node >= 5), [5, 6, 7, 8, 9, 10]);
+        assert_eq!(list_replica_nodes(|node| node % 3 != 1), [0, 2, 3, 5, 6, 8]);
     }
 
     #[test]
-    fn file_a_pack_that_only_five_nodes_report() {
+    fn store_a_pack_that_only_five_nodes_report() {
         let mut schedule = Schedule::new(15, 0);
         schedule.add_pack(0, true);
         [0, 1, 2, 3, 4, 4].into_iter().for_each(|faulty_index| schedule.add_holder(0, faulty_index));

@@ -1,6 +1,6 @@
-//! Accepts a venue's verdict only if the attempt's notes were on the ledger throughout its auction.
+//! Accepts a venue's no-match result only if the attempt's notes were on the ledger throughout its auction.
 //!
-//! A venue gives an order with a missing note the same verdict as one without a quote, so only the wallet tells them apart.
+//! A venue gives an order with a missing note the same no-match result as one without a quote, so only the wallet tells them apart.
 
 use vireo_protocol::Nullifier;
 
@@ -8,14 +8,14 @@ use super::{Orders, Phase, terms::validate_hosted_order};
 use crate::{api::Failure, context::Context};
 
 impl Orders {
-    pub(super) fn defer_verdict(&mut self, context: &Context, nullifier: Nullifier, failure: Failure) {
-        let verdict_ms = context.estimate_ledger_time_ms();
-        self.replace_phase(nullifier, Phase::Unmatched(failure, verdict_ms));
-        self.expiries.insert((verdict_ms, nullifier));
+    pub(super) fn defer_no_match(&mut self, context: &Context, nullifier: Nullifier, failure: Failure) {
+        let no_match_ms = context.estimate_ledger_time_ms();
+        self.replace_phase(nullifier, Phase::Unmatched(failure, no_match_ms));
+        self.expiries.insert((no_match_ms, nullifier));
     }
 
-    pub(super) fn apply_verdict(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
-        let order = self.orders.get_mut(&nullifier).expect("a verdict belongs to an open order");
+    pub(super) fn apply_no_match(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
+        let order = self.orders.get_mut(&nullifier).expect("a no-match result belongs to an open order");
         let are_unspent = context.accounts[order.account].get_funds().are_on_ledger(&order.inputs);
         if are_unspent && !order.history.has_expected_inputs {
             if order.history.readmit_dealers(context, &self.dealer_refusals, &order.stored, failure) {
