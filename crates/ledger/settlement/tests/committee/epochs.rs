@@ -5,8 +5,8 @@ use std::{thread, time::Duration};
 use vireo_protocol::QuorumError;
 
 use crate::{
-    OBSERVATION_TIME,
     fixtures::create_genesis,
+    halt_observer::HaltObserver,
     network::{ALL_NODES, Network, SPARE_NODES},
 };
 
@@ -94,11 +94,12 @@ fn rejoin_a_later_epoch_with_an_old_a_wiped_or_a_rolled_back_disk() {
     network.stop_nodes(0..SPARE_NODES.end);
     network.roll_back_disk(4);
     network.wipe_disk(3);
+    let observer = HaltObserver::start(&network, 5);
     network.start_nodes(8..FIRST_SPARE + 2);
     network.start_nodes(4..5);
     network.wait_until_ready(8..FIRST_SPARE + 2);
     network.check_convergence();
-    thread::sleep(OBSERVATION_TIME);
+    observer.wait_for_halt(&mut network, 8..FIRST_SPARE + 2, 4..5);
     assert!(!network.get_status(4).is_ready, "a node that has lost votes of the new epoch must abstain");
 
     network.start_nodes(2..4);

@@ -1,8 +1,11 @@
-//! The 16-node committee over real sockets and disks, with stops, wipes, rollbacks and skewed clocks.
+//! The 16-node committee over real sockets and disks, with stops, wipes, rollbacks, skewed clocks and liars.
 
+mod byzantine;
 mod epochs;
 mod fixtures;
+mod halt_observer;
 mod network;
+mod peer_link;
 
 use std::{thread, time::Duration};
 
@@ -14,11 +17,9 @@ use vireo_runtime::{SystemClock, WallClock};
 
 use crate::{
     fixtures::{ACCOUNT_INDEX, sign_top_up},
+    halt_observer::HaltObserver,
     network::{ALL_NODES, Network},
 };
-
-/// Long enough for several views to time out, and for a node with an intact disk to rejoin.
-const OBSERVATION_TIME: Duration = Duration::from_secs(3);
 
 #[test]
 fn order_certify_and_serve_submissions() {
@@ -77,7 +78,7 @@ fn continue_without_five_nodes_and_halt_without_six() {
     network.stop_nodes(5..6);
     let halted_balance = network.read_balance(15);
     network.submit_top_ups(10);
-    thread::sleep(OBSERVATION_TIME);
+    HaltObserver::start(&network, 5).wait_for_halt(&mut network, 6..ALL_NODES.end, 0..0);
     assert_eq!(network.read_balance(15), halted_balance);
 
     // The quorum now needs a node that has missed blocks whose submissions its peers have dropped.
@@ -129,11 +130,12 @@ fn abstain_after_losing_votes_even_if_all_peers_restart() {
     network.wipe_disk(1);
 
     // Twelve nodes run, but only ten of them may vote.
+    let observer = HaltObserver::start(&network, 15);
     network.start_nodes(0..12);
     network.wait_until_ready(2..12);
     let halted_height = network.check_convergence().len();
     network.submit_top_ups(10);
-    thread::sleep(OBSERVATION_TIME);
+    observer.wait_for_halt(&mut network, 2..12, 0..2);
     assert!(!network.get_status(0).is_ready && !network.get_status(1).is_ready);
     assert_eq!(network.read_balance(2), Some(10));
 

@@ -111,6 +111,14 @@ fn copy_directory(source: &Path, destination: &Path) {
 impl Network {
     /// Starts all 16 nodes, and waits until they vote.
     pub fn start() -> Self {
+        let mut network = Self::create(create_genesis());
+        network.start_nodes(ALL_NODES);
+        network.wait_until_ready(ALL_NODES);
+        network
+    }
+
+    /// Writes the files of every node, and starts none.
+    pub fn create(configuration: Arc<Configuration>) -> Self {
         let lock = NETWORK_LOCK.lock();
         let _ = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_env("VIREO_LOG")).try_init();
         raise_open_file_limit().unwrap();
@@ -118,7 +126,7 @@ impl Network {
         let port_reservation =
             first_ports.find_map(|port| TcpListener::bind(get_address(port)).ok()).unwrap();
         let first_port = port_reservation.local_addr().unwrap().port() + 1;
-        let (directory, configuration) = (tempfile::tempdir().unwrap(), create_genesis());
+        let directory = tempfile::tempdir().unwrap();
         let mut addresses = Addresses::default();
         let nodes = (0..SPARE_NODES.end).map(|index| {
             let [rpc_address, consensus_address] = [0, 1].map(|offset| get_address(first_port + 2 * index as u16 + offset));
@@ -150,7 +158,7 @@ let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap()
             ..EndpointConfig::new(create_node_key(CLIENT_KEY_INDEX))
         };
         let (endpoint, events) = runtime.block_on(Endpoint::start(config)).unwrap();
-        let mut network = Self {
+        Self {
             configuration,
             nodes,
             endpoint,
@@ -161,10 +169,11 @@ let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap()
             directory,
             _port_reservation: port_reservation,
             _lock: lock,
-        };
-        network.start_nodes(ALL_NODES);
-        network.wait_until_ready(ALL_NODES);
-        network
+        }
+    }
+
+    pub fn get_config(&self, index: usize) -> &NodeConfig {
+        &self.nodes[index].config
     }
 
     pub fn start_nodes(&mut self, indexes: Range<usize>) {
@@ -343,27 +352,33 @@ let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap()
     /// Calls `attempt` until it returns a value.
     #[track_caller]
     pub fn retry_until<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Option<T>) -> T {
-        let deadline = Instant::now() + TEST_TIMEOUT;
+        let started_at = Instant::now();
         loop {
             if let Some(value) = attempt(self) {
                 return value;
             }
-            for node in &mut self.nodes {
-                if let Some((_, handle)) = node.running.take_if(|(_, handle)| handle.is_finished()) {
-                    let result = handle.join();
-                    assert!(
-                        node.is_replaced && matches!(result, Ok(Ok(()))),
-                        "{} has stopped: {result:?}",
-                        node.config.name
-                    );
-                }
-            }
-            assert!(Instant::now() < deadline, "the condition does not hold within {TEST_TIMEOUT:?}");
-            thread::sleep(RETRY_INTERVAL);
+            self.wait_before_retry(started_at);
         }
     }
 
-    fn send_message(&self, index: usize, message: &impl Message) {
+    /// Panics if a node has failed, or if the first attempt, at `started_at`, was [`TEST_TIMEOUT`] ago.
+    #[track_caller]
+    pub fn wait_before_retry(&mut self, started_at: Instant) {
+        for node in &mut self.nodes {
+            if let Some((_, handle)) = node.running.take_if(|(_, handle)| handle.is_finished()) {
+                let result = handle.join();
+                assert!(
+                    node.is_replaced && matches!(result, Ok(Ok(()))),
+                    "{} has stopped: {result:?}",
+                    node.config.name
+                );
+            }
+        }
+        assert!(started_at.elapsed() < TEST_TIMEOUT, "the condition does not hold within {TEST_TIMEOUT:?}");
+        thread::sleep(RETRY_INTERVAL);
+    }
+
+    pub fn send_message(&self, index: usize, message: &impl Message) {
         self.endpoint.send(Envelope::new(self.nodes[index].key, message));
     }
 
