@@ -39,7 +39,7 @@ impl Percentiles {
 /// How one order counts towards the peak rate.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Score {
-    /// Of a settled order: its latency net of the dealers' think time and of the window that it allowed.
+    /// Of a settled order: its latency net of the dealers' think time, and of the window if it was a claim.
     pub overhead_ms: Option<f64>,
     /// Whether the order was tradable, and did not settle at the best quote and on time.
     pub is_miss: bool,
@@ -142,7 +142,7 @@ impl Statistics {
         Score { overhead_ms: Some(overhead_ms), is_miss }
     }
 
-    /// Returns the order's latency net of the dealers' think time and of the window that the order allowed.
+    /// Returns the order's latency net of the dealers' think time, and of the window if `trade` was a claim.
     fn add_latencies(
         &mut self,
         workload: &Workload,
@@ -155,7 +155,7 @@ impl Statistics {
             |mode| if mode == Mode::Optimistic { scenario.challenge_window_ms as f64 } else { 0.0 };
         let auction_ms = compute_auction_ms(workload, order);
         let latency_ms = settled_ms - timeline.due_ms;
-        let overhead_ms = latency_ms - auction_ms - get_window_ms(order.mode);
+        let overhead_ms = latency_ms - auction_ms - get_window_ms(trade.mode);
         let (name, overhead_name) = match order.mode {
             Mode::Optimistic => ("optimistic", "optimistic_overhead"),
             Mode::Proven => ("proven", "proven_overhead"),
@@ -297,5 +297,19 @@ mod tests {
         assert_eq!(statistics.on_time_best_quote_count, 1);
         let overhead = statistics.latencies.compute_percentiles()["optimistic_overhead"];
         assert_eq!((overhead.count, overhead.p50, overhead.max), (3, 1000.0, 1001.0));
+    }
+
+    #[test]
+    fn allow_no_window_for_an_optimistic_order_that_settled_proven() {
+        let options = GeneratorOptions { rate: 1, seconds: 1, proven_fraction: 0.0, ..Default::default() };
+        let workload = generate_workload(&options).unwrap();
+        let order = &workload.orders[0];
+        let mut outcome =
+            create_settled_outcome(&workload, order, 1, compute_auction_ms(&workload, order) + 5_000.0);
+        outcome.result.as_mut().unwrap().mode = Mode::Proven;
+
+        let score = Statistics::default().add_outcome(&workload, order, &outcome);
+
+        assert_eq!(score, Score { overhead_ms: Some(5_000.0), is_miss: true });
     }
 }
