@@ -5,6 +5,7 @@
 #
 # The machine must be otherwise idle. VIREO names the executable (default: a release build).
 set -euo pipefail
+shopt -s extglob
 directory=$(realpath "$(dirname "$0")")
 (($# >= 2)) || { echo "usage: $0 OUTPUT_DIR CASE [BENCH_OPTION ...]" >&2; exit 2; }
 output_directory=$1 case_name=$2
@@ -16,7 +17,8 @@ case $case_name in
     steady) options=(--rate 2500 --seconds 30 --min-holdings 150000) ;;
     top-dealer) options=(--rate 2500 --seconds 30 --top-dealer-share 0.65 --proven-fraction 0) ;;
     overload) options=(--rate 6000 --seconds 60 --on-overload drop) ;;
-    out-of-bond | kill-five | pause-five | challenge-immediately | challenge-in-bursts | challenge-late)
+    out-of-bond | kill-five | pause-five | challenge-immediately | challenge-in-bursts | challenge-late | \
+        slow-@(cpu|link|disk)-@(one|five|venues))
         options=(--rate 2500 --seconds 40 --scenario "$directory/$case_name.toml") ;;
     *) echo "unknown case $case_name: docs/performance.md lists the cases" >&2; exit 2 ;;
 esac

@@ -5,6 +5,7 @@ mod support;
 use std::{fs, path::Path};
 
 use vireo_harness::{
+    faults::AppliedFault,
     history::{HistoryRecord, read_history},
     replay::Summary,
 };
@@ -49,16 +50,73 @@ fn keep_every_promise_under_every_fault() {
     check_halt(&output, partition.started_ms, partition.ended_ms);
 }
 
+/// Slow links and slow disks on every node, so that no quorum avoids them, and then all kinds overlapped by other faults.
+const SLOW_SCENARIO: &str = r#"
+settlement_date = 2027-01-29
+challenge_window_ms = 5000
+response_window_ms = 5000
+quote_timeout_ms = 1000
+faults = [
+    { at_ms = 1000, duration_ms = 2000, action = "slow", committee = "all", link_delay_ms = 150 },
+    { at_ms = 4000, duration_ms = 2000, action = "slow", committee = "all", disk_operations_per_second = 5 },
+    { at_ms = 7000, duration_ms = 3000, action = "slow", committee = "settlement", nodes = [0, 1, 2, 3, 4, 5], cpu_percent = 10, link_delay_ms = 50, disk_operations_per_second = 20 },
+    { at_ms = 7500, duration_ms = 1500, action = "pause", committee = "settlement", nodes = [0, 1, 2, 3, 4] },
+    { at_ms = 7500, duration_ms = 1500, action = "kill", committee = "settlement", nodes = [5] },
+]
+"#;
+
+#[test]
+fn keep_every_promise_with_slow_nodes() {
+    let directory = TestDirectory::new();
+    let output = directory.get_path("output");
+    directory.run_vireo(
+        "workload generate workload --dealers 4 --clients 8 --instruments 20 --rate 10 --seconds 11",
+    );
+    fs::write(directory.get_path("workload/scenario.toml"), SLOW_SCENARIO).unwrap();
+    directory.run_vireo("replay workload --output output");
+    directory.run_vireo("check output");
+
+    let summary: Summary = serde_json::from_slice(&fs::read(output.join("summary.json")).unwrap()).unwrap();
+    assert_eq!((summary.injected.faults.len(), &summary.injected.recovery_error), (5, &None));
+    assert!(summary.settled_count > summary.order_count / 2, "{summary}");
+    // These are lower bounds, which hold on any machine: an order's path has at least 8 hops and 4 syncs in sequence.
+    let faults = &summary.injected.faults;
+    check_min_latency(&output, &faults[0], 8 * 150);
+    check_min_latency(&output, &faults[1], 4 * 200);
+    // The CPU throttle has not resumed the paused nodes.
+    check_halt(&output, faults[3].started_ms, faults[3].ended_ms);
+}
+
+/// Checks that the ledger accepted each order of the period of `fault` after `min_latency_ms` or after that period.
+fn check_min_latency(output: &Path, fault: &AppliedFault, min_latency_ms: u64) {
+    for (time_ms, accepted_ms, row) in list_acceptance_times(output, fault.started_ms, fault.ended_ms) {
+        assert!(
+            accepted_ms >= fault.ended_ms.min(time_ms + min_latency_ms),
+            "fault {} did not delay: {row}",
+            fault.fault_index
+        );
+    }
+}
+
 /// Checks that the ledger accepted no order of the period from `started_ms` to `ended_ms` within that period.
 fn check_halt(output: &Path, started_ms: u64, ended_ms: u64) {
+    for (_, accepted_ms, row) in list_acceptance_times(output, started_ms, ended_ms) {
+        assert!(accepted_ms >= ended_ms, "the ledger accepted a trade without a quorum: {row}");
+    }
+}
+
+/// Returns `time_ms`, `accepted_ms` and the row in `trades.csv` of each order from `started_ms` to `ended_ms`.
+fn list_acceptance_times(output: &Path, started_ms: u64, ended_ms: u64) -> Vec<(u64, u64, String)> {
     let workload = Workload::load(&output.with_file_name("workload")).unwrap();
     let trades = fs::read_to_string(output.join("trades.csv")).unwrap();
     let orders: Vec<_> =
         workload.orders.iter().filter(|order| (started_ms..ended_ms).contains(&order.time_ms)).collect();
     assert!(!orders.is_empty());
+    let mut times = Vec::new();
     for order in orders {
         let row = trades.lines().find(|row| row.starts_with(&format!("{},", order.id))).unwrap();
         let accepted_ms = row.split(',').nth(11).unwrap().parse().unwrap_or(u64::MAX);
-        assert!(accepted_ms >= ended_ms, "the ledger accepted a trade without a quorum: {row}");
+        times.push((order.time_ms, accepted_ms, row.to_owned()));
     }
+    times
 }

@@ -19,6 +19,7 @@ mod monitor;
 mod process;
 pub mod simulation;
 mod status;
+mod sync_throttle;
 mod workers;
 
 pub use budgets::{Budget, Budgets};
@@ -41,4 +42,5 @@ pub use machine::*;
 pub use monitor::{MetricsSource, Monitor, Probe};
 pub use process::{initialize_node_process, raise_open_file_limit, wait_for_termination};
 pub use status::{Status, StatusRequest};
+pub use sync_throttle::{SyncThrottle, install_sync_throttle, reserve_sync_delay};
 pub use workers::{Workers, lower_thread_priority};

@@ -15,3 +15,5 @@ pub const MAX_INVALID_CHALLENGES_PER_SECOND: u64 = 1_000_000;
 pub const MAX_FALSE_CLAIMS: u64 = 1_000_000;
 /// Ten years, in either direction.
 pub const MAX_CLOCK_OFFSET_MS: i64 = 3653 * 86_400_000;
+pub const MAX_LINK_DELAY_MS: u64 = 10_000;
+pub const MAX_DISK_OPERATIONS_PER_SECOND: u64 = 1_000_000;

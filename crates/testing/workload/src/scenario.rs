@@ -12,8 +12,8 @@ use vireo_protocol::{
 use vireo_tables::{InputError, Source, parse_date};
 
 use crate::limits::{
-    MAX_CLOCK_OFFSET_MS, MAX_FALSE_CLAIMS, MAX_INVALID_CHALLENGES_PER_SECOND, MAX_QUOTE_TIMEOUT_MS,
-    MAX_SCENARIO_BYTES, MAX_TIME_MS, MAX_VENUE_BOND_CLAIMS,
+    MAX_CLOCK_OFFSET_MS, MAX_DISK_OPERATIONS_PER_SECOND, MAX_FALSE_CLAIMS, MAX_INVALID_CHALLENGES_PER_SECOND,
+    MAX_LINK_DELAY_MS, MAX_QUOTE_TIMEOUT_MS, MAX_SCENARIO_BYTES, MAX_TIME_MS, MAX_VENUE_BOND_CLAIMS,
 };
 
 pub(crate) const FILE_NAME: &str = "scenario.toml";
@@ -58,6 +58,12 @@ pub struct Fault {
     pub offset_ms: Option<i64>,
     /// Only for [`FaultAction::Partition`]: the nodes of simultaneous partitions with one `side` reach each other.
     pub side: Option<String>,
+    /// Only for [`FaultAction::Slow`]: the percentage of the time in which the nodes' processes run.
+    pub cpu_percent: Option<u64>,
+    /// Only for [`FaultAction::Slow`]: the delay of all that the nodes send to other nodes.
+    pub link_delay_ms: Option<u64>,
+    /// Only for [`FaultAction::Slow`]: the rate limit of each node's log syncs.
+    pub disk_operations_per_second: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +81,8 @@ pub enum FaultAction {
     Partition,
     /// The nodes' wall clocks are off by `offset_ms`.
     ClockSkew,
+    /// The nodes are limited by one or more of `cpu_percent`, `link_delay_ms` and `disk_operations_per_second`.
+    Slow,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -226,6 +234,7 @@ impl Fault {
             Committee::Gateway | Committee::All => usize::MAX,
         };
         self.nodes.iter().try_for_each(|&index| check_range("nodes", index, 0..=node_count - 1))?;
+        self.validate_slow_keys()?;
         match (self.action, self.offset_ms) {
             (FaultAction::ClockSkew, Some(offset_ms)) => {
                 check_range("offset_ms", offset_ms, -MAX_CLOCK_OFFSET_MS..=MAX_CLOCK_OFFSET_MS)
@@ -234,6 +243,26 @@ impl Fault {
             (_, Some(_)) => Err(InvalidKey::new("offset_ms", "applies only to clock_skew")),
             (_, None) => Ok(()),
         }
+    }
+
+    fn validate_slow_keys(&self) -> Result<(), InvalidKey> {
+        let keys = [
+            ("cpu_percent", self.cpu_percent, 99),
+            ("link_delay_ms", self.link_delay_ms, MAX_LINK_DELAY_MS),
+            ("disk_operations_per_second", self.disk_operations_per_second, MAX_DISK_OPERATIONS_PER_SECOND),
+        ];
+        let is_slow = self.action == FaultAction::Slow;
+        if is_slow && keys.iter().all(|(_, value, _)| value.is_none()) {
+            return Err(InvalidKey::new(
+                "action",
+                "slow requires cpu_percent, link_delay_ms or disk_operations_per_second",
+            ));
+        }
+        keys.into_iter().try_for_each(|(key, value, max_value)| match value {
+            Some(value) if is_slow => check_range(key, value, 1..=max_value),
+            Some(_) => Err(InvalidKey::new(key, "applies only to slow")),
+            None => Ok(()),
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 use vireo_protocol::{Mode, Side};
-use vireo_workload::{Committee, FaultAction, InputError, Workload};
+use vireo_workload::{Committee, FaultAction, InputError, Scenario, Workload};
 
 const FILES: [(&str, &str); 6] = [
     ("members.csv", "member_id,role\nD1,dealer\nD2,dealer\nC1,client\n"),
@@ -177,6 +177,10 @@ fn locate_every_error() {
         ("scenario.toml", "[[faults]]", "[[fault]]", 5, 3, "unknown field"),
         ("scenario.toml", "pause", "explode", 8, 10, "unknown variant"),
         ("scenario.toml", "pause", "clock_skew", 5, 1, "offset_ms is required"),
+        ("scenario.toml", "pause", "slow", 8, 10, "slow requires cpu_percent"),
+        ("scenario.toml", "pause\"", "slow\"\ncpu_percent = 100", 9, 15, "from 1 to 99"),
+        ("scenario.toml", "pause\"", "slow\"\ndisk_operations_per_second = 0", 9, 30, "from 1 to"),
+        ("scenario.toml", "pause\"", "pause\"\nlink_delay_ms = 300", 9, 17, "applies only to slow"),
         ("scenario.toml", "[1, 4]", "[1, 7]", 11, 9, "from 0 to 6"),
         ("scenario.toml", "fraction = 1", "fraction = nan", 15, 12, "from 0 to 1"),
         ("scenario.toml", "venue = 1", "venue = 2", 18, 9, "venue count 2"),
@@ -255,4 +259,15 @@ fn keep_stated_reference_data() {
     let workload = Workload::load(directory.path()).unwrap();
     assert_eq!(workload.find_limit(&workload.orders[1].lines[1]), Some(1_584_000_000_000));
     assert_eq!(workload.derive_reference_data().currency_values[&"USD".parse().unwrap()].to_string(), "320");
+}
+
+#[test]
+fn load_every_benchmark_scenario_for_twelve_venues() {
+    let entries = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../benchmarks")).unwrap();
+    let paths =
+        entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension() == Some("toml".as_ref()));
+    let scenarios: Vec<_> = paths.map(|path| Scenario::load(&path, 12).unwrap()).collect();
+    assert!(
+        scenarios.iter().flat_map(|scenario| &scenario.faults).any(|fault| fault.action == FaultAction::Slow)
+    );
 }

@@ -269,8 +269,13 @@ impl Log {
         self.flush()?;
         let ActiveSegment { segment, written_length, synced_length, .. } = &mut self.active;
         if synced_length < written_length {
-            crate::monitor::process::measure_sync(|| segment.file.sync_data())
-                .map_err(LogError::from_io(&segment.path))?;
+            crate::monitor::process::measure_sync(|| {
+                if let Some(delay) = crate::reserve_sync_delay() {
+                    std::thread::sleep(delay);
+                }
+                segment.file.sync_data()
+            })
+            .map_err(LogError::from_io(&segment.path))?;
             *synced_length = *written_length;
         }
         Ok(())

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use rand::{TryCryptoRng, TryRng};
 use tokio::time::Instant;
 
-use super::consensus::Context;
+use super::{consensus::Context, journal_blob::JournalBlob};
 use crate::{Slowdown, slowdown::ViewDurations};
 
 struct State {
@@ -166,7 +166,7 @@ impl Metrics for MonotonicContext {
 }
 
 impl Storage for MonotonicContext {
-    type Blob = <Context as Storage>::Blob;
+    type Blob = JournalBlob<<Context as Storage>::Blob>;
 
     async fn open_versioned(
         &self,
@@ -174,7 +174,8 @@ impl Storage for MonotonicContext {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.inner.open_versioned(partition, name, versions).await
+        let (blob, length, version) = self.inner.open_versioned(partition, name, versions).await?;
+        Ok((JournalBlob(blob), length, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {

@@ -13,6 +13,7 @@ mod driver;
 mod epochs;
 mod fair_queue;
 mod ingress;
+mod journal_blob;
 mod metrics;
 mod participation;
 mod reads;

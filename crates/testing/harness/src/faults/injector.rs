@@ -70,6 +70,11 @@ pub(crate) fn list_new_network_features(scenario: &Scenario) -> impl Iterator<It
     [
         ("a partition", has_action(FaultAction::Partition)),
         ("clock_skew", has_action(FaultAction::ClockSkew)),
+        ("link_delay_ms", scenario.faults.iter().any(|fault| fault.link_delay_ms.is_some())),
+        (
+            "disk_operations_per_second",
+            scenario.faults.iter().any(|fault| fault.disk_operations_per_second.is_some()),
+        ),
         ("false_claims", !scenario.false_claims.is_empty()),
     ]
     .into_iter()
@@ -248,7 +253,7 @@ impl<'a> FaultInjector<'a> {
     async fn update_state(
         &self,
         network: &Arc<Network>,
-        update: impl FnOnce(&mut FaultState, &Network) -> Result<()> + Send + 'static,
+        update: impl FnOnce(&mut FaultState, &Arc<Network>) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let (state, network) = (self.state.clone(), network.clone());
         let result = tokio::task::spawn_blocking(move || update(&mut state.lock(), &network)).await?;

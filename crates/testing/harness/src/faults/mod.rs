@@ -3,17 +3,21 @@
 //! | fault | mechanism |
 //! | --- | --- |
 //! | pause, kill, wipe, rollback | signals, and changes to the data directory of a stopped node |
-//! | partition | TCP relays in this process, on the links that some partition cuts |
+//! | slow CPU | alternating SIGSTOP and SIGCONT |
+//! | partition, slow link | TCP relays in this process, on the links that some fault cuts or delays |
+//! | slow disk | a [`vireo_runtime::SyncThrottle`] that reads its rate from a file |
 //! | clock skew | a [`vireo_runtime::WallClock`] that adds an offset from a file |
 //! | false claims | [`crate::corrupt`] |
 //!
-//! The last three need a node to start differently. It then runs under a hidden subcommand that applies its
+//! The last four need a node to start differently. It then runs under a hidden subcommand that applies its
 //! [`NodeFaults`], so no production node has a switch for any of them.
 
 mod counter_file;
+mod cpu_throttle;
+mod disk_throttle;
 mod injector;
+mod links;
 mod node;
-mod partition;
 mod relay;
 mod snapshot;
 mod state;

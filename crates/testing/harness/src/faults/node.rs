@@ -8,9 +8,9 @@ use std::{
 use anyhow::Result;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize};
-use vireo_runtime::{NodeConfig, SystemClock, WallClock, read_json, write_json};
+use vireo_runtime::{NodeConfig, SystemClock, WallClock, install_sync_throttle, read_json, write_json};
 
-use super::CounterFile;
+use super::{CounterFile, disk_throttle::DiskThrottle};
 use crate::{
     corrupt::{ForgerConfig, run_forging_node},
     network::Network,
@@ -24,6 +24,8 @@ pub struct NodeFaults {
     pub(crate) addresses_file: Option<PathBuf>,
     /// A [`CounterFile`] with the error of the node's wall clock in milliseconds.
     pub(crate) clock_offset_file: Option<PathBuf>,
+    /// A [`CounterFile`] with the node's `disk_operations_per_second`.
+    pub(crate) disk_rate_file: Option<PathBuf>,
     pub(crate) forger: Option<ForgerConfig>,
     /// Lets a test without `CAP_SYS_PTRACE` read the node's memory.
     #[serde(default)]
@@ -62,6 +64,9 @@ impl NodeFaults {
         let faults: Self = read_json(faults_file)?;
         if faults.is_dumpable {
             set_dumpable_behavior(DumpableBehavior::Dumpable)?;
+        }
+        if let Some(path) = faults.disk_rate_file {
+            install_sync_throttle(Box::new(DiskThrottle::new(CounterFile::open(&path)?)));
         }
         config.addresses_file = faults.addresses_file.unwrap_or(config.addresses_file);
         match (faults.forger, faults.clock_offset_file) {

@@ -1,9 +1,9 @@
-//! A TCP relay that can be cut.
+//! A TCP relay that can be cut or delayed.
 //!
 //! A cut link behaves like one that drops every packet: nothing arrives and nothing reports an error. A connection
 //! that outlasts the cut then delivers what was sent meanwhile, late.
 
-use std::{io, net::Ipv4Addr, time::Duration};
+use std::{collections::VecDeque, io, net::Ipv4Addr, time::Duration};
 
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, sink},
@@ -13,15 +13,27 @@ use tokio::{
     },
     sync::watch,
     task::{AbortHandle, JoinSet},
+    time::{Instant, sleep_until},
 };
 
 const BUFFER_BYTES: usize = 32 << 10;
+/// With this many reads in flight in one direction, the relay stops reading and the sender gets backpressure.
+const MAX_DELAYED_CHUNKS: usize = 4_096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct LinkState {
+    pub is_cut: bool,
+    /// The delay of the bytes that the dialer sends.
+    pub dialer_delay: Duration,
+    /// The delay of the bytes that the target sends.
+    pub target_delay: Duration,
+}
 
 /// Dropping it closes its listener and its connections.
 pub(super) struct Relay {
     address: String,
-    is_open: watch::Sender<bool>,
+    state: watch::Sender<LinkState>,
     task: AbortHandle,
 }
 
@@ -30,21 +42,21 @@ impl Relay {
     pub fn start(target_address: String) -> io::Result<Self> {
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         listener.set_nonblocking(true)?;
-        let (address, is_open) = (listener.local_addr()?.to_string(), watch::Sender::new(true));
+        let (address, state) = (listener.local_addr()?.to_string(), watch::Sender::new(LinkState::default()));
         let task = tokio::spawn(accept_connections(
             TcpListener::from_std(listener)?,
             target_address,
-            is_open.subscribe(),
+            state.subscribe(),
         ));
-        Ok(Self { address, is_open, task: task.abort_handle() })
+        Ok(Self { address, state, task: task.abort_handle() })
     }
 
     pub fn get_address(&self) -> &str {
         &self.address
     }
 
-    pub fn set_open(&self, is_open: bool) {
-        self.is_open.send_replace(is_open);
+    pub fn set_state(&self, state: LinkState) {
+        self.state.send_replace(state);
     }
 }
 
@@ -54,13 +66,17 @@ impl Drop for Relay {
     }
 }
 
-async fn accept_connections(listener: TcpListener, target_address: String, is_open: watch::Receiver<bool>) {
+async fn accept_connections(
+    listener: TcpListener,
+    target_address: String,
+    state: watch::Receiver<LinkState>,
+) {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             result = listener.accept() => match result {
                 Ok((stream, _)) => {
-                    connections.spawn(relay_connection(stream, target_address.clone(), is_open.clone()));
+                    connections.spawn(relay_connection(stream, target_address.clone(), state.clone()));
                 }
                 Err(error) => {
                     tracing::warn!(%error, target_address, "a relay cannot accept a connection");
@@ -75,14 +91,14 @@ async fn accept_connections(listener: TcpListener, target_address: String, is_op
 async fn relay_connection(
     mut inbound: TcpStream,
     target_address: String,
-    mut is_open: watch::Receiver<bool>,
+    mut state: watch::Receiver<LinkState>,
 ) -> io::Result<()> {
-    if !*is_open.borrow() {
+    if state.borrow().is_cut {
         // A dial during a cut never reaches the target. It ends when the dialer times out or the link heals.
         let mut discarded = sink();
         tokio::select! {
             _ = tokio::io::copy(&mut inbound, &mut discarded) => {}
-            _ = is_open.wait_for(|&is_open| is_open) => {}
+            _ = state.wait_for(|state| !state.is_cut) => {}
         }
         return Ok(());
     }
@@ -92,8 +108,8 @@ async fn relay_connection(
     let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =
         (inbound.split(), outbound.split());
     tokio::select! {
-        result = forward_bytes(inbound_reader, outbound_writer, is_open.clone()) => result,
-        result = forward_bytes(outbound_reader, inbound_writer, is_open) => result,
+        result = forward_bytes(inbound_reader, outbound_writer, state.clone(), |state| state.dialer_delay) => result,
+        result = forward_bytes(outbound_reader, inbound_writer, state, |state| state.target_delay) => result,
     }
 }
 
@@ -101,17 +117,30 @@ async fn relay_connection(
 async fn forward_bytes(
     mut reader: ReadHalf<'_>,
     mut writer: WriteHalf<'_>,
-    mut is_open: watch::Receiver<bool>,
+    mut state: watch::Receiver<LinkState>,
+    get_delay: fn(&LinkState) -> Duration,
 ) -> io::Result<()> {
     let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+    // Each read with its delivery time. An empty chunk is the end of the stream, or a read error.
+    let mut chunks = VecDeque::<(Instant, Vec<u8>)>::new();
     loop {
-        buffer.clear();
-        let result = reader.read_buf(&mut buffer).await;
-        is_open.wait_for(|&is_open| is_open).await.map_err(io::Error::other)?;
-        if result? == 0 {
-            return Ok(());
+        while let Some((_, bytes)) = chunks.pop_front_if(|(due_at, _)| *due_at <= Instant::now()) {
+            state.wait_for(|state| !state.is_cut).await.map_err(io::Error::other)?;
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            writer.write_all(&bytes).await?;
         }
-        writer.write_all(&buffer).await?;
+        let can_read =
+            chunks.len() < MAX_DELAYED_CHUNKS && chunks.back().is_none_or(|(_, bytes)| !bytes.is_empty());
+        let due_at = chunks.front().map(|(due_at, _)| *due_at);
+        buffer.clear();
+        tokio::select! {
+            _ = reader.read_buf(&mut buffer), if can_read => {
+                chunks.push_back((Instant::now() + get_delay(&state.borrow()), buffer.clone()));
+            }
+            () = sleep_until(due_at.unwrap_or_else(Instant::now)), if due_at.is_some() => {}
+        }
     }
 }
 
@@ -132,7 +161,7 @@ mod tests {
         client.write_u8(1).await.unwrap();
         assert_eq!(server.read_u8().await.unwrap(), 1);
 
-        relay.set_open(false);
+        relay.set_state(LinkState { is_cut: true, ..LinkState::default() });
         client.write_u8(2).await.unwrap();
         server.write_u8(3).await.unwrap();
         let _second_client = TcpStream::connect(relay.get_address()).await.unwrap();
@@ -140,7 +169,31 @@ mod tests {
         assert!(timeout(SILENCE, client.read_u8()).await.is_err());
         assert!(timeout(SILENCE, listener.accept()).await.is_err());
 
-        relay.set_open(true);
+        relay.set_state(LinkState::default());
         assert_eq!((server.read_u8().await.unwrap(), client.read_u8().await.unwrap()), (2, 3));
+    }
+
+    #[tokio::test]
+    async fn delay_one_direction_and_deliver_its_bytes_in_order_before_the_close() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let relay = Relay::start(listener.local_addr().unwrap().to_string()).unwrap();
+        relay.set_state(LinkState {
+            is_cut: false,
+            dialer_delay: SILENCE,
+            target_delay: Duration::from_secs(3_600),
+        });
+        let mut client = TcpStream::connect(relay.get_address()).await.unwrap();
+        let (mut server, _) = listener.accept().await.unwrap();
+        server.write_u8(1).await.unwrap();
+        assert!(timeout(2 * SILENCE, client.read_u8()).await.is_err());
+
+        let expected: Vec<_> = (0..2 * BUFFER_BYTES).map(|index| (index % 251) as u8).collect();
+        let (sent_at, mut actual) = (Instant::now(), Vec::new());
+        client.write_all(&expected).await.unwrap();
+        drop(client);
+        server.read_buf(&mut actual).await.unwrap();
+        assert!(sent_at.elapsed() >= SILENCE);
+        server.read_to_end(&mut actual).await.unwrap();
+        assert_eq!(actual, expected);
     }
 }

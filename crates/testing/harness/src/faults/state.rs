@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::Result;
@@ -12,7 +13,8 @@ use vireo_workload::{Fault, FaultAction};
 
 use super::{
     CounterFile, NodeFaults,
-    partition::{Partition, Relays},
+    cpu_throttle::CpuThrottle,
+    links::Relays,
     snapshot::{copy_directory, remove_directory},
     targets::list_targets,
 };
@@ -26,6 +28,8 @@ pub(super) struct FaultState {
     directory: PathBuf,
     relays: Relays,
     clock_offset_files: BTreeMap<String, CounterFile>,
+    disk_rate_files: BTreeMap<String, CounterFile>,
+    cpu_throttle: CpuThrottle,
 }
 
 impl FaultState {
@@ -46,25 +50,25 @@ impl FaultState {
             directory: directory.to_owned(),
             relays: Relays::default(),
             clock_offset_files: BTreeMap::new(),
+            disk_rate_files: BTreeMap::new(),
+            cpu_throttle: CpuThrottle::default(),
         };
-        let partitions: Vec<_> = (state.faults.iter().enumerate())
-            .filter(|(_, (fault, _))| fault.action == FaultAction::Partition)
-            .map(|(fault_index, (fault, nodes))| Partition {
-                fault_index,
-                side: fault.side.clone(),
-                nodes: nodes.clone(),
-            })
-            .collect();
+        let disk_rates = state.list_lowest_limits(0..faults.len(), |fault| fault.disk_operations_per_second);
         let skewed_nodes = state.list_nodes(0..faults.len(), &[FaultAction::ClockSkew]);
         let direct_addresses = network.load_addresses()?;
         for node in &endpoints.nodes {
             let name = &node.name;
             if let Some(addresses) =
-                state.relays.route_node(node, &endpoints.nodes, &partitions, &direct_addresses)?
+                state.relays.route_node(node, &endpoints.nodes, &state.faults, &direct_addresses)?
             {
                 let path = directory.join(format!("{name}-addresses.json"));
                 write_json(&path, &addresses)?;
                 node_faults.entry(name.clone()).or_default().addresses_file = Some(path);
+            }
+            if disk_rates.contains_key(name) {
+                let path = directory.join(format!("{name}-disk-rate"));
+                state.disk_rate_files.insert(name.clone(), CounterFile::create(&path)?);
+                node_faults.entry(name.clone()).or_default().disk_rate_file = Some(path);
             }
             // No other role reads a wall clock.
             if node.role == Role::Settlement && skewed_nodes.contains(name) {
@@ -97,9 +101,11 @@ impl FaultState {
     }
 
     /// Starts the faults with `fault_indexes` together.
-    pub fn start_faults(&mut self, network: &Network, fault_indexes: &[usize]) -> Result<()> {
+    pub fn start_faults(&mut self, network: &Arc<Network>, fault_indexes: &[usize]) -> Result<()> {
         self.active_faults.extend(fault_indexes);
-        self.update_links_and_clocks()?;
+        self.update_relays_and_counters()?;
+        // The throttle must release a node before a fault pauses it.
+        self.update_cpu_throttle(network)?;
         let list_started = |actions| self.list_nodes(fault_indexes.iter().copied(), actions);
         network.kill_nodes(&list_started(STOPPING_ACTIONS))?;
         let stopped_nodes = self.list_active_nodes(STOPPING_ACTIONS);
@@ -118,9 +124,9 @@ impl FaultState {
     }
 
     /// Ends the faults with `fault_indexes` together. A node stays down or paused while another fault says so.
-    pub fn end_faults(&mut self, network: &Network, fault_indexes: &[usize]) -> Result<()> {
+    pub fn end_faults(&mut self, network: &Arc<Network>, fault_indexes: &[usize]) -> Result<()> {
         self.active_faults.retain(|fault_index| !fault_indexes.contains(fault_index));
-        self.update_links_and_clocks()?;
+        self.update_relays_and_counters()?;
         let list_ended = |actions| self.list_nodes(fault_indexes.iter().copied(), actions);
         let (stopped_nodes, paused_nodes) =
             (self.list_active_nodes(STOPPING_ACTIONS), self.list_active_nodes(&[FaultAction::Pause]));
@@ -131,10 +137,20 @@ impl FaultState {
             }
         }
         let resumed_nodes = &(&list_ended(&[FaultAction::Pause]) - &stopped_nodes) - &paused_nodes;
-        resumed_nodes.iter().try_for_each(|name| network.resume_node(name))
+        resumed_nodes.iter().try_for_each(|name| network.resume_node(name))?;
+        self.update_cpu_throttle(network)
     }
 
-    fn update_links_and_clocks(&self) -> Result<()> {
+    fn update_cpu_throttle(&mut self, network: &Arc<Network>) -> Result<()> {
+        let halted_nodes =
+            &self.list_active_nodes(STOPPING_ACTIONS) | &self.list_active_nodes(&[FaultAction::Pause]);
+        let mut cpu_percents =
+            self.list_lowest_limits(self.active_faults.iter().copied(), |fault| fault.cpu_percent);
+        cpu_percents.retain(|name, _| !halted_nodes.contains(name));
+        self.cpu_throttle.set_limits(network, cpu_percents)
+    }
+
+    fn update_relays_and_counters(&self) -> Result<()> {
         self.relays.update_links(&self.active_faults);
         for (name, file) in &self.clock_offset_files {
             let faults = self.active_faults.iter().map(|&fault_index| &self.faults[fault_index]);
@@ -142,7 +158,28 @@ impl FaultState {
                 faults.filter(|(_, nodes)| nodes.contains(name)).filter_map(|(fault, _)| fault.offset_ms);
             file.write_value(offsets.sum())?;
         }
+        let disk_rates = self
+            .list_lowest_limits(self.active_faults.iter().copied(), |fault| fault.disk_operations_per_second);
+        for (name, file) in &self.disk_rate_files {
+            file.write_value(disk_rates.get(name).map_or(0, |rate| rate.cast_signed()))?;
+        }
         Ok(())
+    }
+
+    /// Returns, by node name, the lowest value of `get_limit` among the faults with `fault_indexes`.
+    fn list_lowest_limits(
+        &self,
+        fault_indexes: impl Iterator<Item = usize>,
+        get_limit: fn(&Fault) -> Option<u64>,
+    ) -> BTreeMap<String, u64> {
+        let mut limits = BTreeMap::new();
+        for (fault, nodes) in fault_indexes.map(|fault_index| &self.faults[fault_index]) {
+            let Some(limit) = get_limit(fault) else { continue };
+            for name in nodes {
+                limits.entry(name.clone()).and_modify(|lowest| *lowest = limit.min(*lowest)).or_insert(limit);
+            }
+        }
+        limits
     }
 
     fn list_nodes(

@@ -52,7 +52,19 @@ mod tests {
 
     fn create_fault(committee: Committee, venue: Option<u16>, nodes: &[usize]) -> Fault {
         let (action, nodes) = (FaultAction::Kill, nodes.to_vec());
-        Fault { at_ms: 0, duration_ms: 0, action, committee, venue, nodes, offset_ms: None, side: None }
+        Fault {
+            at_ms: 0,
+            duration_ms: 0,
+            action,
+            committee,
+            venue,
+            nodes,
+            offset_ms: None,
+            side: None,
+            cpu_percent: None,
+            link_delay_ms: None,
+            disk_operations_per_second: None,
+        }
     }
 
     #[test]

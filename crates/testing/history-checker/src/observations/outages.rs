@@ -48,8 +48,9 @@ impl Observations {
         interval_ms: &RangeInclusive<u64>,
     ) -> bool {
         let gateway = self.faulty_gateways.get(&dealer);
-        self.list_outages(interval_ms).any(|fault| gateway.is_some_and(|name| fault.nodes.contains(name)))
-            || self.has_decision_outage(venue, interval_ms)
+        let faults: Vec<_> = self.list_delaying_faults(interval_ms).collect();
+        faults.iter().any(|fault| gateway.is_some_and(|name| fault.nodes.contains(name)))
+            || exceeds_fault_bound(venue, &faults)
     }
 
     /// Returns whether a gateway has been wiped or rolled back so far.
@@ -68,7 +69,12 @@ impl Observations {
         exceeds_fault_bound(venue, &self.list_outages(interval_ms).filter(is_data_loss).collect::<Vec<_>>())
     }
 
+    /// A slow node can miss a quote timeout, but must still act within a challenge or response window.
     fn list_outages(&self, interval_ms: &RangeInclusive<u64>) -> impl Iterator<Item = &Fault> {
+        self.list_delaying_faults(interval_ms).filter(|fault| fault.action != FaultAction::Slow)
+    }
+
+    fn list_delaying_faults(&self, interval_ms: &RangeInclusive<u64>) -> impl Iterator<Item = &Fault> {
         self.faults.values().filter(move |fault| {
             fault.action != FaultAction::ClockSkew
                 && self.compute_unix_ms(fault.started_us) <= *interval_ms.end()

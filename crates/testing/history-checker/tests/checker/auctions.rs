@@ -68,14 +68,19 @@ fn permit_a_better_quote_only_for_a_fault_beyond_the_bound_of_its_venue() {
         ("decision-1", 7, Verdict::Violated),
         ("settlement", 5, Verdict::Violated),
     ] {
-        let (mut output, _) = create_output_with_better_quote(400);
-        let (action, nodes) =
-            (FaultAction::Pause, (0..count).map(|index| format!("{committee}-{index}")).collect());
-        output.insert_record(
-            100,
-            HistoryRecord::FaultStarted { fault_index: 0, action, nodes, offset_ms: None },
-        );
-        assert_eq!(output.check_files().get_promise(P12).get_verdict(), verdict, "{count} of {committee}");
+        for action in [FaultAction::Pause, FaultAction::Slow] {
+            let (mut output, _) = create_output_with_better_quote(400);
+            let nodes = (0..count).map(|index| format!("{committee}-{index}")).collect();
+            output.insert_record(
+                100,
+                HistoryRecord::FaultStarted { fault_index: 0, action, nodes, offset_ms: None },
+            );
+            assert_eq!(
+                output.check_files().get_promise(P12).get_verdict(),
+                verdict,
+                "{action:?}: {count} of {committee}"
+            );
+        }
     }
 }
 

@@ -43,6 +43,7 @@ fn permit_a_lost_venue_bond_only_for_a_timely_outage_of_its_decision_committee()
         (Kill, "decision-1", 7, RESPONSE_MS, false),
         (Kill, "instruction-0", 7, RESPONSE_MS, false),
         (ClockSkew, "decision-0", 7, RESPONSE_MS, false),
+        (Slow, "decision-0", 7, RESPONSE_MS, false),
     ] {
         let mut output = Run::new().into_output();
         output.history.retain(|entry| !matches!(entry.record, HistoryRecord::FalseClaim { .. }));

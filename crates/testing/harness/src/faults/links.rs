@@ -1,28 +1,28 @@
-//! Routes the links that a scenario's partitions cut through relays. All other links stay direct.
+//! Routes the links that a scenario's faults cut or delay through relays. All other links stay direct.
 //!
-//! Nodes that the same partitions name, and that are equally clients or not, share one relay for each target.
+//! Nodes that the same link faults name, and that are equally clients or not, share one relay for each target.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    time::Duration,
+};
 
 use anyhow::Result;
 use vireo_runtime::{Addresses, Role};
+use vireo_workload::{Fault, FaultAction};
 
-use super::relay::Relay;
+use super::relay::{LinkState, Relay};
 use crate::network::NodeEndpoint;
 
-pub(super) struct Partition {
-    pub fault_index: usize,
-    pub side: Option<String>,
-    pub nodes: BTreeSet<String>,
-}
-
-/// All that decides whether a node's links are cut.
+/// All that decides whether a node's links are cut or delayed.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct NodeClass {
     /// Whether the node is outside every committee.
     is_client: bool,
     /// The side of each partition that names the node, by fault index.
     sides: BTreeMap<usize, Side>,
+    /// The `link_delay_ms` of each fault that names the node, by fault index.
+    delays_ms: BTreeMap<usize, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,21 +33,32 @@ enum Side {
 }
 
 impl NodeClass {
-    fn new(node: &NodeEndpoint, partitions: &[Partition]) -> Self {
-        let get_side = |partition: &Partition| {
-            (
-                partition.fault_index,
-                partition.side.clone().map_or(Side::Unnamed(partition.fault_index), Side::Named),
-            )
-        };
+    fn new(node: &NodeEndpoint, faults: &[(Fault, BTreeSet<String>)]) -> Self {
+        let (mut sides, mut delays_ms) = (BTreeMap::new(), BTreeMap::new());
+        for (index, (fault, _)) in
+            faults.iter().enumerate().filter(|(_, (_, nodes))| nodes.contains(&node.name))
+        {
+            if fault.action == FaultAction::Partition {
+                sides.insert(index, fault.side.clone().map_or(Side::Unnamed(index), Side::Named));
+            }
+            delays_ms.extend(fault.link_delay_ms.map(|delay_ms| (index, delay_ms)));
+        }
         Self {
             is_client: matches!(node.role, Role::Gateway | Role::Issuer | Role::Challenger),
-            sides: partitions
-                .iter()
-                .filter(|partition| partition.nodes.contains(&node.name))
-                .map(get_side)
-                .collect(),
+            sides,
+            delays_ms,
         }
+    }
+
+    /// Returns the longest delay that an active fault adds to what the node sends.
+    fn compute_send_delay(&self, is_active: impl Fn(usize) -> bool) -> Duration {
+        let delays_ms =
+            self.delays_ms.iter().filter(|(index, _)| is_active(**index)).map(|(_, delay_ms)| *delay_ms);
+        Duration::from_millis(delays_ms.max().unwrap_or(0))
+    }
+
+    fn needs_relay_to(&self, other: &Self) -> bool {
+        !self.delays_ms.is_empty() || !other.delays_ms.is_empty() || self.can_be_cut_from(other)
     }
 
     fn list_active_sides(&self, is_active: impl Fn(usize) -> bool) -> BTreeSet<&Side> {
@@ -82,13 +93,13 @@ impl Relays {
         &mut self,
         dialer: &NodeEndpoint,
         nodes: &[NodeEndpoint],
-        partitions: &[Partition],
+        faults: &[(Fault, BTreeSet<String>)],
         direct_addresses: &Addresses,
     ) -> Result<Option<Addresses>> {
-        let (dialer_class, mut addresses) = (NodeClass::new(dialer, partitions), direct_addresses.clone());
+        let (dialer_class, mut addresses) = (NodeClass::new(dialer, faults), direct_addresses.clone());
         for target in nodes {
-            let target_class = NodeClass::new(target, partitions);
-            if !dialer_class.can_be_cut_from(&target_class) {
+            let target_class = NodeClass::new(target, faults);
+            if target.key == dialer.key || !dialer_class.needs_relay_to(&target_class) {
                 continue;
             }
             let consensus_address =
@@ -106,10 +117,15 @@ impl Relays {
         Ok((addresses != *direct_addresses).then_some(addresses))
     }
 
-    /// Cuts exactly the links that the partitions among `active_faults` cut.
+    /// Sets every link to the state that `active_faults` imply.
     pub fn update_links(&self, active_faults: &BTreeSet<usize>) {
+        let is_active = |index| active_faults.contains(&index);
         for ((dialer_class, _), (target_class, relay)) in &self.relays {
-            relay.set_open(!dialer_class.is_cut_from(target_class, |index| active_faults.contains(&index)));
+            relay.set_state(LinkState {
+                is_cut: dialer_class.is_cut_from(target_class, is_active),
+                dialer_delay: dialer_class.compute_send_delay(is_active),
+                target_delay: target_class.compute_send_delay(is_active),
+            });
         }
     }
 }
@@ -122,7 +138,17 @@ mod tests {
         let create_side = |&(index, name): &(usize, Option<&str>)| {
             (index, name.map_or(Side::Unnamed(index), |name| Side::Named(name.into())))
         };
-        NodeClass { is_client, sides: sides.iter().map(create_side).collect() }
+        NodeClass { is_client, sides: sides.iter().map(create_side).collect(), delays_ms: BTreeMap::new() }
+    }
+
+    #[test]
+    fn relay_every_link_of_a_slow_node_with_its_longest_active_delay() {
+        let slow = NodeClass { delays_ms: [(0, 300), (1, 50)].into(), ..create_class(false, &[]) };
+        let client = create_class(true, &[]);
+        assert!(slow.needs_relay_to(&slow) && slow.needs_relay_to(&client) && client.needs_relay_to(&slow));
+        assert!(!client.needs_relay_to(&client) && !slow.can_be_cut_from(&create_class(false, &[])));
+        let delays_ms = [0, 1, 2].map(|first| slow.compute_send_delay(|index| index >= first).as_millis());
+        assert_eq!(delays_ms, [300, 50, 0]);
     }
 
     #[test]
