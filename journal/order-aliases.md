@@ -22,4 +22,4 @@ notice the quote expires, and counts as an unfilled request of its client instea
 
 **Left open.** An auction with a winner closes at the last answer, and one without at 60% of the quote timeout, so the time of `lost` tells them
 apart. Sending every `lost` at the later time would keep each losing quote's notes reserved for 600 ms, and the feed's times would still
-give the trade away on a quiet venue.
+give the trade away on a quiet venue. [Loss reports](loss-reports.md) later accepted that cost.

@@ -22,6 +22,8 @@ pub const MAX_NOTE_WAIT_PERCENT: u64 = 40;
 /// The share of the quote timeout after which a complete auction without a winner closes. A decline is faster than a
 /// quote that waits for notes, so an earlier no-match result would show the client whether a dealer holds enough.
 pub const NO_MATCH_DELAY_PERCENT: u64 = MAX_NOTE_WAIT_PERCENT + 20;
+/// The time that a venue has to batch, verify and deliver a no-match result once the auction has closed.
+pub const NO_MATCH_MARGIN_MS: u64 = 200;
 pub const MAX_FETCHED_DECISIONS: usize = 1_024;
 
 /// Returns the decision member to which gateways send a venue's orders unless they suspect it.
@@ -124,7 +126,7 @@ pub enum OrderRefusal {
 /// From a decision node to a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToMember {
-    /// To the client: the coordinator has opened the auction.
+    /// To the client: the coordinator has opened the auction, or still runs an escalated one.
     Opened { order_digest: Digest },
     /// To the client: this node will not run the auction.
     Refused { order_digest: Digest, refusal: OrderRefusal },

@@ -42,6 +42,10 @@ pub(crate) struct TrackedAuction {
     pub deadline_ms: u64,
     /// The earliest time at which the auction closes without a winner. No message moves it.
     no_match_ms: u64,
+    /// Whether every dealer had answered by `no_match_ms`.
+    is_complete_in_time: bool,
+    /// When this member reports the auction's lost and late quotes, as set by its latest proposal.
+    pub report_ms: u64,
     /// When this member last sent the request to the dealers.
     pub asked_ms: Option<u64>,
     /// The no-match result that this member has sent to the client.
@@ -95,10 +99,24 @@ impl TrackedAuction {
         if is_extended { self.no_match_ms } else { self.deadline_ms }
     }
 
+    pub fn record_response_time(&mut self, now_ms: u64) {
+        self.is_complete_in_time |= self.is_complete() && now_ms <= self.no_match_ms;
+    }
+
+    /// A later match must not close early either, or only an auction without a winner would be escalated.
+    fn can_close_early(&self) -> bool {
+        self.is_complete_in_time && self.is_complete()
+    }
+
+    /// Returns when the auction closes, or would have closed, without a winner.
+    pub fn get_unmatched_close_ms(&self) -> u64 {
+        if self.can_close_early() { self.no_match_ms } else { self.no_match_ms.max(self.deadline_ms) }
+    }
+
     /// Returns when the auction closes, if that is before its response deadline. Without a winner the time does not
     /// depend on when the responses arrived.
     pub fn find_early_close_ms(&self, now_ms: u64) -> Option<u64> {
-        if !self.is_complete() {
+        if !self.can_close_early() {
             None
         } else if self.has_funded_winner() {
             Some(now_ms)
@@ -175,6 +193,8 @@ impl Book {
             entry,
             deadline_ms,
             no_match_ms: now_ms.saturating_add(self.no_match_delay_ms),
+            is_complete_in_time: false,
+            report_ms: 0,
             charges: Vec::new(),
             asked_ms: None,
             no_match_reason: None,

@@ -13,7 +13,7 @@ use rand::RngExt;
 use vireo_crypto::{Commitment, Digest, Signature};
 use vireo_market::{
     Auction, Response,
-    messages::{OrderRefusal, ToMember},
+    messages::{NO_MATCH_MARGIN_MS, OrderRefusal, ToMember},
 };
 use vireo_protocol::{
     DecisionCertificate,
@@ -61,6 +61,8 @@ struct Proposal {
     root: Digest,
     auctions: Vec<VerifiedAuction>,
     cash: Vec<Commitment>,
+    /// For each auction, when its lost and late quotes are reported.
+    report_times_ms: Vec<u64>,
     asked: MemberSet,
     signatures: Signatures,
     objectors: MemberSet,
@@ -145,7 +147,14 @@ impl Coordinator {
 }
 
 impl Proposal {
-    fn send(&mut self, committee: &Committee, batch_id: u64, members: Vec<MemberIndex>, outbox: &mut Outbox) {
+    fn send(
+        &mut self,
+        now_ms: u64,
+        committee: &Committee,
+        batch_id: u64,
+        members: Vec<MemberIndex>,
+        outbox: &mut Outbox,
+    ) {
         if !members.is_empty() {
             members.iter().for_each(|member| self.asked.insert(*member));
             let auctions = self.auctions.iter().map(|verified| verified.auction.clone()).collect();
@@ -155,9 +164,17 @@ impl Proposal {
                 .iter()
                 .filter_map(|verified| Some((verified.order_digest, verified.missing_note?)))
                 .collect();
+            let report_delays_ms =
+                self.report_times_ms.iter().map(|time_ms| time_ms.saturating_sub(now_ms)).collect();
             outbox.broadcast(
                 keys,
-                &PeerMessage::Proposal { batch_id, auctions, cash: self.cash.clone(), missing_notes },
+                &PeerMessage::Proposal {
+                    batch_id,
+                    auctions,
+                    cash: self.cash.clone(),
+                    missing_notes,
+                    report_delays_ms,
+                },
             );
         }
     }
@@ -168,7 +185,7 @@ impl Proposal {
         let is_widened = !members.is_empty();
         if is_widened {
             self.timer_ms = now_ms + FIRST_RETRY_MS;
-            self.send(committee, batch_id, members, outbox);
+            self.send(now_ms, committee, batch_id, members, outbox);
         }
         is_widened
     }
@@ -318,15 +335,19 @@ impl DecisionCore {
             return self.restart_batch(now_ms, &batch.auctions, pending.is_contested, effects);
         }
         // In a takeover some members are likely to be faulty, so all are asked at once.
-        let mut is_takeover = false;
+        let (mut is_takeover, mut report_times_ms) = (false, Vec::new());
         for VerifiedAuction { order_digest, auction, .. } in &batch.auctions {
             self.book.merge_verified(now_ms, *order_digest, auction, now_ms);
-            is_takeover |= self.book.get(order_digest).is_some_and(|tracked| tracked.watch.is_started());
+            let tracked = self.book.get_mut(order_digest).expect("the auction was just merged");
+            is_takeover |= tracked.watch.is_started();
+            tracked.report_ms = tracked.get_unmatched_close_ms().saturating_add(NO_MATCH_MARGIN_MS);
+            report_times_ms.push(tracked.report_ms);
         }
         let mut proposal = Proposal {
             root: batch.root,
             auctions: batch.auctions.clone(),
             cash: batch.trades.iter().flat_map(|trade| &trade.cash).copied().collect(),
+            report_times_ms,
             asked: MemberSet::default(),
             signatures: Signatures::new(),
             objectors: MemberSet::default(),
@@ -338,7 +359,7 @@ impl DecisionCore {
             proposal.widen(now_ms, &self.committee, batch_id, &mut effects.outbox);
         } else {
             let members = self.coordinator.peers[..DECISION_QUORUM - 1].to_vec();
-            proposal.send(&self.committee, batch_id, members, &mut effects.outbox);
+            proposal.send(now_ms, &self.committee, batch_id, members, &mut effects.outbox);
         }
         self.coordinator.batches.insert(batch_id, Batch { proposal: Some(proposal), ..pending });
         self.endorse_batch(now_ms, self.committee.own_index, batch_id, batch, effects);
@@ -483,7 +504,7 @@ impl DecisionCore {
             proposal.timer_ms = now_ms + (age_ms / 2).max(FIRST_RETRY_MS);
             let members =
                 self.committee.list_peers().filter(|member| !proposal.signatures.contains_key(member));
-            proposal.send(&self.committee, batch_id, members.collect(), &mut effects.outbox);
+            proposal.send(now_ms, &self.committee, batch_id, members.collect(), &mut effects.outbox);
         } else {
             tracing::warn!(
                 signature_count = proposal.signatures.len(),

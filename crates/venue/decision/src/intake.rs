@@ -269,7 +269,8 @@ impl DecisionCore {
 
     pub(crate) fn handle_new_response(&mut self, now_ms: u64, order_digest: Digest) {
         self.check_funding(order_digest);
-        let Some(tracked) = self.book.get(&order_digest) else { return };
+        let Some(tracked) = self.book.get_mut(&order_digest) else { return };
+        tracked.record_response_time(now_ms);
         match tracked.get_state() {
             AuctionState::Collecting if tracked.is_complete() => self.collect_responses(now_ms, order_digest),
             AuctionState::Watching => self.schedule_certificate_query(now_ms, order_digest),

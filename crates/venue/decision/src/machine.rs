@@ -173,12 +173,12 @@ impl DecisionCore {
             // One of the two members has yet to read a change. The request is repeated until both have.
             PeerMessage::Endorsement { revision, .. } | PeerMessage::RootSignature { revision, .. }
                 if revision != self.committee.get_revision() => {}
-            PeerMessage::Proposal { batch_id, auctions, cash, missing_notes } => {
+            PeerMessage::Proposal { batch_id, auctions, cash, missing_notes, report_delays_ms } => {
                 self.handle_proposal(
                     now_ms,
                     (sender, batch_id),
                     auctions,
-                    (cash, missing_notes),
+                    (cash, missing_notes, report_delays_ms),
                     byte_count,
                     effects,
                 );
@@ -247,6 +247,7 @@ impl DecisionCore {
             self.signer.get_next_deadline_ms(),
             self.coordinator.get_next_deadline_ms(),
             self.funding.get_next_deadline_ms(),
+            self.losses.get_next_deadline_ms(),
             self.disputes.get_next_deadline_ms(),
         ];
         deadlines.into_iter().flatten().min()
@@ -277,6 +278,7 @@ impl Core for DecisionCore {
         self.advance_signer(now_ms, effects);
         self.advance_coordinator(now_ms, effects);
         self.advance_funding_checks(now_ms, effects);
+        self.losses.send_due_reports(now_ms, &mut effects.outbox);
         self.advance_disputes(now_ms, effects);
         self.drop_copy.advance(effects);
         self.clock.set_deadline(self.find_deadline_ms());

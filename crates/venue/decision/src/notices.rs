@@ -36,6 +36,11 @@ fn create_notices(
         let winner_gateway = trade.get_winner().and_then(|winner| committee.find_gateway(&winner));
         let other_gateway = winner_gateway.filter(|_| winner_gateway != client_gateway);
         for gateway in client_gateway.into_iter().chain(other_gateway) {
+            let mut decision = decision.clone();
+            // The rivals show how many dealers were named, and a winner needs them only to check a claim.
+            if Some(gateway) != client_gateway && trade.witness.is_none() {
+                decision.decision.rivals.clear();
+            }
             let sealed_quotes = if Some(gateway) == client_gateway {
                 let key = NoticeKey::from_cash(&trade.cash);
                 seal_quotes(&key, &trade.decision, &trade.quotes, &trade.currency_values, &trade.padding_salt)
@@ -44,7 +49,7 @@ fn create_notices(
             };
             notices.entry(gateway).or_default().push(SealedNotice {
                 order_digest: trade.order_digest,
-                decision: decision.clone(),
+                decision,
                 winner: trade.get_winner().filter(|_| Some(gateway) == winner_gateway),
                 sealed_quotes,
             });

@@ -40,6 +40,8 @@ pub enum PeerMessage {
         auctions: Vec<Arc<Auction>>,
         cash: Vec<Commitment>,
         missing_notes: MissingNotes,
+        /// For each auction, the time from this message until its lost and late quotes are reported.
+        report_delays_ms: Vec<u64>,
     },
     /// Notes that the sender expects to propose as missing, by order digest, so that no signer checks them only then.
     SuspectedNotes { notes: Vec<(Digest, Nullifier)> },

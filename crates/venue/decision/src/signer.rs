@@ -6,7 +6,10 @@ use std::{
 };
 
 use vireo_crypto::{Commitment, Digest};
-use vireo_market::{Auction, VerificationError, messages::ToMember};
+use vireo_market::{
+    Auction, VerificationError,
+    messages::{NO_MATCH_MARGIN_MS, ToMember},
+};
 use vireo_protocol::{
     limits::{MAX_MESSAGE_BYTES, VENUE_COMMITTEE_SIZE},
     wire::encode,
@@ -38,6 +41,8 @@ type ProposalId = (MemberIndex, u64);
 struct Review {
     received_ms: u64,
     byte_count: usize,
+    /// By order digest, when the coordinator expects the dealers to be told.
+    report_times_ms: BTreeMap<Digest, u64>,
     /// The verified batch, while it waits for this member's timers.
     held_batch: Option<VerifiedBatch>,
 }
@@ -97,7 +102,7 @@ impl DecisionCore {
         now_ms: u64,
         (coordinator, batch_id): ProposalId,
         auctions: Vec<Arc<Auction>>,
-        (cash, missing_notes): (Vec<Commitment>, MissingNotes),
+        (cash, missing_notes, report_delays_ms): (Vec<Commitment>, MissingNotes, Vec<u64>),
         byte_count: usize,
         effects: &mut Effects,
     ) {
@@ -116,8 +121,6 @@ impl DecisionCore {
             return;
         }
         *total_byte_count += byte_count;
-        let review = Review { received_ms: now_ms, byte_count, held_batch: None };
-        self.signer.reviews.insert((coordinator, batch_id), review);
         let create_entry = |auction: Arc<Auction>| {
             let network_id = self.committee.configuration.get_network_id();
             let order_digest = auction.order.get_authorization().compute_digest(network_id);
@@ -127,7 +130,13 @@ impl DecisionCore {
             }
             entry
         };
-        let entries = auctions.into_iter().map(create_entry).collect();
+        let entries: Vec<_> = auctions.into_iter().map(create_entry).collect();
+        let max_delay_ms = self.committee.market.quote_timeout_ms + NO_MATCH_MARGIN_MS;
+        let report_times_ms = (entries.iter().zip(report_delays_ms))
+            .map(|(entry, delay_ms)| (entry.order_digest, now_ms + delay_ms.min(max_delay_ms)))
+            .collect();
+        let review = Review { received_ms: now_ms, byte_count, report_times_ms, held_batch: None };
+        self.signer.reviews.insert((coordinator, batch_id), review);
         self.spawn_verification(coordinator, batch_id, entries, cash, missing_notes, effects);
     }
 
@@ -139,7 +148,8 @@ impl DecisionCore {
         batch: VerifiedBatch,
         effects: &mut Effects,
     ) {
-        let Some(review) = self.signer.reviews.get(&(coordinator, batch_id)) else { return };
+        let Some(review) = self.signer.reviews.get_mut(&(coordinator, batch_id)) else { return };
+        let report_times_ms = std::mem::take(&mut review.report_times_ms);
         update_average(&mut self.signer.verify_latency, now_ms - review.received_ms);
         // Other errors can follow from a market update that only one of the two members has.
         let forgeries = batch.invalid_parts.iter().filter(|invalid| {
@@ -152,6 +162,7 @@ impl DecisionCore {
             if self.check_expiry(&auction.order).is_ok() {
                 self.book.merge_verified(now_ms, *order_digest, auction, deadline_ms);
                 if let Some(tracked) = self.book.get_mut(order_digest) {
+                    tracked.report_ms = report_times_ms.get(order_digest).copied().unwrap_or(0);
                     let is_missing =
                         |id: &_| self.funding.reads.is_missing(&(*order_digest, *id)) == Some(true);
                     tracked.funding = match missing_note.filter(is_missing) {

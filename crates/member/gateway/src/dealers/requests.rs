@@ -2,7 +2,10 @@
 
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::{Market, Request, VerificationError, Verifier, check_request, messages::ToVenue};
+use vireo_market::{
+    Market, Request, VerificationError, Verifier, check_request,
+    messages::{NO_MATCH_DELAY_PERCENT, ToVenue},
+};
 use vireo_protocol::{Configuration, VenueId};
 use vireo_prover::create_decline;
 use vireo_runtime::Budget;
@@ -278,7 +281,8 @@ impl Dealers {
             return context.emit_event(dealer, open.create_event(context, digest, order_alias), None);
         };
         // A client that holds an order back from its second venue must not get a later look at the same quote.
-        let is_closed_to_new_venues = context.now_ms >= open.received_ms + context.market.quote_timeout_ms
+        let max_age_ms = context.market.quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100;
+        let is_closed_to_new_venues = context.now_ms >= open.received_ms + max_age_ms
             || context.accounts[dealer].controls.is_kill_switch_on;
         let is_withdrawn = answer.is_withdrawn;
         let Some(reports) = answer.find_reports(venue) else { return };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Order, Unmatched,
-    messages::{OrderRefusal, SealedNotice, ToVenue},
+    messages::{NO_MATCH_DELAY_PERCENT, NO_MATCH_MARGIN_MS, OrderRefusal, SealedNotice, ToVenue},
 };
 use vireo_protocol::limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE};
 use vireo_prover::is_notice_within_limits;
@@ -20,6 +20,8 @@ const OPEN_TIMEOUT_RATIO: u64 = 4;
 /// mean latency if that is longer. Each escalation makes seven members ask every dealer.
 const ESCALATION_PERCENT: u64 = 40;
 const MATCH_TIMEOUT_RATIO: u64 = 2;
+/// A coordinator is probed this long before an escalation, or [`MATCH_TIMEOUT_RATIO`] round trips if that is longer.
+const MIN_PROBE_LEAD_MS: u64 = 100;
 /// The most that the mean latencies add to a timeout.
 const MAX_ADAPTIVE_TIMEOUT_MS: u64 = 2_000;
 const MIN_ESCALATION_INTERVAL_MS: u64 = 300;
@@ -63,10 +65,20 @@ impl AttemptOutcome {
     }
 }
 
+/// A probe is an escalation to the coordinator alone. If it answers, the real one waits until a no-match result is overdue,
+/// since the other members' requests would show the dealers that the order has not matched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ProbeState {
+    Unsent,
+    Sent,
+    Answered,
+}
+
 /// The attempt at one venue.
 struct Path {
     coordinator: DecisionNode,
     opened_ms: Option<u64>,
+    probe: ProbeState,
     /// The age that the first escalation gave the auction.
     escalated_age_ms: Option<u32>,
     /// The latest no-match result of each member.
@@ -97,6 +109,7 @@ impl Attempt {
         let create_path = |coordinator| Path {
             coordinator,
             opened_ms: None,
+            probe: ProbeState::Unsent,
             escalated_age_ms: None,
             no_match_reasons: Default::default(),
             is_invalid_at: Default::default(),
@@ -133,12 +146,13 @@ impl Attempt {
     }
 
     pub fn handle_opened(&mut self, context: &mut Context, sender: DecisionNode) {
-        if let Some(path) =
-            self.paths.iter_mut().find(|path| path.coordinator == sender && path.opened_ms.is_none())
-        {
+        let Some(path) = self.paths.iter_mut().find(|path| path.coordinator == sender) else { return };
+        if path.opened_ms.is_none() {
             path.opened_ms = Some(context.now_ms);
             let latency_ms = MAX_ADAPTIVE_TIMEOUT_MS.min(context.now_ms - self.sent_ms);
             context.venues.record_opening(sender.venue, latency_ms);
+        } else if path.probe == ProbeState::Sent && !path.is_escalated() {
+            path.probe = ProbeState::Answered;
         }
     }
 
@@ -174,7 +188,7 @@ impl Attempt {
                     );
                     path.outcome = Some(AttemptOutcome::Invalid);
                 } else if is_from_coordinator {
-                    path.escalate_order(context, &self.order);
+                    path.escalate_order(context, &self.order, 0);
                 }
             }
         }
@@ -253,16 +267,32 @@ impl Attempt {
             MAX_ADAPTIVE_TIMEOUT_MS.min(MATCH_TIMEOUT_RATIO * context.venues.match_latency.get_mean_ms());
         let match_timeout_ms = adaptive_ms.max(context.market.quote_timeout_ms * ESCALATION_PERCENT / 100);
         let end_ms = self.sent_ms + context.market.quote_timeout_ms + OUTCOME_GRACE_MS + adaptive_ms;
+        let no_match_timeout_ms =
+            context.market.quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100 + NO_MATCH_MARGIN_MS;
+        let max_postponement_ms = no_match_timeout_ms.saturating_sub(match_timeout_ms);
+        let probe_lead_ms =
+            MIN_PROBE_LEAD_MS.max(MATCH_TIMEOUT_RATIO * context.venues.open_latency.get_mean_ms());
         let mut due_ms = end_ms;
         for path in self.paths.iter_mut().filter(|path| path.outcome.is_none()) {
-            let escalation_ms = path.opened_ms.map_or(open_end_ms, |opened_ms| opened_ms + match_timeout_ms);
+            let postponement_ms = if path.probe == ProbeState::Answered { max_postponement_ms } else { 0 };
+            let escalation_ms = path
+                .opened_ms
+                .map_or(open_end_ms, |opened_ms| opened_ms + match_timeout_ms + postponement_ms);
             if self.matched.is_none() && now_ms >= end_ms {
                 context.venues.get_venue_health(path.coordinator.venue).record_failure(now_ms);
                 path.outcome = Some(AttemptOutcome::Unresponsive);
             } else if now_ms < escalation_ms {
                 due_ms = due_ms.min(escalation_ms);
+                if max_postponement_ms > 0 && path.can_probe() {
+                    let probe_ms = escalation_ms.saturating_sub(probe_lead_ms);
+                    if now_ms < probe_ms {
+                        due_ms = due_ms.min(probe_ms);
+                    } else {
+                        path.probe_coordinator(context, &self.order);
+                    }
+                }
             } else {
-                path.escalate_order(context, &self.order);
+                path.escalate_order(context, &self.order, postponement_ms);
                 due_ms = due_ms.min(now_ms + MIN_ESCALATION_INTERVAL_MS.max(age_ms / 3).max(adaptive_ms));
             }
         }
@@ -278,14 +308,25 @@ impl Path {
         self.escalated_age_ms.is_some()
     }
 
+    fn can_probe(&self) -> bool {
+        self.opened_ms.is_some() && self.probe == ProbeState::Unsent && !self.is_escalated()
+    }
+
+    fn probe_coordinator(&mut self, context: &mut Context, order: &Order) {
+        self.probe = ProbeState::Sent;
+        let members = context.configuration.venues[usize::from(self.coordinator.venue)].decision_nodes;
+        let message = ToVenue::Order { order: order.clone(), age_ms: 0, is_escalated: true };
+        context.effects.outbox.send(members[self.coordinator.index], &message);
+    }
+
     /// A member closes the auction once the age is the quote timeout. So the age counts from `Opened`, before which
     /// no dealer was asked, and a repeat does not raise it: a backlog at the venue must not cut off quotes.
-    fn escalate_order(&mut self, context: &mut Context, order: &Order) {
+    fn escalate_order(&mut self, context: &mut Context, order: &Order, postponement_ms: u64) {
         if !self.is_escalated() && self.opened_ms.is_none() {
             context.venues.get_node_health(self.coordinator).record_failure(context.now_ms);
         }
         let open_time_ms = self.opened_ms.map_or(0, |opened_ms| context.now_ms - opened_ms);
-        let max_age_ms = context.market.quote_timeout_ms * ESCALATION_PERCENT / 100;
+        let max_age_ms = context.market.quote_timeout_ms * ESCALATION_PERCENT / 100 + postponement_ms;
         let age_ms =
             *self.escalated_age_ms.get_or_insert(open_time_ms.min(max_age_ms).try_into().unwrap_or(u32::MAX));
         let members = context.configuration.venues[usize::from(self.coordinator.venue)].decision_nodes;

@@ -98,6 +98,10 @@ impl Action {
 pub struct History {
     /// They happen at a fixed interval. An order's id is its index.
     pub actions: Vec<Action>,
+    /// Whether that interval is zero, so that the public feed does not show which order has traded.
+    pub is_simultaneous: bool,
+    /// How long each dealer takes to answer a request.
+    pub answer_delay_ms: u64,
     /// The amount of each deposited note of a member, unless it is [`NOTE_AMOUNT`].
     pub note_amounts: BTreeMap<&'static str, u64>,
     /// The only venue that a member trusts.

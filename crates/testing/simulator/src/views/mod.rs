@@ -152,6 +152,44 @@ fn hide_the_limit_the_rivals_and_other_trades_from_a_dealer() {
     check_views(&["dealer-0", "gateway-dealer-0"], &histories, 3, &control);
 }
 
+/// Exactly one of two simultaneous orders trades, and `dealer-0` answers the first with `price`.
+fn check_losing_dealer_views(price: Option<u64>, answer_delay_ms: u64) {
+    let create_history = |price, rival_price, other_price| {
+        let history = History::new([
+            Order(Auction::new("client-0", [("dealer-0", price), ("dealer-1", Some(rival_price))])),
+            Order(Auction::new("client-2", [("dealer-1", Some(other_price))])),
+        ]);
+        History { is_simultaneous: true, answer_delay_ms, ..history }.with_venue(&["client-0", "client-2"], 0)
+    };
+    let histories = [create_history(price, PAR, 110 * PERCENT), create_history(price, 110 * PERCENT, PAR)];
+    let control = create_history(Some(PAR - 1), PAR, 110 * PERCENT);
+    check_views(&["dealer-0", "gateway-dealer-0"], &histories, 1, &control);
+}
+
+#[test]
+fn hide_whether_a_rival_won_from_a_dealer_that_quotes() {
+    check_losing_dealer_views(Some(120 * PERCENT), 0);
+}
+
+#[test]
+fn hide_whether_a_rival_won_from_a_dealer_that_quotes_after_the_no_match_time() {
+    check_losing_dealer_views(Some(120 * PERCENT), 560);
+}
+
+#[test]
+fn hide_whether_a_rival_won_from_a_dealer_that_declines() {
+    check_losing_dealer_views(None, 0);
+}
+
+#[test]
+fn hide_the_number_of_named_dealers_from_the_winner_of_a_proven_order() {
+    let auction = Auction::new("client-0", [("dealer-0", Some(PAR)), ("dealer-1", Some(PAR + 1))]);
+    let histories =
+        [auction, create_trade("client-0", "dealer-0")].map(|auction| History::new([Order(auction)]));
+    let control = History::new([Order(create_other_trade("client-0", "dealer-0"))]);
+    check_views(&["dealer-0", "gateway-dealer-0"], &histories, 1, &control);
+}
+
 #[test]
 fn hide_other_trades_and_the_dealers_holdings_from_a_client() {
     let create_history = |other_trade, price| {

@@ -1,6 +1,10 @@
 //! Runs a history on the production cores, without faults and with constant delays, and records one party's view.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+};
 
 use vireo_crypto::{Blinding, Opening, PublicKey};
 use vireo_gateway::api::{Call, EventCursor, EventKind, EventPoll, GatewayRequest, GatewayResponse, Reply};
@@ -58,6 +62,8 @@ struct Run<'a> {
     recorder: Recorder,
     /// The number of calls of each member so far.
     call_counts: BTreeMap<&'static str, u64>,
+    /// (due time, dealer, answer), oldest first.
+    pending_answers: VecDeque<(u64, &'static str, Call)>,
 }
 
 /// Returns all that the keys named in `observers` receive, and the counts of the ledger's events.
@@ -92,11 +98,15 @@ pub fn observe_history(history: &History, observers: &[&str]) -> (View, Counters
         oracle,
         recorder,
         call_counts: BTreeMap::new(),
+        pending_answers: VecDeque::new(),
     };
     run.open_accounts();
     let closing_actions = std::iter::repeat_n(&Action::Wait, CLOSING_INTERVAL_COUNT);
     for (index, action) in history.actions.iter().chain(closing_actions).enumerate() {
         run.start_action(index, action);
+        if history.is_simultaneous && index + 1 < history.actions.len() {
+            continue;
+        }
         run.run_interval();
         run.challenge_and_query();
     }
@@ -255,7 +265,8 @@ impl Run<'_> {
 
     /// Continues the member's poll, and answers its requests for quote.
     fn handle_responses(&mut self, name: &'static str) {
-        let envelopes = self.simulation.take_messages(get_key(name));
+        let (now_ms, envelopes) =
+            (self.simulation.get_time_ms(), self.simulation.take_messages(get_key(name)));
         for (_, reply) in
             envelopes.iter().flat_map(Envelope::decode).flat_map(|GatewayResponse(replies)| replies)
         {
@@ -269,8 +280,13 @@ impl Run<'_> {
                     Some(price) => Call::Quote { member, request_id, prices: vec![price], lifetime_ms: None },
                     None => Call::Decline { member, request_id },
                 };
-                self.send_call(name, call);
+                self.pending_answers.push_back((now_ms + self.history.answer_delay_ms, name, call));
             }
+        }
+        while let Some((_, dealer, call)) =
+            self.pending_answers.pop_front_if(|(due_ms, ..)| *due_ms <= now_ms)
+        {
+            self.send_call(dealer, call);
         }
     }
 }

@@ -131,6 +131,7 @@ fn sign_the_derived_root_whatever_cash_commitments_are_proposed() {
             auctions: auctions.clone(),
             cash,
             missing_notes: Default::default(),
+            report_delays_ms: Vec::new(),
         };
         fixture.send(get_member_key(0), 1, &proposal);
         fixture.run_for(30);
@@ -238,6 +239,7 @@ fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) 
             auctions: vec![Arc::new(omit_response(&auction, "dealer-1"))],
             cash: Vec::new(),
             missing_notes: Default::default(),
+            report_delays_ms: Vec::new(),
         },
     ];
     lies.extend(

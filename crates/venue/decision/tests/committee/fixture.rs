@@ -208,6 +208,7 @@ impl Fixture {
             auctions: auctions.iter().cloned().map(Arc::new).collect(),
             cash: Vec::new(),
             missing_notes: Default::default(),
+            report_delays_ms: Vec::new(),
         };
         for member in (0..7).filter(|member| *member != coordinator) {
             self.send(get_member_key(coordinator), member, &proposal);

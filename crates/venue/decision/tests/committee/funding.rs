@@ -23,7 +23,13 @@ fn ignore_a_coordinators_unconfirmed_report_of_a_missing_note() {
     let note_ids = list_input_nullifiers(order.client, &order.inputs).chain([Nullifier([1; 32])]);
     for (batch_id, note_id) in (0..).zip(note_ids) {
         let (auctions, missing_notes) = (vec![Arc::new(auction.clone())], [(order_digest, note_id)].into());
-        let proposal = PeerMessage::Proposal { batch_id, auctions, cash: Vec::new(), missing_notes };
+        let proposal = PeerMessage::Proposal {
+            batch_id,
+            auctions,
+            cash: Vec::new(),
+            missing_notes,
+            report_delays_ms: Vec::new(),
+        };
         (1..7).for_each(|member| fixture.send(get_member_key(0), member, &proposal));
     }
 
