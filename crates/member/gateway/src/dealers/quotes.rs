@@ -9,6 +9,7 @@ use vireo_wallet::{GroupId, Need, Shortfall};
 use super::{
     Dealers,
     controls::{check_lifetime, find_broken_limit},
+    exposure::round_up_need,
 };
 use crate::{
     accounts::{AccountIndex, Holder},
@@ -159,6 +160,7 @@ impl Dealers {
                 self.release_notes(context, &other, dealer);
             }
         }
+        let needs: Vec<_> = needs.into_iter().map(round_up_need).collect();
         let allocator = context.accounts.update_allocator(dealer);
         let is_within_cap = self.exposures.add_needs(dealer, client, &needs, allocator, max_reserved_percent);
         let reservation = allocator.request(context.now_ms, Holder::Quote(digest), &needs);

@@ -154,3 +154,61 @@ fn show_no_input_note_of_the_client_in_a_request() {
         assert!(!has_bytes(encode(&input.origin)) && !has_bytes(encode(&input.commitment)));
     }
 }
+
+/// Makes a small trade while unfilled orders for `quantities` hold the dealer's `notes`.
+///
+/// Returns whether its quote waited for notes, and the indexes in `notes` of those that the trade spent.
+fn record_probe_trade(notes: &[u64], quantities: &[u64]) -> (bool, Vec<usize>) {
+    let mut fixture = Fixture::new(6);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 8]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, notes);
+    let create_dealer_order = |order_id: &str, quantity| NewOrder {
+        dealers: vec![parse_member(DEALERS[1])],
+        ..create_order(order_id, quantity, Mode::Proven)
+    };
+    for (index, &quantity) in quantities.iter().enumerate() {
+        let mut order = create_dealer_order(&index.to_string(), quantity);
+        order.lines[0].limit_price = fixture.get_bond().parse_price("1").ok();
+        fixture.submit_order(&order).unwrap();
+        fixture.run_for(40);
+    }
+    let start_ms = fixture.simulation.get_time_ms();
+    fixture.submit_order(&create_dealer_order("probe", MILLION / 1_000)).unwrap();
+    fixture.run_until(|fixture| !fixture.auctions.is_empty());
+
+    let has_waited = fixture.simulation.get_time_ms() - start_ms > 300;
+    let quote = fixture.auctions[0].1.responses.iter().find_map(|response| response.as_quote()).unwrap();
+    (
+        has_waited,
+        quote.authorization.body.inputs.iter().map(|input| input.origin.output_index.into()).collect(),
+    )
+}
+
+#[test]
+fn hide_a_change_of_a_holding_from_the_wait_for_notes() {
+    let [before, after, reduced] = [5 * MILLION, 495 * MILLION / 100, MILLION / 2]
+        .map(|note| record_probe_trade(&[5 * MILLION, note], &[6 * MILLION, 397 * MILLION / 100]).0);
+
+    assert_eq!(before, after);
+    assert_ne!(before, reduced);
+}
+
+#[test]
+fn hide_a_change_of_a_note_from_the_inputs_of_a_trade() {
+    let [before, after, halved] = [5 * MILLION, 495 * MILLION / 100, 5 * MILLION / 2].map(|note| {
+        [4 * MILLION, 497 * MILLION / 100]
+            .map(|quantity| record_probe_trade(&[10 * MILLION, note], &[quantity]).1)
+    });
+
+    assert_eq!(before, after);
+    assert_ne!(before, halved);
+}
+
+#[test]
+fn hide_whether_a_holding_just_covers_an_unfilled_order() {
+    let [before, after, doubled] = [10 * MILLION, 995 * MILLION / 100, 20 * MILLION]
+        .map(|note| record_probe_trade(&[note], &[997 * MILLION / 100]));
+
+    assert_eq!(before, after);
+    assert_ne!(before, doubled);
+}
