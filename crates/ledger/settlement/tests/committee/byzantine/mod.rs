@@ -43,13 +43,19 @@ const MIN_RESTART_COUNT: usize = 3;
 
 #[test]
 fn keep_promises_with_five_liars_while_correct_nodes_restart() {
-    check_promises(SETTLEMENT_FAULT_BOUND, &[DiskAction::Keep]);
+    check_promises(SETTLEMENT_FAULT_BOUND, Tactic::MIX, &[DiskAction::Keep]);
 }
 
 /// A node that has lost votes is the fifth fault.
 #[test]
 fn keep_promises_with_four_liars_while_a_correct_node_loses_its_disk() {
-    check_promises(SETTLEMENT_FAULT_BOUND - 1, &[DiskAction::BackUp, DiskAction::RollBack, DiskAction::Wipe]);
+    // One liar withholds in each rotation, which gives the node a view in which to lose its vote.
+    let tactics = [Tactic::Equivocate, Tactic::Equivocate, Tactic::Withhold, Tactic::Postdate];
+    check_promises(
+        SETTLEMENT_FAULT_BOUND - 1,
+        &tactics,
+        &[DiskAction::BackUp, DiskAction::RollBack, DiskAction::Wipe],
+    );
 }
 
 /// The control: one more liar than the bound makes the same equivocation succeed, and the same check report it.
@@ -68,9 +74,9 @@ fn read_seed() -> u64 {
     env::var("VIREO_SEED").map_or(1, |text| text.parse().expect("VIREO_SEED must be an unsigned integer"))
 }
 
-fn check_promises(liar_count: usize, disk_actions: &'static [DiskAction]) {
+fn check_promises(liar_count: usize, tactics: &[Tactic], disk_actions: &'static [DiskAction]) {
     let workload = Workload::create();
-    let mut run = Run::start(&workload, Schedule::new(read_seed(), liar_count, Tactic::MIX), disk_actions);
+    let mut run = Run::start(&workload, Schedule::new(read_seed(), liar_count, tactics), disk_actions);
     run.poll_until(|run| {
         workload.deposits.iter().for_each(|deposit| _ = run.submit_to_correct_nodes(deposit));
         run.history.count_nullifiers(Stage::Consumed) == workload.deposits.len()

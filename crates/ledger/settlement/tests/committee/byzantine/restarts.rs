@@ -46,14 +46,15 @@ impl Restarts {
         let candidates = &schedule.correct_nodes[1..];
         let index = candidates[self.count / self.actions.len() % candidates.len()];
         let voted_view = transcript.lock().find_last_voted_view(index);
-        if voted_view == 0
-            || schedule.plan_view(voted_view).tactic != Tactic::Withhold
-            || !self.has_rejoined(transcript)
-        {
+        let (plan, action) = (schedule.plan_view(voted_view), self.actions[self.count % self.actions.len()]);
+        // Only a lying leader can offer a second block to a node that has lost its vote for the first.
+        let is_due = plan.tactic == Tactic::Withhold
+            && (plan.lying_leader.is_some() || matches!(action, DiskAction::Keep | DiskAction::BackUp));
+        if voted_view == 0 || !is_due || !self.has_rejoined(transcript) {
             return;
         }
         network.stop_nodes(index..index + 1);
-        match self.actions[self.count % self.actions.len()] {
+        match action {
             DiskAction::Keep => {}
             DiskAction::BackUp => network.back_up_disk(index),
             DiskAction::RollBack => network.roll_back_disk(index),
