@@ -43,7 +43,8 @@ const MIN_RESTART_COUNT: usize = 3;
 
 #[test]
 fn keep_promises_with_five_liars_while_correct_nodes_restart() {
-    check_promises(SETTLEMENT_FAULT_BOUND, Tactic::MIX, &[DiskAction::Keep]);
+    let schedule = Schedule::new(read_seed().unwrap_or(1), SETTLEMENT_FAULT_BOUND, Tactic::MIX);
+    check_promises(schedule, &[DiskAction::Keep]);
 }
 
 /// A node that has lost votes is the fifth fault.
@@ -51,18 +52,15 @@ fn keep_promises_with_five_liars_while_correct_nodes_restart() {
 fn keep_promises_with_four_liars_while_a_correct_node_loses_its_disk() {
     // One liar withholds in each rotation, which gives the node a view in which to lose its vote.
     let tactics = [Tactic::Equivocate, Tactic::Equivocate, Tactic::Withhold, Tactic::Postdate];
-    check_promises(
-        SETTLEMENT_FAULT_BOUND - 1,
-        &tactics,
-        &[DiskAction::BackUp, DiskAction::RollBack, DiskAction::Wipe],
-    );
+    let schedule = Schedule::new(read_seed().unwrap_or(2), SETTLEMENT_FAULT_BOUND - 1, &tactics);
+    check_promises(schedule, &[DiskAction::BackUp, DiskAction::RollBack, DiskAction::Wipe]);
 }
 
 /// The control: one more liar than the bound makes the same equivocation succeed, and the same check report it.
 #[test]
 #[should_panic(expected = "correct nodes have signed two headers")]
 fn detect_the_fork_that_six_liars_cause() {
-    let schedule = Schedule::new(read_seed(), SETTLEMENT_FAULT_BOUND + 1, &[Tactic::Equivocate]);
+    let schedule = Schedule::new(read_seed().unwrap_or(2), SETTLEMENT_FAULT_BOUND + 1, &[Tactic::Equivocate]);
     let mut run = Run::start(&Workload::create(), schedule, &[]);
     run.network.retry_until(|_| {
         run.transcript.lock().check_safety();
@@ -70,13 +68,13 @@ fn detect_the_fork_that_six_liars_cause() {
     });
 }
 
-fn read_seed() -> u64 {
-    env::var("VIREO_SEED").map_or(1, |text| text.parse().expect("VIREO_SEED must be an unsigned integer"))
+fn read_seed() -> Option<u64> {
+    env::var("VIREO_SEED").ok().map(|text| text.parse().expect("VIREO_SEED must be an unsigned integer"))
 }
 
-fn check_promises(liar_count: usize, tactics: &[Tactic], disk_actions: &'static [DiskAction]) {
+fn check_promises(schedule: Schedule, disk_actions: &'static [DiskAction]) {
     let workload = Workload::create();
-    let mut run = Run::start(&workload, Schedule::new(read_seed(), liar_count, tactics), disk_actions);
+    let mut run = Run::start(&workload, schedule, disk_actions);
     run.poll_until(|run| {
         workload.deposits.iter().for_each(|deposit| _ = run.submit_to_correct_nodes(deposit));
         run.history.count_nullifiers(Stage::Consumed) == workload.deposits.len()
@@ -92,7 +90,7 @@ fn check_promises(liar_count: usize, tactics: &[Tactic], disk_actions: &'static 
         let is_complete = run.restarts.count >= MIN_RESTART_COUNT
             && workload.disputes.iter().all(|dispute| run.history.is_final(dispute.claim));
         // A restart that keeps the disk is no fault for safety, but it is one for the inclusion of a dispute.
-        if !is_complete && (liar_count < SETTLEMENT_FAULT_BOUND || !has_open_dispute) {
+        if !is_complete && (run.schedule.liars.len() < SETTLEMENT_FAULT_BOUND || !has_open_dispute) {
             run.restarts.restart_if_due(&mut run.network, &run.schedule, &run.transcript);
         }
         is_complete && run.restarts.has_rejoined(&run.transcript)
