@@ -1,4 +1,5 @@
-//! The archive of match notices, from which a client shows a trade's losing quotes to a third party.
+//! The archive of match notices, from which a client shows a trade's losing quotes to a third party, and a restarted
+//! gateway defends its claims.
 //!
 //! Notices are stored unverified, at most one from each node that an attempt names, so a faulty node can neither
 //! displace a correct one nor fill the disk. Nobody else keeps the notices, so they are deleted only if
@@ -7,9 +8,9 @@
 use std::{
     collections::{HashMap, VecDeque},
     ops::RangeInclusive,
-    path::Path,
-    sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
-    thread,
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc::{self, Receiver, RecvTimeoutError, SyncSender}},
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
@@ -19,7 +20,7 @@ use vireo_protocol::{
     DecisionCertificate, ProvedDecision, TradeEffects, VenueId, limits::DECISION_QUORUM, wire::encode,
 };
 use vireo_prover::{NoticeKey, is_notice_within_limits, open_notice};
-use vireo_runtime::{Log, LogError, LogOptions, LogPosition, LogReader};
+use vireo_runtime::{Log, LogError, LogOptions, LogPosition, LogReader, find_tail_position};
 
 use crate::venues::DecisionNode;
 
@@ -38,25 +39,44 @@ const MAX_QUEUED_ENTRIES: usize = 4_096;
 /// Each entry reaches the operating system at once, and the disk within this time.
 const SYNC_DELAY: Duration = Duration::from_secs(1);
 
+/// The ledger time at which an entry was recorded, which is its retention key, and its encoding.
+type Entry = (u64, Vec<u8>);
+
 /// The default records nothing.
 #[derive(Default)]
 pub(crate) struct AuctionRecorder {
-    entries: Option<SyncSender<Vec<u8>>>,
+    pub directory: Option<PathBuf>,
+    entries: Option<SyncSender<Entry>>,
+    writer: Option<JoinHandle<()>>,
     /// By order digest: each venue of the attempt, with a bit for each member that has sent a notice.
     senders: HashMap<Digest, Vec<(VenueId, u8)>>,
     attempts: VecDeque<Digest>,
 }
 
+/// Waits for the queued entries, so that the archive can be opened again.
+impl Drop for AuctionRecorder {
+    fn drop(&mut self) {
+        self.entries = None;
+        _ = self.writer.take().map(JoinHandle::join);
+    }
+}
+
 impl AuctionRecorder {
     /// Opens the archive, and starts the thread that appends to it.
     pub fn start(data_directory: &Path, byte_budget: Option<u64>) -> anyhow::Result<Self> {
-        let archive = Archive::open(&data_directory.join(AUCTION_DIRECTORY), byte_budget)?;
+        let directory = data_directory.join(AUCTION_DIRECTORY);
+        let archive = Archive::open(&directory, byte_budget)?;
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
         // A panic ends the process, as does any other storage error.
         let append_entries =
             move || archive.append_entries(&receiver).expect("the auction archive has failed");
-        thread::Builder::new().name("auctions".into()).spawn(append_entries)?;
-        Ok(Self { entries: Some(sender), ..Self::default() })
+        Ok(Self {
+            directory: Some(directory),
+            entries: Some(sender),
+            writer: Some(thread::Builder::new().name("auctions".into()).spawn(append_entries)?),
+            senders: HashMap::new(),
+            attempts: VecDeque::new(),
+        })
     }
 
     pub fn expect_notices(&mut self, order_digest: Digest, venues: &[VenueId]) {
@@ -72,14 +92,14 @@ impl AuctionRecorder {
 
     pub fn record_notices(
         &mut self,
+        ledger_time_ms: u64,
         sender: DecisionNode,
         certificate: &DecisionCertificate,
         notices: &[SealedNotice],
     ) {
-        let Some(entries) = self.entries.as_ref().filter(|_| certificate.signatures.len() == DECISION_QUORUM)
-        else {
+        if certificate.signatures.len() != DECISION_QUORUM {
             return;
-        };
+        }
         let is_first_from_sender = |notice: &&SealedNotice| {
             let mut venues = self.senders.get_mut(&notice.order_digest).into_iter().flatten();
             venues.find(|(venue, _)| *venue == sender.venue).is_some_and(|(_, members)| {
@@ -92,9 +112,20 @@ impl AuctionRecorder {
             .filter(|notice| is_notice_within_limits(notice))
             .filter(is_first_from_sender)
             .collect();
-        if !notices.is_empty() {
+        self.queue_entry(ledger_time_ms, certificate, &notices);
+    }
+
+    /// Records the verified notice of a hosted client's claim, if an earlier process signed its attempt.
+    pub fn record_claim_notice(&self, ledger_time_ms: u64, certificate: &DecisionCertificate, notice: &SealedNotice) {
+        if !self.senders.contains_key(&notice.order_digest) {
+            self.queue_entry(ledger_time_ms, certificate, &[notice]);
+        }
+    }
+
+    fn queue_entry(&self, ledger_time_ms: u64, certificate: &DecisionCertificate, notices: &[&SealedNotice]) {
+        if let Some(entries) = self.entries.as_ref().filter(|_| !notices.is_empty()) {
             entries
-                .send(encode(&(ARCHIVE_VERSION, certificate, &notices)))
+                .send((ledger_time_ms, encode(&(ARCHIVE_VERSION, certificate, notices))))
                 .expect("the auction archive has failed");
         }
     }
@@ -119,12 +150,12 @@ impl Archive {
         })
     }
 
-    fn append_entries(mut self, entries: &Receiver<Vec<u8>>) -> Result<(), LogError> {
+    fn append_entries(mut self, entries: &Receiver<Entry>) -> Result<(), LogError> {
         while let Ok(first_entry) = entries.recv() {
             let (mut next_entry, sync_at) =
                 (Ok::<_, RecvTimeoutError>(first_entry), Instant::now() + SYNC_DELAY);
-            while let Ok(entry) = next_entry {
-                self.log.append(&entry, 0)?;
+            while let Ok((ledger_time_ms, entry)) = next_entry {
+                self.log.append(&entry, ledger_time_ms)?;
                 self.log.flush()?;
                 let Some(timeout) = sync_at.checked_duration_since(Instant::now()) else { break };
                 next_entry = entries.recv_timeout(timeout);
@@ -136,6 +167,42 @@ impl Archive {
         }
         Ok(())
     }
+}
+
+/// Returns the start of the newest full segment that begins before `ledger_time_ms`, or `None` for the whole archive.
+fn find_start_position(directory: &Path, ledger_time_ms: u64) -> Result<Option<LogPosition>, LogError> {
+    let Some(tail) = find_tail_position(directory)? else { return Ok(None) };
+    for segment_index in (1..=tail.segment_index).rev() {
+        let (position, mut first_entry) = (Some(LogPosition { segment_index, offset: 0 }), None);
+        // `Err(None)` ends the scan.
+        let result = LogReader::default().scan_from(directory, position, |entry| {
+            first_entry = Some(entry);
+            Err(None::<LogError>)
+        });
+        if let Err(Some(error)) = result {
+            return Err(error);
+        }
+        if first_entry.is_none_or(|entry| entry.retention_key < ledger_time_ms || entry.position.segment_index > segment_index) {
+            return Ok(position);
+        }
+    }
+    Ok(None)
+}
+
+/// Visits at least the notices that were recorded from `min_ledger_time_ms` on. They are not verified.
+pub(crate) fn scan_recent_notices(
+    directory: &Path,
+    min_ledger_time_ms: u64,
+    mut visit_notice: impl FnMut(&Arc<DecisionCertificate>, SealedNotice),
+) -> Result<(), LogError> {
+    LogReader::default().scan_from(directory, find_start_position(directory, min_ledger_time_ms)?, |entry| {
+        if let Ok((ARCHIVE_VERSION, certificate, notices)) =
+            borsh::from_slice::<(u32, Arc<DecisionCertificate>, Vec<SealedNotice>)>(&entry.bytes)
+        {
+            notices.into_iter().for_each(|notice| visit_notice(&certificate, notice));
+        }
+        Ok(())
+    })
 }
 
 /// Returns the unverified notices of `trades` from the archive of a running or stopped gateway, or from a copy.
@@ -219,11 +286,12 @@ mod tests {
             ),
         };
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
-        let mut recorder = AuctionRecorder { entries: Some(sender), ..AuctionRecorder::default() };
+        let mut recorder = AuctionRecorder::default();
+        recorder.entries = Some(sender);
         recorder.expect_notices(Digest([1; 32]), &[0]);
         for (venue, index) in [(0, 6), (0, 6), (1, 2), (0, 3)] {
             let notices = [1, 1, 2].map(create_notice);
-            recorder.record_notices(DecisionNode { venue, index }, &decision.certificate, &notices);
+            recorder.record_notices(0, DecisionNode { venue, index }, &decision.certificate, &notices);
         }
         drop(recorder);
 
@@ -244,6 +312,19 @@ mod tests {
     }
 
     #[test]
+    fn start_a_scan_at_the_segment_that_holds_a_ledger_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = LogOptions { segment_bytes: 1_500, ..LogOptions::default() };
+        let mut log = Log::open_with(directory.path(), options, |_| Ok::<_, LogError>(())).unwrap();
+        (0..12).for_each(|ledger_time_ms| _ = log.append(&[0; 1_000], ledger_time_ms).unwrap());
+        log.sync().unwrap();
+
+        let find_index = |time_ms| find_start_position(directory.path(), time_ms).unwrap().map(|position| position.segment_index);
+
+        assert_eq!([0, 4, 5, 99].map(find_index), [None, Some(1), Some(2), Some(4)]);
+    }
+
+    #[test]
     fn delete_no_segment_without_a_budget() {
         let (directory, segment_count) = (tempfile::tempdir().unwrap(), SEGMENT_COUNT as usize + 2);
         let options = LogOptions { segment_bytes: 32, ..LogOptions::default() };
@@ -251,7 +332,7 @@ mod tests {
         (0..segment_count).for_each(|_| _ = log.append(&[0], 0).unwrap());
         log.sync().unwrap();
         let (sender, receiver) = mpsc::channel();
-        sender.send(vec![1]).unwrap();
+        sender.send((0, vec![1])).unwrap();
         drop((log, sender));
 
         Archive::open(directory.path(), None).unwrap().append_entries(&receiver).unwrap();
@@ -264,7 +345,7 @@ mod tests {
         let (directory, byte_budget) = (tempfile::tempdir().unwrap(), 4 * SEGMENT_BYTES.start());
         for bytes in [0..10, 10..12] {
             let (sender, receiver) = mpsc::channel();
-            bytes.for_each(|byte| sender.send(vec![byte; *SEGMENT_BYTES.start() as usize]).unwrap());
+            bytes.for_each(|byte| sender.send((0, vec![byte; *SEGMENT_BYTES.start() as usize])).unwrap());
             drop(sender);
             Archive::open(directory.path(), Some(byte_budget)).unwrap().append_entries(&receiver).unwrap();
         }

@@ -72,6 +72,7 @@ pub(crate) enum Completed {
     RevocationProved(Result<Payment, PaymentError>),
     /// A certified decision backs these claims.
     Verified(Vec<(Nullifier, crate::watcher::Notice)>),
+    ArchiveSearched(Vec<(Nullifier, crate::watcher::Notice)>),
     Defended(Option<vireo_protocol::EvidenceBatch>),
 }
 

@@ -26,7 +26,7 @@ use crate::{
     orders::{Lifetime, Orders},
     payments::PaymentIndex,
     trades::PendingTrade,
-    watcher::{Claim, Watcher},
+    watcher::{Claim, NoticeLookup, Watcher},
 };
 
 const LOG_VERSION: u32 = 4;
@@ -105,6 +105,7 @@ struct Checkpoint {
     failures: FailureLog,
     orders: Vec<StoredOrder>,
     claims: Vec<(Nullifier, Claim)>,
+    own_claims: Vec<(Nullifier, NoticeLookup)>,
 }
 
 /// Collects the changes of one burst of inputs into one entry and one sync.
@@ -202,6 +203,7 @@ fn start_checkpoint(context: &mut Context, orders: &Orders, watcher: &Watcher) {
         failures: context.failures.clone(),
         orders: orders.list_stored_orders().into_iter().cloned().collect(),
         claims: watcher.list_claims(),
+        own_claims: watcher.own_claims.list_lookups(),
     };
     let log = &mut context.log;
     (log.generation, log.change_count, log.is_encoding) = (log.generation + 1, 0, true);
@@ -363,4 +365,5 @@ fn restore_checkpoint(
     context.failures = checkpoint.failures;
     checkpoint.orders.into_iter().for_each(|order| orders.restore_order(context, order));
     checkpoint.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));
+    watcher.own_claims.restore_claims(context, checkpoint.own_claims);
 }

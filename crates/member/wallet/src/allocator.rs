@@ -130,6 +130,28 @@ impl<H: Copy + Ord> Allocator<H> {
         Ok(())
     }
 
+    /// Reserves exactly `inputs` for `holder`, if they are free and cover `needs`. Returns whether it has.
+    pub fn restore_reservation(&mut self, holder: H, needs: &[Need], inputs: &[GroupId]) -> bool {
+        self.release(holder);
+        let find_part = |need: &Need| {
+            let pool = self.pools.get(&need.asset)?;
+            let groups: Vec<_> = inputs.iter().copied().filter(|group| pool.notes.is_free(group)).collect();
+            let amount = pool.cap_amount(need.amount).max(need.minimum).max(1);
+            (pool.notes.sum_amounts(&groups) >= amount.into()).then_some((*need, groups))
+        };
+        let Some(parts) = needs.iter().map(find_part).collect() else { return false };
+        let reservation = Reservation { ticket: self.next_ticket, parts, is_matched: false, has_won: false };
+        if reservation.list_inputs().len() != inputs.len() {
+            return false;
+        }
+        self.next_ticket += 1;
+        for (need, groups) in &reservation.parts {
+            self.update_pool(need.asset, |pool| pool.notes.hold(groups, HELD_WEIGHT));
+        }
+        self.reservations.insert(holder, reservation);
+        true
+    }
+
     pub fn is_waiting(&self, holder: H) -> bool {
         let reservation = self.reservations.get(&holder);
         reservation.is_some_and(|reservation| reservation.parts.iter().any(|(_, inputs)| inputs.is_empty()))

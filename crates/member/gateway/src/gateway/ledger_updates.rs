@@ -15,7 +15,7 @@ use crate::{
     api::EventKind,
     payments::create_payment_update,
     trades::{PendingTrade, create_trade_status, record_trade, report_pending_trades, update_trade_status},
-    watcher::Claim,
+    watcher::{Claim, NoticeLookup},
 };
 
 /// A slice takes about as long as a sync, and holds a whole block's updates for all but the busiest gateways.
@@ -118,7 +118,7 @@ impl GatewayCore {
         if let Some(status) = create_trade_status(&context.market, own_key, receipt, opened) {
             if let (Event::ClaimAccepted { effects, .. }, Party::Client) = (receipt.get_event(), status.party)
             {
-                watcher.own_claims.insert_claim(&context.market, effects, &status);
+                watcher.own_claims.insert_claim(context, NoticeLookup::from_effects(effects), &status);
             }
             let order = match status.party {
                 Party::Client => orders.handle_trade(context, &status, receipt),
@@ -148,7 +148,7 @@ impl GatewayCore {
                 match *receipt.get_event() {
                     Event::ClaimChallenged { response_deadline_ms, .. } => watcher
                         .own_claims
-                        .schedule_defence(context, reference.nullifier, response_deadline_ms),
+                        .schedule_defence(reference.nullifier, response_deadline_ms),
                     _ => watcher.own_claims.remove_claim(&reference.nullifier),
                 }
                 if let Some(mut trade) =

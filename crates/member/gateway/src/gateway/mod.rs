@@ -109,7 +109,7 @@ impl GatewayCore {
     }
 
     /// Keeps the auctions of hosted clients from now on, in an archive under `data_directory`.
-    pub(crate) fn with_auction_archive(
+    pub fn with_auction_archive(
         mut self,
         data_directory: &Path,
         byte_budget: Option<u64>,
@@ -181,7 +181,8 @@ impl GatewayCore {
                 }
             }
             ToMember::Matched { certificate, notices } => {
-                context.auctions.record_notices(sender, &certificate, &notices);
+                let ledger_time_ms = context.estimate_ledger_time_ms();
+                context.auctions.record_notices(ledger_time_ms, sender, &certificate, &notices);
                 let certificate = Arc::new(certificate);
                 for notice in notices {
                     orders.handle_match(context, sender, &notice);
@@ -258,6 +259,7 @@ impl GatewayCore {
                 tracing::error!(%error, "an attempt cannot be revoked")
             }
             Completed::Verified(claims) => watcher.finish_check(context, claims),
+            Completed::ArchiveSearched(claims) => watcher.finish_search(context, claims),
             Completed::Defended(batch) => {
                 if let Some(batch) = batch {
                     tracing::warn!(

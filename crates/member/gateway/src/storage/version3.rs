@@ -109,7 +109,7 @@ impl From<Checkpoint> for super::Checkpoint {
             old_trades: Default::default(),
             failures,
             orders: checkpoint.orders.into_iter().map(Into::into).collect(),
-            claims: checkpoint.claims,
+            claims: checkpoint.claims, own_claims: Vec::new(),
         }
     }
 }

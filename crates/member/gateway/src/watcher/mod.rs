@@ -26,7 +26,7 @@ use vireo_protocol::{
 use vireo_prover::is_notice_within_limits;
 use vireo_runtime::Priority;
 
-pub(crate) use self::notices::Notice;
+pub(crate) use self::{defence::NoticeLookup, notices::Notice};
 use self::{
     defence::OwnClaims,
     notices::{EarlyNotices, verify_notices},
@@ -219,9 +219,12 @@ impl Watcher {
         self.next_check_ms
     }
 
-    /// Ends a check: each claim that is still unbacked is fetched from its venue, and challenged if that is due.
-    pub fn finish_check(&mut self, context: &mut Context, verified: Vec<(Nullifier, Notice)>) {
-        self.is_verifying = false;
+    pub fn finish_search(&mut self, context: &mut Context, verified: Vec<(Nullifier, Notice)>) {
+        self.own_claims.finish_search();
+        self.record_backed_claims(context, verified);
+    }
+
+    fn record_backed_claims(&mut self, context: &mut Context, verified: Vec<(Nullifier, Notice)>) {
         let mut backed_claims = Vec::new();
         for (nullifier, notice) in verified {
             backed_claims.extend(self.claims.contains_key(&nullifier).then_some(nullifier));
@@ -232,12 +235,24 @@ impl Watcher {
             context.log.append_change(LogRecord::ClaimsBacked(backed_claims));
             context.log.request_sync();
         }
+    }
+
+    /// Ends a check: each claim that is still unbacked is fetched from its venue, and challenged if that is due.
+    pub fn finish_check(&mut self, context: &mut Context, verified: Vec<(Nullifier, Notice)>) {
+        self.is_verifying = false;
         let (ledger_time_ms, window_ms) =
             (context.estimate_ledger_time_ms(), context.configuration.parameters.challenge_window_ms);
+        for (_, notice) in verified.iter().filter(|(nullifier, _)| self.own_claims.contains_claim(nullifier)) {
+            context.auctions.record_claim_notice(ledger_time_ms, &notice.certificate, &notice.sealed);
+        }
+        self.record_backed_claims(context, verified);
         let mut unbacked: Vec<_> =
             self.claims.iter_mut().filter(|(_, watched)| watched.initial_remaining_ms.is_some()).collect();
         let mut challenges = Vec::new();
         for (nullifier, watched) in &mut unbacked {
+            if watched.fetch_count > 0 {
+                self.own_claims.request_search(nullifier);
+            }
             if watched.is_challenge_due(ledger_time_ms, window_ms) {
                 challenges.extend(
                     watched.challenge_age.is_multiple_of(CHALLENGE_REPEAT_CHECKS).then_some(**nullifier),

@@ -166,10 +166,19 @@ fn create_unfunded_order(index: usize) -> NewOrder {
     order
 }
 
-/// Returns once order "a" has a pending trade, and the client's gateway has synced part of its first checkpoint.
-fn run_until_checkpoint_starts() -> Fixture {
+fn start_checkpoint(fixture: &mut Fixture) {
     // Each unfunded order logs two changes, so these force a checkpoint.
     const UNFUNDED_ORDER_COUNT: usize = 10_100;
+    (0..UNFUNDED_ORDER_COUNT).for_each(|index| _ = fixture.start_order(&create_unfunded_order(index)));
+}
+
+pub fn write_checkpoint(fixture: &mut Fixture) {
+    start_checkpoint(fixture);
+    fixture.run_until(|fixture| has_log_entry(&fixture.simulation, LAST_CHECKPOINT_PART));
+}
+
+/// Returns once order "a" has a pending trade, and the client's gateway has synced part of its first checkpoint.
+fn run_until_checkpoint_starts() -> Fixture {
     let mut fixture = Fixture::new_funded(7);
     fixture.run_for(10_000);
     fixture.submit_order(&create_order("a", MILLION, Mode::Optimistic)).unwrap();
@@ -177,7 +186,7 @@ fn run_until_checkpoint_starts() -> Fixture {
     fixture.simulation.conditions.message_delay_ms = 1..=1;
     // Longer than a step of the fixture, which then observes each part.
     fixture.simulation.conditions.sync_delay_ms = 10..=10;
-    (0..UNFUNDED_ORDER_COUNT).for_each(|index| _ = fixture.start_order(&create_unfunded_order(index)));
+    start_checkpoint(&mut fixture);
     fixture.run_until(|fixture| has_log_entry(&fixture.simulation, CHECKPOINT_PART));
     assert!(!has_log_entry(&fixture.simulation, LAST_CHECKPOINT_PART));
     fixture

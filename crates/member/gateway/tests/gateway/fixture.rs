@@ -1,7 +1,9 @@
 //! A simulated network of one client and two dealers, driven through the member API.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
+    rc::Rc,
     sync::Arc,
 };
 
@@ -100,6 +102,7 @@ pub struct Fixture {
     replies: BTreeMap<u64, Result<Reply, ApiError>>,
     next_call_id: u64,
     certified_roots: BTreeSet<Digest>,
+    archive_directory: Rc<OnceCell<tempfile::TempDir>>,
 }
 
 impl Fixture {
@@ -172,7 +175,9 @@ impl Fixture {
                 &startup.seed,
             )
         });
+        let archive_directory = Rc::new(OnceCell::<tempfile::TempDir>::new());
         let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(|member| {
+            let archive_directory = archive_directory.clone();
             let (configuration, market) = (network.configuration.clone(), network.market.clone());
             simulation.add_node(get_gateway(member), move |startup| {
                 let host =
@@ -182,7 +187,10 @@ impl Fixture {
                     (MembersFile::new(names.map(host).collect(), vec![api_key]), startup.seed.clone());
                 let node = startup
                     .into_context(derive_test_secret(&format!("gateway-{member}")), configuration.clone());
-                let core = GatewayCore::new(node, market.clone(), file.clone()).unwrap();
+                let mut core = GatewayCore::new(node, market.clone(), file.clone()).unwrap();
+                if let Some(directory) = archive_directory.get().filter(|_| member == CLIENT) {
+                    core = core.with_auction_archive(directory.path(), None).unwrap();
+                }
                 MarketFollower::new(core, market.clone(), NoStore, get_gateway(member), &seed).with_observer(
                     move |core, now_ms, market| core.add_members(now_ms, market, file.clone()).unwrap(),
                 )
@@ -208,6 +216,7 @@ impl Fixture {
             replies: BTreeMap::new(),
             next_call_id: 0,
             certified_roots: BTreeSet::new(),
+            archive_directory,
         };
         for member in [CLIENT, DEALERS[0], DEALERS[1]] {
             fixture.poll_events(member, None);
@@ -218,6 +227,13 @@ impl Fixture {
     /// Returns a network in which the client can buy ten million of the bond from either dealer.
     pub fn new_funded(seed: u64) -> Self {
         Self::new(seed).fund_members()
+    }
+
+    /// Restarts the client's gateway with an auction archive, which is in real files.
+    pub fn with_auction_archive(mut self) -> Self {
+        self.archive_directory.set(tempfile::tempdir().unwrap()).unwrap();
+        self.simulation.restart_node(get_gateway(CLIENT));
+        self
     }
 
     pub fn fund_members(mut self) -> Self {

@@ -1,6 +1,8 @@
-//! A long order survives restarts of its gateway, and a renewed lease lets no disk trade a finally failed order.
+//! An order survives restarts of its own and its dealers' gateways, and a renewed lease lets no disk trade a finally failed order.
 
 use vireo_gateway::api::*;
+use vireo_protocol::{Event, Mode, Refusal};
+use vireo_prover::testing::BOND_ID;
 
 use crate::{deadlines::create_long_order, fixture::*};
 
@@ -90,5 +92,71 @@ fn trade_no_finally_failed_order_from_a_disk_that_renewed_its_lease_after_a_rest
         fixture.events.clear();
 
         assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Expired, 0));
+    }
+}
+
+#[test]
+fn give_no_other_order_the_notes_of_an_attempt_from_before_a_restart() {
+    const ORDER_COUNT: usize = 6;
+    let mut fixture = Fixture::with_instruction_nodes(5);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 40]);
+    DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &[MILLION; 40]));
+    for round in 0..3 {
+        let order_ids = Vec::from_iter((0..ORDER_COUNT).map(|index| format!("order-{round}-{index}")));
+        let provers = fixture.instruction_nodes.clone();
+        provers.iter().for_each(|prover| fixture.simulation.pause_node(*prover));
+        // Half of the orders have a match in flight at the restart, and the others have no quote.
+        let prices = fixture.prices.clone();
+        for half in order_ids.chunks(ORDER_COUNT / 2) {
+            for order_id in half {
+                fixture.submit_order(&create_order(order_id, MILLION, Mode::Proven)).unwrap();
+            }
+            fixture.run_for(200);
+            fixture.prices.clear();
+        }
+        fixture.prices = prices;
+
+        restart_gateway(&mut fixture, 0);
+        fixture.run_for(1_500);
+        provers.iter().for_each(|prover| fixture.simulation.resume_node(*prover));
+
+        order_ids.iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
+    }
+
+    let is_client_refusal = |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::InputSpent, .. });
+    assert_eq!(fixture.count_events(is_client_refusal), 0);
+}
+
+/// Submits order "b", which only `DEALERS[1]` can fill, `delay_ms` after that dealer's gateway has crashed.
+fn submit_order_during_dealer_outage(delay_ms: u64) -> Fixture {
+    let mut fixture = Fixture::new_funded(6);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    fixture.simulation.crash_node(get_gateway(DEALERS[1]));
+    fixture.run_for(delay_ms);
+    let mut order = create_long_order("b");
+    order.lines[0].limit_price = Some(fixture.get_bond().parse_price("99.6").unwrap());
+    fixture.submit_order(&order).unwrap();
+    fixture
+}
+
+#[test]
+fn repeat_an_auction_that_timed_out_while_its_dealers_gateway_restarted() {
+    let mut fixture = submit_order_during_dealer_outage(0);
+    fixture.run_for(2_500);
+
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+
+    fixture.wait_for_settlement("b", DEALERS[1]);
+}
+
+#[test]
+fn report_a_quote_timeout_if_a_dealers_gateway_stays_down() {
+    for (delay_ms, expected_attempt_count) in [(0, 9), (11_000, 1)] {
+        let mut fixture = submit_order_during_dealer_outage(delay_ms);
+
+        assert_eq!(fixture.wait_for_failure("b"), Failure::QuoteTimeout);
+        let is_request = |event: &&MemberEvent| matches!(&event.kind, EventKind::Request(request) if request.reference == "b");
+        assert_eq!(fixture.events.iter().filter(is_request).count(), expected_attempt_count);
     }
 }

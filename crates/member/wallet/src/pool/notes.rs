@@ -62,6 +62,10 @@ impl NoteSet {
         groups.iter().all(|group| self.slots.contains_key(group))
     }
 
+    pub fn is_free(&self, group: &GroupId) -> bool {
+        self.slots.get(group).is_some_and(|slot| slot.contention == 0)
+    }
+
     pub fn sum_amounts(&self, groups: &[GroupId]) -> u128 {
         groups.iter().filter_map(|group| self.slots.get(group)).map(|slot| u128::from(slot.amount)).sum()
     }
