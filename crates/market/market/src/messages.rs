@@ -121,6 +121,8 @@ pub enum OrderRefusal {
     QuoteExpired {
         dealer: PublicKey,
     },
+    /// Precedes a timeout if the gateway of a dealer without a response has recently disconnected.
+    DealerDisconnected,
 }
 
 /// From a decision node to a gateway.

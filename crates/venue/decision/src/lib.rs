@@ -28,6 +28,7 @@ mod metrics;
 mod node;
 mod note_reads;
 mod notices;
+mod outages;
 pub mod peer;
 mod quotas;
 mod signer;

@@ -25,6 +25,7 @@ use crate::{
     losses::Losses,
     metrics::{self, Metrics},
     note_reads::NoteReads,
+    outages::GatewayOutages,
     peer::{MAX_AUCTIONS_PER_BATCH, MissingNotes, PeerMessage},
     quotas::{WorkQuotas, estimate_gateway_cost, estimate_peer_cost},
     signer::Signer,
@@ -55,6 +56,7 @@ pub struct DecisionCore {
     pub(crate) signer: Signer,
     pub(crate) funding: FundingChecks,
     pub(crate) losses: Losses,
+    pub(crate) outages: GatewayOutages,
     pub(crate) quotas: WorkQuotas,
     pub(crate) disputes: Disputes,
     pub(crate) drop_copy: DropCopy,
@@ -84,6 +86,7 @@ impl DecisionCore {
             coordinator: Coordinator::new(&committee, &mut rng),
             signer: Signer::default(),
             losses: Losses::default(),
+            outages: GatewayOutages::default(),
             quotas: WorkQuotas::default(),
             disputes: Disputes::new(&committee, seed),
             drop_copy: DropCopy::default(),
@@ -261,10 +264,13 @@ impl Core for DecisionCore {
         let now_ms = self.clock.advance_to(now_ms);
         match input {
             Input::Message(envelope) => self.handle_envelope(now_ms, &envelope, effects),
-            Input::Connected(_) => {}
+            Input::Connected(peer) => self.outages.handle_connect(peer),
             Input::Disconnected(peer) => match self.committee.find_peer(&peer) {
                 Some(member) => self.coordinator.handle_disconnect(now_ms, member),
-                None => self.disputes.handle_disconnect(now_ms, &peer),
+                None => {
+self.outages.handle_disconnect(now_ms, &self.committee.market, peer);
+self.disputes.handle_disconnect(now_ms, &peer)
+}
             },
             Input::Completed(Completion(completion)) => self.handle_completion(now_ms, completion, effects),
         }

@@ -7,7 +7,7 @@ use std::{
 
 use vireo_crypto::{Commitment, Digest};
 use vireo_market::{
-    Auction, VerificationError,
+    Auction, Unmatched, VerificationError,
     messages::{NO_MATCH_MARGIN_MS, ToMember},
 };
 use vireo_protocol::{
@@ -287,6 +287,9 @@ impl DecisionCore {
         let mut matched_auctions = Vec::with_capacity(trades.len());
         for &VerifiedAuction { order_digest, ref auction, ref outcome, .. } in &auctions {
             self.postpone_takeover(&order_digest);
+            if matches!(outcome, Err(Unmatched::Timeout)) {
+                self.report_dealer_outage(now_ms, order_digest, effects);
+            }
             match outcome.clone() {
                 Err(no_match_reason) => self.send_to_client(
                     &order_digest,

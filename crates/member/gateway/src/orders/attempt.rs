@@ -35,6 +35,8 @@ const MIN_MATCH_INTERVAL_MS: u64 = 1_500;
 const MAX_LEDGER_TIMEOUT_MS: u64 = 4_000;
 const MAX_MATCH_INTERVAL_MS: u64 = 5_000;
 const MAX_BUSY_DELAY_MS: u64 = 1_000;
+/// Only this many attempts are repeated for a dealer's outage, since one member's report of it may be false.
+const MAX_OUTAGE_RETRIES: u16 = 8;
 /// This many members include a correct one.
 const CORRECT_MEMBER_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
 
@@ -48,6 +50,7 @@ pub(super) enum AttemptOutcome {
     },
     /// The winning quote of this dealer has expired on its way to the ledger.
     QuoteExpired(PublicKey),
+    /// The venue gave no outcome, or the auction timed out during an outage of a dealer's gateway.
     Unresponsive,
     Busy(DecisionNode),
     Invalid,
@@ -100,6 +103,7 @@ pub(super) struct Attempt {
     pub notices: Vec<(DecisionNode, SealedNotice)>,
     /// Whether a member that runs the auction reported the match. Any other report postpones no escalation.
     is_match_credible: bool,
+    has_dealer_outage: bool,
     /// When [`Attempt::handle_timer`] is due.
     pub due_ms: Option<u64>,
 }
@@ -125,6 +129,7 @@ impl Attempt {
             matched: None,
             notices: Vec::new(),
             is_match_credible: false,
+            has_dealer_outage: false,
             due_ms: None,
         }
     }
@@ -142,7 +147,10 @@ impl Attempt {
     /// Returns the outcome once every path has one.
     pub fn get_outcome(&self) -> Option<AttemptOutcome> {
         let outcomes: Option<Vec<_>> = self.paths.iter().map(|path| path.outcome.as_ref()).collect();
-        outcomes?.into_iter().min_by_key(|outcome| outcome.get_rank()).cloned()
+        Some(match outcomes?.into_iter().min_by_key(|outcome| outcome.get_rank())? {
+            AttemptOutcome::Unmatched { no_match_reason: Unmatched::Timeout, .. } if self.has_dealer_outage => AttemptOutcome::Unresponsive,
+            outcome => outcome.clone(),
+        })
     }
 
     pub fn handle_opened(&mut self, context: &mut Context, sender: DecisionNode) {
@@ -166,6 +174,7 @@ impl Attempt {
                 path.outcome = Some(AttemptOutcome::Busy(sender));
             }
             OrderRefusal::Busy { .. } => {}
+            OrderRefusal::DealerDisconnected => self.has_dealer_outage = self.order.get_authorization().attempt < MAX_OUTAGE_RETRIES,
             &OrderRefusal::QuoteExpired { dealer } => {
                 path.expired_winners.insert(sender.index, dealer);
                 if path.expired_winners.values().filter(|winner| **winner == dealer).count()
