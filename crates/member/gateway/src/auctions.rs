@@ -9,7 +9,10 @@ use std::{
     collections::{HashMap, VecDeque},
     ops::RangeInclusive,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc::{self, Receiver, RecvTimeoutError, SyncSender}},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
+    },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -116,7 +119,12 @@ impl AuctionRecorder {
     }
 
     /// Records the verified notice of a hosted client's claim, if an earlier process signed its attempt.
-    pub fn record_claim_notice(&self, ledger_time_ms: u64, certificate: &DecisionCertificate, notice: &SealedNotice) {
+    pub fn record_claim_notice(
+        &self,
+        ledger_time_ms: u64,
+        certificate: &DecisionCertificate,
+        notice: &SealedNotice,
+    ) {
         if !self.senders.contains_key(&notice.order_digest) {
             self.queue_entry(ledger_time_ms, certificate, &[notice]);
         }
@@ -182,7 +190,9 @@ fn find_start_position(directory: &Path, ledger_time_ms: u64) -> Result<Option<L
         if let Err(Some(error)) = result {
             return Err(error);
         }
-        if first_entry.is_none_or(|entry| entry.retention_key < ledger_time_ms || entry.position.segment_index > segment_index) {
+        if first_entry.is_none_or(|entry| {
+            entry.retention_key < ledger_time_ms || entry.position.segment_index > segment_index
+        }) {
             return Ok(position);
         }
     }
@@ -319,7 +329,9 @@ mod tests {
         (0..12).for_each(|ledger_time_ms| _ = log.append(&[0; 1_000], ledger_time_ms).unwrap());
         log.sync().unwrap();
 
-        let find_index = |time_ms| find_start_position(directory.path(), time_ms).unwrap().map(|position| position.segment_index);
+        let find_index = |time_ms| {
+            find_start_position(directory.path(), time_ms).unwrap().map(|position| position.segment_index)
+        };
 
         assert_eq!([0, 4, 5, 99].map(find_index), [None, Some(1), Some(2), Some(4)]);
     }

@@ -23,7 +23,7 @@ use crate::{
     distributions::Entitlements,
     failures::FailureLog,
     finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
-    orders::{Lifetime, Orders},
+    orders::{AttemptInputs, Lifetime, Orders},
     payments::PaymentIndex,
     trades::PendingTrade,
     watcher::{Claim, NoticeLookup, Watcher},
@@ -65,6 +65,7 @@ pub(crate) enum LogRecord {
         nullifier: Nullifier,
         lease_end_ms: u64,
     },
+    InputsGranted(AttemptInputs),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -106,6 +107,7 @@ struct Checkpoint {
     orders: Vec<StoredOrder>,
     claims: Vec<(Nullifier, Claim)>,
     own_claims: Vec<(Nullifier, NoticeLookup)>,
+    attempt_inputs: Vec<AttemptInputs>,
 }
 
 /// Collects the changes of one burst of inputs into one entry and one sync.
@@ -204,6 +206,7 @@ fn start_checkpoint(context: &mut Context, orders: &Orders, watcher: &Watcher) {
         orders: orders.list_stored_orders().into_iter().cloned().collect(),
         claims: watcher.list_claims(),
         own_claims: watcher.own_claims.list_lookups(),
+        attempt_inputs: orders.list_attempt_inputs(),
     };
     let log = &mut context.log;
     (log.generation, log.change_count, log.is_encoding) = (log.generation + 1, 0, true);
@@ -315,6 +318,7 @@ pub(crate) fn recover_state(
             LogRecord::LeaseRenewed { nullifier, lease_end_ms } => {
                 orders.restore_lease(&nullifier, lease_end_ms)
             }
+            LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
             LogRecord::Restored => orders.refuse_open_orders(),
             LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             LogRecord::ControlsSet(key, controls) => {
@@ -364,6 +368,7 @@ fn restore_checkpoint(
     context.finished.old_trades = checkpoint.old_trades;
     context.failures = checkpoint.failures;
     checkpoint.orders.into_iter().for_each(|order| orders.restore_order(context, order));
+    checkpoint.attempt_inputs.into_iter().for_each(|attempt| orders.restore_inputs(attempt));
     checkpoint.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));
     watcher.own_claims.restore_claims(context, checkpoint.own_claims);
 }

@@ -268,9 +268,9 @@ impl Core for DecisionCore {
             Input::Disconnected(peer) => match self.committee.find_peer(&peer) {
                 Some(member) => self.coordinator.handle_disconnect(now_ms, member),
                 None => {
-self.outages.handle_disconnect(now_ms, &self.committee.market, peer);
-self.disputes.handle_disconnect(now_ms, &peer)
-}
+                    self.outages.handle_disconnect(now_ms, &self.committee.market, peer);
+                    self.disputes.handle_disconnect(now_ms, &peer)
+                }
             },
             Input::Completed(Completion(completion)) => self.handle_completion(now_ms, completion, effects),
         }

@@ -146,9 +146,9 @@ impl GatewayCore {
             | Event::ClaimRejected { reference, .. } => {
                 watcher.remove_claim(&reference.nullifier);
                 match *receipt.get_event() {
-                    Event::ClaimChallenged { response_deadline_ms, .. } => watcher
-                        .own_claims
-                        .schedule_defence(reference.nullifier, response_deadline_ms),
+                    Event::ClaimChallenged { response_deadline_ms, .. } => {
+                        watcher.own_claims.schedule_defence(reference.nullifier, response_deadline_ms)
+                    }
                     _ => watcher.own_claims.remove_claim(&reference.nullifier),
                 }
                 if let Some(mut trade) =

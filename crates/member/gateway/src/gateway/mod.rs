@@ -278,7 +278,7 @@ impl GatewayCore {
             for allocation in allocations {
                 match allocation {
                     Allocation::Granted { holder, inputs } => match holder {
-                        Holder::Order(nullifier) => orders.start_attempt(context, nullifier, &inputs),
+                        Holder::Order(nullifier) => orders.handle_grant(context, nullifier, &inputs),
                         Holder::Quote(digest) => dealers.handle_grant(context, &digest, account, &inputs),
                         Holder::Payment(nullifier) => payments.start_attempt(context, &nullifier, &inputs),
                     },

@@ -148,7 +148,11 @@ impl Attempt {
     pub fn get_outcome(&self) -> Option<AttemptOutcome> {
         let outcomes: Option<Vec<_>> = self.paths.iter().map(|path| path.outcome.as_ref()).collect();
         Some(match outcomes?.into_iter().min_by_key(|outcome| outcome.get_rank())? {
-            AttemptOutcome::Unmatched { no_match_reason: Unmatched::Timeout, .. } if self.has_dealer_outage => AttemptOutcome::Unresponsive,
+            AttemptOutcome::Unmatched { no_match_reason: Unmatched::Timeout, .. }
+                if self.has_dealer_outage =>
+            {
+                AttemptOutcome::Unresponsive
+            }
             outcome => outcome.clone(),
         })
     }
@@ -174,7 +178,9 @@ impl Attempt {
                 path.outcome = Some(AttemptOutcome::Busy(sender));
             }
             OrderRefusal::Busy { .. } => {}
-            OrderRefusal::DealerDisconnected => self.has_dealer_outage = self.order.get_authorization().attempt < MAX_OUTAGE_RETRIES,
+            OrderRefusal::DealerDisconnected => {
+                self.has_dealer_outage = self.order.get_authorization().attempt < MAX_OUTAGE_RETRIES
+            }
             &OrderRefusal::QuoteExpired { dealer } => {
                 path.expired_winners.insert(sender.index, dealer);
                 if path.expired_winners.values().filter(|winner| **winner == dealer).count()

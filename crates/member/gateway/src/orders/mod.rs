@@ -12,6 +12,7 @@ mod lifetime;
 mod limits;
 mod no_match;
 mod prices;
+mod recovery;
 mod retry;
 mod revocation;
 mod signing;
@@ -26,6 +27,8 @@ use funding::compute_needs;
 pub(crate) use lifetime::Lifetime;
 pub use lifetime::get_lease_duration_ms;
 use lifetime::{AttemptBounds, WallClock};
+pub(crate) use recovery::AttemptInputs;
+use recovery::RestoredInputs;
 use retry::RetryHistory;
 pub(crate) use signing::{AttemptId, SignedAttempt};
 use signing::{Signing, UnsignedAttempt};
@@ -140,6 +143,7 @@ pub(crate) struct Orders {
     /// The height at which the gateway caught up, and whether the restored orders have resumed since.
     start_height: Option<u64>,
     has_resumed: bool,
+    restored_inputs: RestoredInputs,
     /// No failure is final before this ledger time, since another disk may hold a later lease of the order.
     min_failure_time_ms: Option<u64>,
     /// The ledger time of the next scan for leases to renew.
@@ -354,6 +358,7 @@ impl Orders {
 
     /// Retries the attempts that have expired unused, and finishes the failed orders whose leases have ended.
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        self.reserve_restored_inputs(context);
         while let Some(&(_, nullifier)) =
             self.expiries.first().filter(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms)
         {
@@ -425,6 +430,13 @@ impl Orders {
         let Some(limits) = limits.ok().filter(|_| order.stored.attempt_count < u16::MAX) else {
             return self.fail_order(context, nullifier, Failure::Refused);
         };
+        if self.restored_inputs.holders.remove(&nullifier)
+            && limits == order.limits
+            && context.accounts[order.account].get_funds().are_on_ledger(&order.inputs)
+        {
+            let inputs = order.inputs.clone();
+            return self.start_attempt(context, nullifier, &inputs);
+        }
         let needs = compute_needs(&context.market, &order.stored.order, &limits);
         (order.phase, order.limits) = (Phase::Reserving, limits);
         let allocator = context.accounts.update_allocator(order.account);

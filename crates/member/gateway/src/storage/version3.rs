@@ -109,7 +109,9 @@ impl From<Checkpoint> for super::Checkpoint {
             old_trades: Default::default(),
             failures,
             orders: checkpoint.orders.into_iter().map(Into::into).collect(),
-            claims: checkpoint.claims, own_claims: Vec::new(),
+            claims: checkpoint.claims,
+            own_claims: Vec::new(),
+            attempt_inputs: Vec::new(),
         }
     }
 }

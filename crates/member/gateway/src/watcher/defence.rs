@@ -168,7 +168,8 @@ impl OwnClaims {
             let result = scan_recent_notices(&directory, min_time_ms, |certificate, sealed| {
                 // The archive omits the sender, which only an unverified notice needs.
                 let notice = Notice { sender_index: 0, certificate: certificate.clone(), sealed };
-                candidates.extend(nullifiers.get(&notice.get_trade_digest()).map(|&nullifier| (nullifier, notice)));
+                candidates
+                    .extend(nullifiers.get(&notice.get_trade_digest()).map(|&nullifier| (nullifier, notice)));
             });
             if let Err(error) = result {
                 tracing::error!(%error, "cannot read the notices of open claims from the auction archive");

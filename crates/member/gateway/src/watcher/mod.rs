@@ -242,7 +242,8 @@ impl Watcher {
         self.is_verifying = false;
         let (ledger_time_ms, window_ms) =
             (context.estimate_ledger_time_ms(), context.configuration.parameters.challenge_window_ms);
-        for (_, notice) in verified.iter().filter(|(nullifier, _)| self.own_claims.contains_claim(nullifier)) {
+        for (_, notice) in verified.iter().filter(|(nullifier, _)| self.own_claims.contains_claim(nullifier))
+        {
             context.auctions.record_claim_notice(ledger_time_ms, &notice.certificate, &notice.sealed);
         }
         self.record_backed_claims(context, verified);

@@ -4,7 +4,8 @@ use vireo_crypto::{Commitment, Digest, MerklePath, Signature, hash};
 use vireo_gateway::api::*;
 use vireo_market::messages::{SealedNotice, ToMember};
 use vireo_protocol::{
-    Decision, DecisionCertificate, Event, Memo, Mode, Nullifier, ProvedDecision, Ranking, Side, wire::Envelope,
+    Decision, DecisionCertificate, Event, Memo, Mode, Nullifier, ProvedDecision, Ranking, Side,
+    wire::Envelope,
 };
 
 use crate::{faults::write_checkpoint, fixture::*};
@@ -96,14 +97,19 @@ fn defend_an_own_claim_after_a_restart() {
         fixture.run_for(fixture.network.configuration.parameters.response_window_ms);
 
         let defence_count = fixture.count_events(|event| matches!(event, Event::ClaimDefended { .. }));
-        assert_eq!(defence_count, 1, "has_checkpoint {has_checkpoint}, is_challenged_first {is_challenged_first}");
+        assert_eq!(
+            defence_count, 1,
+            "has_checkpoint {has_checkpoint}, is_challenged_first {is_challenged_first}"
+        );
     }
 }
 
 #[test]
 fn defend_an_own_claim_whose_notice_was_fetched_between_two_restarts() {
     let mut fixture = Fixture::with_instruction_nodes(8).with_auction_archive().fund_members();
-    fixture.simulation.set_message_filter(|_, envelope| !matches!(envelope.decode(), Ok(ToMember::Matched { .. })));
+    fixture
+        .simulation
+        .set_message_filter(|_, envelope| !matches!(envelope.decode(), Ok(ToMember::Matched { .. })));
     let claim = create_claim(&mut fixture);
     fixture.simulation.restart_node(get_gateway(CLIENT));
     fixture.simulation.set_message_filter(|_, _| true);

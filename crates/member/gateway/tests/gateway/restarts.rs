@@ -123,26 +123,30 @@ fn give_no_other_order_the_notes_of_an_attempt_from_before_a_restart() {
         order_ids.iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
     }
 
-    let is_client_refusal = |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::InputSpent, .. });
+    let is_client_refusal =
+        |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::InputSpent, .. });
     assert_eq!(fixture.count_events(is_client_refusal), 0);
 }
 
-/// Submits order "b", which only `DEALERS[1]` can fill, `delay_ms` after that dealer's gateway has crashed.
-fn submit_order_during_dealer_outage(delay_ms: u64) -> Fixture {
+fn create_dealer_outage() -> Fixture {
     let mut fixture = Fixture::new_funded(6);
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
     fixture.wait_for_settlement("a", DEALERS[1]);
     fixture.simulation.crash_node(get_gateway(DEALERS[1]));
-    fixture.run_for(delay_ms);
-    let mut order = create_long_order("b");
+    fixture
+}
+
+/// Submits an order that only `DEALERS[1]` can fill.
+fn submit_limit_order(fixture: &mut Fixture, order_id: &str) {
+    let mut order = create_long_order(order_id);
     order.lines[0].limit_price = Some(fixture.get_bond().parse_price("99.6").unwrap());
     fixture.submit_order(&order).unwrap();
-    fixture
 }
 
 #[test]
 fn repeat_an_auction_that_timed_out_while_its_dealers_gateway_restarted() {
-    let mut fixture = submit_order_during_dealer_outage(0);
+    let mut fixture = create_dealer_outage();
+    submit_limit_order(&mut fixture, "b");
     fixture.run_for(2_500);
 
     fixture.simulation.restart_node(get_gateway(DEALERS[1]));
@@ -152,11 +156,13 @@ fn repeat_an_auction_that_timed_out_while_its_dealers_gateway_restarted() {
 
 #[test]
 fn report_a_quote_timeout_if_a_dealers_gateway_stays_down() {
-    for (delay_ms, expected_attempt_count) in [(0, 9), (11_000, 1)] {
-        let mut fixture = submit_order_during_dealer_outage(delay_ms);
+    let mut fixture = create_dealer_outage();
+    // The second order follows the first one's final failure, by when the outage is too long for a restart.
+    for (order_id, expected_attempt_count) in [("b", 9), ("c", 1)] {
+        submit_limit_order(&mut fixture, order_id);
 
-        assert_eq!(fixture.wait_for_failure("b"), Failure::QuoteTimeout);
-        let is_request = |event: &&MemberEvent| matches!(&event.kind, EventKind::Request(request) if request.reference == "b");
+        assert_eq!(fixture.wait_for_failure(order_id), Failure::QuoteTimeout);
+        let is_request = |event: &&MemberEvent| matches!(&event.kind, EventKind::Request(request) if request.reference == order_id);
         assert_eq!(fixture.events.iter().filter(is_request).count(), expected_attempt_count);
     }
 }
