@@ -16,7 +16,7 @@ A gateway cannot tell its latest disk from an old copy, and the ledger records n
 | Wait for the order's deadline | Sound, but the cancellation of an order of one hour is provisional for that hour. Not built. |
 | Never resume an order after a restart | Sound, but a restart of one second fails every open order. Not built. |
 | A stored lease, which each attempt extends and a restart never does | Built first. In `dual-path-different-notes.toml`, which restarts the gateway eight times under a backlog, over 6,000 of 10,000 orders of one hour expired. |
-| The same, renewed every 2 to 3 s for waiting orders, and after a restart if over 3 s remain | Chosen. An order with the default lifetime, or one that trades within 2 s, costs no further write. |
+| The same, renewed every 2 to 3 s for waiting orders, and after a restart if over 3 s remain | Chosen. An order that trades within 2 s costs no further write. |
 
 Forbidding renewal after a restart was more than safety needs. A failure is final only after the leases of all disks have ended, so a lease
 that has not ended shows that no failure is final. The 3 s cover a header that is older than one which the previous process saw.
@@ -27,6 +27,25 @@ when a member repeats the order was rejected, since an old disk could then trade
 
 Two cases remain, because only a ledger record could close them. An old disk may give `expired` as the reason of an order that failed for
 another. A disk that lacks a failed order treats its id as new if the member sends it again.
+
+## The default lifetime
+
+The first default was the quote timeout plus 9 s. One attempt can last the quote timeout plus 6 s, and a dealer may spoil two, so
+[simulator seeds](simulation.md) with a dishonest dealer and lying venue members ran out of time.
+
+| Option | Result |
+| --- | --- |
+| Shorten single delays, omit a dealer near the deadline, and readmit it if the others give no trade | Built first, up to `693bc4d`. Three runs of 10,000 seeds had 7, 1 and 2 failures. |
+| Lengthen an attempt to the sum of all worst delays, about 13.5 s | Not built. A quote would bind its dealer twice as long. |
+| Omit a dealer after one spoiled attempt when time is short | Not built. Time is always short for an order of 5 s, which would lose the best price whenever a correct dealer's quotes shared a note. |
+| Count in attempts, which their expiry bounds | Chosen. No failure in 10,000 seeds, without readmission and its two margins. |
+
+An attempt and the gap after it take at most 7.5 s. The default is four: two spoiled, one that lying members outlast, and one that trades. A dealer gets a third
+attempt only while three remain. Time in the gateway's queue also counts against the lifetime, so the bound does not hold under overload.
+
+With the lease of a long order, a default order's failure would have been final after 15 s instead of 10. Its lease therefore stays at the quote timeout plus 9 s.
+
+A replay still asks for an hour. A gateway queues up to 131,072 orders, so with the default a burst's results would depend on the machine's speed, even without a fault.
 
 ## A backlog that never drained
 

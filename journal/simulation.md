@@ -86,7 +86,7 @@ The oracle has three allowances, which were reviewed apart from their author:
 
 | allowance | assessment |
 | --- | --- |
-| `Expired` for a short lifetime, after a settlement fault of 2.5 s, or in a seed that can lose quotes | Necessary, but wider than its cause. It follows from the plan, so it also covers a fault that halts nothing or misses the order. |
+| `Expired` for a short lifetime, after a settlement fault of 2.5 s, or in a seed that can lose quotes | It was wider than its cause, and the last case is now a restart of the client's gateway. It still follows from the plan, so it also covers a fault that halts nothing or misses the order. |
 | A conflict on an order's own terms after a forged trade and a lost disk | Sound. It needs a venue beyond the fault bound, and the terms may then exist nowhere. |
 | A failure's reason changes after a lost disk | The ledger has no record of a failure, so the reason cannot be recovered. The order must still never trade. |
 
@@ -105,6 +105,8 @@ Seven seeds failed on `413bd33`. Each fix is in the product, and the oracle is u
 Runs of 400 seeds had found none of these. On `a1ff057` only 3343 failed. Its fix changed the timing of other seeds, and on `693bc4d` **seeds 5591 and 8575
 fail.** In both, the ledger refuses a dishonest dealer's winning quote two or three times, at a venue with two lying decision members and two lying provers, and the order's
 10 s run out. Shortening one delay at a time only moves the failure. The attempts that one dealer can spoil, and what each costs behind lying members, need a common bound.
+
+With a [default lifetime that is counted in attempts](order-deadlines.md#the-default-lifetime), seeds 0 to 9,999 pass, also with the narrower allowance for `Expired`.
 
 ## Comparing views
 

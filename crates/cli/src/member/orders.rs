@@ -65,7 +65,7 @@ pub struct SubmitArguments {
     /// proven settles at once, and optimistic after the challenge window
     #[arg(long, default_value = "proven", value_parser = Mode::parse_keyword)]
     mode: Mode,
-    /// How long the order may trade, up to an hour [default: the quote timeout plus 9000]
+    /// How long the order may trade, up to an hour [default: four quote timeouts plus 26000]
     #[arg(long, value_name = "MILLISECONDS")]
     lifetime_ms: Option<u64>,
     #[command(flatten)]

@@ -109,7 +109,7 @@ impl Context {
         self.ledger.estimate_ledger_time_ms(self.now_ms)
     }
 
-    pub fn get_order_lifetime_ms(&self) -> u64 {
+    pub fn get_attempt_lifetime_ms(&self) -> u64 {
         self.market.quote_timeout_ms + ORDER_EXPIRY_MARGIN_MS
     }
 

@@ -1,7 +1,7 @@
 //! The log's record of an order whose final report is still to come.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_gateway::api::{Failure, NewOrder, NewOrderV1, get_lease_duration_ms};
+use vireo_gateway::api::{Failure, NewOrder, NewOrderV1, get_max_lease_duration_ms};
 use vireo_protocol::Nullifier;
 
 use crate::{
@@ -48,7 +48,7 @@ impl StoredOrder {
     pub(super) fn compute_remaining_lease_ms(&self, context: &Context) -> u64 {
         let order = self.order.as_ref().filter(|_| self.phase != Phase::Unacknowledged);
         order.and_then(|order| order.received_unix_ms).map_or(0, |received_ms| {
-            (received_ms + get_lease_duration_ms(&context.market) + CLOCK_MARGIN_MS)
+            (received_ms + get_max_lease_duration_ms(&context.market) + CLOCK_MARGIN_MS)
                 .saturating_sub(context.time.utc.0)
         })
     }

@@ -22,7 +22,6 @@ use super::{
 pub const MAX_ID_BYTES: usize = 128;
 /// An order outlives the quote timeout by at least this much, so that its trade can reach the ledger.
 pub const MIN_LIFETIME_MARGIN_MS: u64 = 2_000;
-pub const DEFAULT_LIFETIME_MARGIN_MS: u64 = 9_000;
 pub const MAX_LIFETIME_MS: u64 = 3_600_000;
 pub const MAX_CALLS_PER_MESSAGE: usize = 256;
 pub const MAX_FAILURES_PER_CALL: usize = 1024;
@@ -55,7 +54,7 @@ pub struct NewOrder {
     /// With a date, the order fails rather than trade for another. Without, each attempt takes the market's.
     pub settlement_date: Option<Date>,
     /// How long after its acceptance the order may trade: from the quote timeout plus [`MIN_LIFETIME_MARGIN_MS`] to
-    /// [`MAX_LIFETIME_MS`]. The default is the quote timeout plus [`DEFAULT_LIFETIME_MARGIN_MS`].
+    /// [`MAX_LIFETIME_MS`]. The default is four quote timeouts plus 26 s.
     ///
     /// It is not a term of the trade, so a repeated order may state another, and keeps its first deadline.
     #[serde(default)]

@@ -25,4 +25,4 @@ pub use prices::*;
 pub use status::*;
 pub use updates::*;
 
-pub use crate::orders::get_lease_duration_ms;
+pub use crate::orders::get_max_lease_duration_ms;

@@ -92,7 +92,7 @@ impl ClientLimits {
     /// client signed the attempt after an earlier such refusal.
     pub fn record_duplicate(&mut self, context: &Context, pair: Pair, nullifier: Nullifier, expiry_ms: u64) {
         if let Some(first_refusal_ms) = self.duplicate_times.get(&nullifier) {
-            if expiry_ms > first_refusal_ms + context.get_order_lifetime_ms() + EXPIRY_TOLERANCE_MS {
+            if expiry_ms > first_refusal_ms + context.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS {
                 self.record_refusal(context.now_ms, pair);
             }
             return;

@@ -256,7 +256,7 @@ impl Dealers {
             let has_history =
                 context.accounts.iter().any(|account| account.get_wallet().get_event_count() > 0);
             if has_history {
-                context.now_ms + context.get_order_lifetime_ms() + EXPIRY_TOLERANCE_MS
+                context.now_ms + context.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS
             } else {
                 0
             }

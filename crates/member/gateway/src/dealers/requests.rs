@@ -219,7 +219,7 @@ impl Dealers {
             return send_decline(context, sender, digest, dealer);
         }
         let max_expiry_ms =
-            context.estimate_ledger_time_ms() + context.get_order_lifetime_ms() + EXPIRY_TOLERANCE_MS;
+            context.estimate_ledger_time_ms() + context.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS;
         let (terms, expiry_ms) = (&request.terms, request.authorization.body.expiry_ms.min(max_expiry_ms));
         // If only this gateway is behind the record time, the client's escalation repeats the request.
         let instruments = terms.lines.iter().map(|line| &line.instrument);

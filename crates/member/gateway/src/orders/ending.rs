@@ -4,7 +4,7 @@ use vireo_protocol::Nullifier;
 
 use super::{
     Orders, Phase,
-    lifetime::{RESTART_MARGIN_MS, get_lease_duration_ms},
+    lifetime::{RESTART_MARGIN_MS, get_max_lease_duration_ms},
 };
 use crate::{
     accounts::AccountIndex,
@@ -67,7 +67,9 @@ impl Orders {
     /// Finishes the failed orders whose leases have ended by `ledger_time_ms`, in the order of those ends.
     pub(super) fn finish_failed_orders(&mut self, context: &mut Context, ledger_time_ms: u64) {
         let min_time_ms = *self.min_failure_time_ms.get_or_insert(
-            context.estimate_ledger_time_ms() + get_lease_duration_ms(&context.market) + RESTART_MARGIN_MS,
+            context.estimate_ledger_time_ms()
+                + get_max_lease_duration_ms(&context.market)
+                + RESTART_MARGIN_MS,
         );
         while let Some(&(lease_end_ms, nullifier)) = self.failed_orders.first()
             && lease_end_ms.max(min_time_ms) <= ledger_time_ms

@@ -8,16 +8,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_market::Market;
 use vireo_protocol::{Header, Nullifier};
 
-use super::Orders;
+use super::{Orders, time_budget::compute_default_lifetime_ms};
 use crate::{
-    api::{DEFAULT_LIFETIME_MARGIN_MS, NewOrder},
+    api::NewOrder,
     context::Context,
-    storage::LogRecord,
+    storage::{LogRecord, StoredOrder},
 };
 
-/// How long beyond the quote timeout a lease lasts. It is both the time in which a gateway must restart to continue
-/// a long order, and the delay before such an order's failure is final.
-const LEASE_MARGIN_MS: u64 = 14_000;
+/// How long beyond the quote timeout the lease of an order with a `lifetime_ms` lasts. It is both the time in which
+/// a gateway must restart to continue the order, and the delay before its failure is final.
+const MAX_LEASE_MARGIN_MS: u64 = 14_000;
+/// The same for an order with the default lifetime, which need not outlast an outage.
+const DEFAULT_LEASE_MARGIN_MS: u64 = 9_000;
 /// How far an earlier run's estimate of ledger time can be ahead of the header at which this run caught up.
 pub(super) const RESTART_MARGIN_MS: u64 = 3_000;
 /// The ledger time between two scans for leases to renew.
@@ -27,9 +29,13 @@ const MIN_RENEWAL_AGE_MS: u64 = 2_000;
 /// No attempt starts unless it can outlive the quote timeout by this much.
 const MIN_ATTEMPT_MARGIN_MS: u64 = 1_000;
 
+pub fn get_max_lease_duration_ms(market: &Market) -> u64 {
+    market.quote_timeout_ms + MAX_LEASE_MARGIN_MS
+}
+
 /// Also the age since its `received_unix_ms` at which a new order expires without an attempt.
-pub fn get_lease_duration_ms(market: &Market) -> u64 {
-    market.quote_timeout_ms + LEASE_MARGIN_MS
+fn get_lease_duration_ms(market: &Market, order: &NewOrder) -> u64 {
+    market.quote_timeout_ms + order.lifetime_ms.map_or(DEFAULT_LEASE_MARGIN_MS, |_| MAX_LEASE_MARGIN_MS)
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -54,10 +60,9 @@ pub(super) struct AttemptBounds {
 impl Lifetime {
     /// Starts the lifetime of a valid `order` that is accepted at the Unix time `wall_time_ms`.
     pub(super) fn start(context: &Context, wall_time_ms: u64, order: &NewOrder) -> (Self, AttemptBounds) {
-        let lifetime_ms =
-            order.lifetime_ms.unwrap_or(context.market.quote_timeout_ms + DEFAULT_LIFETIME_MARGIN_MS);
+        let lifetime_ms = order.lifetime_ms.unwrap_or_else(|| compute_default_lifetime_ms(context));
         let age_ms = order.received_unix_ms.map_or(0, |received_ms| wall_time_ms.saturating_sub(received_ms));
-        let lease_ms = lifetime_ms.min(get_lease_duration_ms(&context.market)).saturating_sub(age_ms);
+        let lease_ms = lifetime_ms.min(get_lease_duration_ms(&context.market, order)).saturating_sub(age_ms);
         // A front end's log is one more disk that may hold a finally failed order.
         let remaining_ms = if lease_ms == 0 { 0 } else { lifetime_ms - age_ms };
         let ledger_time_ms = context.estimate_ledger_time_ms();
@@ -88,7 +93,7 @@ impl AttemptBounds {
     /// Returns the expiry of an attempt that starts now, or `None` if too little time remains for an auction.
     pub fn compute_expiry_ms(&self, context: &Context) -> Option<u64> {
         let ledger_time_ms = context.estimate_ledger_time_ms();
-        let duration_ms = (context.get_order_lifetime_ms())
+        let duration_ms = (context.get_attempt_lifetime_ms())
             .min(self.stop_ms.saturating_sub(context.now_ms))
             .min(self.max_expiry_ms.saturating_sub(ledger_time_ms));
         (duration_ms >= context.market.quote_timeout_ms + MIN_ATTEMPT_MARGIN_MS)
@@ -96,8 +101,9 @@ impl AttemptBounds {
     }
 
     /// Returns the end of a lease that starts now, which is never before [`Self::compute_expiry_ms`].
-    pub fn compute_lease_end_ms(&self, context: &Context) -> u64 {
-        self.max_expiry_ms.min(context.estimate_ledger_time_ms() + get_lease_duration_ms(&context.market))
+    pub fn compute_lease_end_ms(&self, context: &Context, order: &NewOrder) -> u64 {
+        self.max_expiry_ms
+            .min(context.estimate_ledger_time_ms() + get_lease_duration_ms(&context.market, order))
     }
 }
 
@@ -109,11 +115,12 @@ impl Orders {
             return;
         }
         self.next_renewal_ms = ledger_time_ms + RENEWAL_INTERVAL_MS;
-        let max_due_end_ms = ledger_time_ms + get_lease_duration_ms(&context.market) - MIN_RENEWAL_AGE_MS;
         for (&nullifier, order) in self.orders.iter_mut().filter(|(_, order)| order.stored.failure.is_none())
         {
-            let (lifetime, lease_end_ms) =
-                (&mut order.stored.lifetime, order.bounds.compute_lease_end_ms(context));
+            let StoredOrder { order: terms, lifetime, .. } = &mut order.stored;
+            let lease_end_ms = order.bounds.compute_lease_end_ms(context, terms);
+            let max_due_end_ms =
+                ledger_time_ms + get_lease_duration_ms(&context.market, terms) - MIN_RENEWAL_AGE_MS;
             if lifetime.lease_end_ms < lease_end_ms.min(max_due_end_ms) {
                 lifetime.lease_end_ms = lease_end_ms;
                 context.log.append_change(LogRecord::LeaseRenewed { nullifier, lease_end_ms });

@@ -17,6 +17,7 @@ mod retry;
 mod revocation;
 mod signing;
 mod terms;
+mod time_budget;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -25,7 +26,7 @@ use attempt::Attempt;
 pub(crate) use calls::{compare_with_trade, list_order_ids};
 use funding::compute_needs;
 pub(crate) use lifetime::Lifetime;
-pub use lifetime::get_lease_duration_ms;
+pub use lifetime::get_max_lease_duration_ms;
 use lifetime::{AttemptBounds, WallClock};
 pub(crate) use recovery::AttemptInputs;
 use recovery::RestoredInputs;

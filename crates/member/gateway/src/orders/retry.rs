@@ -4,7 +4,12 @@ use vireo_crypto::PublicKey;
 use vireo_market::Unmatched;
 use vireo_protocol::{Nullifier, Refusal, TradeReference};
 
-use super::{Orders, Phase, attempt::AttemptOutcome, terms::list_open_dealers};
+use super::{
+    Orders, Phase,
+    attempt::AttemptOutcome,
+    terms::list_open_dealers,
+    time_budget::{MIN_SPOILED_ATTEMPTS, compute_time_budget_ms},
+};
 use crate::{
     api::{Failure, OrderState},
     context::Context,
@@ -12,16 +17,9 @@ use crate::{
     storage::StoredOrder,
 };
 
-/// A dealer is left out after the ledger has refused this many of its winning quotes. A correct dealer's quote is
-/// refused when it shared its notes, and then deserves to win the next attempt.
-const MAX_DEALER_REFUSALS: usize = 6;
-/// The same for a dealer that has not traded through this gateway since it started, or near the deadline.
-const MIN_DEALER_REFUSALS: usize = 2;
-/// Once less than this remains of an order's lifetime beyond the quote timeout, a dealer that has been refused twice
-/// is excluded, so that the other dealers' quotes still have time to trade.
-const MIN_REPEAT_MARGIN_MS: u64 = 6_000;
-/// If the other dealers give no trade, such a dealer is readmitted while this much remains beyond the quote timeout.
-const MIN_READMISSION_MARGIN_MS: u64 = 2_500;
+/// Replaces [`MIN_SPOILED_ATTEMPTS`] for a dealer that has traded through this gateway since it started, while the
+/// order has the time.
+const MAX_SPOILED_ATTEMPTS: u64 = 6;
 const MAX_INVALID_OUTCOMES: u32 = 3;
 /// How often an auction without a trade is repeated because its venue was disrupted.
 const MAX_DISRUPTED_RETRIES: u32 = 2;
@@ -39,14 +37,8 @@ pub(super) struct RetryHistory {
     pub is_unfunded: bool,
     /// Whether the latest attempt spent the output of a split that the ledger had yet to execute.
     pub has_expected_inputs: bool,
-    /// The dealer of each quote that the ledger has refused.
-    refused_dealers: Vec<PublicKey>,
-    /// The dealer of each winning quote that has expired. Each costs seconds, so near the deadline one excludes it.
-    expired_dealers: Vec<PublicKey>,
-    /// The dealers that the latest attempt named.
-    pub asked_dealers: Vec<PublicKey>,
-    /// The no-match result after which the dealers that were excluded near the deadline were readmitted.
-    readmission_reason: Option<Failure>,
+    /// The dealer of each winning quote that the ledger has refused or that has expired.
+    spoiling_dealers: Vec<PublicKey>,
     invalid_count: u32,
     disrupted_count: u32,
     busy_count: u32,
@@ -68,50 +60,24 @@ impl RetryHistory {
         refusals: &RefusalHistory<PublicKey>,
         stored: &StoredOrder,
     ) -> Vec<PublicKey> {
-        let count_refusals =
-            |account: &PublicKey| self.refused_dealers.iter().filter(|other| *other == account).count();
-        let has_attempts_left = |account: &PublicKey| {
-            let refusal_count = count_refusals(account);
-            refusal_count < MIN_DEALER_REFUSALS
-                || (refusal_count < MAX_DEALER_REFUSALS && refusals.has_traded(account))
+        let count_spoiled_attempts = |account: &PublicKey| {
+            self.spoiling_dealers.iter().filter(|other| *other == account).count() as u64
         };
-        let is_deadline_near =
-            context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_REPEAT_MARGIN_MS
-                > stored.lifetime.deadline_ms;
-        let is_refusal_limit_reduced = is_deadline_near && self.readmission_reason.is_none();
+        let has_attempts_left = |account: &PublicKey| {
+            count_spoiled_attempts(account)
+                < if refusals.has_traded(account) { MAX_SPOILED_ATTEMPTS } else { MIN_SPOILED_ATTEMPTS }
+        };
+        let is_deadline_near = context.estimate_ledger_time_ms() + compute_time_budget_ms(context, 1)
+            > stored.lifetime.deadline_ms;
         let is_excluded = |account: &PublicKey| {
-            let expiry_count = self.expired_dealers.iter().filter(|other| *other == account).count();
             refusals.is_excluded(context.now_ms, account)
-                || expiry_count >= MIN_DEALER_REFUSALS
-                || (is_deadline_near && expiry_count > 0)
-                || (is_refusal_limit_reduced && count_refusals(account) >= MIN_DEALER_REFUSALS)
+                || (is_deadline_near && count_spoiled_attempts(account) >= MIN_SPOILED_ATTEMPTS)
         };
         let (excluded, admitted): (Vec<_>, Vec<_>) =
             list_open_dealers(&context.market, &stored.client, &stored.order)
                 .filter(has_attempts_left)
                 .partition(is_excluded);
         if admitted.is_empty() { excluded } else { admitted }
-    }
-
-    /// Readmits, once for each order, the refused dealers that the attempt with `no_match_reason` omitted only because the
-    /// deadline was near. Returns whether there are any.
-    pub fn readmit_dealers(
-        &mut self,
-        context: &Context,
-        refusals: &RefusalHistory<PublicKey>,
-        stored: &StoredOrder,
-        no_match_reason: Failure,
-    ) -> bool {
-        let min_deadline_ms =
-            context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_READMISSION_MARGIN_MS;
-        if self.readmission_reason.is_some() || stored.lifetime.deadline_ms < min_deadline_ms {
-            return false;
-        }
-        self.readmission_reason = Some(no_match_reason);
-        let has_omitted_dealer = (self.list_dealers(context, refusals, stored).iter())
-            .any(|dealer| self.refused_dealers.contains(dealer) && !self.asked_dealers.contains(dealer));
-        self.readmission_reason = has_omitted_dealer.then_some(no_match_reason);
-        has_omitted_dealer
     }
 }
 
@@ -134,25 +100,21 @@ impl Orders {
         {
             return;
         }
-        order.history.expired_dealers.extend((refusal == Refusal::QuoteExpired).then_some(trade.dealer));
-        if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
-            order.history.refused_dealers.push(trade.dealer);
-            // A winning quote lasts as long as its order requires, so only a slow venue or ledger lets it expire.
-            if refusal == Refusal::DealerInputSpent
-                && let Some(exclusion_ms) = self.dealer_refusals.record_refusal(context.now_ms, trade.dealer)
-            {
-                tracing::warn!(dealer = %trade.dealer, exclusion_ms, "leaving out a dealer whose quotes the ledger refuses");
-            }
-        }
-        let refusal_count =
-            order.history.refused_dealers.iter().filter(|dealer| **dealer == trade.dealer).count();
-        if let Some(no_match_reason) = order.history.readmission_reason
-            && refusal_count > MIN_DEALER_REFUSALS
+        // A winning quote lasts as long as its order requires, so only a slow venue or ledger lets it expire.
+        if refusal == Refusal::DealerInputSpent
+            && let Some(exclusion_ms) = self.dealer_refusals.record_refusal(context.now_ms, trade.dealer)
         {
-            self.fail_order(context, nullifier, no_match_reason);
-        } else if order.history.list_dealers(context, &self.dealer_refusals, &order.stored).is_empty() {
-            let failure = order.history.select_failure(false);
-            self.fail_order(context, nullifier, failure);
+            tracing::warn!(dealer = %trade.dealer, exclusion_ms, "leaving out a dealer whose quotes the ledger refuses");
+        }
+        let is_spoiled = matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired);
+        order.history.spoiling_dealers.extend(is_spoiled.then_some(trade.dealer));
+        self.retry_with_remaining_dealers(context, nullifier);
+    }
+
+    fn retry_with_remaining_dealers(&mut self, context: &mut Context, nullifier: Nullifier) {
+        let order = &self.orders[&nullifier];
+        if order.history.list_dealers(context, &self.dealer_refusals, &order.stored).is_empty() {
+            self.fail_order(context, nullifier, order.history.select_failure(false));
         } else {
             self.schedule_retry(context, nullifier, 0);
         }
@@ -197,7 +159,10 @@ impl Orders {
             {
                 return self.delay_outcome(nullifier, context.now_ms + BACKOFF_STEP_MS);
             }
-            AttemptOutcome::QuoteExpired(dealer) => history.expired_dealers.push(dealer),
+            AttemptOutcome::QuoteExpired(dealer) => {
+                history.spoiling_dealers.push(dealer);
+                return self.retry_with_remaining_dealers(context, nullifier);
+            }
             AttemptOutcome::Unresponsive => {}
         }
         self.schedule_retry(context, nullifier, 0);

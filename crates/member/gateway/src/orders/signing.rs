@@ -80,7 +80,7 @@ impl Orders {
             min_quote_expiry_ms = min_quote_expiry_ms.min(offer_expiry_ms);
         }
         let coordinators = context.venues.select_coordinators(context.now_ms, venues, path_count.into());
-        let lease_end_ms = open.bounds.compute_lease_end_ms(context);
+        let lease_end_ms = open.bounds.compute_lease_end_ms(context, &open.stored.order);
         open.inputs = inputs.to_vec();
         let OpenOrder { account, stored, history, phase, limits, .. } = open;
         let (account, order, number) = (&context.accounts[*account], &stored.order, stored.attempt_count);
@@ -104,7 +104,6 @@ impl Orders {
             funding: account.create_funding(inputs),
         };
         history.has_expected_inputs = !account.get_funds().are_on_ledger(inputs);
-        history.asked_dealers.clone_from(&draft.dealers);
         history.is_unfunded = !is_funded(&context.market, order, limits, &draft.funding);
         self.unsigned_attempts.push(UnsignedAttempt {
             nullifier,

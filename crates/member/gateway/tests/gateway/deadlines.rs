@@ -44,7 +44,7 @@ fn expire_an_order_at_its_deadline_and_continue_one_that_asked_for_longer() {
     fixture.run_for(40_000);
     fixture.set_venues_paused(false);
 
-    assert!((10_000..10_500).contains(&(status.deadline_ledger_ms.unwrap() - accepted_ms)), "{status:?}");
+    assert!((30_000..30_500).contains(&(status.deadline_ledger_ms.unwrap() - accepted_ms)), "{status:?}");
     assert_eq!(fixture.wait_for_failure("default"), Failure::Expired);
     fixture.wait_for_settlement("long", DEALERS[1]);
     assert_eq!(fixture.count_trades(), 1);

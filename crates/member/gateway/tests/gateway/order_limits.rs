@@ -50,7 +50,8 @@ fn end_an_order_in_the_same_way_whatever_the_dealers_answer() {
             let requests = fixture.events.iter().filter(|event| matches!(event.kind, EventKind::Request(_)));
             assert_eq!(requests.count(), DEALERS.len());
             let final_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
-            assert!(final_ms - status.deadline_ledger_ms.unwrap() < 1_500);
+            let accepted_ms = status.deadline_ledger_ms.unwrap() - 30_000;
+            assert!((10_000..11_500).contains(&(final_ms - accepted_ms)));
         }
     }
 }

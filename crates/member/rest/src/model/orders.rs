@@ -60,8 +60,8 @@ pub(crate) struct NewOrder {
     /// With a date, the order is refused or fails rather than trade for another. The default is the market's.
     #[schema(value_type = Option<String>, format = Date)]
     settlement_date: Option<Date>,
-    /// How long after its acceptance the order may trade. The default is `quote_timeout_ms` plus 9000, and the minimum
-    /// is `quote_timeout_ms` plus 2000. A repeated order keeps its first deadline.
+    /// How long after its acceptance the order may trade. The default is four times `quote_timeout_ms` plus 26000, and
+    /// the minimum is `quote_timeout_ms` plus 2000. A repeated order keeps its first deadline.
     #[schema(maximum = 3600000)]
     lifetime_ms: Option<u64>,
     /// One value for each cash currency of a package, by which its quotes are ranked. The default is the market's.

@@ -6,7 +6,8 @@ use vireo_protocol::compute_order_nullifier;
 use super::{Oracle, notes::Holdings};
 use crate::{
     Counter, Promise,
-    directory::{DIRECTORY, LYING_DEALER, YEN_FX_ID, get_key, get_keys, get_name},
+    directory::{DIRECTORY, LYING_DEALER, YEN_FX_ID, get_key, get_keys, get_member, get_name},
+    plan::FaultKind,
     report::{CheckResult, require},
     workload::PlannedOrder,
 };
@@ -64,14 +65,23 @@ impl Oracle {
         dealer != LYING_DEALER && !self.workload.has_kill_switch(dealer, planned)
     }
 
+    /// Returns whether `planned` has a short lifetime, or can lose its default one to a halt or its lease to a restart.
+    fn can_expire(&self, planned: &PlannedOrder) -> bool {
+        let gateway = &get_member(planned.client).gateway;
+        let has_gateway_restart = self.plan.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::Crash | FaultKind::Wipe | FaultKind::Rollback)
+                && fault.nodes.iter().any(|node| get_key(node) == *gateway)
+        });
+        planned.order.lifetime_ms.is_some()
+            || (!planned.is_after_healing && (self.plan.can_halt_ledger || has_gateway_restart))
+    }
+
     fn check_failure(&self, planned: &PlannedOrder, failure: Failure) -> CheckResult<Counter> {
         let is_tradable = planned.list_eligible_dealers().any(|dealer| self.is_reliable(dealer, planned));
         let is_stopped =
             planned.cancel_delay_ms.is_some() || self.workload.has_kill_switch(planned.client, planned);
         let (is_disturbed, has_lying_dealer) =
             (!self.is_undisturbed(planned), planned.get_prices(LYING_DEALER).is_some());
-        let can_expire =
-            planned.order.lifetime_ms.is_some() || (self.plan.can_halt_ledger && !planned.is_after_healing);
         Ok(match failure {
             Failure::NoTrade if !is_tradable => Counter::UntradableOrders,
             Failure::QuoteTimeout
@@ -81,7 +91,7 @@ impl Oracle {
             }
             Failure::QuoteTimeout if is_disturbed => Counter::UnquotedOrders,
             Failure::Cancelled if is_stopped => Counter::EndedOrders,
-            Failure::Expired if is_disturbed || can_expire => Counter::EndedOrders,
+            Failure::Expired if self.can_expire(planned) => Counter::EndedOrders,
             _ => {
                 let promise = if has_lying_dealer { Promise::P15 } else { Promise::P12 };
                 return Err((
