@@ -98,7 +98,7 @@ impl OwnClaims {
         };
         let lines = status.lines.iter().filter_map(create_line).collect();
         self.claims.insert(status.nullifier, OwnClaim { lookup, lines, notices: Vec::new() });
-        let max_age_ms = context.get_order_lifetime_ms() + LEDGER_TIME_TOLERANCE_MS;
+        let max_age_ms = context.get_attempt_lifetime_ms() + LEDGER_TIME_TOLERANCE_MS;
         let min_match_time_ms = status.accepted.ledger_time_ms.saturating_sub(max_age_ms);
         if self.start_time_ms.is_none_or(|start_time_ms| min_match_time_ms <= start_time_ms) {
             self.unsearched_claims.insert(status.nullifier, min_match_time_ms);
