@@ -61,3 +61,23 @@ generator backdates it.
 - `settlement/src/mempool/mod.rs` has about 590 lines. It is one state machine whose invariants span all its methods.
 - The executable links the test keys and the in-memory committee, since `vireo simulate` and the fault injector are among its commands.
 - Commands find a network through `harness::network::Endpoints`, so a production command depends on the test harness for that one file.
+
+## Second review: names, types and repeated rules
+
+A model read commit `5b38156` and ran nothing. These are its findings outside speed and the venues' control flow.
+
+| finding | state |
+| --- | --- |
+| Metaphors as type names | `Ask` is `InboundQuoteRequest`, `Inquiry` is `CertificateQuery`, `Duty` is `AuctionState` or `ConsensusRequest`, `Objection` is `RejectReason`, `Conduct` and `Turn` are `ProverBackoff` and `ProverLease`, `Roster` is `VerifierSelector`, `Survey` is `QuorumRead`, `Lie` is `ByzantineBehavior`, `filing` is `pack_replication`, and `is_excused` is `exceeds_fault_bound`. The metric `vireo_instruction_turn_timeouts_total` is released, so it keeps its name. |
+| `verdict` | An auction's is `no_match_reason`. The audit, the checker and the benchmark keep the word for their overall results: it is a key of the audit's released JSON. |
+| `Change` had three meanings | It is a reconfiguration. The gateway's and the FIX adapter's logs hold a `LogRecord`. A change note keeps its standard name. |
+| A public function returned `VerifiedSubmission` without verifying | It is `derive_submission_unchecked`, and `clippy.toml` makes each caller state a reason. Two production callers need it: the recovery of the node's own log, and a submission that 11 nodes have verified. A token type would not be stronger, since both are in another crate and its constructor would be public. |
+| Refusals as strings on the wire | A settlement node sends an `InvalidReason`. Its text had reached a member's API error unchanged, from whichever node answered sixth. The details of a malformed submission are now only in the node's debug log. `OrderRefusal::Invalid` keeps its text: no code branches on it, the gateway only logs it, escaped and cut to 200 characters, and it tells the member's operator which line another firm's node refused. |
+| No release build compared the bond total with the balances | Each block does, before it commits. It sums only the balances that the block changed, so the cost does not grow with the accounts. |
+| The weight cap, twice | `Parameters::compute_venue_weight_cap` |
+| Whether a claim is accepted, twice | `VenueStatus::compute_headroom`, for the ledger and the instruction nodes. It equals the earlier rule because `claim_bond` and every evidence weight are positive. |
+| A trade's expiry, three times | `Trade::get_expiry_ms`. Execution still compares both expiries, since each has its own refusal. |
+| f + 1, six times | `SETTLEMENT_WEAK_QUORUM` and `DECISION_WEAK_QUORUM` |
+| REST's `ReceiptKind` repeated `EventKind` | It wraps `EventKind`, and derives its schema from that type's variants. |
+
+The history checker and the simulator's oracle keep their own versions of the ledger's rules, so that they can disagree with it.

@@ -51,3 +51,30 @@ pub struct VenueStatus {
     /// Claims are refused while `ledger_time_ms < suspended_until_ms`.
     pub suspended_until_ms: u64,
 }
+
+/// How many more claims the ledger accepts from a venue, and with how much evidence weight in total.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClaimHeadroom {
+    pub count: u64,
+    pub weight: u64,
+}
+
+impl VenueStatus {
+    pub fn is_suspended(&self, ledger_time_ms: u64) -> bool {
+        ledger_time_ms < self.suspended_until_ms
+    }
+
+    /// The ledger's rule for accepting claims. Returns `None` while the venue is suspended.
+    pub fn compute_headroom(
+        &self,
+        bond: BondBalance,
+        claim_bond: u64,
+        weight_cap: u64,
+        ledger_time_ms: u64,
+    ) -> Option<ClaimHeadroom> {
+        (!self.is_suspended(ledger_time_ms)).then(|| ClaimHeadroom {
+            count: bond.available / claim_bond,
+            weight: weight_cap.saturating_sub(self.pending_weight),
+        })
+    }
+}

@@ -188,7 +188,7 @@ impl Configuration {
 
     /// Returns the cap on one venue's pending evidence weight.
     pub fn get_venue_weight_cap(&self) -> u64 {
-        self.parameters.max_evidence_weight / (self.venues.len() - self.retired_venues.len()) as u64
+        self.parameters.compute_venue_weight_cap((self.venues.len() - self.retired_venues.len()) as u64)
     }
 
     /// Returns whether `key` is, or ever was, that of a settlement node or of a venue's node.

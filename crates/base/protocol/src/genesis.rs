@@ -62,6 +62,11 @@ pub const MIN_SAFE_WINDOW_MS: u64 =
 const SAFE_TIME_STEP_MS: u64 = 1_000;
 
 impl Parameters {
+    /// Returns the cap on one venue's pending evidence weight.
+    pub fn compute_venue_weight_cap(&self, active_venue_count: u64) -> u64 {
+        self.max_evidence_weight / active_venue_count
+    }
+
     /// Checks that five faulty settlement nodes cannot outlast a window. Only test networks may fail this check.
     pub fn check_windows(&self) -> Result<(), GenesisError> {
         let min_ms = MIN_SAFE_WINDOW_MS.saturating_mul(self.max_time_step_ms.max(SAFE_TIME_STEP_MS))

@@ -4,10 +4,16 @@ pub const SETTLEMENT_NODE_COUNT: usize = 16;
 pub const SETTLEMENT_QUORUM: usize = 11;
 /// The number of settlement nodes that may crash or lie.
 pub const SETTLEMENT_FAULT_BOUND: usize = SETTLEMENT_NODE_COUNT - SETTLEMENT_QUORUM;
+/// Any set of this many settlement nodes includes a correct one.
+pub const SETTLEMENT_WEAK_QUORUM: usize = SETTLEMENT_FAULT_BOUND + 1;
 
 /// The size of a decision committee, and also of an instruction quorum.
 pub const VENUE_COMMITTEE_SIZE: usize = 7;
 pub const DECISION_QUORUM: usize = 5;
+/// The number of a decision committee's members that may be faulty.
+pub const DECISION_FAULT_BOUND: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM;
+/// Any set of this many members of a decision committee includes a correct one.
+pub const DECISION_WEAK_QUORUM: usize = DECISION_FAULT_BOUND + 1;
 pub const INSTRUCTION_THRESHOLD: usize = 3;
 
 pub const MAX_LINES_PER_ORDER: usize = 128;

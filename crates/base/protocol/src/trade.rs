@@ -168,6 +168,11 @@ pub struct Trade {
 }
 
 impl Trade {
+    /// Returns the ledger time from which the ledger refuses the trade.
+    pub fn get_expiry_ms(&self) -> u64 {
+        self.order.body.expiry_ms.min(self.quote.body.expiry_ms)
+    }
+
     /// Returns the digest that a decision certificate and an instruction signature cover.
     pub fn compute_digest(&self) -> Digest {
         hash("vireo/trade", self)

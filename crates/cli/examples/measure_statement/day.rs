@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rayon::prelude::*;
 use vireo_crypto::{Digest, Proof};
-use vireo_ledger_rules::{BlockInput, VerifiedSubmission, derive_submission};
+use vireo_ledger_rules::{BlockInput, VerifiedSubmission, derive_submission_unchecked};
 use vireo_market::{Auction, Response};
 use vireo_protocol::{AssetId, Event, Mode, Side, Submission};
 use vireo_prover::{
@@ -61,6 +61,7 @@ impl Payer {
     }
 }
 
+#[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
 pub fn generate_day(
     network: &mut TestNetwork,
     store: &mut Store,
@@ -71,7 +72,8 @@ pub fn generate_day(
     ensure!(trade_count <= block_count * 40, "--blocks must be at least {}", trade_count.div_ceil(40));
     let mut payers = [Payer::new(network, CLIENT, "USD"), Payer::new(network, DEALER, BOND_ID)];
     let deposits = std::mem::take(&mut network.deposits).into_iter().map(Submission::Payment);
-    let deposits = deposits.map(|deposit| derive_submission(&network.configuration, &deposit).map(Arc::new));
+    let deposits =
+        deposits.map(|deposit| derive_submission_unchecked(&network.configuration, &deposit).map(Arc::new));
     let mut blocks = vec![deposits.collect::<Result<_, _>>()?];
     for first_index in (0..trade_count).step_by(NOTE_COUNT as usize) {
         let events = append_blocks(network, store, reader, &blocks)?;
@@ -97,6 +99,7 @@ pub fn generate_day(
     append_blocks(network, store, reader, &blocks).map(drop)
 }
 
+#[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
 fn create_claim(
     network: &TestNetwork,
     [client, dealer]: &[Payer; 2],
@@ -125,7 +128,7 @@ fn create_claim(
     let auction = Auction { order, responses: vec![Response::Quote(quote)] };
     let (draft, _) = network.create_batch_draft(venue, &[auction], Mode::Optimistic);
     let batch = draft.into_batch(Proof::default(), dealer.keys.signing_key.sign(&digest));
-    Ok(derive_submission(&network.configuration, &Submission::Instructions(batch))?)
+    Ok(derive_submission_unchecked(&network.configuration, &Submission::Instructions(batch))?)
 }
 
 /// Executes, certifies and syncs `blocks`, and returns the events that change notes which the payers spend.

@@ -14,15 +14,13 @@ use vireo_crypto::{Digest, PublicKey, SigningKey};
 use vireo_decision::drop_copy::{PERIOD_MS, TermsRequest, TermsResponse, TradeTerms};
 use vireo_protocol::{
     Configuration, VenueId,
-    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
+    limits::{DECISION_FAULT_BOUND, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE},
     wire::Envelope,
 };
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
 use crate::connection::NetworkFiles;
 
-/// One more than the faulty nodes. At least this many of a trade's five signers are correct.
-const MATCHING_COPY_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
 /// How many periods a trade's signatures may precede its acceptance: one day.
 const MAX_EARLIER_PERIODS: u64 = 86_400_000 / PERIOD_MS;
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,7 +41,7 @@ impl Tally {
     fn add_copy(&mut self, node: PublicKey, terms: TradeTerms) {
         let Some(copies) = self.copies.get_mut(&terms.trade_tag) else { return };
         copies.insert(node, terms.clone());
-        if copies.values().filter(|copy| **copy == terms).count() >= MATCHING_COPY_COUNT {
+        if copies.values().filter(|copy| **copy == terms).count() >= DECISION_WEAK_QUORUM {
             self.copies.remove(&terms.trade_tag);
             self.confirmed.insert(terms.trade_tag, terms);
         }
@@ -97,7 +95,7 @@ impl TermsReader {
             // A node that has not signed a trade opens an earlier period only once a quorum has answered the later one.
             let mut sorted_counts = period_counts;
             sorted_counts.sort_unstable();
-            let open_offset = sorted_counts[VENUE_COMMITTEE_SIZE - DECISION_QUORUM].min(max_offset);
+            let open_offset = sorted_counts[DECISION_FAULT_BOUND].min(max_offset);
             for ((node, offset), send_time) in nodes.iter().zip(period_counts).zip(&mut send_times) {
                 if offset <= open_offset && *send_time <= Instant::now() {
                     *send_time = Instant::now() + RESEND_INTERVAL;
@@ -120,7 +118,7 @@ impl TermsReader {
                     trades.into_iter().for_each(|terms| tally.add_copy(envelope.peer, terms));
                 }
                 Ok(TermsResponse::Unauthorized) if refusing_nodes.insert(index) => ensure!(
-                    refusing_nodes.len() < MATCHING_COPY_COUNT,
+                    refusing_nodes.len() < DECISION_WEAK_QUORUM,
                     "the decision nodes of venue {} do not list key {} in drop_copy_keys",
                     self.venue,
                     self.endpoint.get_public_key()

@@ -6,7 +6,7 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{
     EncodedSubmission,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
-    rpc::{LedgerRequest, SubmitStatus},
+    rpc::{InvalidReason, LedgerRequest, SubmitStatus},
     wire::Outbox,
 };
 
@@ -21,7 +21,7 @@ pub enum SubmissionOutcome {
     /// Eleven nodes have stored it, so a leader will include it.
     Stored,
     /// Six nodes, and so an honest one, have refused it. `reason` is the last one's.
-    Invalid { reason: String },
+    Invalid { reason: InvalidReason },
     /// The client has stopped sending it. The ledger may still execute it until it expires.
     TimedOut,
 }

@@ -7,7 +7,7 @@ use vireo_protocol::{
     BondBalance, ChangeAction, EncodedSubmission, Event, NodeAddress, Parameters, StateKey, StateValue,
     Stream, Submission,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
-    rpc::{Cursor, LedgerResponse, Query, ReadResult, SubmitStatus},
+    rpc::{Cursor, InvalidReason, LedgerResponse, Query, ReadResult, SubmitStatus},
     wire::{Envelope, Outbox},
 };
 use vireo_prover::testing::{OPENING_BOND, TestNetwork, create_genesis_spec, derive_test_key};
@@ -86,7 +86,7 @@ fn create_fault(name: &str) -> Fault {
             LedgerResponse::Changes { .. } => None,
             LedgerResponse::Submitted { digest, .. } => Some(LedgerResponse::Submitted {
                 digest,
-                status: SubmitStatus::Invalid { reason: "lie".into() },
+                status: SubmitStatus::Invalid { reason: InvalidReason::Malformed },
             }),
             LedgerResponse::Read { request_id, .. } => {
                 Some(LedgerResponse::Read { request_id, result: ReadResult::Unavailable })

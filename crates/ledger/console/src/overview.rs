@@ -83,7 +83,7 @@ pub(crate) fn create_overview(session: &Session) -> Overview {
             locked_claims: bond.locked / configuration.parameters.claim_bond,
             evidence_weight_ratio: status.pending_weight as f64
                 / configuration.get_venue_weight_cap().max(1) as f64,
-            is_suspended: head.is_some_and(|header| header.ledger_time_ms < status.suspended_until_ms),
+            is_suspended: head.is_some_and(|header| status.is_suspended(header.ledger_time_ms)),
         }),
     };
     Overview {

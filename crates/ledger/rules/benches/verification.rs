@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use vireo_crypto::ProofScheme;
-use vireo_ledger_rules::{derive_submission, verify_submissions};
+use vireo_ledger_rules::{derive_submission_unchecked, verify_submissions};
 use vireo_protocol::{Mode, Parameters, Submission};
 use vireo_prover::{
     create_evidence_batch,
@@ -24,6 +24,7 @@ fn measure_trade_us(mut operation: impl FnMut()) -> f64 {
     durations.min().unwrap().as_secs_f64() * 1e6 / (TRADES_PER_BATCH * BATCH_COUNT) as f64
 }
 
+#[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
 fn main() {
     println!("{BATCH_COUNT} batches of {TRADES_PER_BATCH} one-line trades with 3 quotes, for each trade:");
     for &proof_scheme in ProofScheme::ALL {
@@ -50,7 +51,9 @@ fn main() {
                 );
             });
             let derivation_us = measure_trade_us(|| {
-                assert!(submissions.iter().all(|item| derive_submission(configuration, item).is_ok()))
+                assert!(
+                    submissions.iter().all(|item| derive_submission_unchecked(configuration, item).is_ok())
+                )
             });
             let byte_count = borsh::object_length(&submissions).unwrap() / (TRADES_PER_BATCH * BATCH_COUNT);
             println!(

@@ -24,5 +24,5 @@ pub use set_hash::{SetElement, SetHash};
 pub use state_tree::StateTree;
 pub use storage::{MemoryStorage, Storage};
 pub use validation::{
-    ValidationError, VerifiedSubmission, check_shape, derive_submission, verify_submissions,
+    ValidationError, VerifiedSubmission, check_shape, derive_submission_unchecked, verify_submissions,
 };

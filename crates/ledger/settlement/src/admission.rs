@@ -4,7 +4,9 @@ use vireo_crypto::PublicKey;
 use vireo_ledger_rules::{ClaimStatus, ClaimSummary, ValidationError, check_shape};
 use vireo_protocol::{
     BondBalance, ChallengeBatch, Configuration, EncodedSubmission, EvidenceBatch, Nullifier, ProvedDecision,
-    Signed, Submission, limits::MAX_SUBMISSION_BYTES, rpc::SubmitStatus,
+    Signed, Submission,
+    limits::MAX_SUBMISSION_BYTES,
+    rpc::{InvalidReason, SubmitStatus},
 };
 
 use crate::{
@@ -31,21 +33,18 @@ pub fn parse_submission(
     let reject = |reason| SubmitStatus::Invalid { reason };
     let byte_count = encoded.0.len();
     if byte_count > MAX_SUBMISSION_BYTES {
-        return Err(reject(format!(
-            "the submission has {byte_count} bytes, the limit is {MAX_SUBMISSION_BYTES}"
-        )));
+        return Err(reject(InvalidReason::TooLarge { byte_count: byte_count as u64 }));
     }
-    let submission =
-        encoded.decode().map_err(|_| reject(format!("{byte_count} bytes do not encode a submission")))?;
+    let submission = encoded.decode().map_err(|_| reject(InvalidReason::Undecodable))?;
     check_shape(configuration, &submission).map_err(|error| match error {
         ValidationError::UnknownChange { .. } => BUSY,
-        _ => reject(error.to_string()),
+        _ => reject(report_validation_error(error)),
     })?;
     let priority = check_expiry(&submission, hints.get_ledger_time_ms()).and_then(|()| match &submission {
         Submission::Evidence(batch) => prioritize_evidence(hints, batch),
         Submission::Challenges(batch) => prioritize_challenges(configuration, hints, batch),
         Submission::Change(signed) if signed.change.number <= configuration.get_change_count() => {
-            Err(reject(format!("the ledger already has a change with number {}", signed.change.number)))
+            Err(reject(InvalidReason::DuplicateChange { number: signed.change.number }))
         }
         _ => Ok((u64::MAX, Vec::new())),
     });
@@ -60,6 +59,12 @@ pub fn parse_submission(
         subjects,
         refusal,
     })
+}
+
+/// Logs the details of `error`, which its [`InvalidReason`] omits.
+pub(crate) fn report_validation_error(error: ValidationError) -> InvalidReason {
+    tracing::debug!(%error, "refusing an invalid submission");
+    error.into()
 }
 
 /// [`Candidate::deadline_ms`] and [`Candidate::subjects`], or [`Candidate::refusal`].
@@ -98,7 +103,7 @@ fn prioritize_challenges(
         return Err(BUSY);
     }
     (batch.challenger.verify(&batch.compute_digest(configuration.get_network_id()), signature))
-        .map_err(|error| SubmitStatus::Invalid { reason: error.to_string() })?;
+        .map_err(|_| SubmitStatus::Invalid { reason: InvalidReason::InvalidSignature })?;
     Ok((deadline_ms, vec![DisputeSubject::Challenger(batch.challenger)]))
 }
 
@@ -117,9 +122,9 @@ pub(crate) fn find_expiry_ms(submission: &Submission) -> Option<u64> {
 
 fn check_expiry(submission: &Submission, ledger_time_ms: u64) -> Result<(), SubmitStatus> {
     match find_expiry_ms(submission) {
-        Some(expiry_ms) if expiry_ms <= ledger_time_ms => Err(SubmitStatus::Invalid {
-            reason: format!("expiry_ms {expiry_ms} is not after ledger_time_ms {ledger_time_ms}"),
-        }),
+        Some(expiry_ms) if expiry_ms <= ledger_time_ms => {
+            Err(SubmitStatus::Invalid { reason: InvalidReason::Expired { expiry_ms, ledger_time_ms } })
+        }
         _ => Ok(()),
     }
 }
@@ -143,11 +148,9 @@ fn find_earliest_deadline(
             Some(_) => {}
         }
     }
-    earliest_deadline_ms.ok_or_else(|| match may_apply_later {
+    earliest_deadline_ms.ok_or(match may_apply_later {
         true => BUSY,
-        false => SubmitStatus::Invalid {
-            reason: format!("every claim is past status {required_status:?}, or is of another trade"),
-        },
+        false => SubmitStatus::Invalid { reason: InvalidReason::NoApplicableClaim },
     })
 }
 

@@ -77,8 +77,7 @@ impl StoreReader {
             "vireo_venue_suspended",
             "1 while a forfeit bars the venue from making claims",
             "venue",
-            venues()
-                .map(|(id, _)| (id, header.ledger_time_ms < tree.get_venue_status(id).suspended_until_ms)),
+            venues().map(|(id, _)| (id, tree.get_venue_status(id).is_suspended(header.ledger_time_ms))),
         );
     }
 

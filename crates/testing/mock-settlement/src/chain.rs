@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vireo_crypto::{Digest, PublicKey};
-use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, derive_submission};
+use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, derive_submission_unchecked};
 use vireo_protocol::{
     CertifiedBlock, ChallengeBatch, Nullifier, ProvedRecord, Receipt, Signed, Stream, Submission,
     build_record_tree,
@@ -41,8 +41,10 @@ impl TestChain {
     }
 
     /// Executes and certifies a block one second after the last. It checks neither signatures nor proofs.
+    #[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
     pub fn execute_block(&mut self, block_digest: Digest, submissions: &[Submission]) {
-        let derive = |submission| derive_submission(&self.network.configuration, submission).map(Arc::new);
+        let derive =
+            |submission| derive_submission_unchecked(&self.network.configuration, submission).map(Arc::new);
         let submissions: Vec<_> =
             submissions.iter().map(derive).collect::<Result<_, _>>().expect("the shape is valid");
         let input = BlockInput {

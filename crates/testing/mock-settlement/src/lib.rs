@@ -15,7 +15,7 @@ use vireo_ledger_rules::{
 };
 use vireo_protocol::{
     CertifiedBlock, Configuration, EncodedSubmission, Event, GenesisSpec, Nullifier, Submission,
-    rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus},
+    rpc::{InvalidReason, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus},
 };
 use vireo_prover::testing::TestNetwork;
 use vireo_runtime::{Core, Effects, Input};
@@ -44,10 +44,10 @@ impl Chain {
     fn submit(&mut self, encoded: &EncodedSubmission) -> SubmitStatus {
         let digest = encoded.compute_digest();
         if !self.stored_digests.contains(&digest) {
-            let verified = encoded.decode().map_err(|error| error.to_string()).and_then(|submission| {
+            let verified = encoded.decode().map_err(|_| InvalidReason::Undecodable).and_then(|submission| {
                 let mut results =
                     verify_submissions(&self.network.configuration, &[submission], &mut self.network.rng);
-                results.remove(0).map_err(|error| error.to_string())
+                results.remove(0).map_err(InvalidReason::from)
             });
             match verified {
                 Ok(verified) if matches!(encoded.decode(), Ok(Submission::Instructions(_))) => {

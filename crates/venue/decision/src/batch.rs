@@ -294,11 +294,11 @@ fn derive_record(
 ) -> Result<TradeRecord, Unmatched> {
     let auction = &entry.auction;
     let derived = derive_matched_trade(&auction.order, matched, cash)?;
-    let (order, winner) = (auction.order.get_authorization(), matched.winner.quote);
+    let order = auction.order.get_authorization();
     Ok(TradeRecord {
         order_digest: entry.order_digest,
         client: order.client,
-        expiry_ms: order.expiry_ms.min(winner.authorization.body.expiry_ms),
+        expiry_ms: derived.trade.get_expiry_ms(),
         decision: derived.decision,
         cash: derived.trade.cash,
         witness: order.is_claim_allowed.then_some(derived.witness),

@@ -7,14 +7,14 @@ use vireo_crypto::{Digest, PublicKey, Signature, SignatureBatch, SigningKey};
 use vireo_market::{Market, Order, check_order, messages::get_coordinator_index};
 use vireo_protocol::{
     Configuration, DecisionCertificate, Revision, Venue, VenueCommittee, VenueId,
-    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
+    limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE},
 };
 
 /// An index into a venue's `decision_nodes`.
 pub(crate) type MemberIndex = u8;
 
 /// The number of members among which at least one is honest. As many refusals rule out a certificate.
-pub(crate) const HONEST_WITNESS_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
+pub(crate) const HONEST_WITNESS_COUNT: usize = DECISION_WEAK_QUORUM;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StartError {

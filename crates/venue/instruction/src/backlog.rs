@@ -11,7 +11,7 @@ use vireo_market::messages::CertifiedBatch;
 use vireo_protocol::{Configuration, InstructionSummary, Revision, VenueId};
 use vireo_prover::DefenceBatch;
 
-use crate::{VerifiedBatch, capacity::ClaimLoad, executed::ExecutedTrades, verification::get_expiry_ms};
+use crate::{VerifiedBatch, capacity::ClaimLoad, executed::ExecutedTrades};
 
 /// The bound on the encoded size of all batches: about 10,000 auctions of three quotes.
 const MAX_BACKLOG_BYTES: usize = 24 << 20;
@@ -186,7 +186,7 @@ impl Backlog {
         // One certificate under expired keys would make the ledger ignore a whole merged batch.
         let key_expiry_ms = self.configuration.find_expiry_ms(&entry.batch.certificate.get_key_set());
         let expired = (0..trades.len())
-            .filter(|&index| get_expiry_ms(&trades[index]).min(key_expiry_ms) <= ledger_time_ms);
+            .filter(|&index| trades[index].trade.get_expiry_ms().min(key_expiry_ms) <= ledger_time_ms);
         for index in expired.collect::<Vec<_>>() {
             self.finish_leaf(now_ms, id, index);
         }

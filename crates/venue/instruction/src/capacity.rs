@@ -47,15 +47,15 @@ impl Capacity {
         ledger_time_ms: u64,
         in_flight: ClaimLoad,
     ) -> ClaimLoad {
-        if ledger_time_ms < self.status.suspended_until_ms {
-            return ClaimLoad::default();
-        }
+        let (claim_bond, weight_cap) =
+            (configuration.parameters.claim_bond, configuration.get_venue_weight_cap());
+        let headroom = self
+            .status
+            .compute_headroom(self.bond, claim_bond, weight_cap, ledger_time_ms)
+            .unwrap_or_default();
         ClaimLoad {
-            count: (self.bond.available / configuration.parameters.claim_bond)
-                .saturating_sub(in_flight.count),
-            weight: configuration
-                .get_venue_weight_cap()
-                .saturating_sub(self.status.pending_weight + in_flight.weight),
+            count: headroom.count.saturating_sub(in_flight.count),
+            weight: headroom.weight.saturating_sub(in_flight.weight),
         }
     }
 

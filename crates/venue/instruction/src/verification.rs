@@ -109,12 +109,7 @@ impl VerifiedBatch {
         let leaves = (self.trades.iter()).map(|derived| {
             (&derived.decision, derived.trade.order.body.is_claim_allowed.then_some(&derived.witness))
         });
-        let expiry_ms = self.trades.iter().map(get_expiry_ms).max().unwrap_or(0);
+        let expiry_ms = self.trades.iter().map(|derived| derived.trade.get_expiry_ms()).max().unwrap_or(0);
         DefenceBatch::new(self.certificate.clone(), leaves, expiry_ms)
     }
-}
-
-/// Returns the ledger time from which the ledger refuses the trade.
-pub(crate) fn get_expiry_ms(derived: &DerivedTrade) -> u64 {
-    derived.trade.order.body.expiry_ms.min(derived.trade.quote.body.expiry_ms)
 }

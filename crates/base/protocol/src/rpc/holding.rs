@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Digest, PublicKey, hash};
 
-use crate::{AssetId, InputNote, NetworkId, limits::SETTLEMENT_FAULT_BOUND};
+use crate::{AssetId, InputNote, NetworkId, limits::SETTLEMENT_WEAK_QUORUM};
 
 pub const MAX_NOTES_PER_HOLDING_QUERY: usize = 32_768;
 /// This many settlement nodes include a correct one.
-pub const HOLDING_SIGNATURE_COUNT: usize = SETTLEMENT_FAULT_BOUND + 1;
+pub const HOLDING_SIGNATURE_COUNT: usize = SETTLEMENT_WEAK_QUORUM;
 
 /// States that `account` held `notes` after the last block up to `ledger_time_ms`.
 ///

@@ -16,6 +16,7 @@ pub use self::{assertion::*, capability::*, holding::*, public::*};
 use crate::{
     CertifiedBlock, CertifiedHeader, EncodedSubmission, Nullifier, ProvedRecord, Receipt, StateKey,
     StateValue, Stream,
+    limits::MAX_SUBMISSION_BYTES,
     wire::{Channel, Message},
 };
 
@@ -166,8 +167,29 @@ pub enum SubmitStatus {
     },
     /// The submission is invalid, or cannot have any effect.
     Invalid {
-        reason: String,
+        reason: InvalidReason,
     },
+}
+
+/// Why a node refuses a submission. It has no text, so a faulty node cannot write to a client's log or API.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum InvalidReason {
+    #[error("the submission has {byte_count} bytes, the limit is {MAX_SUBMISSION_BYTES}")]
+    TooLarge { byte_count: u64 },
+    #[error("the bytes do not encode a submission")]
+    Undecodable,
+    #[error("the submission breaks a rule of stateless validation")]
+    Malformed,
+    #[error("a signature is invalid")]
+    InvalidSignature,
+    #[error("a proof is invalid")]
+    InvalidProof,
+    #[error("expiry_ms {expiry_ms} is not after ledger_time_ms {ledger_time_ms}")]
+    Expired { expiry_ms: u64, ledger_time_ms: u64 },
+    #[error("the ledger already has a change with number {number}")]
+    DuplicateChange { number: u32 },
+    #[error("every claim is past the status that the submission requires, or is of another trade")]
+    NoApplicableClaim,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

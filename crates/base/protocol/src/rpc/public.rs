@@ -6,8 +6,11 @@ use vireo_crypto::{Digest, hash};
 use crate::{CertifiedHeader, Event, Nullifier, VenueId};
 
 /// The variant of an [`Event`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, strum::VariantNames,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum EventKind {
     TradeSettled,
     ClaimAccepted,

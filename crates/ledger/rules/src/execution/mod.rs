@@ -138,7 +138,7 @@ impl<S: Storage> Ledger<S> {
         let mut executor = Executor::new(Transition::begin(self, input.block_digest, input.wall_time_ms));
         executor.execute_submissions(input.submissions)?;
         let (transition, records) = executor.finish();
-        let (header, record_tree) = transition.commit(&records);
+        let (header, record_tree) = transition.commit(&records)?;
         Ok(ExecutedBlock { header, records, record_tree })
     }
 
@@ -163,7 +163,7 @@ impl<S: Storage> Ledger<S> {
                 return Err(LedgerError::Diverged { height, cause: "the sequences of a record differ" });
             }
         }
-        let (actual_header, record_tree) = transition.commit(records);
+        let (actual_header, record_tree) = transition.commit(records)?;
         if actual_header != *header {
             return Err(LedgerError::Diverged { height, cause: "the resulting header differs" });
         }

@@ -200,16 +200,14 @@ impl<'a, S: Storage> Executor<'a, S> {
     fn find_claim_refusal(&self, venue: VenueId, evidence_weight: u16) -> Option<Refusal> {
         let status = self.transition.get_venue_status(venue);
         let bond = self.transition.get_bond(self.get_bond_account(venue));
+        let parameters = self.get_parameters();
         let weight_cap =
-            self.get_parameters().max_evidence_weight / self.transition.ledger.venues.get_active_count();
-        if self.now_ms < status.suspended_until_ms {
-            Some(Refusal::VenueSuspended)
-        } else if bond.available < self.get_parameters().claim_bond {
-            Some(Refusal::InsufficientBond)
-        } else if status.pending_weight + u64::from(evidence_weight) > weight_cap {
-            Some(Refusal::EvidenceCapReached)
-        } else {
-            None
+            parameters.compute_venue_weight_cap(self.transition.ledger.venues.get_active_count());
+        match status.compute_headroom(bond, parameters.claim_bond, weight_cap, self.now_ms) {
+            None => Some(Refusal::VenueSuspended),
+            Some(headroom) if headroom.count == 0 => Some(Refusal::InsufficientBond),
+            Some(headroom) if headroom.weight < evidence_weight.into() => Some(Refusal::EvidenceCapReached),
+            Some(_) => None,
         }
     }
 

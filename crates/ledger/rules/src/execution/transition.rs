@@ -30,6 +30,7 @@ pub(super) struct Transition<'a, S> {
     changes: HashMap<StateKey, StateValue>,
     /// Changes to the set hash, which nothing reads before the commit.
     set_updates: Vec<SetUpdate>,
+    opening_bond_total: u64,
 }
 
 impl<'a, S: Storage> Transition<'a, S> {
@@ -49,11 +50,18 @@ impl<'a, S: Storage> Transition<'a, S> {
             ledger_time_ms: previous.ledger_time_ms + step_ms,
             ..Header::default()
         };
-        Self { ledger, header, changes: HashMap::new(), set_updates: Vec::new() }
+        Self {
+            opening_bond_total: ledger.bond_total,
+            ledger,
+            header,
+            changes: HashMap::new(),
+            set_updates: Vec::new(),
+        }
     }
 
     /// Ends the block, whose events are those of `records`.
-    pub fn commit(mut self, records: &[Record]) -> (Header, MerkleTree) {
+    pub fn commit(mut self, records: &[Record]) -> Result<(Header, MerkleTree), LedgerError<S::Error>> {
+        self.check_bond_total()?;
         if let Some(last_record) = records.last().filter(|_| self.get_rules_version() >= 2) {
             self.changes.insert(StateKey::Salt, derive_state_salt(self.get_salt(), last_record));
         }
@@ -64,7 +72,26 @@ impl<'a, S: Storage> Transition<'a, S> {
         });
         let (state_root, record_root) = (tree.get_root(), record_tree.get_root());
         *header = Header { state_root, set_digest: set_hash.compute_digest(), record_root, ..self.header };
-        (*header, record_tree)
+        Ok((*header, record_tree))
+    }
+
+    /// Checks that the block has changed the sum of the bond balances by exactly its top-ups and withdrawals.
+    fn check_bond_total(&self) -> Result<(), LedgerError<S::Error>> {
+        let get_total = |value| {
+            let BondBalance { available, locked } = read_bond(value);
+            i128::from(available) + i128::from(locked)
+        };
+        let balance_change: i128 = (self.changes.iter())
+            .filter(|(key, _)| matches!(key, StateKey::Bond(_)))
+            .map(|(key, value)| get_total(Some(*value)) - get_total(self.ledger.state.tree.get_value(key)))
+            .sum();
+        if i128::from(self.opening_bond_total) + balance_change == i128::from(self.ledger.bond_total) {
+            return Ok(());
+        }
+        Err(LedgerError::Diverged {
+            height: self.header.height,
+            cause: "the bond balances do not sum to bond_total",
+        })
     }
 
     pub fn get_value(&self, key: StateKey) -> Option<StateValue> {
@@ -353,4 +380,22 @@ impl<'a, S: Storage> Transition<'a, S> {
 fn add_signed(counter: u64, change: i128) -> Result<u64, Contradiction> {
     u64::try_from(i128::from(counter) + change)
         .map_err(|_| "a bond balance or evidence weight is out of range")
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_prover::testing::create_genesis_spec;
+
+    use super::*;
+    use crate::MemoryStorage;
+
+    #[test]
+    fn refuse_to_commit_a_block_that_creates_bond() {
+        let configuration = create_genesis_spec(Default::default()).try_into().unwrap();
+        let mut ledger = Ledger::new(Arc::new(configuration), MemoryStorage::default());
+        let mut transition = Transition::begin(&mut ledger, Digest::default(), 0);
+        transition.adjust_bond(PublicKey([1; 32]), 0, 1).unwrap();
+        let cause = "the bond balances do not sum to bond_total";
+        assert_eq!(transition.commit(&[]), Err(LedgerError::Diverged { height: 1, cause }));
+    }
 }

@@ -12,7 +12,7 @@ use vireo_protocol::{
     limits::DECISION_QUORUM,
 };
 
-use crate::{VerifiedSubmission, derive_submission};
+use crate::{VerifiedSubmission, derive_submission_unchecked};
 
 pub const CASH_ASSET: AssetId = AssetId(*b"\0cash-asset-id..");
 pub const BOND_ASSET: AssetId = AssetId(*b"\0bond-asset-id..");
@@ -38,8 +38,12 @@ impl SubmissionBuilder {
         Self { configuration, rng: ChaCha8Rng::seed_from_u64(seed), expiry_ms: u64::MAX }
     }
 
+    #[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
     pub fn derive_submission(&self, submission: &Submission) -> Arc<VerifiedSubmission> {
-        Arc::new(derive_submission(&self.configuration, submission).expect("the submission is well-formed"))
+        Arc::new(
+            derive_submission_unchecked(&self.configuration, submission)
+                .expect("the submission is well-formed"),
+        )
     }
 
     pub fn create_account(&mut self) -> PublicKey {

@@ -11,6 +11,7 @@ use rand::CryptoRng;
 use vireo_crypto::{InvalidCommitment, ProofBatch, ProofError, SignatureBatch};
 use vireo_protocol::{
     AssetId, ChangeError, Configuration, QuorumError, Revision, ShapeError, Submission, TradeError, VenueId,
+    rpc::InvalidReason,
 };
 
 pub(crate) use self::verified::{Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
@@ -68,6 +69,16 @@ pub enum ValidationError {
     Proof(#[from] ProofError),
 }
 
+impl From<ValidationError> for InvalidReason {
+    fn from(error: ValidationError) -> Self {
+        match error {
+            ValidationError::InvalidSignature => Self::InvalidSignature,
+            ValidationError::Proof(_) => Self::InvalidProof,
+            _ => Self::Malformed,
+        }
+    }
+}
+
 /// Validates `submissions` completely, and returns one result for each, in order.
 ///
 /// All signatures share one batch verification and all proofs another; a failed batch is bisected. A submission
@@ -112,7 +123,8 @@ pub fn verify_submissions(
 /// Returns what [`verify_submissions`] returns for a valid `submission`, without checking signatures or proofs.
 ///
 /// Use it only for a submission that this node verified before a restart, or that 11 nodes have verified.
-pub fn derive_submission(
+/// `clippy.toml` disallows it, so each caller must state which applies.
+pub fn derive_submission_unchecked(
     configuration: &Configuration,
     submission: &Submission,
 ) -> Result<VerifiedSubmission, ValidationError> {

@@ -7,15 +7,15 @@ use expect_test::expect;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use vireo_crypto::{Digest, Signature, hash};
 use vireo_ledger_rules::{
-    Ledger, MemoryStorage, derive_submission,
+    Ledger, MemoryStorage, derive_submission_unchecked,
     testing::{Traffic, TrafficOptions, create_tight_genesis},
 };
 use vireo_protocol::{
     BondChange, CertifiedBlock, CertifiedHeader, EncodedSubmission, GenesisSpec, Mode, Parameters, Party,
     ProvedRecord, StateKey, Stream, Submission,
     rpc::{
-        BlockRecords, Cursor, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, StateValues,
-        SubmitStatus,
+        BlockRecords, Cursor, InvalidReason, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult,
+        StateValues, SubmitStatus,
     },
     wire::encode,
 };
@@ -104,7 +104,7 @@ fn keep_the_encoding_of_blocks_and_reads() {
     let statuses = [
         SubmitStatus::Stored,
         SubmitStatus::Busy { retry_after_ms: 6 },
-        SubmitStatus::Invalid { reason: "x".into() },
+        SubmitStatus::Invalid { reason: InvalidReason::Malformed },
     ];
     let summaries = [
         // The header chain covers every record, the state tree and the encoding of claims.
@@ -119,12 +119,13 @@ fn keep_the_encoding_of_blocks_and_reads() {
         32 0a39fa438972d000
         108 aa0b6754a4ab08f1
         5415 44021f2075e8b7f4
-        111 47395db9d276ea27
+        107 130d3cb63eee8e73
     "#]]
     .assert_eq(&(summaries.join("\n") + "\n"));
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
 fn decode_canonically_and_survive_mutated_submissions() {
     let mut chain = Chain::new();
     let mut rng = ChaCha8Rng::seed_from_u64(1);
@@ -141,7 +142,7 @@ fn decode_canonically_and_survive_mutated_submissions() {
                 bytes[index] = byte;
                 let Ok(mutant) = borsh::from_slice::<Submission>(&bytes) else { continue };
                 assert_eq!(encode(&mutant), bytes);
-                if let Ok(derived) = derive_submission(&chain.builder.configuration, &mutant) {
+                if let Ok(derived) = derive_submission_unchecked(&chain.builder.configuration, &mutant) {
                     chain.execute_verified(10, &[derived.into()]);
                     executed_count += 1;
                 }

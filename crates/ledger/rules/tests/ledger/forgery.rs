@@ -8,7 +8,9 @@ use vireo_crypto::{
     Blinding, Commitment, Digest, InvalidCommitment, Opening, ProofError, ProofScheme, PublicKey, Relation,
     Signature, prove,
 };
-use vireo_ledger_rules::{ValidationError, VerifiedSubmission, derive_submission, verify_submissions};
+use vireo_ledger_rules::{
+    ValidationError, VerifiedSubmission, derive_submission_unchecked, verify_submissions,
+};
 use vireo_market::Auction;
 use vireo_protocol::{
     BondChange, BondOperation, ChallengeBatch, Event, GenesisSpec, InstructionBatch, Mode, Parameters, Party,
@@ -84,6 +86,7 @@ fn create_batch(network: &mut TestNetwork, venue: u16, auction: &Auction, mode: 
 }
 
 /// Verifies and executes `submissions` in one block.
+#[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
 fn execute_submissions(
     network: &mut TestNetwork,
     chain: &mut Chain,
@@ -92,7 +95,7 @@ fn execute_submissions(
     let results = verify_submissions(&network.configuration, submissions, &mut network.rng);
     let verified: Vec<_> = results.into_iter().map(|result| Arc::new(result.unwrap())).collect();
     for (submission, verified) in submissions.iter().zip(&verified) {
-        assert_eq!(derive_submission(&network.configuration, submission).as_ref(), Ok(&**verified));
+        assert_eq!(derive_submission_unchecked(&network.configuration, submission).as_ref(), Ok(&**verified));
     }
     chain.execute_verified(0, &verified)
 }

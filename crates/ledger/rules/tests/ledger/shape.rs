@@ -2,7 +2,7 @@
 
 use vireo_crypto::Commitment;
 use vireo_ledger_rules::{
-    ValidationError, derive_submission,
+    ValidationError, derive_submission_unchecked,
     testing::{BOND_ASSET, CASH_ASSET},
 };
 use vireo_protocol::{
@@ -21,8 +21,9 @@ const UNKNOWN_VENUE: ValidationError = ValidationError::Quorum(QuorumError::Unkn
     revision: 0,
 }));
 
+#[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
 fn find_error(chain: &Chain, submission: &Submission) -> Option<String> {
-    derive_submission(&chain.builder.configuration, submission).err().map(|error| match error {
+    derive_submission_unchecked(&chain.builder.configuration, submission).err().map(|error| match error {
         ValidationError::Shape(ShapeError::CountOutOfRange { field, .. }) => field.to_owned(),
         error => error.to_string(),
     })

@@ -10,7 +10,7 @@ use std::{
 };
 
 use vireo_protocol::{
-    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
+    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_WEAK_QUORUM},
     wire::Envelope,
 };
 
@@ -22,7 +22,7 @@ use super::{
 use crate::{NodeIndex, node_set::NodeSet};
 
 /// Enough copies to survive the loss of every faulty node.
-const COPY_COUNT: usize = SETTLEMENT_FAULT_BOUND + 1;
+const COPY_COUNT: usize = SETTLEMENT_WEAK_QUORUM;
 const FIRST_SUBSTITUTE_DELAY_MS: u64 = 3_000;
 const SUBSTITUTE_DELAY_STEP_MS: u64 = 1_000;
 /// Reports of packs further than this above the certified ones are ignored.

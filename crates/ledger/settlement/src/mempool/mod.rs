@@ -24,7 +24,11 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_ledger_rules::VerifiedSubmission;
-use vireo_protocol::{EncodedSubmission, Submission, limits::SETTLEMENT_QUORUM, rpc::SubmitStatus};
+use vireo_protocol::{
+    EncodedSubmission, Submission,
+    limits::SETTLEMENT_QUORUM,
+    rpc::{InvalidReason, SubmitStatus},
+};
 
 pub(crate) use self::fetcher::Requirement;
 use self::{
@@ -396,7 +400,7 @@ impl Mempool {
         &mut self,
         now_ms: u64,
         is_dispute: bool,
-        results: Vec<(Digest, Result<VerifiedSubmission, String>)>,
+        results: Vec<(Digest, Result<VerifiedSubmission, InvalidReason>)>,
     ) -> Vec<SubmissionRecord> {
         self.queue.finish_round(is_dispute);
         let mut records = Vec::new();

@@ -1,4 +1,4 @@
-use vireo_ledger_rules::{ClaimStatus, ClaimSummary, derive_submission};
+use vireo_ledger_rules::{ClaimStatus, ClaimSummary, derive_submission_unchecked};
 use vireo_protocol::{ChallengeBatch, Nullifier, Signed};
 
 use super::{
@@ -28,11 +28,12 @@ fn list_statuses(mempool: &mut Mempool) -> Vec<SubmitStatus> {
 }
 
 /// Runs the rounds that are due at `now_ms`, and returns the digests that they verified, in order.
+#[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
 fn run_rounds(mempool: &mut Mempool, now_ms: u64) -> Vec<Digest> {
     let mut digests = Vec::new();
     while let Some(round) = mempool.take_round(now_ms) {
         let derive = |item: &RoundItem| {
-            (item.digest, Ok(derive_submission(&create_genesis(), &item.submission).unwrap()))
+            (item.digest, Ok(derive_submission_unchecked(&create_genesis(), &item.submission).unwrap()))
         };
         let records =
             mempool.finish_round(now_ms, round.is_dispute, round.items.iter().map(derive).collect());
@@ -185,10 +186,13 @@ fn throttle_the_source_of_an_invalid_submission() {
     let mut mempool = create_mempool();
     mempool.admit(0, CLIENT, create_candidate(0));
     let digest = mempool.take_round(0).unwrap().items[0].digest;
-    assert!(mempool.finish_round(0, false, vec![(digest, Err("invalid proof".into()))]).is_empty());
+    assert!(mempool.finish_round(0, false, vec![(digest, Err(InvalidReason::InvalidProof))]).is_empty());
     mempool.admit(PENALTY_MS - 1, CLIENT, create_candidate(1));
     mempool.admit(PENALTY_MS, CLIENT, create_candidate(1));
-    assert_eq!(list_statuses(&mut mempool), [SubmitStatus::Invalid { reason: "invalid proof".into() }, BUSY]);
+    assert_eq!(
+        list_statuses(&mut mempool),
+        [SubmitStatus::Invalid { reason: InvalidReason::InvalidProof }, BUSY]
+    );
     assert_eq!(mempool.entries.len(), 1);
 }
 
@@ -315,7 +319,7 @@ fn verify_what_ten_nodes_announce_and_propose_however_often() {
         mempool.admit(0, PEER, create_candidate(0));
         assert!(!mempool.take_round(0).unwrap().items[0].is_attested);
 
-        mempool.finish_round(0, false, vec![(digest, Err("the proof does not verify".to_owned()))]);
+        mempool.finish_round(0, false, vec![(digest, Err(InvalidReason::InvalidProof))]);
         assert!(mempool.mark_synced(0, vec![digest]).is_empty());
         assert_eq!(mempool.check_availability(&[digest]), Availability::Pending);
     }
@@ -393,14 +397,14 @@ fn limit_each_challengers_memory_and_admit_another_account_to_a_full_lane() {
 fn charge_an_account_for_no_forgery_and_keep_its_challenges_that_a_block_names() {
     let mut mempool = create_mempool();
     for index in 0..4 {
-        let refusal = Some(SubmitStatus::Invalid { reason: "invalid signature".to_owned() });
+        let refusal = Some(SubmitStatus::Invalid { reason: InvalidReason::InvalidSignature });
         let forgery = Candidate { refusal, ..create_large_challenge(index, 100) };
         mempool.add_holder(0, forgery.digest, 1);
         mempool.admit(0, CLIENT, forgery);
     }
     let forgeries = mempool.take_round(0).unwrap().items;
     assert_eq!(forgeries.len(), 4);
-    let results = forgeries.iter().map(|item| (item.digest, Err("invalid signature".to_owned())));
+    let results = forgeries.iter().map(|item| (item.digest, Err(InvalidReason::InvalidSignature)));
     mempool.finish_round(0, true, results.collect());
     assert_eq!(submit_challenge_burst(&mut mempool, 100, false), 2);
 

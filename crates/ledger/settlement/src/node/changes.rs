@@ -208,7 +208,7 @@ pub(super) async fn stand_by(
 
 #[cfg(test)]
 mod tests {
-    use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, derive_submission};
+    use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, derive_submission_unchecked};
     use vireo_protocol::{CertifiedBlock, CertifiedHeader};
 
     use super::*;
@@ -217,10 +217,11 @@ mod tests {
     };
 
     #[test]
+    #[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
     fn certify_the_last_block_of_an_epoch_from_the_receipt_of_its_change() {
         let (directory, mut configuration) = (tempfile::tempdir().unwrap(), create_genesis());
         let submissions =
-            [derive_submission(&configuration, &create_replacement().submission).unwrap().into()];
+            [derive_submission_unchecked(&configuration, &create_replacement().submission).unwrap().into()];
         let input = BlockInput { block_digest: create_digest(1), wall_time_ms: 1, submissions: &submissions };
         let executed = Ledger::new(create_genesis(), MemoryStorage::default()).execute_block(input).unwrap();
         let (mut store, reader) = Store::open(directory.path(), create_genesis()).unwrap();

@@ -4,11 +4,16 @@ use std::sync::Arc;
 
 use rand::CryptoRng;
 use vireo_crypto::Digest;
-use vireo_ledger_rules::{VerifiedSubmission, derive_submission, verify_submissions};
-use vireo_protocol::{CertifiedBlock, CertifiedHeader, Configuration, Header, Submission, wire::Outbox};
+use vireo_ledger_rules::{VerifiedSubmission, derive_submission_unchecked, verify_submissions};
+use vireo_protocol::{
+    CertifiedBlock, CertifiedHeader, Configuration, Header, Submission, rpc::InvalidReason, wire::Outbox,
+};
 use vireo_runtime::Priority;
 
-use crate::{Block, Candidate, NodeIndex, ReplicaMessage, Round, Slowdown, Source, SubmissionRecord};
+use crate::{
+    Block, Candidate, NodeIndex, ReplicaMessage, Round, Slowdown, Source, SubmissionRecord,
+    admission::report_validation_error,
+};
 
 /// The two clocks of a node.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +57,7 @@ pub enum Input {
     },
     RoundVerified {
         is_dispute: bool,
-        results: Vec<(Digest, Result<VerifiedSubmission, String>)>,
+        results: Vec<(Digest, Result<VerifiedSubmission, InvalidReason>)>,
     },
     /// The valid prefix of a catch-up response.
     BlocksVerified(Vec<CertifiedBlock>),
@@ -95,13 +100,15 @@ impl Job {
 
 fn verify_round(configuration: &Configuration, round: Round, rng: &mut impl CryptoRng) -> Input {
     let (attested, unattested): (Vec<_>, Vec<_>) = round.items.into_iter().partition(|item| item.is_attested);
-    let derived =
-        attested.iter().map(|item| (item.digest, derive_submission(configuration, &item.submission)));
+    #[expect(clippy::disallowed_methods, reason = "11 nodes have verified an attested submission")]
+    let derived = attested
+        .iter()
+        .map(|item| (item.digest, derive_submission_unchecked(configuration, &item.submission)));
     let (digests, submissions): (Vec<Digest>, Vec<Submission>) =
         unattested.into_iter().map(|item| (item.digest, item.submission)).unzip();
     let verified = digests.into_iter().zip(verify_submissions(configuration, &submissions, rng));
     let results =
-        derived.chain(verified).map(|(digest, result)| (digest, result.map_err(|error| error.to_string())));
+        derived.chain(verified).map(|(digest, result)| (digest, result.map_err(report_validation_error)));
     Input::RoundVerified { is_dispute: round.is_dispute, results: results.collect() }
 }
 

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use anyhow::Context as _;
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, Secret, SigningKey};
-use vireo_ledger_rules::derive_submission;
+use vireo_ledger_rules::derive_submission_unchecked;
 use vireo_protocol::{Configuration, Header};
 
 use super::{Barrier, ClaimWindows, Replica};
@@ -106,7 +106,8 @@ impl ReplicaRecovery {
         let named_height = self.named_heights.get(&digest).copied().unwrap_or_default();
         let result = self.replica.mempool.restore(record, named_height, |encoded| {
             let submission = encoded.decode()?;
-            let verified = derive_submission(&self.replica.configuration, &submission)?;
+            #[expect(clippy::disallowed_methods, reason = "the log holds only verified submissions")]
+            let verified = derive_submission_unchecked(&self.replica.configuration, &submission)?;
             anyhow::Ok((submission, verified))
         });
         result.with_context(|| format!("cannot restore submission {digest} from the submission log"))

@@ -6,7 +6,7 @@ use vireo_crypto::{Commitment, Digest, hash};
 use vireo_market::messages::SealedNotice;
 use vireo_protocol::{
     OrderAuthorization, Refusal, TradeEffects, TradeReference, VenueId,
-    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
+    limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM},
 };
 
 use super::{Answer, Dealers, client_limits::Pair, requests::EXPIRY_TOLERANCE_MS};
@@ -20,7 +20,7 @@ use crate::{
 /// How long after the quote timeout a quote without an outcome stops holding its notes.
 const OUTCOME_GRACE_MS: u64 = 1_500;
 /// This many members include a correct one.
-pub(super) const CORRECT_MEMBER_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
+pub(super) const CORRECT_MEMBER_COUNT: usize = DECISION_WEAK_QUORUM;
 
 const MAX_ENDED_REQUESTS: usize = 1 << 16;
 

@@ -7,7 +7,7 @@ use vireo_market::{
     Order, Unmatched,
     messages::{NO_MATCH_DELAY_PERCENT, NO_MATCH_MARGIN_MS, OrderRefusal, SealedNotice, ToVenue},
 };
-use vireo_protocol::limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE};
+use vireo_protocol::limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE};
 use vireo_prover::is_notice_within_limits;
 
 use crate::{context::Context, venues::DecisionNode};
@@ -37,8 +37,6 @@ const MAX_MATCH_INTERVAL_MS: u64 = 5_000;
 const MAX_BUSY_DELAY_MS: u64 = 1_000;
 /// Only this many attempts are repeated for a dealer's outage, since one member's report of it may be false.
 const MAX_OUTAGE_RETRIES: u16 = 8;
-/// This many members include a correct one.
-const CORRECT_MEMBER_COUNT: usize = VENUE_COMMITTEE_SIZE - DECISION_QUORUM + 1;
 
 /// How an attempt ends without a trade. Of the outcomes of two venues, the one with the lower rank counts.
 #[derive(Clone)]
@@ -184,7 +182,7 @@ impl Attempt {
             &OrderRefusal::QuoteExpired { dealer } => {
                 path.expired_winners.insert(sender.index, dealer);
                 if path.expired_winners.values().filter(|winner| **winner == dealer).count()
-                    >= CORRECT_MEMBER_COUNT
+                    >= DECISION_WEAK_QUORUM
                 {
                     // A dealer sends every venue the same quote.
                     for path in &mut self.paths {
@@ -194,7 +192,7 @@ impl Attempt {
             }
             OrderRefusal::Invalid { reason } => {
                 path.is_invalid_at[sender.index] = true;
-                if path.is_invalid_at.iter().filter(|is_invalid| **is_invalid).count() >= CORRECT_MEMBER_COUNT
+                if path.is_invalid_at.iter().filter(|is_invalid| **is_invalid).count() >= DECISION_WEAK_QUORUM
                 {
                     tracing::warn!(
                         venue = sender.venue,

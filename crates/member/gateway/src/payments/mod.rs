@@ -220,7 +220,7 @@ impl Payments {
                 );
             }
             (SubmissionOutcome::Invalid { reason }, Some(_)) => {
-                tracing::warn!("the ledger refused a split: {:.200}", reason.escape_debug().to_string());
+                tracing::warn!("the ledger refused a split: {reason}");
             }
             _ => {}
         }

@@ -309,7 +309,9 @@ impl Watcher {
         let Some(caller) = self.callers.remove(digest) else { return };
         let result = match outcome {
             SubmissionOutcome::Stored => Ok(Reply::ChallengesStored),
-            SubmissionOutcome::Invalid { reason } => Err(ApiError::new(ErrorCode::Refused, reason)),
+            SubmissionOutcome::Invalid { reason } => {
+                Err(ApiError::new(ErrorCode::Refused, reason.to_string()))
+            }
             SubmissionOutcome::TimedOut => {
                 Err(ApiError::new(ErrorCode::Unavailable, "no quorum stored the challenges"))
             }

@@ -2,11 +2,19 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use strum::VariantNames;
+use utoipa::{
+    PartialSchema, ToSchema,
+    openapi::{Object, RefOr, Schema, Type},
+};
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::{self, NewPayment, PaymentAction};
 use vireo_market::{Asset, Market, MemberId, parse_amount};
-use vireo_protocol::{Event, Nullifier, wire::encode};
+use vireo_protocol::{
+    Nullifier,
+    rpc::{EventKind, PublicRecord},
+    wire::encode,
+};
 use vireo_reports::{AssetFormat, format_time};
 
 use super::Block;
@@ -112,22 +120,19 @@ impl NewWithdrawal {
     }
 }
 
-#[derive(Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum ReceiptKind {
-    TradeSettled,
-    ClaimAccepted,
-    ClaimChallenged,
-    ClaimDefended,
-    ClaimSettled,
-    ClaimRejected,
-    InstructionRefused,
-    BatchExecuted,
-    PaymentApplied,
-    BondChanged,
-    OperationRefused,
-    ConfigurationChanged,
+#[derive(Serialize)]
+pub(crate) struct ReceiptKind(EventKind);
+
+impl PartialSchema for ReceiptKind {
+    fn schema() -> RefOr<Schema> {
+        Object::builder()
+            .schema_type(Type::String)
+            .enum_values(Some(EventKind::VARIANTS.iter().copied()))
+            .into()
+    }
 }
+
+impl ToSchema for ReceiptKind {}
 
 /// Proof of one ledger event, signed by 11 of the 16 settlement nodes.
 #[derive(Serialize, ToSchema)]
@@ -148,32 +153,13 @@ pub(crate) struct Receipt {
 
 impl Receipt {
     pub fn new(account: PublicKey, receipt: &vireo_protocol::Receipt) -> Self {
-        let (kind, nullifier) = match receipt.get_event() {
-            Event::TradeSettled(effects) => (ReceiptKind::TradeSettled, Some(effects.reference.nullifier)),
-            Event::ClaimAccepted { effects, .. } => {
-                (ReceiptKind::ClaimAccepted, Some(effects.reference.nullifier))
-            }
-            Event::ClaimChallenged { reference, .. } => {
-                (ReceiptKind::ClaimChallenged, Some(reference.nullifier))
-            }
-            Event::ClaimDefended { reference, .. } => (ReceiptKind::ClaimDefended, Some(reference.nullifier)),
-            Event::ClaimSettled { reference, .. } => (ReceiptKind::ClaimSettled, Some(reference.nullifier)),
-            Event::ClaimRejected { reference, .. } => (ReceiptKind::ClaimRejected, Some(reference.nullifier)),
-            Event::InstructionRefused { reference, .. } => {
-                (ReceiptKind::InstructionRefused, Some(reference.nullifier))
-            }
-            Event::BatchExecuted { .. } => (ReceiptKind::BatchExecuted, None),
-            Event::ConfigurationChanged(_) => (ReceiptKind::ConfigurationChanged, None),
-            Event::PaymentApplied(effects) => (ReceiptKind::PaymentApplied, Some(effects.nullifier)),
-            Event::BondChanged { nullifier, .. } => (ReceiptKind::BondChanged, Some(*nullifier)),
-            Event::OperationRefused { nullifier, .. } => (ReceiptKind::OperationRefused, Some(*nullifier)),
-        };
+        let PublicRecord { kind, nullifier, .. } = PublicRecord::new(0, receipt.get_event());
         let header = receipt.get_header();
         Self {
             sequence: api::find_sequence(account, receipt),
             height: header.height,
             time: format_time(header.wall_time_ms),
-            kind,
+            kind: ReceiptKind(kind),
             nullifier,
             receipt: BASE64_STANDARD.encode(encode(receipt)),
         }

@@ -6,10 +6,7 @@ use anyhow::Result;
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::MembersFile;
 use vireo_harness::network::Layout;
-use vireo_protocol::{
-    VenueId,
-    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
-};
+use vireo_protocol::{VenueId, limits::DECISION_FAULT_BOUND};
 use vireo_runtime::read_secret_json;
 use vireo_workload::FaultAction;
 
@@ -94,6 +91,6 @@ fn exceeds_fault_bound(venue: VenueId, faults: &[&Fault]) -> bool {
         let active =
             faults.iter().filter(|fault| (fault.started_us..=fault.ended_us).contains(&latest.started_us));
         let nodes = active.flat_map(|fault| &fault.nodes).filter(|name| name.starts_with(&prefix));
-        nodes.collect::<BTreeSet<_>>().len() > VENUE_COMMITTEE_SIZE - DECISION_QUORUM
+        nodes.collect::<BTreeSet<_>>().len() > DECISION_FAULT_BOUND
     })
 }

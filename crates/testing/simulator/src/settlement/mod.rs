@@ -11,6 +11,7 @@ use rand::CryptoRng;
 use vireo_crypto::Digest;
 use vireo_ledger_rules::VerifiedSubmission;
 use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
+use vireo_protocol::rpc::InvalidReason;
 use vireo_settlement::{Input, Job, NodeIndex, Round};
 
 pub use self::{consensus::Consensus, disk::Disk, node::SettlementNode};
@@ -25,7 +26,7 @@ pub struct Committee {
     /// By view and recipient, the block that a lying leader sent instead of its replica's.
     substituted_proposals: BTreeMap<(u64, NodeIndex), Digest>,
     /// Validation is stateless, so each submission is verified once for all nodes.
-    verification_results: BTreeMap<Digest, Result<VerifiedSubmission, String>>,
+    verification_results: BTreeMap<Digest, Result<VerifiedSubmission, InvalidReason>>,
 }
 
 pub type SharedCommittee = Rc<RefCell<Committee>>;

@@ -3,7 +3,9 @@
 use std::{collections::HashMap, iter::successors, sync::Arc};
 
 use vireo_crypto::Digest;
-use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, VerifiedSubmission, derive_submission};
+use vireo_ledger_rules::{
+    BlockInput, Ledger, MemoryStorage, VerifiedSubmission, derive_submission_unchecked,
+};
 use vireo_protocol::{Configuration, EncodedSubmission, Header, Submission};
 use vireo_settlement::{Block, compute_genesis_digest};
 
@@ -16,13 +18,14 @@ pub struct BlockTree {
 
 impl BlockTree {
     /// Blocks may name only `submissions`.
+    #[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
     pub fn new<'a>(
         configuration: Arc<Configuration>,
         submissions: impl Iterator<Item = &'a EncodedSubmission>,
     ) -> Self {
         let submissions = submissions.map(|encoded| {
             let submission = encoded.decode().unwrap();
-            let verified = Arc::new(derive_submission(&configuration, &submission).unwrap());
+            let verified = Arc::new(derive_submission_unchecked(&configuration, &submission).unwrap());
             (encoded.compute_digest(), (submission, verified))
         });
         let genesis_ledger = Ledger::new(configuration.clone(), MemoryStorage::default());
