@@ -55,12 +55,19 @@ could pay the accrued interest and miss the coupon.
 | Option | Result |
 | --- | --- |
 | Count each trade by its settlement date | Settlement nodes cannot see the date, and later trades mix the notes of both dates. |
-| The ledger refuses an order from before the latest roll | No order waits, but it needs a new field in every instruction, and the ledger does not see a scheduled roll. |
+| The ledger refuses an order from before the latest roll | Rejected at first, since the ledger sees no scheduled roll. Chosen later, as a date bound. |
 | Only move the record time to the end of the overlap | A trade for the new date within the overlap gives its buyer a coupon that it has not paid for. |
-| Move it, and sign no trade for the new date in that bond until then | Built. |
+| Move it, and sign no trade for the new date in that bond until then | Built first. Orders in that bond paused for 11 s, and 99.785% of all orders were on time during the coupon. |
+| Let attempts expire at the roll | Not built. A manual roll is not known ahead, and a halt moves a scheduled one's ledger time. |
 
-Both gateways check before they sign, so the party that would lose relies on no one else. The price is a pause of 11 s, once for each
-coupon, in that bond alone. Redemptions wait too, because they would otherwise precede the record of the last coupon.
+The ledger need not see a roll, only its two possible causes, and every header has both: the change count and the wall time. An order near a
+coupon signs an upper limit on each, so the record time is the roll's own, whatever an order's lifetime. Both gateways check before they
+sign, so the party that would lose relies on no one else.
+
+Only bonds within 28 days of a record time carry the 12 bytes, because any change costs each bounded attempt in flight a second auction.
+A dealer still quotes for a bound that has passed: the ledger's refusal makes the client retry at once, whereas silence would end the order as
+a quote timeout. Such a match counts against the client like one with a short lifetime. One cost remains. These bonds used to trade for 4 s while a
+gateway lacked an update, and now wait for it from the start.
 
 ## Redemptions
 

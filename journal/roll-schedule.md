@@ -28,4 +28,8 @@ That missed a schedule whose plaintext arrives after its first roll: in a test, 
 for every missing update was rejected, because an operator who withheld a plaintext would stop gateways from challenging false claims. While it lacks an update, a gateway
 therefore keeps one wallet for each account and the events since, and replays them up to each late roll. Only above 64 MiB of events do receipts wait.
 
+The wait for a due roll had the same fault. No roll passes a missing update, so with a schedule in force a withheld plaintext held all receipts from the
+next roll on, and nobody challenged a false claim. A gateway that lacks an update now ignores a due roll, since the wallet histories restore its holdings.
+Two waits for a missing update remain: before a started gateway has first caught up, and above the histories' limit.
+
 The host's time zone database was replaced by the bundled one: two firms with different versions would have computed different record times.

@@ -28,23 +28,24 @@ check_supply() {
 "$VIREO" workload generate workload --rate "$rate" --seconds "$trading_seconds" --clients "$holder_count" \
   --dealers 10 --instruments 200 --challenge-window-ms "$challenge_window_ms"
 sed -i 's/^settlement_date.*/settlement_date = 2027-01-28/' workload/scenario.toml
+# NOTE replaces the first bond, which is the most traded instrument.
+sed -i "s/$(sed -n '2s/,.*//p' workload/instruments.csv)/NOTE/" workload/*.csv
 # Each holder gets NOTE, every currency and other bonds. Consecutive rows have different holders.
 awk -F, 'BEGIN { assets[asset_count++] = "NOTE"; print "deposit_id,member_id,asset,amount" }
-  FILENAME ~ /currencies/ && FNR > 1 || $2 == "bond" { assets[asset_count++] = $1 }
+  FILENAME ~ /currencies/ && FNR > 1 || $2 == "bond" && $1 != "NOTE" { assets[asset_count++] = $1 }
   $2 == "client" { holders[holder_count++] = $1 }
   END {
     for (asset = 0; asset < 50; asset++) for (holder = 0; holder < holder_count; holder++)
       printf "DEP-%d-%d,%s,%s,%d\n", asset, holder, holders[holder], assets[asset], 1000 * (5000 + holder + asset)
   }' workload/{currencies,instruments,members}.csv >deposits.csv
 # NOTE pays 3% of its face on 2027-01-29.
-awk -F, 'BEGIN {
-    split("instrument_id=NOTE kind=bond currency=USD coupon_percent=6 coupon_frequency=2 day_count=ACT/ACT-ICMA " \
-      "issue_date=2026-01-29 maturity_date=2031-01-29 reference_price=100 collar_percent=5", pairs, " ")
-    for (key in pairs) { split(pairs[key], pair, "="); terms[pair[1]] = pair[2] }
+awk -F, -v OFS=, 'FNR == 1 { for (column = 1; column <= NF; column++) columns[$column] = column }
+  $1 == "NOTE" {
+    split("coupon_percent=6 coupon_frequency=2 day_count=ACT/ACT-ICMA issue_date=2026-01-29 maturity_date=2031-01-29", pairs, " ")
+    for (key in pairs) { split(pairs[key], pair, "="); $columns[pair[1]] = pair[2] }
   }
-  { for (column = 1; column <= NF; column++) printf "%s%s", terms[$column], column < NF ? "," : "\n"; exit }' \
-  workload/instruments.csv >note.csv
-cat note.csv >>workload/instruments.csv
+  { print }' workload/instruments.csv >instruments.csv
+mv instruments.csv workload/
 "$VIREO" network up --directory "$VIREO_NETWORK" --workload workload --profile "${PROFILE:-small}" >/dev/null
 
 start_ms=$(read_clock_ms)
@@ -92,10 +93,25 @@ awk -F, -v roll_ms="$roll_ms" -v paid_ms="$paid_ms" -v window_ms="$challenge_win
     printf "trading   %.3f%% of %d orders on time during the coupon, %d settled\n",
       100 * on_time_count / order_count, order_count, settled_count
   }' workload/{orders,quotes}.csv replay/trades.csv
-jq -r '"trading   \(.on_time_share * 100000 | round / 1000)% of \(.tradable_count) orders on time in the whole run"' replay/summary.json
+jq -r '"trading   \(.best_quote_share * 100000 | round / 1000)% of \(.tradable_count) orders at the best quote in the whole run"' replay/summary.json
 
 ((paid_ms <= 1000 * trading_seconds)) || exit_with_error "the coupon outlasted TRADING_SECONDS=$trading_seconds"
-awk -F, '$3 == "NOTE" { printf "%s,USD,%d.00\n", $2, $4 * 3 / 100 }' deposits.csv | sort >expected.csv
+# A trade counts for the coupon if its cash includes accrued interest, which is 3% of its face just before the roll.
+awk -F, 'function parse_cents(amount) { return sprintf("%.0f", 100 * amount) + 0 }
+  FNR == 1 { for (column = 1; column <= NF; column++) columns[$column] = column; next }
+  FILENAME ~ /deposits|holdings/ && $columns["asset"] == "NOTE" { faces[$columns["member_id"]] += parse_cents($columns["amount"]) }
+  FILENAME ~ /orders/ && $columns["instrument_id"] == "NOTE" {
+    clients[$1, $2] = $columns["client_id"]
+    quantities[$1, $2] = parse_cents($columns["quantity"])
+    signs[$1, $2] = $columns["side"] == "buy" ? 1 : -1
+  }
+  FILENAME ~ /trades/ && ($1, $2) in clients && $columns["status"] == "settled" &&
+    parse_cents($columns["cash_amount"]) > quantities[$1, $2] * ($columns["price"] + 1) / 100 {
+    faces[clients[$1, $2]] += signs[$1, $2] * quantities[$1, $2]
+    faces[$columns["dealer_id"]] -= signs[$1, $2] * quantities[$1, $2]
+  }
+  END { for (member in faces) if (faces[member]) printf "%s,USD,%.2f\n", member, int((3 * faces[member] + 50) / 100) / 100 }
+' deposits.csv workload/{holdings,orders}.csv replay/trades.csv | sort >expected.csv
 "$VIREO" issuer movements --json | jq -r '.[] | select(.kind == "coupon") | "\(.member),\(.asset),\(.amount)"' |
   sort | cmp - expected.csv || exit_with_error "the coupons are not 3% of each holding"
 cut -d, -f2,3 replay/balances.csv | check_supply

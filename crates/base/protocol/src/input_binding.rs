@@ -9,6 +9,8 @@ use vireo_crypto::{Digest, hash};
 
 use crate::OrderAuthorization;
 
+const DATE_BOUND_FLAG: u8 = 0x80;
+
 /// How the digest of an [`OrderAuthorization`] covers its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InputBinding {
@@ -48,8 +50,8 @@ impl OrderAuthorization {
     }
 }
 
-/// The byte of `is_claim_allowed` also holds the variant of `input_binding`, whose content comes last. A direct order
-/// thus has the encoding of rules 1.
+/// The byte of `is_claim_allowed` also holds the variants of `input_binding` and `date_bound`, whose contents come last.
+/// A direct order without a bound thus has the encoding of rules 1.
 impl BorshSerialize for OrderAuthorization {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         let Self {
@@ -63,16 +65,18 @@ impl BorshSerialize for OrderAuthorization {
             expiry_ms,
             terms_digest,
             input_binding,
+            date_bound,
         } = self;
         let (variant, content): (u8, &[u8]) = match input_binding {
             InputBinding::Direct => (0, &[]),
             InputBinding::Salted(salt) => (1, salt),
             InputBinding::Withheld(digest) => (2, &digest.0),
         };
-        let flags = variant << 1 | u8::from(*is_claim_allowed);
+        let flags = date_bound.map_or(0, |_| DATE_BOUND_FLAG) | variant << 1 | u8::from(*is_claim_allowed);
         (client, order_tag, attempt, inputs, lines, venues, flags, expiry_ms, terms_digest)
             .serialize(writer)?;
-        writer.write_all(content)
+        writer.write_all(content)?;
+        date_bound.iter().try_for_each(|bound| bound.serialize(writer))
     }
 }
 
@@ -81,7 +85,7 @@ impl BorshDeserialize for OrderAuthorization {
         let (client, order_tag, attempt, inputs, lines, venues) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (flags, expiry_ms, terms_digest): (u8, _, _) = BorshDeserialize::deserialize_reader(reader)?;
-        let input_binding = match flags >> 1 {
+        let input_binding = match (flags & !DATE_BOUND_FLAG) >> 1 {
             0 => InputBinding::Direct,
             1 => InputBinding::Salted(BorshDeserialize::deserialize_reader(reader)?),
             2 => InputBinding::Withheld(BorshDeserialize::deserialize_reader(reader)?),
@@ -92,6 +96,9 @@ impl BorshDeserialize for OrderAuthorization {
                 ));
             }
         };
+        let date_bound = (flags & DATE_BOUND_FLAG != 0)
+            .then(|| BorshDeserialize::deserialize_reader(reader))
+            .transpose()?;
         let is_claim_allowed = flags & 1 == 1;
         Ok(Self {
             client,
@@ -104,6 +111,7 @@ impl BorshDeserialize for OrderAuthorization {
             expiry_ms,
             terms_digest,
             input_binding,
+            date_bound,
         })
     }
 }

@@ -6,6 +6,7 @@
 mod bond;
 mod change;
 mod configuration;
+mod date_bound;
 mod decision;
 mod dispute;
 mod event;
@@ -29,6 +30,7 @@ pub mod wire;
 pub use bond::*;
 pub use change::*;
 pub use configuration::*;
+pub use date_bound::DateBound;
 pub use decision::*;
 pub use dispute::*;
 pub use event::*;

@@ -12,8 +12,8 @@ pub const RULES_VERSION: u32 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rules {
-    /// Version 2 adds negative accrued interest, payment budgets, remittances, redemptions, salted inputs and
-    /// the salt of the state root.
+    /// Version 2 adds negative accrued interest, payment budgets, remittances, redemptions, salted inputs,
+    /// date bounds and the salt of the state root.
     pub version: u32,
     pub proof_scheme: ProofScheme,
 }
@@ -24,6 +24,10 @@ impl Rules {
     }
 
     pub fn allows_salted_inputs(self) -> bool {
+        self.version >= 2
+    }
+
+    pub fn allows_date_bounds(self) -> bool {
         self.version >= 2
     }
 

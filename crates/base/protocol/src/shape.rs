@@ -21,6 +21,8 @@ pub enum ShapeError {
     UnsortedRivals,
     #[error("the rules do not allow the order's input_binding")]
     InputBindingNotAllowed,
+    #[error("the rules do not allow an order with a date_bound")]
+    DateBoundNotAllowed,
 }
 
 pub fn check_count(field: &'static str, actual: usize, min: usize, max: usize) -> Result<(), ShapeError> {
@@ -51,6 +53,13 @@ impl OrderAuthorization {
             InputBinding::Salted(_) if rules.allows_salted_inputs() => Ok(()),
             InputBinding::Salted(_) | InputBinding::Withheld(_) => Err(ShapeError::InputBindingNotAllowed),
         }
+    }
+
+    pub fn check_date_bound(&self, rules: Rules) -> Result<(), ShapeError> {
+        if self.date_bound.is_some() && !rules.allows_date_bounds() {
+            return Err(ShapeError::DateBoundNotAllowed);
+        }
+        Ok(())
     }
 
     pub fn check_lines_and_venues(&self, venue: VenueId) -> Result<(), ShapeError> {

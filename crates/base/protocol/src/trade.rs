@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Commitment, Digest, PublicKey, Signature, hash};
 
-use crate::{AssetId, InputBinding, InputNote, Memo, NetworkId, Nullifier, VenueId};
+use crate::{AssetId, DateBound, InputBinding, InputNote, Memo, NetworkId, Nullifier, VenueId};
 
 /// The client's side of a line: a buyer receives the traded asset and pays cash.
 #[derive(
@@ -80,6 +80,8 @@ pub struct OrderAuthorization {
     /// A salted hash of the terms that only the venue checks, such as the named dealers.
     pub terms_digest: Digest,
     pub input_binding: InputBinding,
+    /// Present if a roll could detach a coupon that the accrued interest includes. Rules 1 allow none.
+    pub date_bound: Option<DateBound>,
 }
 
 impl OrderAuthorization {
@@ -99,6 +101,7 @@ impl OrderAuthorization {
             expiry_ms,
             terms_digest,
             input_binding: _,
+            date_bound,
         } = self;
         let fields = (
             client,
@@ -110,6 +113,7 @@ impl OrderAuthorization {
             is_claim_allowed,
             expiry_ms,
             terms_digest,
+            date_bound,
         );
         hash("vireo/salted-order", &(network_id, fields))
     }

@@ -129,6 +129,9 @@ pub struct MarketHistory {
     /// Those of `rolls` that a schedule has caused.
     #[serde(skip)]
     pub scheduled_rolls: Vec<ScheduledRoll>,
+    /// The latest Unix time of any of `scheduled_rolls`. A certified block follows it.
+    #[serde(skip)]
+    pub last_roll_unix_ms: Option<u64>,
 }
 
 /// An instrument as it was before a correction or a change of the holidays.

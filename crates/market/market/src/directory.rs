@@ -194,8 +194,10 @@ impl Market {
     ///
     /// The answer depends on no clock, so all nodes that have applied the same updates agree.
     pub fn is_open_date(&self, settlement_date: Date, expiry_ms: u64) -> bool {
-        let mut open_rolls = (self.history.rolls.iter().rev())
-            .take_while(|roll| expiry_ms <= self.compute_record_time_ms(roll.ledger_time_ms));
+        let mut open_rolls = (self.history.rolls.iter().rev()).take_while(|roll| {
+            expiry_ms
+                <= roll.ledger_time_ms.saturating_add(self.quote_timeout_ms).saturating_add(ROLL_OVERLAP_MS)
+        });
         settlement_date == self.settlement_date
             || open_rolls.any(|roll| roll.previous_date == settlement_date)
     }

@@ -1,17 +1,16 @@
 //! Coupons and redemptions: what a bond's terms owe its holders, and when those holders are recorded.
 //!
-//! A coupon's record time follows the date roll from which trades no longer include it, by the overlap in which orders
-//! for the previous date can still execute. The operators and the bond's terms thus fix that time, and an issuer cannot
-//! ask for holdings at any other.
+//! A coupon's record time is that of the date roll from which trades no longer include it. The operators and the bond's
+//! terms thus fix that time, and an issuer cannot ask for holdings at any other. An order that includes the coupon signs
+//! a [`DateBound`], so it executes up to that time or not at all.
 
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_protocol::{ChangeAction, Configuration, Header};
+use vireo_protocol::{ChangeAction, Configuration, DateBound};
 
 use crate::{
-    BondInstrument, Date, Instrument, InstrumentId, InstrumentKind, MAX_ROLL_DAYS, Market, ROLL_OVERLAP_MS,
-    list_market_commitments, schedule::Schedule,
+    BondInstrument, Date, Instrument, InstrumentId, InstrumentKind, MAX_ROLL_DAYS, Market, schedule::Schedule,
 };
 
 /// The encoding is in remittances on the ledger.
@@ -83,55 +82,48 @@ fn find_first_record_time_ms(configuration: &Configuration) -> u64 {
 }
 
 impl Market {
-    /// Returns the record time of a roll at `roll_time_ms`, by which every order for the previous date has expired.
-    pub fn compute_record_time_ms(&self, roll_time_ms: u64) -> u64 {
-        roll_time_ms.saturating_add(self.quote_timeout_ms).saturating_add(ROLL_OVERLAP_MS)
-    }
-
     /// Returns whether a block at `ledger_time_ms` still counts for the record of the latest roll.
     pub fn is_recording(&self, ledger_time_ms: u64) -> bool {
-        self.history
-            .rolls
-            .last()
-            .is_some_and(|roll| ledger_time_ms <= self.compute_record_time_ms(roll.ledger_time_ms))
+        self.history.rolls.last().is_some_and(|roll| ledger_time_ms <= roll.ledger_time_ms)
     }
 
-    /// Returns a ledger time before which this market has every roll. `header` is the latest certified one.
-    fn find_known_time_ms(&self, configuration: &Configuration, header: &Header) -> u64 {
-        let overdue_ms =
-            self.get_next_roll_unix_ms().map_or(0, |unix_ms| header.wall_time_ms.saturating_sub(unix_ms));
-        let missing_update = list_market_commitments(configuration).nth(self.history.updates.len());
-        header
-            .ledger_time_ms
-            .saturating_sub(overdue_ms)
-            .min(missing_update.map_or(u64::MAX, |(_, time_ms)| time_ms))
-    }
-
-    /// Returns whether a trade for `settlement_date`, which executes after `header` and before `expiry_ms`, could count
-    /// on the other side of a coupon's record time than its accrued interest implies. Neither party may sign it then.
-    pub fn may_cross_record_time<'a>(
+    /// Returns whether one roll could detach a coupon that a trade in `instruments` for `settlement_date` includes.
+    pub fn requires_date_bound<'a>(
         &self,
         configuration: &Configuration,
-        header: &Header,
         instruments: impl Iterator<Item = &'a InstrumentId>,
         settlement_date: Date,
-        expiry_ms: u64,
     ) -> bool {
-        let may_be_early = self.is_recording(header.ledger_time_ms);
-        let may_be_late = !self.is_open_date(settlement_date, expiry_ms)
-            || expiry_ms > self.compute_record_time_ms(self.find_known_time_ms(configuration, header));
-        let awaits_record = |bond: &BondInstrument| {
-            let coupons = self.list_recorded_coupons(configuration, bond, header.ledger_time_ms..);
-            coupons.into_iter().any(|(_, date)| bond.is_coupon_detached(settlement_date, date))
-        };
-        let is_coupon_near = |bond: &BondInstrument| {
-            let latest_date =
-                Date(self.settlement_date.0.saturating_add(jiff::Span::new().days(MAX_ROLL_DAYS)));
-            bond.list_detached_coupons(settlement_date, latest_date).next().is_some()
-        };
-        (may_be_early || may_be_late)
+        let latest_date = Date(self.settlement_date.0.saturating_add(jiff::Span::new().days(MAX_ROLL_DAYS)));
+        configuration.get_rules().allows_date_bounds()
             && (instruments.filter_map(|id| self.get_instrument(id)?.get_bond_terms()))
-                .any(|bond| (may_be_early && awaits_record(bond)) || (may_be_late && is_coupon_near(bond)))
+                .any(|bond| bond.list_detached_coupons(settlement_date, latest_date).next().is_some())
+    }
+
+    /// Returns the widest bound within which this market's date is the current one, or `None` if it lacks an update.
+    pub fn find_date_bound(&self, configuration: &Configuration) -> Option<DateBound> {
+        (!self.is_behind(configuration)).then(|| DateBound {
+            max_change_count: configuration.get_change_count(),
+            max_wall_time_ms: self.get_next_roll_unix_ms().unwrap_or(u64::MAX),
+        })
+    }
+
+    /// Returns whether this market shows that no trade under `bound` can execute once `settlement_date` has ended.
+    pub fn is_date_bound_safe(
+        &self,
+        configuration: &Configuration,
+        bound: DateBound,
+        settlement_date: Date,
+    ) -> bool {
+        let is_exceeded = bound.max_change_count < configuration.get_change_count()
+            || Some(bound.max_wall_time_ms) <= self.history.last_roll_unix_ms;
+        let includes_bound = |widest: DateBound| {
+            bound.max_change_count <= widest.max_change_count
+                && bound.max_wall_time_ms <= widest.max_wall_time_ms
+        };
+        is_exceeded
+            || (settlement_date == self.settlement_date
+                && self.find_date_bound(configuration).is_some_and(includes_bound))
     }
 
     /// Returns the record time and the date of each coupon of `bond` whose record time is within `times_ms`.
@@ -144,8 +136,8 @@ impl Market {
         let (rolls, first_time_ms, mut coupons) =
             (&self.history.rolls, find_first_record_time_ms(configuration), Vec::new());
         for (index, roll) in rolls.iter().enumerate() {
-            let record_time_ms = self.compute_record_time_ms(roll.ledger_time_ms);
-            if roll.ledger_time_ms >= first_time_ms && times_ms.contains(&record_time_ms) {
+            let record_time_ms = roll.ledger_time_ms;
+            if record_time_ms >= first_time_ms && times_ms.contains(&record_time_ms) {
                 let settlement_date =
                     rolls.get(index + 1).map_or(self.settlement_date, |next| next.previous_date);
                 coupons.extend(

@@ -96,6 +96,7 @@ impl Market {
         *settlement_date = calendar.add_business_days(previous_date, 1).unwrap_or(previous_date);
         history.rolls.push(DateRoll { previous_date, ledger_time_ms });
         history.scheduled_rolls.push(ScheduledRoll { update_count, ledger_time_ms });
+        history.last_roll_unix_ms = history.last_roll_unix_ms.max(self.next_roll_unix_ms);
         if let RollSchedule::Instants(times_ms) = &mut history.roll_schedule {
             times_ms.pop_first();
         }

@@ -167,6 +167,7 @@ impl<'a> Verifier<'a> {
         self.check_rules(&order.request)?;
         let authorization = order.get_authorization();
         authorization.check_input_binding(self.configuration.get_rules())?;
+        authorization.check_date_bound(self.configuration.get_rules())?;
         self.add_funding(&authorization.inputs, &order.terms.funding)?;
         for (signed, limit) in authorization.lines.iter().zip(order.terms.list_limit_openings()) {
             self.openings.add(&signed.limit, &limit);

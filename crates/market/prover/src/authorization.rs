@@ -7,8 +7,8 @@ use vireo_market::{
     QuoteTerms, Request, RequestLine, RequestTerms, Response, compute_decline_digest,
 };
 use vireo_protocol::{
-    InputBinding, InputNote, NetworkId, OrderAuthorization, OrderLine, QuoteAuthorization, Side, Signed,
-    VenueId, list_input_assets,
+    DateBound, InputBinding, InputNote, NetworkId, OrderAuthorization, OrderLine, QuoteAuthorization, Side,
+    Signed, VenueId, list_input_assets,
 };
 
 use crate::AccountKeys;
@@ -91,7 +91,7 @@ pub fn create_order(
     draft: OrderDraft,
     rng: &mut impl CryptoRng,
 ) -> Result<(Order, Digest), DraftError> {
-    create_order_with_salt(keys, network_id, market, draft, rng.random(), InputBinding::Direct, rng)
+    create_order_with_salt(keys, network_id, market, draft, rng.random(), (InputBinding::Direct, None), rng)
 }
 
 /// Like [`create_order`]. The ledger shows `memo_salt`, which must be pseudorandom and new for each attempt.
@@ -101,7 +101,7 @@ pub fn create_order_with_salt(
     market: &Market,
     draft: OrderDraft,
     memo_salt: [u8; 16],
-    input_binding: InputBinding,
+    (input_binding, date_bound): (InputBinding, Option<DateBound>),
     rng: &mut impl CryptoRng,
 ) -> Result<(Order, Digest), DraftError> {
     let (mut line_assets, mut request_lines, mut limits) = (Vec::new(), Vec::new(), Vec::new());
@@ -158,6 +158,7 @@ pub fn create_order_with_salt(
         expiry_ms: draft.expiry_ms,
         terms_digest: request_terms.compute_digest(),
         input_binding,
+        date_bound,
     };
     let order_digest = body.compute_digest(network_id);
     let authorization = Signed { body, signature: keys.signing_key.sign(&order_digest) };

@@ -33,6 +33,7 @@ struct AuthorizedTrade {
     /// The ranking and the evidence weight of a claim.
     claim: Option<(Ranking, u16)>,
     expiry_ms: u64,
+    date_bound: Option<vireo_protocol::DateBound>,
 }
 
 /// A certified decision whose ranking is proved.
@@ -240,7 +241,7 @@ impl Verifier<'_> {
             };
             let (effects, expiry_ms) =
                 (derive_effects(reference, trade, &values), order.expiry_ms.min(quote.expiry_ms));
-            trades.push(AuthorizedTrade { effects, claim, expiry_ms });
+            trades.push(AuthorizedTrade { effects, claim, expiry_ms, date_bound: order.date_bound });
         }
         self.verify_proof(&compute_batch_context(&batch_digest, &batch.instructions), &batch.proof)?;
         let key_sets = batch.revisions.list_key_sets(venue).into_iter().chain(venues.into_values()).collect();
@@ -406,6 +407,8 @@ pub(crate) fn audit_submissions(
 
     // The events of a batch's trades precede its `BatchExecuted`.
     let mut batch_events = Vec::new();
+    let changes = records.iter().filter(|record| record.event.find_change().is_some());
+    let mut change_count = header.change_count.saturating_sub(changes.count() as u32);
     for event in records.iter().map(|record| &record.event) {
         let (event_count, is_retained) = match event {
             Event::TradeSettled(effects) => {
@@ -416,6 +419,10 @@ pub(crate) fn audit_submissions(
                 batch_events.push((effects, Some((*ranking, *evidence_weight))));
                 continue;
             }
+            Event::ConfigurationChanged(_) => {
+                change_count += 1;
+                continue;
+            }
             Event::BatchExecuted { batch_digest, refusals, .. } => {
                 let (events, trades) = (std::mem::take(&mut batch_events), batches.get(batch_digest));
                 if let Some(trades) = trades {
@@ -424,7 +431,7 @@ pub(crate) fn audit_submissions(
                     let applied = (0..=u16::MAX).zip(trades).filter(|(index, _)| is_applied(index));
                     compare_trades(
                         context,
-                        header,
+                        &Header { change_count, ..*header },
                         &applied.map(|(_, trade)| trade).collect::<Vec<_>>(),
                         &events,
                     );
@@ -498,5 +505,9 @@ fn compare_trades(
             header.ledger_time_ms < trade.expiry_ms,
             "order {nullifier:.16} traded after its expiry"
         );
+        let is_within_bound = trade.date_bound.is_none_or(|bound| {
+            header.change_count <= bound.max_change_count && header.wall_time_ms <= bound.max_wall_time_ms
+        });
+        require!(context, P10, is_within_bound, "order {nullifier:.16} traded after its date_bound");
     }
 }

@@ -182,7 +182,9 @@ impl<'a, S: Storage> Executor<'a, S> {
         let effects = &instruction.effects;
         Ok(if self.is_consumed(&effects.reference.nullifier)? {
             Some(Refusal::DuplicateNullifier)
-        } else if self.now_ms >= instruction.order_expiry_ms {
+        } else if self.now_ms >= instruction.order_expiry_ms
+            || instruction.date_bound.is_some_and(|bound| bound.is_exceeded(&self.transition.header))
+        {
             Some(Refusal::Expired)
         } else if self.now_ms >= instruction.quote_expiry_ms {
             Some(Refusal::QuoteExpired)

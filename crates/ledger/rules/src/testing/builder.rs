@@ -102,6 +102,7 @@ impl SubmissionBuilder {
             venues: vec![0, 1],
             is_claim_allowed: true,
             input_binding: vireo_protocol::InputBinding::Direct,
+            date_bound: None,
             expiry_ms: self.expiry_ms,
             terms_digest: Digest::default(),
         };

@@ -100,6 +100,7 @@ pub(super) fn derive_instructions(
             ranking,
             claim_weight: summary.claim_weight,
             order_expiry_ms: trade.order.body.expiry_ms,
+            date_bound: trade.order.body.date_bound,
             quote_expiry_ms: trade.quote.body.expiry_ms,
         });
     }

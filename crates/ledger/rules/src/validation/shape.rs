@@ -64,6 +64,7 @@ fn check_instructions(
     for (index, instruction) in batch.instructions.iter().enumerate() {
         instruction.trade.check_shape(batch.venue)?;
         instruction.trade.order.body.check_input_binding(rules)?;
+        instruction.trade.order.body.check_date_bound(rules)?;
         value_count += instruction.trade.count_proved_values();
         match &instruction.backing {
             Backing::Claim { .. } if !instruction.trade.order.body.is_claim_allowed => {

@@ -35,6 +35,7 @@ pub(crate) struct VerifiedInstruction {
     /// The evidence weight of a claim, or `None` for a proven instruction.
     pub claim_weight: Option<u16>,
     pub order_expiry_ms: u64,
+    pub date_bound: Option<vireo_protocol::DateBound>,
     pub quote_expiry_ms: u64,
 }
 

@@ -152,10 +152,7 @@ impl Dealers {
         } else if inbound.request.terms.market_sequence > context.market.get_sequence()
             && check_request(&context.market, &inbound.request, venue).is_err()
         {
-            if self.deferred_requests.len() == MAX_DEFERRED_INBOUND_REQUESTS {
-                self.deferred_requests.pop_front();
-            }
-            self.deferred_requests.push_back(inbound);
+            self.defer_request(inbound);
         } else if self.requests.len() + self.unverified_requests.len() + self.verifying_request_count
             < MAX_OPEN_REQUESTS
         {
@@ -163,7 +160,14 @@ impl Dealers {
         }
     }
 
-    /// Handles the requests that were ahead of the previous market.
+    fn defer_request(&mut self, inbound: InboundQuoteRequest) {
+        if self.deferred_requests.len() == MAX_DEFERRED_INBOUND_REQUESTS {
+            self.deferred_requests.pop_front();
+        }
+        self.deferred_requests.push_back(inbound);
+    }
+
+    /// Handles the requests that were ahead of the previous market or configuration.
     pub fn handle_market_change(&mut self, context: &mut Context) {
         for InboundQuoteRequest { sender, venue, dealer, request, .. } in
             std::mem::take(&mut self.deferred_requests)
@@ -220,16 +224,24 @@ impl Dealers {
         }
         let max_expiry_ms =
             context.estimate_ledger_time_ms() + context.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS;
-        let (terms, expiry_ms) = (&request.terms, request.authorization.body.expiry_ms.min(max_expiry_ms));
-        // If only this gateway is behind the record time, the client's escalation repeats the request.
-        let instruments = terms.lines.iter().map(|line| &line.instrument);
-        if !self.requests.contains_key(&digest)
-            && context.may_cross_record_time(instruments, terms.settlement_date, expiry_ms)
-        {
-            return;
+        let authorization = &request.authorization.body;
+        let expiry_ms = authorization.expiry_ms.min(max_expiry_ms);
+        // Like a short lifetime, a narrow bound lets the client keep a match from trading.
+        let has_narrow_bound =
+            authorization.date_bound.is_some_and(|bound| Some(bound) != context.find_date_bound());
+        if !self.requests.contains_key(&digest) {
+            // The client's gateway may have a change that this one lacks.
+            if context.may_cross_record_time(&request) {
+                return self.defer_request(InboundQuoteRequest { sender, venue, dealer, digest, request });
+            }
+            if has_narrow_bound
+                && self.client_limits.is_excluded(context.now_ms, (dealer, authorization.client))
+            {
+                return send_decline(context, sender, digest, dealer);
+            }
         }
         let open = self.requests.entry(digest).or_insert_with(|| {
-            let has_short_lifetime = has_short_lifetime(context, expiry_ms);
+            let has_short_lifetime = has_narrow_bound || has_short_lifetime(context, expiry_ms);
             self.arrivals.push_back((context.now_ms, digest));
             self.expiries.insert((expiry_ms, digest));
             Box::new(OpenRequest {

@@ -69,12 +69,11 @@ impl Entitlements {
     pub(super) fn pass_changes(
         &mut self,
         configuration: &Configuration,
-        market: &Market,
         ledger_time_ms: u64,
         wallet: Arc<Wallet>,
     ) {
         while let Some(change) = configuration.list_changes().get(self.change_count as usize)
-            && let record_time_ms = market.compute_record_time_ms(change.get_header().ledger_time_ms)
+            && let record_time_ms = change.get_header().ledger_time_ms
             && record_time_ms < ledger_time_ms
         {
             self.change_count += 1;
@@ -93,8 +92,10 @@ impl Entitlements {
         keys: &AccountKeys,
         rng: &mut impl CryptoRng,
     ) {
+        let ledger_time_ms =
+            ledger_time_ms.max(self.history.as_ref().map_or(0, WalletHistory::get_last_time_ms));
         while let Some(roll) = market.history.scheduled_rolls.get(self.roll_count as usize)
-            && let record_time_ms = market.compute_record_time_ms(roll.ledger_time_ms)
+            && let record_time_ms = roll.ledger_time_ms
             && record_time_ms < ledger_time_ms
         {
             self.roll_count += 1;

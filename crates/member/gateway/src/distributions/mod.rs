@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use vireo_crypto::{PublicKey, Signature};
 use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest, MAX_CLAIMS_PER_CALL};
-use vireo_market::{Date, Distribution, InstrumentId, list_market_commitments};
-use vireo_protocol::Receipt;
+use vireo_market::{Distribution, Request, list_market_commitments};
+use vireo_protocol::{DateBound, Receipt};
 
 pub(crate) use self::entitlements::Entitlements;
 use self::{
@@ -71,17 +71,19 @@ fn send_call(context: &mut Context, issuer: PublicKey, call: IssuerCall) {
 }
 
 impl Context {
-    /// See [`vireo_market::Market::may_cross_record_time`].
-    pub fn may_cross_record_time<'a>(
-        &self,
-        instruments: impl Iterator<Item = &'a InstrumentId>,
-        settlement_date: Date,
-        expiry_ms: u64,
-    ) -> bool {
-        self.ledger.get_header().is_none_or(|header| {
-            let configuration = self.ledger.get_configuration();
-            self.market.may_cross_record_time(configuration, header, instruments, settlement_date, expiry_ms)
-        })
+    /// Returns the bound of the current date, or `None` while a missing update or a due roll may have ended that date.
+    pub fn find_date_bound(&self) -> Option<DateBound> {
+        let header = self.ledger.get_header()?;
+        self.market.find_date_bound(&self.configuration).filter(|bound| !bound.is_exceeded(header))
+    }
+
+    /// Returns whether `request` includes a coupon and, as far as this gateway knows, could trade after its record time.
+    pub fn may_cross_record_time(&self, request: &Request) -> bool {
+        let (Self { market, configuration, .. }, date) = (self, request.terms.settlement_date);
+        let instruments = request.terms.lines.iter().map(|line| &line.instrument);
+        !(request.authorization.body.date_bound)
+            .is_some_and(|bound| market.is_date_bound_safe(configuration, bound, date))
+            && market.requires_date_bound(configuration, instruments, date)
     }
 }
 
@@ -107,7 +109,6 @@ impl Distributions {
         let wallet = context.accounts[account].get_funds().share_wallet();
         context.accounts[account].entitlements.pass_changes(
             &context.configuration,
-            &context.market,
             ledger_time_ms,
             wallet.clone(),
         );

@@ -31,6 +31,10 @@ impl WalletHistory {
         borsh::object_length(receipt.get_event()).expect("an event has an encoding")
     }
 
+    pub fn get_last_time_ms(&self) -> u64 {
+        self.events.last().map_or(0, |(time_ms, _)| *time_ms)
+    }
+
     /// Returns the wallet at `ledger_time_ms`, and the later events.
     pub fn restore_wallet(
         &self,

@@ -35,17 +35,21 @@ impl GatewayCore {
         context.configuration = context.ledger.get_configuration().clone();
         let start_ms = context.complete.map(|_| context.now_ms);
         context.venues.set_configuration(&context.configuration, start_ms);
+        self.dealers.handle_market_change(context);
     }
 
     /// After a start, receipts may name instruments and members of a market update that the gateway lacks, so
     /// they wait for it. A gateway that has caught up once needs no such update: it signed every new trade.
     ///
     /// Receipts also wait for a due roll, since a coupon's holdings are those of the wallets at its ledger time.
-    /// A missing update may schedule a roll, so they wait for it once the wallets' histories have reached their limit.
+    /// No roll passes a missing update, which may never arrive, and false claims must be challenged meanwhile. Receipts
+    /// then apply until the wallets' histories, which restore those holdings, have reached their limit.
     pub(super) fn is_waiting_for_market(&self) -> bool {
-        let requires_updates = self.context.complete.is_none() || self.distributions.is_history_full();
-        (requires_updates && self.context.market.is_behind(&self.context.configuration))
-            || self.context.market.is_roll_due(self.get_latest_header())
+        if self.context.market.is_behind(&self.context.configuration) {
+            self.context.complete.is_none() || self.distributions.is_history_full()
+        } else {
+            self.context.market.is_roll_due(self.get_latest_header())
+        }
     }
 
     /// Returns whether `market` lists a member at this gateway that it does not host.

@@ -6,7 +6,7 @@
 use rand::RngExt;
 use vireo_crypto::Digest;
 use vireo_market::{Order, messages::REQUIRED_QUOTE_MARGIN_MS};
-use vireo_protocol::{InputBinding, Mode, Nullifier};
+use vireo_protocol::{DateBound, InputBinding, Mode, Nullifier};
 use vireo_prover::{AccountKeys, DraftLine, OrderDraft, create_order_with_salt};
 use vireo_wallet::GroupId;
 
@@ -23,7 +23,8 @@ use crate::{
 
 /// A job of this many attempts takes about as long as the sync beside it.
 const ATTEMPTS_PER_JOB: usize = 8;
-const RECORD_TIME_POLL_INTERVAL_MS: u64 = 250;
+/// How often an order that requires a date bound checks whether the gateway knows the current date.
+const DATE_POLL_INTERVAL_MS: u64 = 100;
 
 /// An order's nullifier, and the number of one of its attempts.
 pub(crate) type AttemptId = (Nullifier, u16);
@@ -33,6 +34,7 @@ pub(super) struct UnsignedAttempt {
     fingerprint: Fingerprint,
     keys: AccountKeys,
     draft: OrderDraft,
+    date_bound: Option<DateBound>,
 }
 
 pub(crate) struct SignedAttempt {
@@ -58,8 +60,14 @@ impl Orders {
             return self.fail_order(context, nullifier, Failure::Expired);
         };
         let instruments = open.stored.order.lines.iter().map(|line| &line.instrument);
-        if context.may_cross_record_time(instruments, context.market.settlement_date, expiry_ms) {
-            return self.retry_order(context, nullifier, RECORD_TIME_POLL_INTERVAL_MS);
+        let is_bound_required = context.market.requires_date_bound(
+            &context.configuration,
+            instruments,
+            context.market.settlement_date,
+        );
+        let date_bound = is_bound_required.then(|| context.find_date_bound()).flatten();
+        if is_bound_required && date_bound.is_none() {
+            return self.retry_order(context, nullifier, DATE_POLL_INTERVAL_MS);
         }
         let (client, path_count) = (open.stored.client, open.stored.order.path_count);
         // The member's venue list may have changed while the order waited for notes.
@@ -110,6 +118,7 @@ impl Orders {
             fingerprint: compute_fingerprint(order),
             keys: account.keys.clone(),
             draft,
+            date_bound,
         });
         *phase = Phase::Signing(Box::new(Signing {
             expiry_ms,
@@ -130,14 +139,21 @@ impl Orders {
         let (network_id, market) = (*context.configuration.get_network_id(), context.market.clone());
         let is_salted = context.configuration.get_rules().allows_salted_inputs();
         context.spawn_jobs(&mut self.unsigned_attempts, ATTEMPTS_PER_JOB, move |attempts, rng| {
-            let sign_attempt = |UnsignedAttempt { nullifier, fingerprint, keys, draft }| {
+            let sign_attempt = |UnsignedAttempt { nullifier, fingerprint, keys, draft, date_bound }| {
                 let id = (nullifier, draft.attempt);
                 let salt = seal_fingerprint(&keys.viewing_key, &nullifier, rng.random(), fingerprint);
                 let binding =
                     if is_salted { InputBinding::Salted(rng.random()) } else { InputBinding::Direct };
-                let (order, digest) =
-                    create_order_with_salt(&keys, &network_id, &market, draft, salt, binding, rng)
-                        .expect("the order is valid");
+                let (order, digest) = create_order_with_salt(
+                    &keys,
+                    &network_id,
+                    &market,
+                    draft,
+                    salt,
+                    (binding, date_bound),
+                    rng,
+                )
+                .expect("the order is valid");
                 SignedAttempt { id, order, digest }
             };
             Completed::Signed(attempts.into_iter().map(sign_attempt).collect())

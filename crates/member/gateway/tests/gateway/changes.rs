@@ -104,6 +104,12 @@ fn create_busy_fixture(seed: u64) -> Fixture {
     fixture
 }
 
+/// Rolls past the bond's coupon, so that a gateway trades it while it lacks an update.
+fn roll_past_coupon(fixture: &mut Fixture) {
+    let roll = create_roll(fixture, "2027-02-16");
+    change_market(fixture, roll);
+}
+
 /// Drops the market messages to `keys`.
 fn withhold_updates(fixture: &mut Fixture, keys: Vec<PublicKey>) {
     let is_delivered =
@@ -238,6 +244,7 @@ fn recognize_a_repeated_order_to_all_dealers_after_the_dealers_have_changed() {
 #[test]
 fn enforce_a_suspension_at_the_venue_if_the_gateways_ignore_it() {
     let mut fixture = Fixture::new_funded(4);
+    roll_past_coupon(&mut fixture);
     withhold_updates(&mut fixture, [CLIENT, DEALERS[1]].map(get_gateway).into());
     change_market(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
     settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[0]);
@@ -251,22 +258,23 @@ fn enforce_a_suspension_at_the_venue_if_the_gateways_ignore_it() {
 #[test]
 fn accept_only_the_committed_update_and_serve_it_only_to_holders_of_the_market() {
     let mut fixture = Fixture::new_funded(5);
+    roll_past_coupon(&mut fixture);
     let message = commit_update(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
     let MarketMessage::Updates { first_index, mut updates } = message.clone() else { unreachable!() };
     updates[0].changes = vec![MarketChange::SuspendMember(parse_member(DEALERS[0]))];
     let forged = MarketMessage::Updates { first_index, updates };
     assert_eq!(
         ask_node(&mut fixture, "operator-0", &forged),
-        [MarketMessage::Stored { sequence: 0, published_unix_ms: 0 }]
+        [MarketMessage::Stored { sequence: 1, published_unix_ms: 0 }]
     );
     // Trading goes on while no node has the plaintext.
     settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[1]);
 
     assert_eq!(
         ask_node(&mut fixture, "operator-0", &message),
-        [MarketMessage::Stored { sequence: 1, published_unix_ms: 0 }]
+        [MarketMessage::Stored { sequence: 2, published_unix_ms: 0 }]
     );
-    let fetch = MarketMessage::Fetch { first_index: 0, published_unix_ms: 0 };
+    let fetch = MarketMessage::Fetch { first_index: 1, published_unix_ms: 0 };
     assert_eq!(ask_node(&mut fixture, "gateway-client-1", &fetch), [message]);
     assert_eq!(ask_node(&mut fixture, "challenger", &fetch), []);
 }

@@ -7,8 +7,8 @@ use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest};
 use vireo_market::{
     BondInstrument, Distribution, Instrument, InstrumentKind, MarketChange, ROLL_OVERLAP_MS, RollSchedule,
 };
-use vireo_protocol::{Mode, Submission, wire::Envelope};
-use vireo_prover::testing::{BOND_ID, derive_test_key};
+use vireo_protocol::{DateBound, Event, Mode, Refusal, Submission, wire::Envelope};
+use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
 
 use crate::{
     changes::{ask_node, change_market, commit_update, create_roll, schedule_roll},
@@ -95,50 +95,133 @@ fn create_long_order(order_id: &str) -> NewOrder {
     NewOrder { lifetime_ms: Some(60_000), ..create_order(order_id, MILLION, Mode::Proven) }
 }
 
-#[test]
-fn pay_the_buyer_of_a_trade_that_is_priced_before_the_roll_and_executes_after_it() {
-    let mut fixture = create_fixture(5);
-    announce_coupon(&mut fixture);
-    let roll = create_roll(&fixture, COUPON_DATE);
-    let plaintext = commit_update(&mut fixture, roll);
-
-    fixture.submit_order(&create_long_order("late")).unwrap();
-    fixture.run_until(|fixture| fixture.count_trades() == 1);
-    ask_node(&mut fixture, "operator-0", &plaintext);
-
-    check_coupon_follows_price(&mut fixture, "late", true);
+/// Rolls to the last business day before the coupon, and schedules the next roll for about 2 s after it returns.
+fn schedule_coupon_roll(fixture: &mut Fixture) {
+    let roll = create_roll(fixture, "2027-02-12");
+    change_market(fixture, roll);
+    schedule_roll(fixture, 5_000);
 }
 
 #[test]
-fn pay_the_seller_of_an_order_that_arrives_between_the_roll_and_the_record_time() {
-    let mut fixture = create_fixture(6);
-    announce_coupon(&mut fixture);
-    let roll = create_roll(&fixture, COUPON_DATE);
-    change_market(&mut fixture, roll);
-    fixture.run_for(2_000);
+fn reprice_an_order_that_is_matched_before_the_roll_and_reaches_the_ledger_after_it() {
+    for is_scheduled in [false, true] {
+        let mut fixture = create_fixture(5);
+        announce_coupon(&mut fixture);
+        if is_scheduled {
+            schedule_coupon_roll(&mut fixture);
+        }
+        fixture.is_instructing = false;
+        fixture.submit_order(&create_long_order("late")).unwrap();
+        fixture.run_until(|fixture| !fixture.auctions.is_empty());
+        let (venue, auction) = fixture.auctions.pop().unwrap();
+        assert!(auction.order.request.terms.lines[0].accrued > 0);
+        if is_scheduled {
+            fixture.run_for(3_000);
+        } else {
+            let roll = create_roll(&fixture, COUPON_DATE);
+            change_market(&mut fixture, roll);
+        }
 
-    fixture.submit_order(&create_long_order("early")).unwrap();
+        let expiry_ms = auction.order.get_authorization().expiry_ms;
+        let batch = fixture.network.create_batch_draft(venue, &[auction], Mode::Proven).0;
+        fixture.submit_batch(batch);
+        fixture.is_instructing = true;
+        fixture.run_until(|fixture| fixture.count_trades() == 1);
 
-    check_coupon_follows_price(&mut fixture, "early", false);
+        assert!(fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms) < expiry_ms);
+        let is_expired =
+            |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::Expired, .. });
+        assert_eq!(fixture.count_events(is_expired), 1);
+        check_coupon_follows_price(&mut fixture, "late", false);
+    }
 }
 
 #[test]
-fn ask_no_dealer_about_an_order_for_the_new_date_until_the_record_time() {
-    for (delay_ms, expected_trade_count) in [(0, 0), (ROLL_OVERLAP_MS, 1)] {
-        let mut fixture = create_fixture(8);
+fn trade_throughout_a_roll_and_pay_the_buyer_of_each_trade_with_accrued_interest() {
+    const FACE: u64 = MILLION / 100;
+    for is_scheduled in [false, true] {
+        let mut fixture = Fixture::new(6);
+        fixture.deposit_notes(CLIENT, "USD", &[MILLION; 100]);
+        fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION; 100]);
+        fixture.run_for(12_000);
+        announce_coupon(&mut fixture);
+        if is_scheduled {
+            schedule_coupon_roll(&mut fixture);
+        }
+        for index in 0..60 {
+            fixture.start_order(&create_order(&index.to_string(), FACE, Mode::Proven));
+            if index == 20 && !is_scheduled {
+                let roll = create_roll(&fixture, COUPON_DATE);
+                let plaintext = commit_update(&mut fixture, roll);
+                ask_node(&mut fixture, "operator-0", &plaintext);
+            }
+            fixture.run_for(50);
+        }
+        fixture.run_for(1_000);
+        assert_eq!(fixture.count_trades(), 60);
+
+        let lines: Vec<_> = (0..60)
+            .map(|index| fixture.wait_for_settlement(&index.to_string(), DEALERS[1]).lines.remove(0))
+            .collect();
+        let accrued_count = lines.iter().filter(|line| line.accrued > 0).count() as u64;
+        assert!((10..50).contains(&accrued_count), "accrued_count is {accrued_count}");
+        let (cost, coupon) =
+            (lines.iter().map(|line| line.cash).sum::<u64>(), accrued_count * COUPON_PER_MILLION / 100);
+        assert_eq!(
+            read_cash(&mut fixture),
+            [100 * MILLION - cost + coupon, 0, cost + 100 * COUPON_PER_MILLION - coupon]
+        );
+    }
+}
+
+#[test]
+fn ask_no_dealer_about_an_order_whose_date_bound_outlasts_a_roll() {
+    type ModifyBound = fn(DateBound) -> Option<DateBound>;
+    let cases: [(ModifyBound, usize); 4] = [
+        (Some, 1),
+        (|_| None, 0),
+        (|bound| Some(DateBound { max_change_count: bound.max_change_count + 1, ..bound }), 0),
+        (|bound| Some(DateBound { max_wall_time_ms: bound.max_wall_time_ms + 1, ..bound }), 0),
+    ];
+    for (modify_bound, expected_count) in cases {
+        let mut fixture = Fixture::new_funded(8);
         let amounts = vec![(fixture.network.get_asset_id("USD"), 2 * MILLION)];
         let funding = fixture.network.create_funding(FAULTY_CLIENT, amounts);
         fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
-        let roll = create_roll(&fixture, COUPON_DATE);
-        change_market(&mut fixture, roll);
-        fixture.run_for(delay_ms);
+        schedule_roll(&mut fixture, 60_000);
 
-        let order = fixture.sign_order(MILLION, "100", &[DEALERS[1]], &funding);
+        let mut order = fixture.sign_order(MILLION, "100", &[DEALERS[1]], &funding);
+        let signed = &mut order.request.authorization;
+        signed.body.date_bound = modify_bound(signed.body.date_bound.unwrap());
+        let digest = signed.body.compute_digest(fixture.network.configuration.get_network_id());
+        signed.signature = derive_test_keys(FAULTY_CLIENT).signing_key.sign(&digest);
         fixture.send_to_coordinator(0, &order, 0);
         fixture.run_for(5_000);
 
-        assert_eq!(fixture.count_trades(), expected_trade_count);
+        let requests = fixture.events.iter().filter(|event| matches!(event.kind, EventKind::Request(_)));
+        assert_eq!([requests.count(), fixture.count_trades()], [expected_count; 2]);
     }
+}
+
+#[test]
+fn challenge_a_false_claim_while_a_withheld_update_blocks_a_scheduled_roll() {
+    let mut fixture = create_fixture(9);
+    schedule_coupon_roll(&mut fixture);
+    let claim = create_false_claim(&mut fixture);
+    let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(get_gateway);
+    gateways.into_iter().for_each(|key| fixture.simulation.pause_node(key));
+    fixture.run_for(1_000);
+    fixture.submit_batch(claim);
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+    let plaintext = commit_update(&mut fixture, MarketChange::SetCoverPrices { are_shown: true });
+    fixture.run_for(4_000);
+    gateways.into_iter().for_each(|key| fixture.simulation.resume_node(key));
+
+    wait_for_rejection(&mut fixture);
+
+    ask_node(&mut fixture, "operator-0", &plaintext);
+    announce_coupon(&mut fixture);
+    assert_eq!(read_cash(&mut fixture), [11 * MILLION, 10 * COUPON_PER_MILLION, 10 * COUPON_PER_MILLION]);
 }
 
 #[test]

@@ -117,7 +117,20 @@ impl Fixture {
         };
         let (keys, network) = (derive_test_keys(FAULTY_CLIENT), &mut self.network);
         let network_id = network.configuration.get_network_id();
-        vireo_prover::create_order(&keys, network_id, &network.market, draft, &mut network.rng).unwrap().0
+        let bindings =
+            (vireo_protocol::InputBinding::Direct, network.market.find_date_bound(&network.configuration));
+        let memo_salt = rand::RngExt::random(&mut network.rng);
+        vireo_prover::create_order_with_salt(
+            &keys,
+            network_id,
+            &network.market,
+            draft,
+            memo_salt,
+            bindings,
+            &mut network.rng,
+        )
+        .unwrap()
+        .0
     }
 
     pub fn send_to_coordinator(&mut self, venue: VenueId, order: &Order, age_ms: u32) {

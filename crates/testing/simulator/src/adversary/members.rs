@@ -11,8 +11,8 @@ use vireo_protocol::{
     InputNote, Mode, Payment, PaymentEffects, PaymentKind, Submission, VenueId, wire::Envelope,
 };
 use vireo_prover::{
-    DraftLine, Funding, OrderDraft, PaymentDraft, PayoutDraft, create_order, create_payment, create_quote,
-    open_payout_memo,
+    DraftLine, Funding, OrderDraft, PaymentDraft, PayoutDraft, create_order_with_salt, create_payment,
+    create_quote, open_payout_memo,
 };
 
 use super::{Adversary, list_submission_messages};
@@ -64,9 +64,18 @@ pub fn sign_order(
         expiry_ms: ledger_time_ms + ORDER_LIFETIME_MS,
         funding,
     };
-    let (order, _) =
-        create_order(keys, DIRECTORY.configuration.get_network_id(), &DIRECTORY.market, draft, rng)
-            .expect("the instruments are listed");
+    let bindings =
+        (vireo_protocol::InputBinding::Direct, DIRECTORY.market.find_date_bound(&DIRECTORY.configuration));
+    let (order, _) = create_order_with_salt(
+        keys,
+        DIRECTORY.configuration.get_network_id(),
+        &DIRECTORY.market,
+        draft,
+        rng.random(),
+        bindings,
+        rng,
+    )
+    .expect("the instruments are listed");
     order
 }
 
