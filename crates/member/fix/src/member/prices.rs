@@ -1,6 +1,7 @@
 //! A client's QuoteRequest, and the dealers' answers to it. None of this is logged or resent.
 
 use vireo_gateway::api::{ApiError, Call, ErrorCode, PriceAnswer, PriceReport, Reply};
+use vireo_market::invert_side;
 use vireo_protocol::Side;
 
 use super::Member;
@@ -70,7 +71,9 @@ impl Member {
                 (PriceAnswer::Quoted { prices, valid_for_ms, .. }, Some(instrument)) => {
                     let expiry = UtcTimestamp(context.time.utc.0 + valid_for_ms);
                     (order.dealers, order.lines[0].limit_price) = (vec![dealer.clone()], Some(prices[0]));
-                    let price_tag = if line.side == Side::Buy { tag::OFFER_PX } else { tag::BID_PX };
+                    let terms_currency = market.find_listed_pair(&line.instrument).map(|pair| pair.currency);
+                    let base_side = if terms_currency.is_some() { invert_side(line.side) } else { line.side };
+                    let price_tag = if base_side == Side::Buy { tag::OFFER_PX } else { tag::BID_PX };
                     Body::new(MessageType::Quote)
                         .add_field(tag::QUOTE_REQ_ID, request_id)
                         .add_field(tag::QUOTE_ID, format_quote_id(&dealer, &order, date, expiry))
@@ -79,6 +82,7 @@ impl Member {
                         .add_instrument(&market, SINGLE_TAGS, &line.instrument)
                         .add_field(tag::SIDE, format_side(line.side))
                         .add_field(tag::ORDER_QTY, instrument.format_quantity(line.quantity))
+                        .add_optional_field(tag::CURRENCY, terms_currency)
                         .add_field(tag::SETTL_DATE, format_date(date))
                         .add_field(price_tag, instrument.format_price(prices[0]))
                         .add_field(tag::VALID_UNTIL_TIME, expiry)

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     ACCEPTANCE_MARGIN_MS, InstrumentId, MAX_PRICE_LIFETIME_MS, MAX_REFERENCE_BYTES, Market, MemberRole,
-    PriceContent, PriceMessage, PriceOffer, PriceRequest, Request, RequestLine, find_pair_id,
-    messages::ToVenue,
+    PriceContent, PriceMessage, PriceOffer, PriceRequest, Request, RequestLine, messages::ToVenue,
 };
 use vireo_protocol::{Side, Signed, VenueId, limits::MAX_LINES_PER_ORDER};
 use vireo_runtime::{Budget, Budgets};
@@ -66,7 +65,7 @@ fn is_valid_request(market: &Market, request: &PriceRequest) -> bool {
     let is_valid_line = |(_, line): &(Side, RequestLine)| {
         market.get_instrument(&line.instrument).is_some_and(|instrument| {
             line.quantity > 0
-                && find_pair_id(&line.instrument).is_none()
+                && instrument.check_terms_amount(line.quantity, request.lines.len()).is_ok()
                 && market.check_tradable(instrument, date).is_ok()
                 && instrument.check_denomination(line.quantity).is_ok()
                 && instrument.compute_accrued(line.quantity, date) == Ok(line.accrued)
@@ -138,10 +137,15 @@ impl Prices {
         &mut self,
         context: &mut Context,
         request_id: Digest,
-        quote: Option<QuoteCall>,
+        mut quote: Option<QuoteCall>,
     ) -> CallResult {
         let received = self.requests.get_mut(&request_id).expect("the caller has found the request");
         let lines: Vec<_> = received.request.lines.iter().map(|(_, line)| line.clone()).collect();
+        if let Some(quote) = &mut quote {
+            for (price, line) in quote.prices.iter_mut().zip(&lines) {
+                *price = line.compute_signed_price(*price).unwrap_or(0);
+            }
+        }
         if quote.as_ref().is_some_and(|quote| quote.prices.len() != lines.len() || quote.prices.contains(&0))
         {
             return Err(create_argument_error(format!("prices must be {} positive values", lines.len())));

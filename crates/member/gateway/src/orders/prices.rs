@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_market::{
     ACCEPTANCE_MARGIN_MS, MAX_PRICE_LIFETIME_MS, MemberId, PriceContent, PriceMessage, PriceOffer,
-    PriceRequest, RequestLine, find_pair_id, messages::ToVenue,
+    PriceRequest, RequestLine, messages::ToVenue,
 };
 use vireo_protocol::{Signed, VenueId, hash_order_tag, limits::VENUE_COMMITTEE_SIZE};
 
@@ -247,14 +247,8 @@ impl Orders {
     ) -> CallResult {
         let key = compute_key(context, account, &order.order_id);
         if !self.price_requests.requests.contains_key(&key) {
-            if order
-                .lines
-                .iter()
-                .any(|line| line.limit_price.is_some() || find_pair_id(&line.instrument).is_some())
-            {
-                return Err(create_argument_error(
-                    "a price request takes neither limit_price nor terms_amount",
-                ));
+            if order.lines.iter().any(|line| line.limit_price.is_some()) {
+                return Err(create_argument_error("a price request takes no limit_price"));
             }
             if self.check_order(context, account, &order)? != Some(Reply::OrderChecked { is_new: true }) {
                 return Err(ApiError::new(

@@ -3,8 +3,8 @@
 use vireo_crypto::Digest;
 use vireo_gateway::api::*;
 use vireo_market::{PriceContent, messages::ToMember};
-use vireo_protocol::{Mode, wire::Envelope};
-use vireo_prover::testing::BOND_ID;
+use vireo_protocol::{Mode, Side, wire::Envelope};
+use vireo_prover::testing::{BOND_ID, FX_ID};
 
 use crate::fixture::*;
 
@@ -145,5 +145,25 @@ fn obtain_the_signed_prices_although_two_relays_alter_them() {
     for (answer, price) in request_prices(&mut fixture, "a").iter().zip(["99.75", "99.5"]) {
         let expected = [fixture.get_bond().parse_price(price).unwrap()];
         assert!(matches!(answer, PriceAnswer::Quoted { prices, .. } if *prices == expected));
+    }
+}
+
+#[test]
+fn trade_a_terms_amount_on_either_side_at_the_accepted_rate() {
+    for (side, client_asset, dealer_asset) in [(Side::Sell, "USD", "EUR"), (Side::Buy, "EUR", "USD")] {
+        let mut fixture = Fixture::new(1);
+        fixture.deposit_notes(CLIENT, client_asset, &[2 * MILLION]);
+        fixture.deposit_notes(DEALERS[0], dealer_asset, &[2 * MILLION]);
+        fixture.prices = DEALERS.map(|dealer| (dealer, "1.0837")).into();
+        let instrument = format!("{FX_ID}:terms").parse().unwrap();
+        let lines = vec![NewOrderLine { instrument, side, quantity: MILLION, limit_price: None }];
+        let order = NewOrder { lines, ..create_order("a", MILLION, Mode::Proven) };
+        fixture.send_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order }).unwrap();
+        fixture.prices.clear();
+
+        assert_eq!(accept_price(&mut fixture, "a", DEALERS[0]), Ok(()));
+
+        let line = fixture.wait_for_settlement("a", DEALERS[0]).lines[0].convert_to_listed();
+        assert_eq!([line.quantity, line.cash], [92_276_460, MILLION]);
     }
 }

@@ -82,7 +82,7 @@ impl PriceRequest {
 
 /// Ask dealers for prices
 ///
-/// The body is an order without `limit_price` or `terms_amount`, which is submitted only by `/accept`. Answers once
+/// The body is an order without `limit_price`, which is submitted only by `/accept`. Answers once
 /// every dealer has answered, or at the quote timeout.
 #[utoipa::path(post, path = "/v1/price-requests", tag = "orders", request_body = NewOrder,
     responses(
