@@ -69,6 +69,16 @@ A dealer still quotes for a bound that has passed: the ledger's refusal makes th
 a quote timeout. Such a match counts against the client like one with a short lifetime. One cost remains. These bonds used to trade for 4 s while a
 gateway lacked an update, and now wait for it from the start.
 
+| `scripts/bench-issuer.sh`, one run each | Coupon | On time during it |
+| --- | --- | --- |
+| With the pause | 23.6 s | 99.785% |
+| With date bounds | 8.5 s | 99.988% |
+| With date bounds, and the paid bond in 18% of the orders | 9.7 s | 99.815% |
+
+The script's paid bond had no orders at all, and three others shared its coupon date. It now pays the busiest bond, and derives each coupon from
+the trades that paid accrued interest. Its 18 late orders were all sent within 0.3 s of the roll. A retried order makes two trips to the ledger, and 2 s after
+the start of trading many other orders took 0.6 to 0.9 s for one. Waking a waiting order on the market update, instead of every 100 ms, is untried.
+
 ## Redemptions
 
 Letting any withdrawal mint the countersigner's assets needed no new kind. But release 0.1 countersigns a withdrawal after reading
