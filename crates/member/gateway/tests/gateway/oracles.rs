@@ -186,8 +186,9 @@ fn record_probe_trade(notes: &[u64], quantities: &[u64]) -> (bool, Vec<usize>) {
 
 #[test]
 fn hide_a_change_of_a_holding_from_the_wait_for_notes() {
-    let [before, after, reduced] = [5 * MILLION, 495 * MILLION / 100, MILLION / 2]
-        .map(|note| record_probe_trade(&[5 * MILLION, note], &[6 * MILLION, 397 * MILLION / 100]).0);
+    let large_note = 65 * MILLION / 10;
+    let [before, after, reduced] = [35 * MILLION / 10, 345 * MILLION / 100, MILLION / 10]
+        .map(|note| record_probe_trade(&[large_note, note], &[large_note, 347 * MILLION / 100]).0);
 
     assert_eq!(before, after);
     assert_ne!(before, reduced);
