@@ -1,0 +1,70 @@
+# Privacy review
+
+A model review by a model that had written none of the code. It used one client's, one dealer's and the issuer's credentials in turn on
+sandbox networks, through REST, the command line and the console, and tried to learn another member's trade or holding. It ran no modified gateway.
+The machine's load average was 100 to 240 on 32 cores, so no time here is a performance result.
+
+**The client succeeded, and still does at a higher cost.** The dealer learned only what the public feed shows. The issuer learned nothing.
+
+## A client measures a dealer's holding
+
+The client sends two buy orders with a limit of 1, which need no funds but hold the dealer's notes, and then buys 1,000. If the three quantities total at most
+the holding, the last quote waits for notes. Otherwise it is past the client's cap and is sent at once. The two cases differ by about 600 ms.
+
+| Build | Method | Cost of one measurement | Exact holding | Exact quantity of another client's trade |
+| --- | --- | --- | --- | --- |
+| `a4c0bb8` | Bisect the unfilled quantity. This first variant measured a sum of notes. | 21 or 22 trades of 1,000, 35 s | Not measured | 2 of 2 |
+| `a4c0bb8` | The same, with a delay that stops the trade from overtaking | The same, 39 s | 3 of 4 | 1 of 2 |
+| `0051d13` | The same | The same | 0 of 4, all about 3% high | 0 of 2 |
+| `0051d13` | Fix the unfilled quantity. Buy and sell to bisect the distance to a rounding boundary. | 30 or 31 trades, a turnover of 0.6 to 0.8% of the holding, 30 s | 2 of 2 | 1 of 1 |
+| `0051d13`, `max_client_reserved_percent` at 0 | The same | | 0 of 1 | |
+
+Half of the runs in the first three rows made the small trade by accepting a price. A price request itself reads no holding. The searches started from
+a known range: 85 to 110% of the deposit, or 40,000,000 above the boundary. That boundary was only 0.4% from the holding, and can be 3% away.
+
+| Option | Result |
+| --- | --- |
+| Delay every quote of a client with large unfilled requests | The first design, and a wrong guess. A receipt lists the notes that the dealer spent, so best fit answers the same comparison without any timing. Not built. |
+| Round each reserved amount, and the holding in the cap, to five significant bits | **Chosen.** It covers the time and the inputs, and reserves at most 1/16 more. Three tests in `oracles.rs` fail without it. Its cost under load was not measured. |
+| Let no quote hold notes | It stops the measurement, but concurrent wins spend the same note. See [the note pool](note-pool.md). |
+| Scale amounts by a secret factor | One trade of known size gives the factor. Not built. |
+| Subtract a secret offset from each note in the allocator, and redraw it when another client trades | Not built. It is the next thing to try, since the client's own trades would no longer locate a known boundary. |
+
+Splits are public payments, and unfilled orders can cause them. By reading, that gives coarse comparisons with a dealer's notes without any trade. It was not measured.
+
+## The earlier leaks, and the issuer
+
+| Role | Attempt | Result |
+| --- | --- | --- |
+| Client | 24 unaffordable orders, one at a time, half within the dealer's holding | All `unfunded`, after 1,411 to 2,146 ms if within it and 1,400 to 2,137 ms if not |
+| Client, dealer | 15 REST reads each, with another member's order id, sequence and member id | No nullifier or quantity of its two trades |
+| Dealer | A challenge of that member's claim before those reads | The same |
+| All three | A token at another member's gateway or at the issuer, 6 pairs | 401 |
+| All three | `vireo history export` with the gateway's or the issuer's node key | Refused by 16 of 16 nodes. A settlement node's key succeeds. |
+| Anyone | All 536 blocks and 401 records, through the console | None of the 9 accounts, and no field for an asset |
+| Issuer | Movements, supply and withdrawals | Its own 56 deposits, and no trade |
+
+## The time of `lost`
+
+On `0051d13`, 80 shuffled orders named the dealer and a better rival, and half of them traded.
+
+| The dealer | Traded | Did not trade |
+| --- | --- | --- |
+| Quoted: ms from request to `lost`, median and range of 30 | 1,446 (1,428 to 1,456) | 1,444 (1,431 to 1,455) |
+| Quoted: median ms to `expired` | 8,540 | 8,564 |
+| Declined: later events in 10 orders | 0 | 0 |
+
+The areas under the ROC curve are 0.39 for `lost` and 0.53 for `expired`. Chance gives 0.35 to 0.65 at this sample size, so the run shows no
+signal, and cannot exclude a difference of a few milliseconds.
+
+## The public feed
+
+A challenger needs only each claim's nullifier, venue, deadline and outcome. The feed also has each proven trade's venue and nullifier, each batch's venue,
+and the kind of every other record.
+
+A proven trade's nullifier is harmless, since a losing dealer cannot compute it. Its venue is not: a dealer's gateway knows which venue asked, so only that venue's
+trades hide the request. With 12 equally busy venues and 5 trades/s, a window of 200 ms has no other trade 92% of the time instead of 37%, assuming Poisson arrivals.
+
+It was not removed. The venue also follows from the adjacent `batch_executed` record, from `Selection::Trades`, which the drop copy reads without
+authorization, and from the public record count of the venue's batch stream. All four must change together, and settlement nodes would have to authorize
+drop-copy keys. Claims would keep their venues.
