@@ -1,5 +1,8 @@
 # Giving a claim its whole challenge window
 
+Today's design and its safety argument are under [Starting a window with its certificate](#starting-a-window-with-its-certificate).
+The sections before it describe the held timestamps that it replaced.
+
 **Problem.** A deadline is the accepting block's ledger time plus the window, but nobody sees the claim until that block is
 certified. An independent check of replays compares the times at which a client saw acceptance and settlement, with 250 ms of
 tolerance. It flagged 163 of 56,950 claims in the `full` profile at 1,000 orders/s. The delay from timestamp to receipt, above
@@ -82,6 +85,73 @@ has ended by their own measurement. That costs nothing when no hold is due, and 
 
 **The allowance was fixed when a window opened.** A window that opened under load and closed on an idle ledger lost a delay that its closing
 block no longer had. The allowance now follows the last 16 blocks, empty ones included, at the time of closing.
+
+## Starting a window with its certificate
+
+Holds needed eight constants and 240 lines, and `kill-all`, `paused-proposers` and `dual-path-different-notes` still failed the independent
+check at times. The causes were in the design. A hold rested on a measurement that each node kept in memory, so a restart lost it and no auditor
+could check it. A held timestamp also backdated the claims of its own block, which then needed a hold in turn. Response windows had no hold at all.
+
+A block now carries `certified_height`. Under rules 2, the first block that carries a height starts the windows of all claims and challenges up to it.
+
+| question | option | result |
+| --- | --- | --- |
+| What does a block carry? | The certificate | About 900 bytes and 11 signature checks a block, for what nearly every voter holds. |
+| | **Its height** | Chosen. A voter waits for its own certificate, or for six peers' reports. A block with height 0 keeps the released bytes. |
+| Where is the start kept? | In each claim | It changes `Claim`, which rules 1 hash, and costs two updates of the set hash a claim. |
+| | Nowhere: ledger time stops 150 ms after an uncertified block | Each slow certificate delays every pending claim. With certificates of 400 ms the clock runs at under half speed. |
+| | **In one row of the state tree a block** | Chosen. A claim finds its row by the time of its acceptance. The tree cannot remove an entry, so rows reuse slots: about 300 by default. |
+| How late may a start be? | Any time | Venues prune witnesses by ledger time. They would have to follow every start, or lose a bond to a challenge after the pruning. |
+| | It is forced after a limit | That shortens the window exactly when certification is slowest. |
+| | **Ledger time stops at a limit** | Chosen, at three steps. Every reader bounds a deadline from the genesis file alone. |
+
+These options were compared by reasoning. Only the chosen ones were built.
+
+### Safety argument
+
+Let block `a` accept a claim, `s` be the first block that carries a height of at least `a`, and `e` settle the claim. `T` is ledger time and `W` the window.
+
+1. **`s` is notarized only after a correct node holds the certificate of `a`.** Six of its 11 voters are correct. Each holds the carried certificate, or has
+   reports of it from six peers, one of which is correct. Nodes obtain certificates in order of height. A correct leader carries only what it has synced
+   and serves, so its timestamp follows the claim's publication.
+2. **`T(e) ≥ T(s) + W`,** and every block before `e` with an earlier time accepts a challenge. This is a ledger rule. `WindowsStarted` is a record, so a node that
+   restarts, catches up or restores a snapshot computes the same deadline, and so do `vireo audit` and `vireo check`.
+3. **Ledger time is no faster than timestamps,** and voters bound those by their clocks. With correct leaders, `e` is thus proposed at least `W` after the
+   certificate, less the difference of their clocks. Lying leaders of `s` and `e` take at most 1,350 and 500 ms, as before.
+4. **A halt takes at most one step.** Before `s` it takes nothing. After `s`, the next block adds at most `max_time_step_ms`, which did pass in real time.
+5. **`T(a) ≤ T(s) ≤ T(a) + D`,** where `D` is three steps, because no block passes the oldest unstarted row's time by more. So the stated deadline is a lower bound,
+   and that plus `D` an upper one. Blocks with one ledger time share a row, which waits for the last of them. That can only lengthen a window, within the same bound.
+
+The same holds for a challenge, its response window and the rejection. Without that, a late certificate of a challenge would cost an honest venue its bond.
+
+**Liveness.** A faulty leader can carry an old height, which delays starts by its own views, or a height without a certificate, which loses its view.
+Heights need not increase along the chain, so the correct node with the lowest height can always propose a block that every correct node accepts. A correct
+leader's certificate has 11 signers that have executed the block, so its voters normally wait only for signatures that are in flight. If certificates
+trail by more than `D` for long, ledger time runs slow, and all windows lengthen.
+
+| who relies on a deadline | uses |
+| --- | --- |
+| watchers, defenders, challengers, the mempool's order, the console's countdown | the earliest deadline. None stops at it: they act until the claim's next event. |
+| witnesses, and decisions for watchers | the order's expiry + `W` + `D` |
+| a decision node's log, a replaced node's right to read | both windows + 2 `D` |
+| a decision node's dispute cursor, the console's history | one window + `D` |
+| evidence under replaced keys | the time of acceptance, which is still the stated deadline less `W` |
+
+**Rules 1 lose the holds.** Their stored histories must replay, so their windows still start in the accepting block, and now lose its certificate's delay. Keeping the
+holds for the time between an upgrade and `adopt-rules` would have kept both mechanisms. A claim that is pending at the adoption has no row, and keeps its deadline.
+
+### A late reader
+
+The independent check measures from the client's observation of the acceptance, except within 5 s of a fault. A gateway that reads the acceptance late and the settlement
+promptly therefore still shows a short window, by its own delay less the claim's two certification delays.
+
+| option | why not |
+| --- | --- |
+| The gateway holds back the settlement until a window after it showed the claim | It would report as pending a claim that is final and cannot be challenged, and delay spendable proceeds. |
+| The window starts when both parties acknowledge the claim | A party could delay its counterparty at will, and it costs a submission a claim. |
+| Replay records the block's time as `accepted_ms` | That column is the client's time. The ledger's is `accepted_ledger_ms`. |
+
+So the gateway reports what the ledger did, at once. What protects its members is the watcher, which needs only the second half of a window and measures what remains on ledger time.
 
 ## The shortest safe window
 

@@ -160,11 +160,13 @@ pub enum Event {
         effects: TradeEffects,
         ranking: Ranking,
         evidence_weight: u16,
+        /// The earliest deadline: see [`Self::WindowsStarted`].
         challenge_deadline_ms: u64,
     },
     ClaimChallenged {
         reference: TradeReference,
         challenger: PublicKey,
+        /// The earliest deadline: see [`Self::WindowsStarted`].
         response_deadline_ms: u64,
     },
     ClaimDefended {
@@ -218,6 +220,13 @@ pub enum Event {
     },
     /// Final. A change whose number is not the next one has no event.
     ConfigurationChanged(Box<SignedChange>),
+    /// Starts the windows that the claims and challenges up to `certified_height` have opened. Each ends a whole window
+    /// after this block, which is at most [`crate::Parameters::get_max_window_delay_ms`] after its earliest deadline.
+    ///
+    /// It is the first event of its block, occurs only if it starts a window, and belongs to no stream.
+    WindowsStarted {
+        certified_height: u64,
+    },
 }
 
 /// A numbered sequence of events that one reader follows.
@@ -292,6 +301,7 @@ impl Event {
             }
             Self::OperationRefused { account, .. } => vec![Stream::Account(*account)],
             Self::ConfigurationChanged(_) => vec![Stream::Changes],
+            Self::WindowsStarted { .. } => Vec::new(),
         };
         streams.sort_unstable();
         streams.dedup();

@@ -60,11 +60,34 @@ pub const MIN_SAFE_WINDOW_MS: u64 =
     INCLUSION_MARGIN_MS + (SETTLEMENT_FAULT_BOUND as u64 + 1) * SAFE_TIME_STEP_MS;
 /// The `max_time_step_ms` up to which a faulty leader's view takes no more ledger time than these margins allow.
 const SAFE_TIME_STEP_MS: u64 = 1_000;
+/// A certificate trails its block by up to three blocks even if each of them takes a whole step.
+const MAX_WINDOW_DELAY_STEPS: u64 = 3;
 
 impl Parameters {
     /// Returns the cap on one venue's pending evidence weight.
     pub fn compute_venue_weight_cap(&self, active_venue_count: u64) -> u64 {
         self.max_evidence_weight / active_venue_count
+    }
+
+    /// Returns the most ledger time between the block that opens a window and the block that starts it. Ledger time
+    /// stops at that limit, so a reader can bound every deadline without following the starts.
+    pub fn get_max_window_delay_ms(&self) -> u64 {
+        MAX_WINDOW_DELAY_STEPS * self.max_time_step_ms
+    }
+
+    /// Returns the most ledger time for which an accepted claim can be challenged.
+    pub fn get_max_challenge_period_ms(&self) -> u64 {
+        self.get_max_window_delay_ms() + self.challenge_window_ms
+    }
+
+    /// Returns the most ledger time for which a challenge can be answered.
+    pub fn get_max_response_period_ms(&self) -> u64 {
+        self.get_max_window_delay_ms() + self.response_window_ms
+    }
+
+    /// Returns the most ledger time from a claim's acceptance to its last deadline.
+    pub fn get_max_claim_lifetime_ms(&self) -> u64 {
+        self.get_max_challenge_period_ms() + self.get_max_response_period_ms()
     }
 
     /// Checks that five faulty settlement nodes cannot outlast a window. Only test networks may fail this check.

@@ -12,8 +12,7 @@ pub const RULES_VERSION: u32 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rules {
-    /// Version 2 adds negative accrued interest, payment budgets, remittances, redemptions, salted inputs,
-    /// date bounds and the salt of the state root.
+    /// The predicates below name what version 2 adds.
     pub version: u32,
     pub proof_scheme: ProofScheme,
 }
@@ -36,6 +35,20 @@ impl Rules {
     }
 
     pub fn allows_negative_accrued(self) -> bool {
+        self.version >= 2
+    }
+
+    pub fn has_payment_budgets(self) -> bool {
+        self.version >= 2
+    }
+
+    /// Returns whether the state root and the accounts' sequences are salted.
+    pub fn has_salted_state(self) -> bool {
+        self.version >= 2
+    }
+
+    /// Returns whether a window starts with [`crate::Event::WindowsStarted`], instead of in the block that opens it.
+    pub fn has_certified_windows(self) -> bool {
         self.version >= 2
     }
 }

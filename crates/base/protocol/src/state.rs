@@ -23,6 +23,8 @@ pub enum StateKey {
     PaymentBudget(PublicKey),
     /// A hash of private records, without which a reader of headers could test guesses of the other entries.
     Salt,
+    /// One slot of the table of [`BlockWindows`]. A slot is reused once its windows have ended.
+    Windows(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,6 +38,16 @@ pub enum StateValue {
     RulesVersion(u32),
     PaymentBudget(PaymentBudget),
     Salt(Digest),
+    Windows(BlockWindows),
+}
+
+/// The windows of all claims and challenges of one block, or of consecutive blocks with one ledger time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockWindows {
+    /// The height whose certificate starts the windows.
+    pub height: u64,
+    pub opened_at_ms: u64,
+    pub started_at_ms: Option<u64>,
 }
 
 /// What an account's transfers and withdrawals have used.

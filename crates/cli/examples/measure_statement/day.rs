@@ -94,7 +94,7 @@ pub fn generate_day(
         let claims: Vec<_> = indexes.clone().into_par_iter().map(create_claim).collect::<Result<_>>()?;
         indexes.zip(claims).for_each(|(index, claim)| blocks[get_block_index(index)].push(Arc::new(claim)));
     }
-    let window_block_count = network.configuration.parameters.challenge_window_ms / BLOCK_INTERVAL_MS;
+    let window_block_count = network.configuration.parameters.challenge_window_ms / BLOCK_INTERVAL_MS + 1;
     blocks.resize(blocks.len() + window_block_count as usize + 1, Vec::new());
     append_blocks(network, store, reader, &blocks).map(drop)
 }
@@ -141,7 +141,12 @@ fn append_blocks(
     let heights = store.get_certified_height() + 1..=store.get_certified_height() + blocks.len() as u64;
     for (height, submissions) in heights.clone().zip(blocks) {
         let wall_time_ms = FIRST_WALL_TIME_MS + height * BLOCK_INTERVAL_MS;
-        store.execute_block(BlockInput { block_digest: Digest::default(), wall_time_ms, submissions })?;
+        store.execute_block(BlockInput {
+            block_digest: Digest::default(),
+            wall_time_ms,
+            certified_height: height - 1,
+            submissions,
+        })?;
     }
     let headers = store.list_uncertified_headers().into_par_iter();
     for certificate in headers.map(|header| network.certify_header(header)).collect::<Vec<_>>() {

@@ -80,6 +80,8 @@ fn summarize_event(event: &Event) -> EventSummary {
         nullifier: Some(*nullifier),
         accounts,
     };
+    let summarize_ledger_event =
+        |name, is_final| EventSummary { name, is_final, nullifier: None, accounts: Vec::new() };
     match event {
         Event::TradeSettled(effects) => summarize_trade("trade_settled", true, &effects.reference),
         Event::ClaimAccepted { effects, .. } => summarize_trade("claim_accepted", false, &effects.reference),
@@ -101,15 +103,9 @@ fn summarize_event(event: &Event) -> EventSummary {
         Event::OperationRefused { nullifier, account, .. } => {
             summarize_operation("operation_refused", false, nullifier, vec![("account", *account)])
         }
-        Event::ConfigurationChanged(_) => EventSummary {
-            name: "configuration_changed",
-            is_final: true,
-            nullifier: None,
-            accounts: Vec::new(),
-        },
-        Event::BatchExecuted { .. } => {
-            EventSummary { name: "batch_executed", is_final: false, nullifier: None, accounts: Vec::new() }
-        }
+        Event::ConfigurationChanged(_) => summarize_ledger_event("configuration_changed", true),
+        Event::BatchExecuted { .. } => summarize_ledger_event("batch_executed", false),
+        Event::WindowsStarted { .. } => summarize_ledger_event("windows_started", false),
     }
 }
 

@@ -126,8 +126,7 @@ impl ReaderKeys<'_> {
             (Some(keys), VenueCommittee::Instruction) => self.contains_any(&keys.instruction_nodes),
             (None, _) => false,
         };
-        let dispute_ms =
-            configuration.parameters.challenge_window_ms + configuration.parameters.response_window_ms;
+        let dispute_ms = configuration.parameters.get_max_claim_lifetime_ms();
         let is_recent_member = |committee| {
             (0..configuration.get_change_count()).map(|revision| KeySet { venue, committee, revision }).any(
                 |key_set| {

@@ -108,7 +108,8 @@ pub(crate) struct LedgerView {
 impl LedgerView {
     /// Every open claim has had an event within this much ledger time.
     pub fn get_required_span_ms(configuration: &Configuration) -> u64 {
-        configuration.parameters.challenge_window_ms.max(configuration.parameters.response_window_ms)
+        let parameters = &configuration.parameters;
+        parameters.get_max_challenge_period_ms().max(parameters.get_max_response_period_ms())
     }
 
     /// Applies the block after the previous one.

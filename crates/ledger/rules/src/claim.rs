@@ -48,8 +48,8 @@ pub struct ClaimSummary {
 }
 
 impl Claim {
-    /// Returns the ledger time from which no move is accepted and the claim finalizes: the response deadline
-    /// while a challenge is open, and otherwise the challenge deadline.
+    /// Returns the earliest ledger time at which the current window ends: the response deadline while a challenge is
+    /// open, and otherwise the challenge deadline. A window that starts after its block ends as much later.
     pub fn get_deadline_ms(&self) -> u64 {
         match self.dispute {
             Dispute::Open { response_deadline_ms, .. } => response_deadline_ms,

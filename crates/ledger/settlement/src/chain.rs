@@ -47,8 +47,6 @@ pub(crate) struct KnownBlock {
     /// When this node learned of the block. The next leader paces its proposal from it.
     pub added_at_ms: u64,
     pub is_synced: bool,
-    /// Whether this node has proposed the block or found it valid, or may have before a restart.
-    pub is_accepted: bool,
 }
 
 /// What a child needs to know of the blocks before it.
@@ -56,6 +54,7 @@ pub(crate) struct KnownBlock {
 pub(crate) struct Ancestry {
     pub parent_height: u64,
     pub parent_wall_time_ms: u64,
+    pub parent_certified_height: u64,
     pub parent_added_at_ms: u64,
     /// The submissions of the ancestors that are not yet finalized.
     pub submissions: HashSet<Digest>,
@@ -107,9 +106,7 @@ impl Chain {
         };
         for (digest, block) in logged_blocks {
             chain.digests_by_height.insert((block.height, digest));
-            chain
-                .blocks
-                .insert(digest, KnownBlock { block, added_at_ms: 0, is_synced: true, is_accepted: true });
+            chain.blocks.insert(digest, KnownBlock { block, added_at_ms: 0, is_synced: true });
         }
         chain
     }
@@ -134,8 +131,7 @@ impl Chain {
         let height = block.height;
         self.digests_by_height.insert((height, digest));
         self.changes.added.push((digest, block.clone()));
-        self.blocks
-            .insert(digest, KnownBlock { block, added_at_ms: now_ms, is_synced: false, is_accepted: false });
+        self.blocks.insert(digest, KnownBlock { block, added_at_ms: now_ms, is_synced: false });
         self.missing_for_consensus_request.take_if(|missing| *missing == digest);
         let is_tip = self.missing_tip.take_if(|missing| *missing == digest).is_some();
         if is_tip || self.missing_finalized.get(&height) == Some(&digest) {
@@ -204,29 +200,15 @@ impl Chain {
         Some(Ancestry {
             parent_height: known.map_or(self.base.height, |known| known.block.height),
             parent_wall_time_ms: known.map_or(self.base.wall_time_ms, |known| known.block.wall_time_ms),
+            parent_certified_height: known.map_or(0, |known| known.block.certified_height),
             parent_added_at_ms: known.map_or(0, |known| known.added_at_ms),
             submissions,
         })
     }
 
-    /// Returns the known blocks above the certified height that lead up to `tip` without a gap, oldest first.
-    pub fn list_uncertified(&self, tip: &Digest) -> Vec<&Block> {
-        let find_block = |digest: &Digest| Some(&*self.blocks.get(digest)?.block);
-        let ancestors = std::iter::successors(find_block(tip), |block| find_block(&block.parent));
-        let mut blocks: Vec<_> = ancestors.take_while(|block| block.height > self.certified_height).collect();
-        blocks.reverse();
-        blocks
-    }
-
     /// Returns the greatest finalized height whose block is unknown, or 0.
     pub fn get_missing_height(&self) -> u64 {
         self.missing_finalized.last_key_value().map_or(0, |(&height, _)| height)
-    }
-
-    pub fn mark_accepted(&mut self, digest: &Digest) {
-        if let Some(known) = self.blocks.get_mut(digest) {
-            known.is_accepted = true;
-        }
     }
 
     pub fn mark_synced(&mut self, digest: &Digest) {

@@ -31,6 +31,7 @@ pub fn create_blocks(block_count: u64) -> (ChainBase, Vec<(Digest, Arc<Block>)>)
             parent: *parent,
             height,
             wall_time_ms: 0,
+            certified_height: 0,
             submissions: vec![create_digest(height)],
         };
         *parent = block.compute_digest(&network_id);

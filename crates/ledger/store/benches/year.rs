@@ -64,7 +64,9 @@ impl Node {
     /// Executes, certifies and syncs a block, `interval_ms` after the previous one.
     fn execute_block(&mut self, input: BlockInput<'_>, interval_ms: u64) {
         let wall_time_ms = self.store.get_executed_header().wall_time_ms + interval_ms;
-        let header = self.store.execute_block(BlockInput { wall_time_ms, ..input }).unwrap();
+        let certified_height = self.store.get_certified_height();
+        let header =
+            self.store.execute_block(BlockInput { wall_time_ms, certified_height, ..input }).unwrap();
         self.store.add_certificate(create_certificate(header)).unwrap();
         self.store.sync().unwrap();
     }
@@ -85,7 +87,12 @@ impl Node {
             [cash_deposit, bond_deposit, builder.create_batch(0, &[trade], Mode::Proven)];
         let submissions = submissions.map(|submission| builder.derive_submission(&submission));
         self.execute_block(
-            BlockInput { block_digest: Digest::default(), wall_time_ms: 0, submissions: &submissions },
+            BlockInput {
+                block_digest: Digest::default(),
+                wall_time_ms: 0,
+                certified_height: 0,
+                submissions: &submissions,
+            },
             1,
         );
         let mut events = self.read_latest_records().into_iter().map(|record| record.event);
@@ -94,7 +101,12 @@ impl Node {
 
     /// Lets every open claim settle.
     fn settle_claims(&mut self) {
-        let input = BlockInput { block_digest: Digest::default(), wall_time_ms: 0, submissions: &[] };
+        let input = BlockInput {
+            block_digest: Digest::default(),
+            wall_time_ms: 0,
+            certified_height: 0,
+            submissions: &[],
+        };
         (0..60).for_each(|_| self.execute_block(input, 1_000));
     }
 }

@@ -136,7 +136,12 @@ impl Auditor {
         let previous_tree = self.ledger.get_state().tree.clone();
         if block.has_all_proofs {
             let Header { block_digest, wall_time_ms, .. } = header;
-            let input = BlockInput { block_digest, wall_time_ms, submissions: &block.submissions };
+            let input = BlockInput {
+                block_digest,
+                wall_time_ms,
+                certified_height: block.certified_height,
+                submissions: &block.submissions,
+            };
             if self.ledger.execute_block(input)?.header != header {
                 return Err(Violation::WrongExecution);
             }
@@ -183,7 +188,8 @@ impl Auditor {
             | Event::InstructionRefused { .. }
             | Event::BatchExecuted { .. }
             | Event::OperationRefused { .. }
-            | Event::ConfigurationChanged(_) => {}
+            | Event::ConfigurationChanged(_)
+            | Event::WindowsStarted { .. } => {}
         }
         Ok(())
     }

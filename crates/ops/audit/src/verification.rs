@@ -4,7 +4,7 @@ use std::{io::Read, sync::Arc};
 
 use rayon::prelude::*;
 use vireo_ledger_rules::{VerifiedSubmission, verify_submissions};
-use vireo_protocol::{CertifiedBlock, Configuration, Submission};
+use vireo_protocol::{CertifiedBlock, Configuration, Event, Submission};
 
 use crate::{AuditError, HistoryBlock, HistoryError, HistoryReader, Violation};
 
@@ -18,6 +18,8 @@ pub(crate) struct VerifiedBlock {
     /// Those that the history holds, in execution order.
     pub submissions: Vec<Arc<VerifiedSubmission>>,
     pub has_all_proofs: bool,
+    /// The height whose certificate the consensus block carries.
+    pub certified_height: u64,
 }
 
 /// A submission with its block's height, its index in that block and its encoded size.
@@ -112,7 +114,22 @@ fn check_block(
         submissions.push(LocatedSubmission { height, index, byte_count: encoded.0.len(), submission });
     }
     let has_all_proofs = block.has_all_proofs();
-    Ok((VerifiedBlock { certified: block.certified, submissions: Vec::new(), has_all_proofs }, submissions))
+    // A history omits the consensus blocks without submissions.
+    let certified_height =
+        match (&block.consensus, block.certified.records.first().map(|record| &record.event)) {
+            (Some(consensus), _) => consensus.certified_height,
+            (None, Some(&Event::WindowsStarted { certified_height })) => certified_height,
+            (None, _) => 0,
+        };
+    Ok((
+        VerifiedBlock {
+            certified: block.certified,
+            submissions: Vec::new(),
+            has_all_proofs,
+            certified_height,
+        },
+        submissions,
+    ))
 }
 
 fn verify_group(

@@ -50,6 +50,7 @@ impl TestChain {
         let input = BlockInput {
             block_digest,
             wall_time_ms: self.get_next_wall_time_ms(),
+            certified_height: self.get_height(),
             submissions: &submissions,
         };
         let executed = self.ledger.execute_block(input).expect("memory storage cannot fail");

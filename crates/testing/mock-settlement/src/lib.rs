@@ -64,7 +64,8 @@ impl Chain {
     fn execute_block(&mut self, wall_time_ms: u64) {
         let submissions = [&mut self.mempool, &mut self.instructions].map(std::mem::take).concat();
         let block_digest = hash("vireo/testing", &self.history.get_height());
-        let input = BlockInput { block_digest, wall_time_ms, submissions: &submissions };
+        let certified_height = self.history.get_height();
+        let input = BlockInput { block_digest, wall_time_ms, certified_height, submissions: &submissions };
         let executed = self.ledger.execute_block(input).expect("memory storage cannot fail");
         let certificate = self.network.certify_header(executed.header);
         if executed.header.change_count > self.network.configuration.get_change_count() {

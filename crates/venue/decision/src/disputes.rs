@@ -49,7 +49,7 @@ pub(crate) struct Disputes {
     fetch_timers: BTreeSet<(u64, Digest)>,
     /// The next sequence of the dispute stream.
     next_sequence: u64,
-    /// (ledger time, `next_sequence` at that time) for the last response window, oldest first.
+    /// (ledger time, `next_sequence` at that time) for the last response period, oldest first.
     checkpoints: VecDeque<(u64, u64)>,
     /// The sequence from which a restart follows the dispute stream.
     logged_sequence: u64,
@@ -126,7 +126,7 @@ impl Disputes {
     }
 
     /// Every dispute event up to `ledger_time_ms` must have been handled.
-    fn prune_log(&mut self, ledger_time_ms: u64, response_window_ms: u64, effects: &mut Effects) {
+    fn prune_log(&mut self, ledger_time_ms: u64, response_period_ms: u64, effects: &mut Effects) {
         if self.checkpoints.back().map_or(self.logged_sequence, |(_, sequence)| *sequence)
             < self.next_sequence
         {
@@ -138,7 +138,7 @@ impl Disputes {
         }
         let previous_sequence = self.logged_sequence;
         while let Some(&(checkpoint_ms, sequence)) = self.checkpoints.front()
-            && checkpoint_ms + response_window_ms < ledger_time_ms
+            && checkpoint_ms + response_period_ms < ledger_time_ms
         {
             self.checkpoints.pop_front();
             self.logged_sequence = sequence;
@@ -334,11 +334,12 @@ impl DecisionCore {
                 }
                 LedgerUpdate::Complete(header) => {
                     self.disputes.is_complete = true;
-                    let response_window_ms = self.committee.configuration.parameters.response_window_ms;
+                    let response_period_ms =
+                        self.committee.configuration.parameters.get_max_response_period_ms();
                     self.store.remove_expired(header.ledger_time_ms);
                     self.losses.remove_expired(header.ledger_time_ms);
                     self.disputes.defender.prune_witnesses(header.ledger_time_ms);
-                    self.disputes.prune_log(header.ledger_time_ms, response_window_ms, effects);
+                    self.disputes.prune_log(header.ledger_time_ms, response_period_ms, effects);
                 }
                 LedgerUpdate::Submission { .. }
                 | LedgerUpdate::Withheld { .. }

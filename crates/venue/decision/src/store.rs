@@ -50,7 +50,7 @@ impl SignedBatch {
 
     /// Returns the ledger time after which no claim of the batch can be open.
     pub fn get_retention_ms(&self, parameters: &Parameters) -> u64 {
-        self.get_expiry_ms().saturating_add(parameters.challenge_window_ms + parameters.response_window_ms)
+        self.get_expiry_ms().saturating_add(parameters.get_max_claim_lifetime_ms())
     }
 }
 
@@ -180,8 +180,10 @@ impl Store {
         self.uncertified_counts[usize::from(batch.coordinator)] -= batch.trades.len();
         // The defender takes the witnesses, so the batch is needed only while a gateway may challenge.
         self.expiries.remove(&(batch.get_retention_ms(&self.parameters), root));
-        self.expiries
-            .insert((batch.get_expiry_ms().saturating_add(self.parameters.challenge_window_ms), root));
+        self.expiries.insert((
+            batch.get_expiry_ms().saturating_add(self.parameters.get_max_challenge_period_ms()),
+            root,
+        ));
         Some(batch)
     }
 

@@ -24,6 +24,7 @@ pub enum EventKind {
     BondChanged,
     OperationRefused,
     ConfigurationChanged,
+    WindowsStarted,
 }
 
 /// The public part of a record.
@@ -38,7 +39,7 @@ pub struct PublicRecord {
     /// That of the trade, payment or bond operation.
     pub nullifier: Option<Nullifier>,
     pub venue: Option<VenueId>,
-    /// The challenge deadline of an accepted claim, or the response deadline of a challenged one.
+    /// The earliest challenge deadline of an accepted claim, or the earliest response deadline of a challenged one.
     pub deadline_ms: Option<u64>,
     /// Only under [`Selection::Trades`]: see [`compute_trade_tag`].
     #[serde(skip)]
@@ -80,6 +81,7 @@ impl PublicRecord {
                 with_nullifier(EventKind::OperationRefused, nullifier)
             }
             Event::ConfigurationChanged(_) => from_kind(EventKind::ConfigurationChanged),
+            Event::WindowsStarted { .. } => from_kind(EventKind::WindowsStarted),
         }
     }
 }

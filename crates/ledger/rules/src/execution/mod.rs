@@ -1,18 +1,21 @@
 //! Ordered execution. [`rules`] decides which events occur and [`transition`] applies them, so executing a
 //! block and applying its records lead to the same state.
 
+mod deadlines;
 mod rules;
 mod transition;
 mod venues;
+mod windows;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use vireo_crypto::{Digest, MerkleTree};
-use vireo_protocol::{
-    BondBalance, CertifiedBlock, Configuration, Header, Nullifier, Record, StateKey, StateValue,
-};
+use vireo_protocol::{BondBalance, CertifiedBlock, Configuration, Header, Record, StateKey, StateValue};
 
-use self::{rules::Executor, transition::Transition, venues::VenueTable};
+use self::{
+    deadlines::DeadlineIndex, rules::Executor, transition::Transition, venues::VenueTable,
+    windows::WindowTable,
+};
 use crate::{SetHash, StateTree, Storage, VerifiedSubmission};
 
 /// The most claims that one block finalizes. The rest follow in the next blocks, earliest deadline first.
@@ -31,6 +34,8 @@ pub struct BlockInput<'a> {
     pub block_digest: Digest,
     /// A value below that of the previous block, after a correction of the clocks, adds no ledger time.
     pub wall_time_ms: u64,
+    /// An earlier height whose certificate existed when the block was notarized.
+    pub certified_height: u64,
     pub submissions: &'a [Arc<VerifiedSubmission>],
 }
 
@@ -85,8 +90,8 @@ pub struct Ledger<S> {
     configuration: Arc<Configuration>,
     storage: S,
     state: LedgerState,
-    /// Every open claim, by [`crate::Claim::get_deadline_ms`].
-    deadlines: BTreeSet<(u64, Nullifier)>,
+    deadlines: DeadlineIndex,
+    windows: WindowTable,
     bond_total: u64,
     venues: VenueTable,
 }
@@ -100,16 +105,16 @@ impl<S: Storage> Ledger<S> {
 
     /// Resumes after the block of `state`, whose sets `storage` must hold.
     pub fn restore(configuration: Arc<Configuration>, storage: S, state: LedgerState) -> Self {
-        let claims = storage.list_claims();
-        let deadlines =
-            claims.iter().map(|claim| (claim.get_deadline_ms(), claim.reference.nullifier)).collect();
+        let mut deadlines = DeadlineIndex::default();
+        storage.list_claims().iter().for_each(|claim| deadlines.insert(claim));
         let entries = state.tree.list_entries();
+        let windows = WindowTable::new(&entries);
         let venues = VenueTable::new(configuration.get_genesis_spec(), &entries);
         let bonds = entries.into_iter().filter_map(|(_, value)| match value {
             StateValue::Bond(balance) => Some(balance.available + balance.locked),
             _ => None,
         });
-        Self { configuration, storage, deadlines, bond_total: bonds.sum(), venues, state }
+        Self { configuration, storage, deadlines, windows, bond_total: bonds.sum(), venues, state }
     }
 
     pub fn get_configuration(&self) -> &Arc<Configuration> {
@@ -133,9 +138,10 @@ impl<S: Storage> Ledger<S> {
         &mut self.storage
     }
 
-    /// Executes the next block: evidence, then challenges, then deadlines, then the other submissions in order.
+    /// Executes the next block: starts of windows, evidence, challenges, deadlines, and then the other submissions in order.
     pub fn execute_block(&mut self, input: BlockInput<'_>) -> Result<ExecutedBlock, LedgerError<S::Error>> {
         let mut executor = Executor::new(Transition::begin(self, input.block_digest, input.wall_time_ms));
+        executor.start_windows(input.certified_height)?;
         executor.execute_submissions(input.submissions)?;
         let (transition, records) = executor.finish();
         let (header, record_tree) = transition.commit(&records)?;

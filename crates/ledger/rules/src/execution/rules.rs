@@ -1,5 +1,5 @@
 //! Decides the event, if any, that each item causes. Every check precedes the event, so an item applies
-//! completely or not at all. A move needs `now < deadline`; finalization needs `now ≥ deadline`.
+//! completely or not at all. A move needs an open window; finalization needs one that has ended.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use vireo_protocol::{
     Record, Refusal, SignedChange, VenueId,
 };
 
-use super::{LedgerError, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK, MAX_OPEN_STATE_ENTRIES, Transition};
+use super::{LedgerError, MAX_BOND_TOTAL, MAX_OPEN_STATE_ENTRIES, Transition, deadlines::OpenWindows};
 use crate::{
     Claim, Dispute, Storage, VerifiedSubmission,
     validation::{Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction},
@@ -29,16 +29,28 @@ struct Operation {
 pub(super) struct Executor<'a, S> {
     transition: Transition<'a, S>,
     now_ms: u64,
+    /// A window that this block opens or starts cannot end in it, so this holds for the whole block.
+    open_windows: OpenWindows,
     records: Vec<Record>,
 }
 
 impl<'a, S: Storage> Executor<'a, S> {
     pub fn new(transition: Transition<'a, S>) -> Self {
-        Self { now_ms: transition.header.ledger_time_ms, transition, records: Vec::new() }
+        let (ledger, now_ms) = (&*transition.ledger, transition.header.ledger_time_ms);
+        let open_windows = OpenWindows::new(&ledger.windows, &ledger.configuration.parameters, now_ms);
+        Self { transition, now_ms, open_windows, records: Vec::new() }
     }
 
     pub fn finish(self) -> (Transition<'a, S>, Vec<Record>) {
         (self.transition, self.records)
+    }
+
+    pub fn start_windows(&mut self, certified_height: u64) -> Result<(), S> {
+        let unstarted = self.transition.ledger.windows.find_first_unstarted();
+        if unstarted.is_some_and(|windows| windows.height <= certified_height) {
+            self.emit_event(Event::WindowsStarted { certified_height })?;
+        }
+        Ok(())
     }
 
     /// Deadlines follow evidence, so that a late defence settles at once, and precede new claims, so that those
@@ -119,10 +131,9 @@ impl<'a, S: Storage> Executor<'a, S> {
 
     fn finalize_due_claims(&mut self) -> Result<(), S> {
         let ledger = &*self.transition.ledger;
-        let due_claims = ledger.deadlines.iter().take_while(|(deadline_ms, _)| self.now_ms >= *deadline_ms);
-        let decide_outcome = |(_, nullifier): &(u64, Nullifier)| {
+        let decide_outcome = |nullifier: Nullifier| {
             let claim =
-                ledger.storage.get_claim(nullifier).expect("the deadline index lists only open claims");
+                ledger.storage.get_claim(&nullifier).expect("the deadline index lists only open claims");
             let reference = claim.reference;
             match claim.dispute {
                 Dispute::Unchallenged => Event::ClaimSettled { reference, was_challenged: false },
@@ -130,7 +141,7 @@ impl<'a, S: Storage> Executor<'a, S> {
                 Dispute::Open { challenger, .. } => Event::ClaimRejected { reference, challenger },
             }
         };
-        let events: Vec<Event> = due_claims.take(MAX_DEADLINES_PER_BLOCK).map(decide_outcome).collect();
+        let events: Vec<Event> = ledger.deadlines.list_due(self.open_windows).map(decide_outcome).collect();
         events.into_iter().try_for_each(|event| self.emit_event(event))
     }
 
@@ -285,17 +296,14 @@ impl<'a, S: Storage> Executor<'a, S> {
 
     /// Returns whether an event for `accounts` would add one to a state tree that is full.
     fn exceeds_account_limit(&self, accounts: impl IntoIterator<Item = PublicKey>) -> bool {
-        self.transition.ledger.state.tree.count_entries() >= MAX_OPEN_STATE_ENTRIES
+        let ledger = &*self.transition.ledger;
+        ledger.state.tree.count_entries() - ledger.windows.get_row_count() >= MAX_OPEN_STATE_ENTRIES
             && !accounts.into_iter().all(|account| self.transition.is_known_account(account))
     }
 
     /// A claim past its deadline takes no move, even while it waits to be finalized.
     fn get_claim_before_deadline(&self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
-        self.transition
-            .ledger
-            .storage
-            .get_claim(nullifier)
-            .filter(|claim| self.now_ms < claim.get_deadline_ms())
+        self.transition.ledger.storage.get_claim(nullifier).filter(|claim| self.open_windows.contains(claim))
     }
 
     fn is_consumed(&self, nullifier: &Nullifier) -> Result<bool, S> {

@@ -5,8 +5,8 @@ use std::{collections::HashMap, sync::Arc};
 use vireo_crypto::{Digest, MerkleTree, PublicKey};
 use vireo_protocol::{
     BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, PaymentBudget,
-    PaymentEffects, Record, Refusal, StateKey, StateValue, Stream, TradeEffects, TradeReference, VenueId,
-    VenueStatus, append_sequence_salts, build_record_tree, derive_state_salt, list_leg_notes,
+    PaymentEffects, Record, Refusal, Rules, StateKey, StateValue, Stream, TradeEffects, TradeReference,
+    VenueId, VenueStatus, append_sequence_salts, build_record_tree, derive_state_salt, list_leg_notes,
 };
 
 use super::{Ledger, LedgerError, LedgerState};
@@ -31,15 +31,22 @@ pub(super) struct Transition<'a, S> {
     /// Changes to the set hash, which nothing reads before the commit.
     set_updates: Vec<SetUpdate>,
     opening_bond_total: u64,
+    /// Execution depends only on their version, which is all that the state holds of them.
+    rules: Rules,
+    /// The state's salt before this block.
+    salt: StateValue,
+    has_opened_windows: bool,
 }
 
 impl<'a, S: Storage> Transition<'a, S> {
     /// Starts the next block. Ledger time follows wall time by at most `max_time_step_ms` and never catches up.
+    /// It stops where a window would otherwise start too long after its block.
     pub fn begin(ledger: &'a mut Ledger<S>, block_digest: Digest, wall_time_ms: u64) -> Self {
-        let previous = &ledger.state.header;
-        let step_ms = wall_time_ms
-            .saturating_sub(previous.wall_time_ms)
-            .min(ledger.configuration.parameters.max_time_step_ms);
+        let LedgerState { header: previous, tree, set_hash } = &ledger.state;
+        let parameters = &ledger.configuration.parameters;
+        let step_ms = wall_time_ms.saturating_sub(previous.wall_time_ms).min(parameters.max_time_step_ms);
+        let max_time_ms = (ledger.windows.find_first_unstarted())
+            .map_or(u64::MAX, |windows| windows.opened_at_ms + parameters.get_max_window_delay_ms());
         let header = Header {
             height: previous.height + 1,
             epoch: previous.get_next_epoch(),
@@ -47,23 +54,36 @@ impl<'a, S: Storage> Transition<'a, S> {
             parent: ledger.compute_parent_digest(),
             block_digest,
             wall_time_ms,
-            ledger_time_ms: previous.ledger_time_ms + step_ms,
+            ledger_time_ms: (previous.ledger_time_ms + step_ms).min(max_time_ms),
             ..Header::default()
         };
+        let mut rules = ledger.configuration.get_genesis_spec().get_rules();
+        if let Some(StateValue::RulesVersion(version)) = tree.get_value(&StateKey::RulesVersion) {
+            rules.version = version;
+        }
+        let salt = tree.get_value(&StateKey::Salt).unwrap_or_else(|| set_hash.derive_first_salt());
         Self {
             opening_bond_total: ledger.bond_total,
             ledger,
             header,
             changes: HashMap::new(),
             set_updates: Vec::new(),
+            rules,
+            salt,
+            has_opened_windows: false,
         }
     }
 
     /// Ends the block, whose events are those of `records`.
     pub fn commit(mut self, records: &[Record]) -> Result<(Header, MerkleTree), LedgerError<S::Error>> {
         self.check_bond_total()?;
-        if let Some(last_record) = records.last().filter(|_| self.get_rules_version() >= 2) {
-            self.changes.insert(StateKey::Salt, derive_state_salt(self.get_salt(), last_record));
+        if let Some(last_record) = records.last().filter(|_| self.rules.has_salted_state()) {
+            self.changes.insert(StateKey::Salt, derive_state_salt(self.salt, last_record));
+        }
+        if self.has_opened_windows {
+            let (key, value) =
+                self.ledger.windows.open_windows(&self.header, &self.ledger.configuration.parameters);
+            self.changes.insert(key, value);
         }
         let LedgerState { header, tree, set_hash } = &mut self.ledger.state;
         let record_tree = set_hash.apply_updates(&self.set_updates, || {
@@ -111,23 +131,12 @@ impl<'a, S: Storage> Transition<'a, S> {
         keys.into_iter().any(|key| self.get_value(key).is_some())
     }
 
-    fn get_salt(&self) -> StateValue {
-        self.get_value(StateKey::Salt).unwrap_or_else(|| self.ledger.state.set_hash.derive_first_salt())
-    }
-
-    fn get_rules_version(&self) -> u32 {
-        match self.get_value(StateKey::RulesVersion) {
-            Some(StateValue::RulesVersion(version)) => version,
-            _ => self.ledger.configuration.get_genesis_spec().version,
-        }
-    }
-
     /// Returns the budgets that `payment` would change, or why its sender's budget refuses it.
     pub fn list_charged_budgets(
         &self,
         payment: &PaymentEffects,
     ) -> Result<Vec<(PublicKey, PaymentBudget)>, Refusal> {
-        if self.get_rules_version() < 2 {
+        if !self.rules.has_payment_budgets() {
             return Ok(Vec::new());
         }
         let get_budget = |account| match self.get_value(StateKey::PaymentBudget(account)) {
@@ -145,8 +154,8 @@ impl<'a, S: Storage> Transition<'a, S> {
             .map_err(|cause| LedgerError::Diverged { height: self.header.height, cause })?;
         let streams = event.list_streams();
         let mut sequences = streams.iter().map(|stream| self.allocate_sequence(*stream)).collect();
-        if self.get_rules_version() >= 2 {
-            append_sequence_salts(&mut sequences, &streams, self.get_salt());
+        if self.rules.has_salted_state() {
+            append_sequence_salts(&mut sequences, &streams, self.salt);
         }
         Ok(sequences)
     }
@@ -165,6 +174,7 @@ impl<'a, S: Storage> Transition<'a, S> {
                 self.release_legs(&effects.reference, &effects.lines, Party::get_counterparty);
             }
             &Event::ClaimAccepted { ref effects, ranking, evidence_weight, challenge_deadline_ms } => {
+                self.has_opened_windows = self.rules.has_certified_windows();
                 self.consume_inputs(effects);
                 let (reference, lines, dispute) =
                     (effects.reference, effects.lines.clone(), Dispute::Unchallenged);
@@ -178,6 +188,7 @@ impl<'a, S: Storage> Transition<'a, S> {
                 })?;
             }
             &Event::ClaimChallenged { reference, challenger, response_deadline_ms } => {
+                self.has_opened_windows = self.rules.has_certified_windows();
                 self.set_dispute(&reference, Dispute::Open { challenger, response_deadline_ms })?;
                 self.lock_bond(challenger, self.ledger.configuration.parameters.challenge_bond)?;
             }
@@ -220,9 +231,14 @@ impl<'a, S: Storage> Transition<'a, S> {
                 self.header.is_last_of_epoch =
                     matches!(change.action, ChangeAction::ReplaceSettlementNode { .. });
                 if let ChangeAction::AdoptRules(rules) = change.action {
+                    self.rules = rules;
                     self.changes.insert(StateKey::RulesVersion, StateValue::RulesVersion(rules.version));
                 }
                 self.changes.extend(self.ledger.venues.apply_change(change, self.header.ledger_time_ms));
+            }
+            &Event::WindowsStarted { certified_height } => {
+                self.changes
+                    .extend(self.ledger.windows.start_windows(certified_height, self.header.ledger_time_ms));
             }
         }
         Ok(())
@@ -325,12 +341,12 @@ impl<'a, S: Storage> Transition<'a, S> {
 
     fn index_claim(&mut self, claim: &Arc<Claim>) {
         self.set_updates.push(SetUpdate::InsertClaim(claim.clone()));
-        self.ledger.deadlines.insert((claim.get_deadline_ms(), claim.reference.nullifier));
+        self.ledger.deadlines.insert(claim);
     }
 
     fn unindex_claim(&mut self, claim: &Arc<Claim>) {
         self.set_updates.push(SetUpdate::RemoveClaim(claim.clone()));
-        self.ledger.deadlines.remove(&(claim.get_deadline_ms(), claim.reference.nullifier));
+        self.ledger.deadlines.remove(claim);
     }
 
     fn get_bond_account(&self, venue: VenueId) -> Result<PublicKey, Contradiction> {

@@ -64,6 +64,7 @@ pub fn create_tight_genesis(mut spec: GenesisSpec) -> Arc<Configuration> {
 pub struct TrafficBlock {
     pub block_digest: Digest,
     pub wall_time_ms: u64,
+    pub certified_height: u64,
     pub submissions: Vec<Arc<VerifiedSubmission>>,
 }
 
@@ -72,6 +73,7 @@ impl TrafficBlock {
         BlockInput {
             block_digest: self.block_digest,
             wall_time_ms: self.wall_time_ms,
+            certified_height: self.certified_height,
             submissions: &self.submissions,
         }
     }
@@ -101,6 +103,7 @@ pub struct Traffic {
     options: TrafficOptions,
     clients: Population,
     dealers: Population,
+    block_count: u64,
     wall_time_ms: u64,
     /// Oldest first, which is the worst order for a cache.
     notes: BTreeMap<(PublicKey, AssetId), VecDeque<Note>>,
@@ -117,6 +120,7 @@ impl Traffic {
             dealers: Population::new(&mut builder, options.dealer_count),
             builder,
             options,
+            block_count: 0,
             wall_time_ms: 1_800_000_000_000,
             notes: BTreeMap::new(),
             escrows: BTreeMap::new(),
@@ -146,11 +150,11 @@ impl Traffic {
         let previous_submissions = std::mem::replace(&mut self.previous_submissions, submissions.clone());
         submissions.extend(previous_submissions.into_iter().filter(|_| self.draw_fault(0.2)));
         self.wall_time_ms += if self.draw_fault(0.05) { 120_000 } else { self.options.block_interval_ms };
-        TrafficBlock {
-            block_digest: Digest(self.builder.rng.random()),
-            wall_time_ms: self.wall_time_ms,
-            submissions,
-        }
+        let block_digest = Digest(self.builder.rng.random());
+        let uncertified_count = if self.options.is_adversarial { block_digest.0[0] % 6 } else { 0 };
+        let certified_height = self.block_count.saturating_sub(uncertified_count.into());
+        self.block_count += 1;
+        TrafficBlock { block_digest, wall_time_ms: self.wall_time_ms, certified_height, submissions }
     }
 
     /// Collects the notes that the trades among `records` created.

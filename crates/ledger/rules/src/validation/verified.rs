@@ -57,6 +57,14 @@ impl VerifiedSubmission {
         instructions.iter().map(|instruction| &instruction.effects)
     }
 
+    /// Returns whether this holds a claim or a challenge.
+    pub fn can_open_window(&self) -> bool {
+        match &self.0 {
+            Action::Instructions(batch) => batch.instructions.iter().any(|item| item.claim_weight.is_some()),
+            action => matches!(action, Action::Challenges(_)),
+        }
+    }
+
     /// Returns whether this is a change that ends the epoch, if its number is the next one.
     pub fn can_end_epoch(&self) -> bool {
         matches!(&self.0, Action::Change(signed) if matches!(signed.change.action, ChangeAction::ReplaceSettlementNode { .. }))

@@ -39,7 +39,12 @@ fn open_no_account_in_a_full_state_tree_except_by_deposit() {
         builder.create_batch(0, &[trade], Mode::Proven),
     ];
     let submissions = submissions.map(|submission| builder.derive_submission(&submission));
-    let input = BlockInput { block_digest: Digest::default(), wall_time_ms: 1, submissions: &submissions };
+    let input = BlockInput {
+        block_digest: Digest::default(),
+        wall_time_ms: 1,
+        certified_height: 0,
+        submissions: &submissions,
+    };
     let events: Vec<_> =
         ledger.execute_block(input).unwrap().records.into_iter().map(|record| record.event).collect();
     assert!(matches!(

@@ -43,10 +43,25 @@ impl Chain {
     }
 
     /// Executes one block whose wall time is `step_ms` later than the last.
-    pub fn execute_verified(&mut self, step_ms: u64, submissions: &[Arc<VerifiedSubmission>]) -> Vec<Event> {
+    pub fn execute_block(
+        &mut self,
+        step_ms: u64,
+        certified_height: u64,
+        submissions: &[Arc<VerifiedSubmission>],
+    ) -> Vec<Event> {
         let wall_time_ms = self.ledger.get_header().wall_time_ms + step_ms;
-        let input = BlockInput { block_digest: Digest::default(), wall_time_ms, submissions };
+        let input =
+            BlockInput { block_digest: Digest::default(), wall_time_ms, certified_height, submissions };
         self.ledger.execute_block(input).unwrap().records.into_iter().map(|record| record.event).collect()
+    }
+
+    /// Executes a block, and starts its windows at the same time, so that they end at their earliest deadlines.
+    pub fn execute_verified(&mut self, step_ms: u64, submissions: &[Arc<VerifiedSubmission>]) -> Vec<Event> {
+        let events = self.execute_block(step_ms, 0, submissions);
+        if submissions.iter().any(|submission| submission.can_open_window()) {
+            self.execute_block(0, self.ledger.get_header().height, &[]);
+        }
+        events
     }
 
     /// Executes `submissions` in a block at exactly `time_ms`, after idle blocks that must have no events.
@@ -91,6 +106,23 @@ impl Chain {
             Event::ClaimAccepted { effects, .. } => (trade, effects),
             event => panic!("expected ClaimAccepted, got {event:?}"),
         }
+    }
+
+    /// Has venue 0 claim a new trade now, without starting its window.
+    pub fn accept_uncertified_claim(&mut self) -> Trade {
+        let trade = self.create_trade();
+        let batch = self.builder.derive_submission(&self.create_batch(&trade, Mode::Optimistic));
+        self.execute_block(0, 0, &[batch]);
+        trade
+    }
+
+    /// Executes a block `step_ms` later that carries the certificate of its parent, and must start a window.
+    pub fn start_windows(&mut self, step_ms: u64) {
+        let certified_height = self.ledger.get_header().height;
+        assert_eq!(
+            self.execute_block(step_ms, certified_height, &[]),
+            [Event::WindowsStarted { certified_height }]
+        );
     }
 
     pub fn create_challenge(&self, challenger: &str, trade: &Trade) -> Submission {

@@ -61,8 +61,12 @@ impl Fixture {
             .iter()
             .map(|signed| self.chain.builder.derive_submission(&to_submission(signed)))
             .collect();
-        let input =
-            BlockInput { block_digest: Digest::default(), wall_time_ms: 0, submissions: &submissions };
+        let input = BlockInput {
+            block_digest: Digest::default(),
+            wall_time_ms: 0,
+            certified_height: 0,
+            submissions: &submissions,
+        };
         let executed = self.chain.ledger.execute_block(input).unwrap();
         let block = CertifiedBlock {
             certificate: self.network.certify_header(executed.header),
@@ -443,11 +447,36 @@ fn derive_the_first_salt_from_state_that_no_member_knows() {
 }
 
 #[test]
+fn keep_the_deadline_of_a_claim_that_is_pending_when_rules_are_adopted() {
+    let network = TestNetwork::new(GenesisSpec { version: 1, ..create_genesis_spec(Default::default()) });
+    let mut fixture = Fixture { chain: Chain::from_genesis(network.configuration.clone()), network };
+    let (_, earlier) = fixture.chain.accept_claim();
+    fixture.chain.execute_at(100, &[]);
+    fixture
+        .apply_action(ChangeAction::AdoptRules(Rules { version: 2, proof_scheme: ProofScheme::Lookup }), &[]);
+    let chain = &mut fixture.chain;
+    let later = chain.accept_uncertified_claim();
+    chain.start_windows(400);
+
+    let expected = Event::ClaimSettled { reference: earlier.reference, was_challenged: false };
+    assert_eq!(chain.execute_at(19_999, &[]), []);
+    assert_eq!(chain.execute_at(20_000, &[]), [expected]);
+    assert_eq!(chain.execute_at(20_499, &[]), []);
+    chain.execute_at(20_500, &[]);
+    assert_eq!(chain.get_claim_status(&later), None);
+}
+
+#[test]
 fn refuse_a_certified_block_that_hides_a_sequence() {
     let Fixture { mut chain, mut network } = Fixture::new();
     let deposit = chain.builder.create_deposit(derive_test_key("client-0"), network.get_asset_id("USD"), 1).0;
     let submissions = [chain.builder.derive_submission(&deposit)];
-    let input = BlockInput { block_digest: Digest::default(), wall_time_ms: 0, submissions: &submissions };
+    let input = BlockInput {
+        block_digest: Digest::default(),
+        wall_time_ms: 0,
+        certified_height: 0,
+        submissions: &submissions,
+    };
     let executed = chain.ledger.execute_block(input).unwrap();
     let mut block =
         CertifiedBlock { certificate: network.certify_header(executed.header), records: executed.records };

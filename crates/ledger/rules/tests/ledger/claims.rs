@@ -259,7 +259,12 @@ fn advance_ledger_time_by_at_most_one_step_and_never_backwards() {
         (7, 7, 1_500),
         (107, 107, 1_600),
     ] {
-        let input = BlockInput { block_digest: Default::default(), wall_time_ms, submissions: &[] };
+        let input = BlockInput {
+            block_digest: Default::default(),
+            wall_time_ms,
+            certified_height: 0,
+            submissions: &[],
+        };
         let header = chain.ledger.execute_block(input).unwrap().header;
         assert_eq!((header.wall_time_ms, header.ledger_time_ms), (expected_wall_time_ms, expected_time_ms));
     }

@@ -22,7 +22,8 @@ fn check_derived_state(ledger: &Ledger<MemoryStorage>, expected_bond_total: u64)
     let (mut locked_bonds, mut weights) = (BTreeMap::new(), [0; 2]);
     for claim in storage.claims.values() {
         set_hash.insert(SetElement::OpenClaim(claim));
-        assert!(claim.get_deadline_ms() > ledger.get_header().ledger_time_ms);
+        let max_deadline_ms = claim.get_deadline_ms() + configuration.parameters.get_max_window_delay_ms();
+        assert!(max_deadline_ms > ledger.get_header().ledger_time_ms);
         let venue_index = usize::from(claim.reference.venue);
         *locked_bonds.entry(configuration.venues[venue_index].bond_account).or_insert(0) +=
             configuration.parameters.claim_bond;
@@ -100,7 +101,7 @@ fn conserve_bonds_and_agree_across_execution_application_and_restart() {
         let tree = &executor.get_state().tree;
         assert!(record_counts.into_iter().all(|(stream, count)| tree.get_record_count(stream) == count));
     }
-    assert_eq!((event_kinds.len(), refusal_kinds.len()), (11, 8), "the traffic must reach every outcome");
+    assert_eq!((event_kinds.len(), refusal_kinds.len()), (12, 8), "the traffic must reach every outcome");
 }
 
 #[test]

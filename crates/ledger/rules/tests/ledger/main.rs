@@ -12,3 +12,4 @@ mod invariants;
 mod nullifiers;
 mod redemptions;
 mod shape;
+mod windows;

@@ -29,11 +29,14 @@ impl BlockProofs {
     }
 }
 
-/// Returns whether executing a block with `records` again takes any input. Passing deadlines take none.
+/// Returns whether executing a block with `records` again takes any submission. Windows start and end without one.
 pub fn needs_proofs(records: &[Record]) -> bool {
-    records
-        .iter()
-        .any(|record| !matches!(record.event, Event::ClaimSettled { .. } | Event::ClaimRejected { .. }))
+    records.iter().any(|record| {
+        !matches!(
+            record.event,
+            Event::ClaimSettled { .. } | Event::ClaimRejected { .. } | Event::WindowsStarted { .. }
+        )
+    })
 }
 
 /// One node's uncertified word on what it holds.

@@ -229,8 +229,14 @@ mod tests {
     fn create_proofs(height: u64) -> BlockProofs {
         let encoded = EncodedSubmission(vec![height as u8; SUBMISSION_BYTES].into());
         let submissions = vec![encoded.compute_digest()];
-        let block =
-            Block { view: height, parent: create_digest(height), height, wall_time_ms: 0, submissions };
+        let block = Block {
+            view: height,
+            parent: create_digest(height),
+            height,
+            wall_time_ms: 0,
+            certified_height: 0,
+            submissions,
+        };
         BlockProofs { block, submissions: vec![encoded] }
     }
 

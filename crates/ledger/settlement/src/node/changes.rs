@@ -222,7 +222,12 @@ mod tests {
         let (directory, mut configuration) = (tempfile::tempdir().unwrap(), create_genesis());
         let submissions =
             [derive_submission_unchecked(&configuration, &create_replacement().submission).unwrap().into()];
-        let input = BlockInput { block_digest: create_digest(1), wall_time_ms: 1, submissions: &submissions };
+        let input = BlockInput {
+            block_digest: create_digest(1),
+            wall_time_ms: 1,
+            certified_height: 0,
+            submissions: &submissions,
+        };
         let executed = Ledger::new(create_genesis(), MemoryStorage::default()).execute_block(input).unwrap();
         let (mut store, reader) = Store::open(directory.path(), create_genesis()).unwrap();
         store.execute_block(input).unwrap();

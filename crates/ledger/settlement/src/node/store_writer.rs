@@ -42,10 +42,11 @@ pub(super) fn create_handler(
         let previous_height = store.get_certified_height();
         for command in commands {
             match command {
-                StoreCommand::Execute { block_digest, wall_time_ms, submissions } => {
+                StoreCommand::Execute { block_digest, wall_time_ms, certified_height, submissions } => {
                     executed.push(store.execute_block(BlockInput {
                         block_digest,
                         wall_time_ms,
+                        certified_height,
                         submissions: &submissions,
                     })?);
                 }

@@ -186,8 +186,14 @@ mod tests {
     fn create_proofs(height: u64) -> (Header, BlockProofs) {
         let encoded = EncodedSubmission(vec![height as u8; SEGMENT_BYTES as usize].into());
         let submissions = vec![encoded.compute_digest()];
-        let block =
-            Block { view: height, parent: create_digest(height), height, wall_time_ms: 0, submissions };
+        let block = Block {
+            view: height,
+            parent: create_digest(height),
+            height,
+            wall_time_ms: 0,
+            certified_height: 0,
+            submissions,
+        };
         let header = Header { height, block_digest: block.compute_digest(&NETWORK_ID), ..Header::default() };
         (header, BlockProofs { block, submissions: vec![encoded] })
     }

@@ -2,12 +2,13 @@
 //!
 //! Either concludes with a vote only when the block and every submission that it names are synced here. So a
 //! notarized block is durable on 6 correct nodes, and Simplex's certification step has nothing to check.
+//! A voter also waits until it knows of the certificate that the block carries, since that starts windows.
 
 use std::{collections::HashSet, sync::Arc};
 
 use vireo_crypto::Digest;
 
-use super::{Command, Effects, Now, Replica, claim_windows::Timeline};
+use super::{Command, Effects, Now, Replica};
 use crate::{
     Block, NodeIndex, ReplicaMessage, Slowdown,
     chain::{Ancestry, MAX_UNCERTIFIED_BLOCKS},
@@ -45,7 +46,6 @@ pub(super) enum Step {
     ResolveParent { parent: Digest },
     AwaitInterval { parent: Digest, ancestry: Ancestry, deadline_ms: u64 },
     CheckProposal(Proposal),
-    AwaitWindows { digest: Digest, block: Arc<Block>, deadline_ms: u64 },
     AwaitSync { digest: Digest, block: Arc<Block> },
     Refuse(Refusal),
 }
@@ -56,6 +56,8 @@ pub(super) enum Refusal {
     WrongPosition,
     #[error("wall_time_ms {wall_time_ms} is outside {min_ms}..={max_ms}")]
     WallTimeOutOfRange { wall_time_ms: u64, min_ms: u64, max_ms: u64 },
+    #[error("certified_height {certified_height} is not below height {height}")]
+    CertifiedHeightOutOfRange { certified_height: u64, height: u64 },
     #[error("submission {0} is named twice, or by an ancestor")]
     RepeatedSubmission(Digest),
     #[error("submission {0} is invalid")]
@@ -68,23 +70,31 @@ pub(super) enum Refusal {
     TooFarAhead { height: u64, certified_height: u64 },
 }
 
-/// Checks that `wall_time_ms` is after the parent's, and close to the voter's clock or to the timestamp that the voter
-/// would hold as leader. After all clocks have stepped back, it may be the smallest step, or return to the clock.
+/// Returns the timestamp of a block that a leader proposes at `clock_ms`, after a parent with `parent_ms`.
+fn select_wall_time_ms(parent_ms: u64, clock_ms: u64) -> u64 {
+    // Doubled, so that voters whose clocks are ahead of the leader's accept the rewind too.
+    if parent_ms.saturating_sub(clock_ms) > 2 * MIN_REWIND_LEAD_MS {
+        clock_ms
+    } else {
+        clock_ms.max(parent_ms + 1)
+    }
+}
+
+/// Checks that `wall_time_ms` is after `parent_ms`, and close to the voter's clock. After all clocks have stepped back,
+/// it may be the smallest step, or return to the clock.
 fn check_wall_time(
     wall_time_ms: u64,
-    timeline: &Timeline,
+    parent_ms: u64,
     clock_ms: u64,
     slowdown: Slowdown,
 ) -> Result<(), Refusal> {
-    let next_ms = timeline.get_parent_timestamp_ms() + 1;
-    let min_held_ms = timeline.select_timestamp_ms().saturating_sub(slowdown.scale_ms(MAX_CLOCK_SKEW_MS));
-    let min_ms =
-        clock_ms.saturating_sub(slowdown.scale_ms(MAX_TIMESTAMP_AGE_MS)).min(min_held_ms).max(next_ms);
+    let next_ms = parent_ms + 1;
+    let min_ms = clock_ms.saturating_sub(slowdown.scale_ms(MAX_TIMESTAMP_AGE_MS)).max(next_ms);
     let max_ms = clock_ms.saturating_add(MAX_CLOCK_SKEW_MS).max(next_ms);
     let rewind_range = clock_ms.saturating_sub(slowdown.scale_ms(MAX_CLOCK_SKEW_MS))
         ..=clock_ms.saturating_add(MAX_CLOCK_SKEW_MS);
     let is_rewind =
-        timeline.get_parent_lead_ms() > MIN_REWIND_LEAD_MS && rewind_range.contains(&wall_time_ms);
+        parent_ms.saturating_sub(clock_ms) > MIN_REWIND_LEAD_MS && rewind_range.contains(&wall_time_ms);
     if is_rewind || (min_ms..=max_ms).contains(&wall_time_ms) {
         Ok(())
     } else {
@@ -95,15 +105,13 @@ fn check_wall_time(
 impl ConsensusRequest {
     pub fn get_deadline_ms(&self) -> Option<u64> {
         match self.step {
-            Step::AwaitInterval { deadline_ms, .. } | Step::AwaitWindows { deadline_ms, .. } => {
-                Some(deadline_ms)
-            }
+            Step::AwaitInterval { deadline_ms, .. } => Some(deadline_ms),
             _ => None,
         }
     }
 
     pub fn handle_invalid_submission(&mut self, digest: Digest) {
-        if let Step::AwaitWindows { block, .. } | Step::AwaitSync { block, .. } = &self.step
+        if let Step::AwaitSync { block, .. } = &self.step
             && block.submissions.contains(&digest)
         {
             self.step = Step::Refuse(Refusal::InvalidSubmission(digest));
@@ -124,22 +132,25 @@ impl Replica {
             let next_step = match &mut step {
                 Step::ResolveParent { parent } => self.resolve_parent(now, *parent, effects),
                 Step::AwaitInterval { parent, ancestry, deadline_ms } => {
-                    self.select_submissions(now, parent, ancestry, deadline_ms).map(|submissions| {
-                        let height = ancestry.parent_height + 1;
-                        let wall_time_ms = self.create_timeline(now, parent, ancestry).select_timestamp_ms();
-                        let block =
-                            Arc::new(Block { view, parent: *parent, height, wall_time_ms, submissions });
+                    self.select_submissions(now, ancestry, deadline_ms).map(|submissions| {
+                        let block = Arc::new(Block {
+                            view,
+                            parent: *parent,
+                            height: ancestry.parent_height + 1,
+                            wall_time_ms: select_wall_time_ms(ancestry.parent_wall_time_ms, now.wall_time_ms),
+                            certified_height: self.certified_height.min(ancestry.parent_height),
+                            submissions,
+                        });
                         self.broadcast(ReplicaMessage::Proposal(block.clone()), effects);
-                        self.accept_block(now, self.own_index, block, 0)
+                        self.accept_block(now, self.own_index, block)
                     })
                 }
                 Step::CheckProposal(proposal) => self.resolve_proposal(now, view, *proposal, effects),
-                Step::AwaitWindows { digest, block, deadline_ms } => (now.monotonic_ms >= *deadline_ms)
-                    .then(|| Step::AwaitSync { digest: *digest, block: block.clone() }),
                 Step::AwaitSync { digest, block } => {
                     match self.mempool.check_availability(&block.submissions) {
                         Availability::Stored
-                            if self.chain.get_block(digest).is_some_and(|known| known.is_synced) =>
+                            if self.chain.get_block(digest).is_some_and(|known| known.is_synced)
+                                && self.is_certified(block.certified_height) =>
                         {
                             break Some(*digest);
                         }
@@ -163,6 +174,11 @@ impl Replica {
         effects.commands.push(Command::Conclude { view, digest: vote });
     }
 
+    /// Returns whether this node or a correct peer holds the certificate of `height`.
+    fn is_certified(&self, height: u64) -> bool {
+        height <= self.certifier.get_certified_height().max(self.catch_up.compute_committee_height())
+    }
+
     fn check_lag(&self, ancestry: &Ancestry) -> Result<(), Refusal> {
         let (height, certified_height) = (ancestry.parent_height + 1, self.certified_height);
         if height > certified_height + MAX_UNCERTIFIED_BLOCKS {
@@ -178,11 +194,6 @@ impl Replica {
         ancestry
     }
 
-    fn create_timeline(&self, now: Now, parent: &Digest, ancestry: &Ancestry) -> Timeline<'_> {
-        let uncertified_blocks = self.chain.list_uncertified(parent);
-        self.claim_windows.create_timeline(now, &uncertified_blocks, ancestry.parent_wall_time_ms)
-    }
-
     fn resolve_parent(&mut self, now: Now, parent: Digest, effects: &mut Effects) -> Option<Step> {
         let ancestry = self.resolve_ancestry(now, parent, effects)?;
         Some(match self.check_lag(&ancestry) {
@@ -195,7 +206,6 @@ impl Replica {
     fn select_submissions(
         &self,
         now: Now,
-        parent: &Digest,
         ancestry: &Ancestry,
         deadline_ms: &mut u64,
     ) -> Option<Vec<Digest>> {
@@ -204,13 +214,12 @@ impl Replica {
             return None;
         }
         *deadline_ms = ancestry.parent_added_at_ms + IDLE_BLOCK_INTERVAL_MS;
-        let timeline = self.create_timeline(now, parent, ancestry);
-        if let Some(release_ms) = timeline.get_next_release_ms() {
-            *deadline_ms = (*deadline_ms).min(release_ms);
+        if let Some(block_ms) = self.window_schedule.get_next_block_ms(now, ancestry) {
+            *deadline_ms = (*deadline_ms).min(block_ms);
         }
         // A finalized block that this node has yet to fetch may name whatever it admitted before that height.
         let missing_height = self.chain.get_missing_height();
-        let wall_time_ms = timeline.select_timestamp_ms();
+        let wall_time_ms = select_wall_time_ms(ancestry.parent_wall_time_ms, now.wall_time_ms);
         let submissions = self.mempool.select_submissions(|digest| {
             !ancestry.submissions.contains(digest)
                 && self.mempool.get_admission_height(digest) >= Some(missing_height)
@@ -233,22 +242,24 @@ impl Replica {
             return Some(Step::Refuse(Refusal::WrongPosition));
         }
         Some(match self.check_content(now, &block, &ancestry, slowdown) {
-            Ok(vote_ms) => self.accept_block(now, leader, block, vote_ms),
+            Ok(()) => self.accept_block(now, leader, block),
             Err(refusal) => Step::Refuse(refusal),
         })
     }
 
-    /// Returns the monotonic time from which to vote for a valid `block`.
     fn check_content(
         &self,
         now: Now,
         block: &Block,
         ancestry: &Ancestry,
         slowdown: Slowdown,
-    ) -> Result<u64, Refusal> {
+    ) -> Result<(), Refusal> {
         self.check_lag(ancestry)?;
-        let timeline = self.create_timeline(now, &block.parent, ancestry);
-        check_wall_time(block.wall_time_ms, &timeline, now.wall_time_ms, slowdown)?;
+        check_wall_time(block.wall_time_ms, ancestry.parent_wall_time_ms, now.wall_time_ms, slowdown)?;
+        let Block { certified_height, height, .. } = *block;
+        if certified_height >= height {
+            return Err(Refusal::CertifiedHeightOutOfRange { certified_height, height });
+        }
         let mut seen_digests = HashSet::with_capacity(block.submissions.len());
         let repeated = block.submissions.iter().find(|&digest| {
             !seen_digests.insert(digest)
@@ -257,17 +268,16 @@ impl Replica {
         });
         match repeated {
             Some(digest) => Err(Refusal::RepeatedSubmission(*digest)),
-            None => Ok(timeline.get_vote_time_ms(block.wall_time_ms)),
+            None => Ok(()),
         }
     }
 
-    fn accept_block(&mut self, now: Now, leader: NodeIndex, block: Arc<Block>, vote_ms: u64) -> Step {
+    fn accept_block(&mut self, now: Now, leader: NodeIndex, block: Arc<Block>) -> Step {
         let digest = block.compute_digest(self.configuration.get_network_id());
         let requirement = Requirement::Proposed { height: block.height, leader };
         self.mempool.require_submissions(now.monotonic_ms, &block.submissions, requirement);
         self.chain.add_block(now.monotonic_ms, digest, block.clone());
-        self.chain.mark_accepted(&digest);
-        Step::AwaitWindows { digest, block, deadline_ms: vote_ms }
+        Step::AwaitSync { digest, block }
     }
 }
 
@@ -279,7 +289,7 @@ mod tests {
         limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     };
 
-    use super::{super::ClaimWindows, *};
+    use super::*;
 
     const VIEW_COUNT: u64 = 200;
     const CLOCK_ERROR_MS: u64 = 200;
@@ -292,29 +302,15 @@ mod tests {
         let (mut rng, parameters) = (ChaCha12Rng::seed_from_u64(seed), Parameters::default());
         let clock_errors_ms = [(); SETTLEMENT_QUORUM].map(|()| rng.random_range(0..=CLOCK_ERROR_MS));
         let step_view = VIEW_COUNT / 2 + seed;
-        let mut windows = ClaimWindows::new(&parameters);
         let mut header = Header { wall_time_ms: START_MS, ..Header::default() };
         for view in 1..=VIEW_COUNT {
-            windows.record_header(&header);
             let monotonic_ms = view * BLOCK_INTERVAL_MS;
             let clock_ms =
                 (START_MS + monotonic_ms).strict_add_signed(if view < step_view { 0 } else { step_ms });
-            let create_timeline = |error_ms: u64| {
-                windows.create_timeline(
-                    Now { monotonic_ms, wall_time_ms: clock_ms + error_ms },
-                    &[],
-                    header.wall_time_ms,
-                )
-            };
             let is_notarized = |timestamp_ms: &u64| {
                 let voters = clock_errors_ms.iter().filter(|&&error_ms| {
-                    check_wall_time(
-                        *timestamp_ms,
-                        &create_timeline(error_ms),
-                        clock_ms + error_ms,
-                        Slowdown::NONE,
-                    )
-                    .is_ok()
+                    check_wall_time(*timestamp_ms, header.wall_time_ms, clock_ms + error_ms, Slowdown::NONE)
+                        .is_ok()
                 });
                 voters.count() + SETTLEMENT_FAULT_BOUND >= SETTLEMENT_QUORUM
             };
@@ -322,7 +318,9 @@ mod tests {
                 .map(|time_ms| (time_ms - 3_000..time_ms + 3_000).step_by(50));
             let candidates = candidates.into_iter().flatten().filter(is_notarized);
             let timestamp_ms = match clock_errors_ms.get(view as usize % SETTLEMENT_NODE_COUNT) {
-                Some(&error_ms) => Some(create_timeline(error_ms).select_timestamp_ms()).filter(is_notarized),
+                Some(&error_ms) => {
+                    Some(select_wall_time_ms(header.wall_time_ms, clock_ms + error_ms)).filter(is_notarized)
+                }
                 None if view % 2 == 0 => candidates.min(),
                 None => candidates.max(),
             };

@@ -117,6 +117,7 @@ pub enum StoreCommand {
     Execute {
         block_digest: Digest,
         wall_time_ms: u64,
+        certified_height: u64,
         submissions: Vec<Arc<VerifiedSubmission>>,
     },
     AddCertificate(CertifiedHeader),

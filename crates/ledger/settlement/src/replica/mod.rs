@@ -4,13 +4,13 @@
 //! it, the nodes exchange signatures of its header, and the store syncs the certificate and then serves it.
 
 mod barrier;
-mod claim_windows;
 mod consensus_request;
 mod io;
 mod peers;
 mod recovery;
 #[cfg(test)]
 mod tests;
+mod window_schedule;
 
 use std::sync::Arc;
 
@@ -23,8 +23,8 @@ use vireo_protocol::{
 
 use self::{
     barrier::Barrier,
-    claim_windows::ClaimWindows,
     consensus_request::{ConsensusRequest, Proposal, Step},
+    window_schedule::WindowSchedule,
 };
 pub use self::{
     consensus_request::{BLOCK_INTERVAL_MS, IDLE_BLOCK_INTERVAL_MS, MAX_CLOCK_SKEW_MS},
@@ -49,14 +49,12 @@ pub struct Replica {
     certifier: Certifier,
     catch_up: CatchUp,
     consensus_request: Option<ConsensusRequest>,
-    claim_windows: ClaimWindows,
+    window_schedule: WindowSchedule,
     /// The last height whose certificate the store has synced.
     certified_height: u64,
     /// The last height that the store has been told to execute or apply.
     scheduled_height: u64,
     barrier: Barrier,
-    /// The previous epoch's last header, until the replica first runs. Clients see its claims only from then on.
-    unseen_base: Option<Header>,
     /// The last heights of the two latest catch-up responses. The next request waits until the older is synced.
     catch_up_heights: [u64; 2],
     block_request_at_ms: Option<u64>,
@@ -112,7 +110,7 @@ impl Replica {
             }
             Input::BlocksSynced(digests) => digests.iter().for_each(|digest| self.chain.mark_synced(digest)),
             Input::StoreSynced { executed, certified } => {
-                self.record_certified(now, &certified, effects);
+                self.record_certified(now_ms, &certified, effects);
                 let signatures: Vec<_> =
                     executed.into_iter().filter_map(|header| self.certifier.sign_header(header)).collect();
                 if !signatures.is_empty() {
@@ -126,15 +124,11 @@ impl Replica {
     /// Runs at start, after each burst of inputs, and when [`Replica::get_next_deadline_ms`] passes.
     pub fn advance(&mut self, now: Now, effects: &mut Effects) {
         let now_ms = now.monotonic_ms;
-        if let Some(base) = self.unseen_base.take() {
-            self.claim_windows.record_header(&base);
-            self.claim_windows.add_block(now_ms, now.wall_time_ms.saturating_sub(base.wall_time_ms), &base);
-        }
-        self.advance_consensus_request(now, effects);
-        self.apply_chain_changes(now_ms, effects);
         while let Some(certificate) = self.certifier.take_certificate(&mut self.rng) {
             effects.commands.push(Command::Store(StoreCommand::AddCertificate(certificate)));
         }
+        self.advance_consensus_request(now, effects);
+        self.apply_chain_changes(now_ms, effects);
         self.schedule_execution(effects);
         while let Some(round) = self.mempool.take_round(now_ms) {
             effects.commands.push(Command::Run(Job::VerifyRound(round)));
@@ -179,15 +173,18 @@ impl Replica {
             && self.barrier.admit_block(block.height, &submissions, self.certified_height)
         {
             self.scheduled_height = block.height;
-            let command =
-                StoreCommand::Execute { block_digest, wall_time_ms: block.wall_time_ms, submissions };
+            let command = StoreCommand::Execute {
+                block_digest,
+                wall_time_ms: block.wall_time_ms,
+                certified_height: block.certified_height,
+                submissions,
+            };
             effects.commands.push(Command::Store(command));
         }
     }
 
     /// Releases what only uncertified heights need.
-    fn record_certified(&mut self, now: Now, headers: &[Header], effects: &mut Effects) {
-        let now_ms = now.monotonic_ms;
+    fn record_certified(&mut self, now_ms: u64, headers: &[Header], effects: &mut Effects) {
         let Some(last_header) = headers.last() else { return };
         self.certified_height = last_header.height;
         self.barrier.observe_header(last_header);
@@ -200,13 +197,13 @@ impl Replica {
         self.mempool.set_certified_height(self.certified_height);
         for header in headers {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);
-            if let Some((digest, block)) = self.chain.get_finalized_block(header.height) {
+            if let Some((_, block)) = self.chain.get_finalized_block(header.height) {
+                let can_open_window = (self.mempool.list_verified(&block.submissions))
+                    .is_none_or(|submissions| submissions.iter().any(|item| item.can_open_window()));
+                self.window_schedule.record_block(header, block.certified_height, can_open_window);
                 self.mempool.drop_certified(&block.submissions);
-                let known = self.chain.get_block(&digest).expect("a finalized block is known");
-                self.claim_windows.record_certificate(now, known, header);
             }
         }
-        self.claim_windows.record_header(last_header);
         self.apply_chain_changes(now_ms, effects);
         for block in self.chain.set_certified_height(self.certified_height) {
             self.mempool.remove_finalized(block.height, &block.submissions);

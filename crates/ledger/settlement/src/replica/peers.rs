@@ -66,7 +66,6 @@ impl Replica {
             }
             ReplicaMessage::Progress { certified_height, signatures } => {
                 self.catch_up.set_peer_height(peer, certified_height);
-                self.claim_windows.record_committee_height(now_ms, self.catch_up.compute_committee_height());
                 for (height, signature) in signatures.into_iter().take(MAX_ITEMS_PER_MESSAGE) {
                     self.certifier.add_signature(peer, height, signature);
                 }

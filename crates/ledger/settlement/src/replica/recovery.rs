@@ -8,7 +8,7 @@ use vireo_crypto::{Digest, Secret, SigningKey};
 use vireo_ledger_rules::derive_submission_unchecked;
 use vireo_protocol::{Configuration, Header};
 
-use super::{Barrier, ClaimWindows, Replica};
+use super::{Barrier, Replica, WindowSchedule};
 use crate::{
     Block, NodeIndex, SubmissionRecord,
     catch_up::CatchUp,
@@ -72,13 +72,8 @@ impl ReplicaRecovery {
                 *named_height = block.height.max(*named_height);
             }
         }
-        let mut claim_windows = ClaimWindows::new(&configuration.parameters);
-        recovered.certified_header.iter().for_each(|header| claim_windows.record_header(header));
         let replica = Replica {
-            unseen_base: configuration
-                .get_current_epoch()
-                .base
-                .filter(|base| base.height == certified_height),
+            window_schedule: WindowSchedule::new(configuration.parameters.challenge_window_ms),
             configuration,
             own_index,
             rng: ChaCha12Rng::from_seed(*seed.expose_bytes()),
@@ -87,7 +82,6 @@ impl ReplicaRecovery {
             certifier,
             catch_up: CatchUp::new(own_index),
             consensus_request: None,
-            claim_windows,
             certified_height,
             scheduled_height,
             barrier,

@@ -38,12 +38,18 @@ fn compute_digest(block: &Block) -> Digest {
 
 fn create_first_block(submissions: Vec<Digest>) -> Block {
     let parent = compute_genesis_digest(create_genesis().get_network_id());
-    Block { view: 1, parent, height: 1, wall_time_ms: START_WALL_TIME_MS, submissions }
+    Block { view: 1, parent, height: 1, wall_time_ms: START_WALL_TIME_MS, certified_height: 0, submissions }
 }
 
 fn create_child(parent: &Block, submissions: Vec<Digest>) -> Block {
     let (view, height, wall_time_ms) = (parent.view + 1, parent.height + 1, parent.wall_time_ms + 1);
-    Block { view, parent: compute_digest(parent), height, wall_time_ms, submissions }
+    Block { view, parent: compute_digest(parent), height, wall_time_ms, certified_height: 0, submissions }
+}
+
+fn create_executed_header(block: &Block) -> Header {
+    let (block_digest, &Block { height, wall_time_ms, .. }) = (compute_digest(block), block);
+    let ledger_time_ms = wall_time_ms - START_WALL_TIME_MS;
+    Header { height, block_digest, wall_time_ms, ledger_time_ms, ..Header::default() }
 }
 
 impl Fixture {
@@ -182,6 +188,7 @@ fn refuse_a_child_that_breaks_a_rule() {
     let invalid_children = [
         (0, Block { view: 3, ..child.clone() }),
         (0, Block { height: 3, ..child.clone() }),
+        (0, Block { certified_height: 2, ..child.clone() }),
         (0, Block { parent: parent.parent, ..child.clone() }),
         (0, Block { wall_time_ms: parent.wall_time_ms, ..child.clone() }),
         (0, Block { wall_time_ms: START_WALL_TIME_MS + MAX_CLOCK_SKEW_MS + 1, ..child.clone() }),
@@ -220,63 +227,55 @@ fn accept_an_older_timestamp_only_from_a_slow_committee() {
 }
 
 #[test]
-fn propose_and_accept_a_held_timestamp_while_a_claim_is_uncertified() {
-    let window_ms = create_genesis().parameters.challenge_window_ms;
-    let mut fixture = Fixture::new();
-    let mut parent = create_first_block(vec![create_digest(0)]);
-    fixture.validate_block(&parent);
-    for now_ms in (500..window_ms + 5_000).step_by(500) {
-        fixture.advance_to(now_ms);
-        fixture.handle_inputs([Input::Propose { view: parent.view + 1, parent: compute_digest(&parent) }]);
-        parent = Block::clone(&fixture.take_proposal().unwrap());
-        assert!(parent.wall_time_ms < START_WALL_TIME_MS + window_ms);
+fn vote_for_a_carried_certificate_only_once_a_correct_node_holds_it() {
+    let parent = create_first_block(Vec::new());
+    let child = Block { certified_height: 1, ..create_child(&parent, Vec::new()) };
+    let header = create_executed_header(&parent);
+    let digest = header.compute_digest(create_genesis().get_network_id());
+    for (is_signed, required_peer_count) in [(true, 10), (false, 6)] {
+        let mut fixture = Fixture::new();
         fixture.validate_block(&parent);
+        fixture.validate_block(&child);
         fixture.sync_blocks();
-        assert_eq!(fixture.conclusions.pop(), Some(Some(compute_digest(&parent))));
+        fixture.handle_inputs([Input::StoreSynced { executed: vec![header], certified: Vec::new() }]);
+        for peer in 1..=required_peer_count {
+            assert_eq!(fixture.conclusions, []);
+            let signatures = Vec::from_iter(is_signed.then(|| (1, create_node_key(peer).sign(&digest))));
+            fixture.receive_message(
+                peer,
+                ReplicaMessage::Progress { certified_height: (!is_signed).into(), signatures },
+            );
+        }
+        assert_eq!(fixture.conclusions, [Some(compute_digest(&child))]);
     }
 }
 
 #[test]
-fn hold_a_window_for_the_committees_delay_and_not_for_its_own() {
-    const DELAY_MS: u64 = 5_000;
+fn propose_an_empty_block_as_soon_as_it_starts_or_ends_a_window() {
     let window_ms = create_genesis().parameters.challenge_window_ms;
-    for (has_voted, leading_peer_count, is_held) in
-        [(true, 0, true), (true, 5, true), (true, 6, false), (false, 0, false)]
-    {
-        let (mut fixture, mut parent) = (Fixture::new(), create_first_block(vec![create_digest(0)]));
-        if has_voted {
-            fixture.validate_block(&parent);
-        }
-        for peer in 1..=leading_peer_count {
-            fixture.receive_message(
-                peer,
-                ReplicaMessage::Progress { certified_height: 1, signatures: Vec::new() },
-            );
-        }
-        let certify_block = |fixture: &mut Fixture, block: &Block| {
-            fixture.receive_message(LEADER, ReplicaMessage::Proposal(Arc::new(block.clone())));
-            let (block_digest, &Block { height, wall_time_ms, .. }) = (compute_digest(block), block);
-            let ledger_time_ms = wall_time_ms - START_WALL_TIME_MS;
-            let header = Header { height, block_digest, wall_time_ms, ledger_time_ms, ..Header::default() };
-            fixture.handle_inputs([Input::StoreSynced { executed: Vec::new(), certified: vec![header] }]);
-        };
-        fixture.advance_to(DELAY_MS);
-        certify_block(&mut fixture, &parent);
-        fixture.advance_to(window_ms - 400);
-        parent =
-            Block { wall_time_ms: START_WALL_TIME_MS + window_ms - 400, ..create_child(&parent, Vec::new()) };
-        certify_block(&mut fixture, &parent);
+    let (mut fixture, first) = (Fixture::new(), create_first_block(vec![create_digest(0)]));
+    let certify_block = |fixture: &mut Fixture, block: &Block| {
+        let certified = vec![create_executed_header(block)];
+        fixture.handle_inputs([Input::StoreSynced { executed: Vec::new(), certified }]);
+    };
+    let request_proposal = |fixture: &mut Fixture, parent: &Block, idle_until_ms| {
+        fixture.validate_block(parent);
+        fixture.handle_inputs([Input::Propose { view: parent.view + 1, parent: compute_digest(parent) }]);
+        fixture.advance_to(idle_until_ms);
+        assert_eq!(fixture.take_proposal(), None);
+    };
+    request_proposal(&mut fixture, &first, 130);
+    certify_block(&mut fixture, &first);
+    let second = fixture.take_proposal().unwrap();
+    assert_eq!((second.certified_height, second.wall_time_ms), (1, START_WALL_TIME_MS + 130));
 
-        fixture.advance_to(window_ms + 100);
-        fixture.handle_inputs([Input::Propose { view: 3, parent: compute_digest(&parent) }]);
-
-        let wall_time_ms = fixture.take_proposal().unwrap().wall_time_ms;
-        assert_eq!(
-            wall_time_ms < START_WALL_TIME_MS + window_ms,
-            is_held,
-            "{has_voted}, {leading_peer_count}"
-        );
-    }
+    request_proposal(&mut fixture, &second, 600);
+    certify_block(&mut fixture, &second);
+    fixture.advance_to(window_ms);
+    let third = fixture.take_proposal().unwrap();
+    request_proposal(&mut fixture, &third, window_ms + 129);
+    fixture.advance_to(window_ms + 130);
+    assert_eq!(fixture.take_proposal().unwrap().wall_time_ms, second.wall_time_ms + window_ms);
 }
 
 /// Returns a fixture with one proposable submission, and a first block that names it.

@@ -22,11 +22,11 @@ fn create_store() -> (Model, Store, StoreReader, TempDir) {
     (model, store, reader, directory)
 }
 
-/// Returns the height and the public part of each record that has a stream which `is_selected` accepts.
-fn list_records(model: &Model, is_selected: impl Fn(&Stream) -> bool) -> Vec<(u64, PublicRecord)> {
+/// Returns the height and the public part of each record whose streams `is_selected` accepts.
+fn list_records(model: &Model, is_selected: impl Fn(&[Stream]) -> bool) -> Vec<(u64, PublicRecord)> {
     let records = (1..=BLOCK_COUNT)
         .flat_map(|height| (0..).zip(&model.get_block(height).records).map(move |record| (height, record)));
-    let selected = records.filter(|(_, (_, record))| record.event.list_streams().iter().any(&is_selected));
+    let selected = records.filter(|(_, (_, record))| is_selected(&record.event.list_streams()));
     selected.map(|(height, (index, record))| (height, PublicRecord::new(index, &record.event))).collect()
 }
 
@@ -42,7 +42,7 @@ fn read_records(reader: &StoreReader, selection: Selection) -> Vec<(u64, PublicR
 #[test]
 fn list_every_record_and_a_venues_disputes_since_genesis() {
     let (model, _store, reader, _directory) = create_store();
-    let disputes = list_records(&model, |stream| *stream == Stream::Disputes(0));
+    let disputes = list_records(&model, |streams| streams.contains(&Stream::Disputes(0)));
 
     assert!(!disputes.is_empty());
     assert_eq!(read_records(&reader, Selection::Disputes { venue: 0, first_sequence: 0 }), disputes);

@@ -252,8 +252,8 @@ impl Defender {
     /// Every event of the dispute stream up to `ledger_time_ms` must have been handled.
     pub fn prune_witnesses(&mut self, ledger_time_ms: u64) {
         self.ledger_time_ms = self.ledger_time_ms.max(ledger_time_ms);
-        if let Some(expiry_ms) = ledger_time_ms.checked_sub(self.configuration.parameters.challenge_window_ms)
-        {
+        let period_ms = self.configuration.parameters.get_max_challenge_period_ms();
+        if let Some(expiry_ms) = ledger_time_ms.checked_sub(period_ms) {
             self.store.remove_expired(expiry_ms);
         }
     }

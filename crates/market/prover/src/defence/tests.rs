@@ -253,7 +253,7 @@ fn store_a_repeated_batch_once_and_a_verified_copy_beside_an_unverified_one() {
     (0..2).for_each(|_| defender.insert_unverified_batch(0, create_batch(0)));
     assert_eq!(defender.get_witness_count(), CLAIMS_PER_BATCH);
     (0..2).for_each(|_| defender.insert_batch(0, create_batch(0)));
-    for (ledger_time_ms, expected) in [(20_999, 2 * CLAIMS_PER_BATCH), (21_000, 0)] {
+    for (ledger_time_ms, expected) in [(23_999, 2 * CLAIMS_PER_BATCH), (24_000, 0)] {
         defender.prune_witnesses(ledger_time_ms);
         assert_eq!(defender.get_witness_count(), expected);
     }
@@ -285,6 +285,6 @@ fn keep_the_witness_of_a_claim_in_a_full_store_and_refuse_new_claims() {
         defender.advance(now_ms).into_iter().any(|job| defender.complete_job(now_ms, job.run()).is_some())
     });
     assert!(has_evidence);
-    defender.prune_witnesses(30_000);
+    defender.prune_witnesses(33_000);
     assert!(defender.can_admit_claims());
 }

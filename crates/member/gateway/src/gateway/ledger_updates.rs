@@ -186,6 +186,7 @@ impl GatewayCore {
             Event::TradeSettled(_)
             | Event::BondChanged { .. }
             | Event::BatchExecuted { .. }
+            | Event::WindowsStarted { .. }
             | Event::ConfigurationChanged(_) => {}
         }
     }

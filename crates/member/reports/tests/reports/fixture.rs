@@ -64,7 +64,7 @@ impl Fixture {
     }
 
     pub fn wait_for_window(&mut self) {
-        (0..WINDOW).for_each(|_| self.execute_block(Vec::new()));
+        (0..=WINDOW).for_each(|_| self.execute_block(Vec::new()));
     }
 
     /// Deposits one note of `amount` cents, in a block of its own.

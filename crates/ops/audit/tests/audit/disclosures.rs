@@ -26,7 +26,7 @@ fn disclose_auction(chain: &mut TestChain, auction: Auction, mode: Mode) -> Disc
     chain.execute_block(Digest::default(), &submissions);
     let viewer = create_viewer("client-0");
     let first_receipt = chain.list_receipts(viewer.account).pop().unwrap();
-    (0..20).for_each(|_| chain.execute_block(Digest::default(), &[]));
+    (0..=20).for_each(|_| chain.execute_block(Digest::default(), &[]));
     let final_receipt = chain.list_receipts(viewer.account).pop().filter(|_| mode == Mode::Optimistic);
     let decision = defences.remove(0).decision;
     let auction = Some(CertifiedAuction {

@@ -70,6 +70,7 @@ impl History {
             parent: Digest::default(),
             height: self.chain.get_height() + 1,
             wall_time_ms: self.chain.get_next_wall_time_ms(),
+            certified_height: self.chain.get_height(),
             submissions: encoded.iter().map(EncodedSubmission::compute_digest).collect(),
         };
         self.chain.execute_block(
@@ -198,13 +199,14 @@ fn expose_a_bond_that_no_submission_paid_for() {
 #[test]
 fn expose_a_claim_that_settles_before_its_deadline() {
     let mut history = History::with_trading_day();
-    let settlement = history.blocks[4].certified.records[0].clone();
+    let settlement = history.blocks[5].certified.records[0].clone();
     assert!(matches!(settlement.event, Event::ClaimSettled { .. }));
-    history.blocks.truncate(3);
-    history.blocks[2].certified.records = vec![settlement];
-    (history.blocks[2].consensus, history.blocks[2].submissions) = (None, Vec::new());
-    history.certify_records(3);
-    assert_eq!(history.find_violation(), (3, Violation::WrongExecution));
+    // Height 5 has the claim's earliest deadline, but its window started one block after it.
+    history.blocks.truncate(5);
+    history.blocks[4].certified.records = vec![settlement];
+    history.blocks[4].consensus = None;
+    history.certify_records(5);
+    assert_eq!(history.find_violation(), (5, Violation::WrongExecution));
 }
 
 #[test]

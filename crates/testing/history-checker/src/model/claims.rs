@@ -93,6 +93,7 @@ impl LedgerModel<'_> {
             has_window,
             "claim {nullifier:.16}, accepted at {now_ms} ms, has deadline {challenge_deadline_ms} ms"
         );
+        self.open_window();
         self.lock_bond(proposer, parameters.claim_bond);
         let weight_cap = parameters.max_evidence_weight / self.configuration.count_active_venues();
         self.update_venue(venue, |status| {
@@ -129,8 +130,8 @@ impl LedgerModel<'_> {
         let Some(mut open) = self.take_claim(reference) else { return };
         let (context, now_ms, nullifier) = (self.context, self.header.ledger_time_ms, reference.nullifier);
         let parameters = &context.configuration.parameters;
-        let is_allowed =
-            open.claim.dispute == Dispute::Unchallenged && now_ms < open.claim.challenge_deadline_ms;
+        let is_allowed = open.claim.dispute == Dispute::Unchallenged
+            && now_ms < self.get_challenge_end_ms(open.claim.challenge_deadline_ms);
         require!(context, P5, is_allowed, "the challenge of claim {nullifier:.16} is late or not the first");
         let has_window = response_deadline_ms == now_ms.saturating_add(parameters.response_window_ms);
         require!(
@@ -148,6 +149,7 @@ impl LedgerModel<'_> {
             "no submission challenges claim {nullifier:.16}"
         );
 
+        self.open_window();
         self.lock_bond(challenger, parameters.challenge_bond);
         (open.claim.dispute, open.challenge_height) =
             (Dispute::Open { challenger, response_deadline_ms }, self.header.height);
@@ -165,7 +167,7 @@ impl LedgerModel<'_> {
                 require!(
                     context,
                     P5,
-                    now_ms < response_deadline_ms,
+                    now_ms < self.get_response_end_ms(response_deadline_ms),
                     "claim {nullifier:.16} was defended too late"
                 );
                 let is_proved = self.has_evidence(moves, &open.claim) || !moves.is_complete;
@@ -195,7 +197,7 @@ impl LedgerModel<'_> {
             return;
         };
         let (context, now_ms, nullifier) = (self.context, self.header.ledger_time_ms, reference.nullifier);
-        let deadline_ms = claim.challenge_deadline_ms;
+        let deadline_ms = self.get_challenge_end_ms(claim.challenge_deadline_ms);
         require!(
             context,
             P4,
@@ -226,7 +228,7 @@ impl LedgerModel<'_> {
         let (context, now_ms, nullifier) = (self.context, self.header.ledger_time_ms, reference.nullifier);
         let parameters = &context.configuration.parameters;
         let is_due = matches!(claim.dispute, Dispute::Open { challenger, response_deadline_ms }
-            if challenger == payee && now_ms >= response_deadline_ms);
+            if challenger == payee && now_ms >= self.get_response_end_ms(response_deadline_ms));
         require!(
             context,
             P5,
@@ -256,14 +258,14 @@ impl LedgerModel<'_> {
         for (nullifier, challengers) in &moves.challenges {
             let is_ignored = self.claims.get(nullifier).is_some_and(|OpenClaim { claim, .. }| {
                 claim.dispute == Dispute::Unchallenged
-                    && now_ms < claim.challenge_deadline_ms
+                    && now_ms < self.get_challenge_end_ms(claim.challenge_deadline_ms)
                     && challengers.iter().any(is_funded)
             });
             require!(context, P5, !is_ignored, "a valid challenge of claim {nullifier:.16} was ignored");
         }
         for nullifier in moves.evidence.keys() {
             let is_ignored = self.claims.get(nullifier).is_some_and(|open| {
-                matches!(open.claim.dispute, Dispute::Open { response_deadline_ms, .. } if now_ms < response_deadline_ms)
+                matches!(open.claim.dispute, Dispute::Open { response_deadline_ms, .. } if now_ms < self.get_response_end_ms(response_deadline_ms))
                     && open.challenge_height < self.header.height
                     && self.has_evidence(moves, &open.claim)
             });

@@ -4,6 +4,7 @@
 mod claims;
 mod configuration;
 mod situations;
+mod windows;
 
 use std::collections::{HashMap, HashSet};
 
@@ -14,11 +15,13 @@ use vireo_gateway::api::BondReport;
 use vireo_ledger_rules::{SetElement, SetHash, StateTree, charge_payment};
 use vireo_protocol::{
     BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, PaymentBudget,
-    PaymentEffects, Record, Refusal, StateKey, StateValue, Stream, TradeEffects, TradeReference, VenueId,
-    VenueStatus, derive_state_salt, list_leg_notes,
+    PaymentEffects, Record, Refusal, Rules, StateKey, StateValue, Stream, TradeEffects, TradeReference,
+    VenueId, VenueStatus, derive_state_salt, list_leg_notes,
 };
 
-use self::{claims::OpenClaim, configuration::ConfigurationModel, situations::Situations};
+use self::{
+    claims::OpenClaim, configuration::ConfigurationModel, situations::Situations, windows::WindowRows,
+};
 use crate::{
     Context, Promise,
     block::PreparedBlock,
@@ -39,7 +42,8 @@ pub(crate) struct LedgerModel<'a> {
     record_counts: HashMap<Stream, u64>,
     bonds: HashMap<PublicKey, BondBalance>,
     venues: HashMap<VenueId, VenueStatus>,
-    rules_version: u32,
+    windows: WindowRows,
+    rules: Rules,
     payment_budgets: HashMap<PublicKey, PaymentBudget>,
     salt: Option<StateValue>,
     /// The opening bonds, plus top-ups, minus withdrawals.
@@ -69,7 +73,8 @@ impl<'a> LedgerModel<'a> {
             record_counts: HashMap::new(),
             bonds: HashMap::new(),
             venues: HashMap::new(),
-            rules_version: context.configuration.get_genesis_spec().version,
+            windows: WindowRows::new(),
+            rules: context.configuration.get_genesis_spec().get_rules(),
             payment_budgets: HashMap::new(),
             salt: None,
             expected_bond_total: 0,
@@ -86,15 +91,19 @@ impl<'a> LedgerModel<'a> {
     }
 
     pub fn apply_block(&mut self, block: &PreparedBlock) {
-        let may_start_salt = self.rules_version >= 2 || block.header.change_count > self.header.change_count;
+        let may_start_salt =
+            self.rules.has_salted_state() || block.header.change_count > self.header.change_count;
         let salt = self.salt.or_else(|| may_start_salt.then(|| self.compute_set_hash().derive_first_salt()));
         self.header = block.header;
         let (context, height, moves) = (self.context, block.header.height, &block.submissions.moves);
-        let is_move = |record: &&Record| {
-            matches!(record.event, Event::ClaimChallenged { .. } | Event::ClaimDefended { .. })
+        let precedes_deadlines = |record: &&Record| {
+            matches!(
+                record.event,
+                Event::WindowsStarted { .. } | Event::ClaimChallenged { .. } | Event::ClaimDefended { .. }
+            )
         };
         let (move_records, other_records) =
-            block.records.split_at(block.records.iter().take_while(is_move).count());
+            block.records.split_at(block.records.iter().take_while(precedes_deadlines).count());
         move_records.iter().for_each(|record| self.apply_record(record, block));
         self.check_ignored_moves(moves);
         other_records.iter().for_each(|record| self.apply_record(record, block));
@@ -111,7 +120,8 @@ impl<'a> LedgerModel<'a> {
                 "a read of bond account {account:.16} at height {height} is wrong"
             );
         }
-        if let Some((salt, last_record)) = salt.zip(block.records.last()).filter(|_| self.rules_version >= 2)
+        if let Some((salt, last_record)) =
+            salt.zip(block.records.last()).filter(|_| self.rules.has_salted_state())
         {
             self.changes.push((StateKey::Salt, *self.salt.insert(derive_state_salt(salt, last_record))));
         }
@@ -130,7 +140,7 @@ impl<'a> LedgerModel<'a> {
     fn apply_record(&mut self, record: &Record, block: &PreparedBlock) {
         let (context, height, streams) = (self.context, self.header.height, record.event.list_streams());
         if let Event::PaymentApplied(effects) = &record.event
-            && self.rules_version >= 2
+            && self.rules.has_payment_budgets()
         {
             self.charge_budget(effects);
         }
@@ -209,12 +219,13 @@ impl<'a> LedgerModel<'a> {
             }
             Event::ConfigurationChanged(ref signed) => {
                 if let ChangeAction::AdoptRules(rules) = signed.change.action {
-                    self.rules_version = rules.version;
+                    self.rules = rules;
                     self.changes.push((StateKey::RulesVersion, StateValue::RulesVersion(rules.version)));
                 }
                 self.changes.extend(self.configuration.apply_change(context, &self.header, signed));
             }
             Event::OperationRefused { digest, .. } => self.consume_nullifier(Nullifier(digest.0)),
+            Event::WindowsStarted { certified_height } => self.start_windows(certified_height),
         }
     }
 

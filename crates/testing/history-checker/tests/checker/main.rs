@@ -33,7 +33,7 @@ fn pass_an_honest_run() {
     );
     assert!(report.get_promise(S3).remarks[0].contains("1 with the same notes, 0 with different notes"));
     assert!(report.get_promise(S1).remarks[0].starts_with("at most 3 claims pending"));
-    assert!(report.to_string().contains("slowest answer 1000 ms of 4000 ms; honest bonds lost: 0 by venues"));
+    assert!(report.to_string().contains("slowest answer 1000 ms of 3000 ms; honest bonds lost: 0 by venues"));
 }
 
 #[test]

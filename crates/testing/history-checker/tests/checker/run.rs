@@ -65,6 +65,7 @@ impl TestBlock {
             parent: Digest::default(),
             height,
             wall_time_ms,
+            certified_height: height - 1,
             submissions: digests.collect(),
         }
     }
@@ -96,7 +97,7 @@ impl Run {
     /// Has a proven trade, a claim for each outcome of the challenge game, and a second instruction for one order.
     pub fn new() -> Self {
         let parameters =
-            Parameters { challenge_window_ms: 3_000, response_window_ms: 4_000, ..Parameters::default() };
+            Parameters { challenge_window_ms: 2_000, response_window_ms: 3_000, ..Parameters::default() };
         let mut network = TestNetwork::new(create_genesis_spec(parameters));
         let (configuration, auctions) =
             (network.configuration.clone(), ORDER_IDS.map(|id| network.create_bond_auction(id)));
@@ -128,7 +129,12 @@ impl Run {
             let verified = verify_submissions(&configuration, &submissions, &mut network.rng);
             let verified: Vec<_> = verified.into_iter().map(|result| Arc::new(result.unwrap())).collect();
             let wall_time_ms = START_UNIX_MS + height * BLOCK_INTERVAL_MS;
-            let input = BlockInput { block_digest: Digest::default(), wall_time_ms, submissions: &verified };
+            let input = BlockInput {
+                block_digest: Digest::default(),
+                wall_time_ms,
+                certified_height: height - 1,
+                submissions: &verified,
+            };
             let executed = ledger.execute_block(input).unwrap();
             let events = executed.records.into_iter().map(|record| record.event).collect();
             TestBlock { header: executed.header, events, submissions }

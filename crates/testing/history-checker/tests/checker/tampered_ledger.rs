@@ -80,6 +80,20 @@ fn catch_a_claim_that_settles_one_millisecond_early() {
 }
 
 #[test]
+fn catch_a_window_that_never_starts_or_starts_without_a_certificate() {
+    let report = check_tampered_run(|run| {
+        for block in &mut run.blocks {
+            block.events.retain(|event| !matches!(event, Event::WindowsStarted { .. }));
+        }
+    });
+    assert_violation(&report, P4, "settled at 5000 ms, before its deadline");
+    let report = check_tampered_run(|run| {
+        run.get_block(TRADE_HEIGHT).events.push(Event::WindowsStarted { certified_height: TRADE_HEIGHT });
+    });
+    assert_violation(&report, P4, "the block at height 2 carries certified_height 2");
+}
+
+#[test]
 fn catch_ledger_time_that_outruns_wall_time() {
     let report = check_tampered_run(|run| run.get_block(SETTLEMENT_HEIGHT).header.wall_time_ms -= 1);
     assert_violation(&report, P4, "outruns wall time at height 5");

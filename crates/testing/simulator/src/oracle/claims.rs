@@ -6,7 +6,7 @@ use vireo_crypto::PublicKey;
 use vireo_ledger_rules::StateTree;
 use vireo_protocol::{BondBalance, Event, Header, Nullifier, TradeReference};
 
-use super::Oracle;
+use super::{Oracle, windows::Windows};
 use crate::{
     ByzantineBehavior,
     directory::{CHALLENGER, DIRECTORY, get_name},
@@ -21,16 +21,17 @@ enum Stage {
 }
 
 pub struct Claims {
-    /// Each open claim with its challenge deadline.
+    /// Each open claim with its earliest challenge deadline.
     open_claims: BTreeMap<Nullifier, (u64, Stage)>,
     bonds: BTreeMap<PublicKey, BondBalance>,
+    pub windows: Windows,
 }
 
 impl Claims {
     pub fn new() -> Self {
         let bonds = (DIRECTORY.configuration.opening_bonds.iter())
             .map(|bond| (bond.account, BondBalance { available: bond.amount, locked: 0 }));
-        Self { open_claims: BTreeMap::new(), bonds: bonds.collect() }
+        Self { open_claims: BTreeMap::new(), bonds: bonds.collect(), windows: Windows::default() }
     }
 
     pub fn has_open_claims(&self) -> bool {
@@ -48,11 +49,8 @@ impl Claims {
                 get_name(account)
             );
         }
-        for (nullifier, &(challenge_deadline_ms, stage)) in &self.open_claims {
-            let deadline_ms = match stage {
-                Stage::Challenged { response_deadline_ms, .. } => response_deadline_ms,
-                Stage::Pending | Stage::Defended => challenge_deadline_ms,
-            };
+        for (nullifier, &claim) in &self.open_claims {
+            let deadline_ms = self.get_end_ms(claim);
             require!(
                 Liveness,
                 header.ledger_time_ms < deadline_ms,
@@ -60,6 +58,19 @@ impl Claims {
             );
         }
         Ok(())
+    }
+
+    /// Returns the end of the current window of a claim.
+    fn get_end_ms(&self, (challenge_deadline_ms, stage): (u64, Stage)) -> u64 {
+        let parameters = &DIRECTORY.configuration.parameters;
+        match stage {
+            Stage::Challenged { response_deadline_ms, .. } => {
+                self.windows.get_end_ms(response_deadline_ms, parameters.response_window_ms)
+            }
+            Stage::Pending | Stage::Defended => {
+                self.windows.get_end_ms(challenge_deadline_ms, parameters.challenge_window_ms)
+            }
+        }
     }
 
     fn lock_bond(&mut self, account: PublicKey, amount: u64) {
@@ -72,10 +83,12 @@ impl Claims {
         self.bonds.entry(recipient).or_default().available += amount;
     }
 
-    fn apply_event(&mut self, now_ms: u64, reference: &TradeReference, event: &Event) -> CheckResult {
+    fn apply_event(&mut self, header: &Header, reference: &TradeReference, event: &Event) -> CheckResult {
         let (parameters, nullifier) = (&DIRECTORY.configuration.parameters, reference.nullifier);
         let venue = DIRECTORY.configuration.venues[usize::from(reference.venue)].bond_account;
-        match (event, self.open_claims.remove(&nullifier)) {
+        let (now_ms, claim) = (header.ledger_time_ms, self.open_claims.remove(&nullifier));
+        let end_ms = claim.map_or(0, |claim| self.get_end_ms(claim));
+        match (event, claim) {
             (&Event::ClaimAccepted { challenge_deadline_ms, .. }, None) => {
                 let is_full_window = challenge_deadline_ms >= now_ms + parameters.challenge_window_ms;
                 require!(
@@ -83,37 +96,33 @@ impl Claims {
                     is_full_window,
                     "a claim at {now_ms} has challenge_deadline_ms {challenge_deadline_ms}"
                 );
+                self.windows.open_window(header);
                 self.lock_bond(venue, parameters.claim_bond);
                 self.open_claims.insert(nullifier, (challenge_deadline_ms, Stage::Pending));
             }
             (
                 &Event::ClaimChallenged { challenger, response_deadline_ms, .. },
                 Some((deadline_ms, Stage::Pending)),
-            ) if now_ms < deadline_ms && response_deadline_ms >= now_ms + parameters.response_window_ms => {
+            ) if now_ms < end_ms && response_deadline_ms >= now_ms + parameters.response_window_ms => {
+                self.windows.open_window(header);
                 self.lock_bond(challenger, parameters.challenge_bond);
                 self.open_claims
                     .insert(nullifier, (deadline_ms, Stage::Challenged { challenger, response_deadline_ms }));
             }
-            (
-                Event::ClaimDefended { .. },
-                Some((deadline_ms, Stage::Challenged { challenger, response_deadline_ms })),
-            ) if now_ms < response_deadline_ms => {
+            (Event::ClaimDefended { .. }, Some((deadline_ms, Stage::Challenged { challenger, .. })))
+                if now_ms < end_ms =>
+            {
                 self.release_bond(challenger, venue, parameters.challenge_bond);
                 self.open_claims.insert(nullifier, (deadline_ms, Stage::Defended));
             }
-            (
-                Event::ClaimRejected { .. },
-                Some((_, Stage::Challenged { challenger, response_deadline_ms })),
-            ) if now_ms >= response_deadline_ms => {
+            (Event::ClaimRejected { .. }, Some((_, Stage::Challenged { challenger, .. })))
+                if now_ms >= end_ms =>
+            {
                 self.release_bond(challenger, challenger, parameters.challenge_bond);
                 self.release_bond(venue, challenger, parameters.claim_bond);
             }
-            (Event::ClaimSettled { .. }, Some((deadline_ms, Stage::Pending | Stage::Defended))) => {
-                require!(
-                    P4,
-                    now_ms >= deadline_ms,
-                    "a claim settled at {now_ms}, before its deadline {deadline_ms}"
-                );
+            (Event::ClaimSettled { .. }, Some((_, Stage::Pending | Stage::Defended))) => {
+                require!(P4, now_ms >= end_ms, "a claim settled at {now_ms}, before its deadline {end_ms}");
                 self.release_bond(venue, venue, parameters.claim_bond);
             }
             (_, claim) => {
@@ -138,7 +147,7 @@ impl Oracle {
             | Event::ClaimSettled { reference, .. } => reference,
             _ => return Ok(()),
         };
-        self.claims.apply_event(header.ledger_time_ms, reference, event)?;
+        self.claims.apply_event(header, reference, event)?;
         let order_id = self.notes.get_order_id(&reference.nullifier);
         let is_forged = self.forged_trades.contains(&reference.trade_digest);
         let is_certified = self.certified_trades.contains(&reference.trade_digest);

@@ -6,6 +6,7 @@ mod notes;
 mod operations;
 mod outcomes;
 mod privacy;
+mod windows;
 
 use std::{
     cell::RefCell,
@@ -45,6 +46,10 @@ pub struct Oracle {
     proposed_blocks: BTreeMap<Digest, Arc<Block>>,
     /// The blocks that consensus has finalized, by height.
     finalized_digests: BTreeMap<u64, Digest>,
+    /// The highest height whose certificate any node has logged.
+    certified_height: u64,
+    /// The value of `certified_height` when each height was finalized.
+    certified_heights_at_finalization: BTreeMap<u64, u64>,
     /// The first execution of each height.
     blocks: Vec<Arc<ExecutedBlock>>,
     /// For each account, the height of each event of its stream and its holdings after that event.
@@ -70,6 +75,8 @@ impl Oracle {
             claims: Claims::new(),
             proposed_blocks: BTreeMap::new(),
             finalized_digests: BTreeMap::new(),
+            certified_height: 0,
+            certified_heights_at_finalization: BTreeMap::new(),
             blocks: Vec::new(),
             account_histories: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -187,6 +194,7 @@ impl Oracle {
         while let Some(block) = self.proposed_blocks.get(&digest)
             && self.finalized_digests.insert(block.height, digest) != Some(digest)
         {
+            self.certified_heights_at_finalization.insert(block.height, self.certified_height);
             digest = block.parent;
         }
     }
@@ -211,6 +219,13 @@ impl Oracle {
         self.recorder.increment_counter(Counter::Blocks);
         let is_finalized = self.finalized_digests.get(&height) == Some(&block_digest);
         require!(P7, is_finalized, "the block executed at height {height} is not the finalized one");
+        let certified_height = self.proposed_blocks[&block_digest].certified_height;
+        require!(
+            P4,
+            certified_height <= self.certified_heights_at_finalization[&height],
+            "the block at height {height} was finalized before its certified_height {certified_height} had a certificate"
+        );
+        self.claims.windows.record_certified_height(&block.header, certified_height);
         let max_step_ms = DIRECTORY.configuration.parameters.max_time_step_ms;
         // The first block takes a full step, and the two voters' clocks that bound the rest each have an offset.
         let max_time_ms = (self.recorder.get_time_ms() + max_step_ms + 3 * MAX_CLOCK_SKEW_MS)
@@ -307,6 +322,7 @@ impl Oracle {
             .map(|(index, _)| index)
             .collect();
         require!(P1, signers.len() >= SETTLEMENT_QUORUM, "height {height} has only the signers {signers:?}");
+        self.certified_height = self.certified_height.max(height);
         Ok(())
     }
 

@@ -185,11 +185,13 @@ impl FaultyBehavior {
                     substitute.submissions.extend(self.committee.borrow().verification_results.keys().take(2))
                 }
                 3 => substitute.wall_time_ms += 5_000,
+                4 => substitute.certified_height = block.height - 1,
                 _ => substitute.submissions.reverse(),
             }
             self.rng.random_range(0.2..1.0)
         } else if !block.submissions.is_empty() && self.draw_behavior(ByzantineBehavior::Censorship, 1.0) {
             substitute.submissions.clear();
+            substitute.certified_height = 0;
             1.0
         } else {
             return;

@@ -318,10 +318,11 @@ impl SettlementNode {
     fn run_store_command(&mut self, command: StoreCommand) {
         let ledger = &mut self.store.ledger;
         match command {
-            StoreCommand::Execute { block_digest, wall_time_ms, submissions } => {
+            StoreCommand::Execute { block_digest, wall_time_ms, certified_height, submissions } => {
                 let executed = ledger.execute_block(BlockInput {
                     block_digest,
                     wall_time_ms,
+                    certified_height,
                     submissions: &submissions,
                 });
                 self.log_block(executed.expect("memory storage cannot fail"));

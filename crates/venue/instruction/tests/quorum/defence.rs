@@ -52,7 +52,7 @@ fn keep_a_witness_until_its_claim_can_no_longer_be_challenged() {
     quorum.network.expiry_ms = 2_000;
     let batch = quorum.create_batch(1);
     quorum.send_batch(&batch);
-    for (duration_ms, expected) in [(6_000, 1), (3_000, 0)] {
+    for (duration_ms, expected) in [(9_000, 1), (3_000, 0)] {
         quorum.simulation.run_for(duration_ms);
         for member in &quorum.members {
             assert_eq!(quorum.simulation.get_core(*member).get_defender().get_witness_count(), expected);

@@ -72,8 +72,12 @@ impl BlockTree {
                 Ledger::restore(configuration, parent.get_storage().clone(), parent.get_state().clone());
             let submissions: Vec<_> =
                 block.submissions.iter().map(|digest| self.submissions[digest].1.clone()).collect();
-            let input =
-                BlockInput { block_digest, wall_time_ms: block.wall_time_ms, submissions: &submissions };
+            let input = BlockInput {
+                block_digest,
+                wall_time_ms: block.wall_time_ms,
+                certified_height: block.certified_height,
+                submissions: &submissions,
+            };
             ledger.execute_block(input).unwrap();
             self.ledgers.insert(block_digest, ledger);
         }
