@@ -106,7 +106,14 @@ Runs of 400 seeds had found none of these. On `a1ff057` only 3343 failed. Its fi
 fail.** In both, the ledger refuses a dishonest dealer's winning quote two or three times, at a venue with two lying decision members and two lying provers, and the order's
 10 s run out. Shortening one delay at a time only moves the failure. The attempts that one dealer can spoil, and what each costs behind lying members, need a common bound.
 
-With a [default lifetime that is counted in attempts](order-deadlines.md#the-default-lifetime), seeds 0 to 9,999 pass, also with the narrower allowance for `Expired`.
+With a [default lifetime that is counted in attempts](order-deadlines.md#the-default-lifetime), seeds 0 to 9,999 pass, also with the narrower allowance for `Expired`. That was `a4c0bb8` with this change alone.
+On `ae95718`, which also has the changes to lost quotes and restarts, **four seeds fail**, none by expiry:
+
+| seeds | report |
+| --- | --- |
+| 2192, 9368 | A wiped dealer gateway reported a quote as `late`, and the dealer traded that order. |
+| 7944 | A tradable order ended `no_trade` after the ledger had twice refused the notes of a wiped dealer gateway. |
+| 2847 | A tradable order ended `no_trade` 16 s after its acceptance, following a halt. The ledger had refused nothing. |
 
 ## Comparing views
 
