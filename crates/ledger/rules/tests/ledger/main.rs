@@ -6,6 +6,7 @@ mod bonds;
 mod chain;
 mod changes;
 mod claims;
+mod date_bounds;
 mod encodings;
 mod forgery;
 mod invariants;
