@@ -143,7 +143,7 @@ holds for the time between an upgrade and `adopt-rules` would have kept both mec
 ### A late reader
 
 The independent check measures from the client's observation of the acceptance, except within 5 s of a fault. A gateway that reads the acceptance late and the settlement
-promptly therefore still shows a short window, by its own delay less the claim's two certification delays.
+promptly therefore still shows a short window, by its own delay less that of the window's start.
 
 | option | why not |
 | --- | --- |
@@ -152,6 +152,19 @@ promptly therefore still shows a short window, by its own delay less the claim's
 | Replay records the block's time as `accepted_ms` | That column is the client's time. The ledger's is `accepted_ledger_ms`. |
 
 So the gateway reports what the ledger did, at once. What protects its members is the watcher, which needs only the second half of a window and measures what remains on ledger time.
+
+### Runs
+
+All used `small` and a development build, on 32 cores that other builds shared, so none is a timing result. The held timestamps were not run beside them.
+
+| scenario | load average | result |
+| --- | --- | --- |
+| `kill-all` | about 220 | Stopped at a limit of 90 s, so not checked. Outside the fault, the client saw 26 of 2,991 windows short, the least 18.5 s. The cause was not traced. |
+| `kill-all` | about 50 | Both checks passed. Unchallenged claims settled 20,104 ms of ledger time after their acceptance at the least, 20,131 at the median and 20,620 at the 99th percentile. |
+| `paused-proposers` | about 130 | Both checks passed, with 7,597 challenges, all answered within 1,011 ms. |
+| `dual-path-different-notes` | about 50 | Stopped at the limit of 90 s. `vireo check` passed the part that ran, and the independent check needs a whole run. |
+
+Seeds 0 to 23 of the simulator passed. Its lying leaders now carry heights that are old or have no certificate, and its oracle derives each deadline from the finalized blocks.
 
 ## The shortest safe window
 
