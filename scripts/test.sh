@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Checks formatting, dependencies and lints, and runs every test. Arguments go to nextest, for example `-p vireo-ledger-rules`, and
-# leave out the Python and browser checks.
+# Checks formatting, mutant patches, dependencies and lints, and runs every test. Arguments go to nextest, for example
+# `-p vireo-ledger-rules`, and leave out the Python and browser checks.
 # Requires Rust from rustup, and Debian 12 or later as root or with sudo. It installs the rest.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -8,6 +8,9 @@ cd "$(dirname "$0")/.."
 source scripts/install-test-tools.sh
 
 cargo fmt --all --check
+for patch in scripts/mutants/*.patch; do
+    git apply --check "$patch" || { echo "$patch does not apply; refresh it" >&2; exit 1; }
+done
 cargo deny --locked check bans licenses sources
 cargo clippy --locked --workspace --all-targets -- -D warnings
 cargo test --locked --workspace --doc
