@@ -21,8 +21,8 @@ use vireo_protocol::{
     Signed, SignedChange, StateKey, StateValue, Stream, Submission,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{
-        Cursor, LedgerRequest, LedgerResponse, PublicPage, PublicQuery, Query, ReadCredential, ReadRequest,
-        ReadResult,
+        Cursor, LedgerRequest, LedgerResponse, PublicPage, PublicQuery, Query, ReadCapability,
+        ReadCredential, ReadRequest, ReadResult,
     },
     wire::{Envelope, Outbox},
 };
@@ -84,6 +84,15 @@ impl LedgerReader {
             self.client.add_capability(credential.sign_capability(network_id, &reader));
         }
         Self { credential, ..self }
+    }
+
+    pub fn get_transport_key(&self) -> PublicKey {
+        self.endpoint.get_public_key()
+    }
+
+    /// `capability` must be signed for [`Self::get_transport_key`].
+    pub fn add_capability(&mut self, capability: ReadCapability) {
+        self.client.add_capability(capability);
     }
 
     /// Submits `signed` until the ledger has a change with its number, and returns the configuration with that change.

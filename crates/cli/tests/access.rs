@@ -15,7 +15,7 @@ use vireo_protocol::{
     EncodedSubmission, Nullifier, StateKey, Stream,
     rpc::{
         Assertion, Cursor, LedgerRequest, LedgerResponse, PublicQuery, Query, ReadCapability, ReadRequest,
-        ReadResult,
+        ReadResult, ReadScope, Selection,
     },
     wire::{Envelope, encode},
 };
@@ -147,6 +147,11 @@ fn check_each_readers_rights(test: &TestNetwork, client: &SigningKey, dealer: &S
     ];
     let stream = Stream::Account(client.get_public_key());
     let confirm = |assertion| Query::Confirm(Box::new(assertion));
+    let trades = [0, 1].map(|venue| PublicQuery {
+        selection: Selection::Trades { venue, first_height: 1 },
+        max_height: u64::MAX,
+    });
+    let batch_count = StateKey::RecordCount(Stream::Batches(0));
     let everybody = "stranger client dealer decision instruction issuer auditor";
     for (query, expected) in [
         (create_records_query(stream), "client auditor"),
@@ -162,6 +167,13 @@ fn check_each_readers_rights(test: &TestNetwork, client: &SigningKey, dealer: &S
         (create_records_query(Stream::Account(readers[5].1.get_public_key())), "issuer auditor"),
         (create_records_query(Stream::Disputes(0)), "decision auditor"),
         (create_records_query(Stream::Batches(1)), "instruction auditor"),
+        (Query::State { keys: vec![batch_count] }, "decision auditor"),
+        (confirm(Assertion { entries: vec![(batch_count, None)], ..Default::default() }), "decision auditor"),
+        (Query::Public(trades[0]), "decision auditor"),
+        (
+            confirm(Assertion { page: Some((trades[0], Default::default())), ..Default::default() }),
+            "decision auditor",
+        ),
         (Query::Blocks { first_height: 1 }, "auditor"),
         (Query::State { keys: vec![StateKey::Salt] }, "auditor"),
         (Query::State { keys: vec![StateKey::PaymentBudget(client.get_public_key())] }, "auditor"),
@@ -173,6 +185,18 @@ fn check_each_readers_rights(test: &TestNetwork, client: &SigningKey, dealer: &S
             readers.iter().filter(|(_, key)| test.read_as(key, query.clone()) != ReadResult::Unauthorized);
         assert_eq!(served.map(|(name, _)| *name).collect::<Vec<_>>().join(" "), expected, "{query:?}");
     }
+
+    let network_id = *test.network.load_configuration().unwrap().get_network_id();
+    let for_drop_copy =
+        |reader: &_| ReadCapability::with_scope(&network_id, &readers[3].1, reader, ReadScope::VenueTrades);
+    let queries =
+        [Query::Public(trades[0]), Query::Public(trades[1]), create_records_query(Stream::Disputes(0))];
+    assert_eq!(
+        queries.map(|query| test.read_with(for_drop_copy, query) != ReadResult::Unauthorized),
+        [true, false, false]
+    );
+    let with_wider_scope = |reader: &_| ReadCapability { scope: ReadScope::All, ..for_drop_copy(reader) };
+    assert_eq!(test.read_with(with_wider_scope, Query::Public(trades[0])), ReadResult::Unauthorized);
 
     let for_another_reader = |_: &_| test.sign_capability(client, &generate_key().get_public_key());
     assert_eq!(test.read_with(for_another_reader, create_records_query(stream)), ReadResult::Unauthorized);

@@ -79,7 +79,7 @@ fn decode_every_message_without_a_panic_or_a_second_encoding() {
     fuzz_decoder::<vireo_settlement::PeerMessage>();
     fuzz_decoder::<vireo_settlement::HistoryMessage>();
     fuzz_decoder::<vireo_decision::peer::PeerMessage>();
-    fuzz_decoder::<vireo_decision::drop_copy::TermsRequest>();
+    fuzz_decoder::<vireo_decision::drop_copy::DropCopyRequest>();
     fuzz_decoder::<vireo_decision::drop_copy::TermsResponse>();
     fuzz_decoder::<vireo_instruction::messages::PeerMessage>();
     fuzz_decoder::<vireo_gateway::api::GatewayRequest>();

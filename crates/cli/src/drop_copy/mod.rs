@@ -8,6 +8,7 @@ use std::{io::Write, path::PathBuf};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use vireo_crypto::PublicKey;
 use vireo_decision::drop_copy::{MAX_TRADES_PER_REQUEST, PERIOD_MS};
 use vireo_market::{Date, Market};
 use vireo_protocol::{
@@ -93,6 +94,8 @@ struct TradeSource {
     /// The latest header at the start of the command.
     start_header: Header,
     terms_reader: TermsReader,
+    /// The decision node whose capability lets `ledger` list the venue's trades.
+    grantor: Option<PublicKey>,
 }
 
 impl TradeSource {
@@ -109,7 +112,7 @@ impl TradeSource {
             .into());
         }
         let terms_reader = TermsReader::start(&network, arguments.venue, signing_key).await?;
-        Ok(Self { arguments, network, market, ledger, start_header, terms_reader })
+        Ok(Self { arguments, network, market, ledger, start_header, terms_reader, grantor: None })
     }
 
     /// Returns the first height whose date satisfies `is_reached`, or the one after `start_header`.
@@ -135,8 +138,22 @@ impl TradeSource {
         Ok(FeedCursor::from_height(self.find_first_height(|other| other >= date).await?))
     }
 
+    /// Obtains a capability, unless `ledger` has one from a current decision node.
+    async fn renew_capability(&mut self) -> Result<()> {
+        let configuration = self.ledger.get_configuration();
+        let nodes = self.terms_reader.list_nodes(configuration)?;
+        if self.grantor.is_none_or(|grantor| !nodes.contains(&grantor)) {
+            let capability =
+                self.terms_reader.request_capability(configuration, self.ledger.get_transport_key()).await?;
+            self.grantor = Some(capability.grantor);
+            self.ledger.add_capability(capability);
+        }
+        Ok(())
+    }
+
     /// Returns the trades that become final in the next page of the ledger.
     async fn read_trades(&mut self, scanner: &mut OutcomeScanner) -> Result<Vec<ReportedTrade>> {
+        self.renew_capability().await?;
         let selection = Selection::Trades { venue: self.arguments.venue, first_height: scanner.next_height };
         let trades = scanner
             .scan_page(&self.ledger.read_public_page(PublicQuery { selection, max_height: u64::MAX }).await?);

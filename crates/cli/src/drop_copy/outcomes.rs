@@ -1,4 +1,4 @@
-//! Finds a venue's final trades in the ledger's public feed.
+//! Finds a venue's final trades in the ledger's list of its trade records.
 
 use std::{
     collections::{BTreeSet, HashMap},

@@ -1,20 +1,21 @@
-//! Reads the plaintext of trades from a venue's decision nodes.
+//! Reads the plaintext of trades from a venue's decision nodes, which also grant the right to list those trades.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout_at},
 };
-use vireo_crypto::{Digest, PublicKey, SigningKey};
-use vireo_decision::drop_copy::{PERIOD_MS, TermsRequest, TermsResponse, TradeTerms};
+use vireo_crypto::{Digest, PublicKey, SignatureBatch, SigningKey};
+use vireo_decision::drop_copy::{DropCopyRequest, PERIOD_MS, TermsRequest, TermsResponse, TradeTerms};
 use vireo_protocol::{
     Configuration, VenueId,
     limits::{DECISION_FAULT_BOUND, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE},
+    rpc::{ReadCapability, ReadScope},
     wire::Envelope,
 };
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
@@ -72,6 +73,57 @@ impl TermsReader {
         })
     }
 
+    pub fn list_nodes(&self, configuration: &Configuration) -> Result<[PublicKey; VENUE_COMMITTEE_SIZE]> {
+        Ok(configuration.get_venue(self.venue).context("the venue does not exist")?.decision_nodes)
+    }
+
+    fn check_refusals(&self, refusal_count: usize) -> Result<()> {
+        ensure!(
+            refusal_count < DECISION_WEAK_QUORUM,
+            "the decision nodes of venue {} do not list key {} in drop_copy_keys",
+            self.venue,
+            self.endpoint.get_public_key()
+        );
+        Ok(())
+    }
+
+    /// Returns the first valid capability with which the transport key `reader` can list the venue's trades.
+    pub async fn request_capability(
+        &mut self,
+        configuration: &Configuration,
+        reader: PublicKey,
+    ) -> Result<ReadCapability> {
+        self.endpoint.add_changed_peers(configuration);
+        let (nodes, deadline) = (self.list_nodes(configuration)?, Instant::now() + self.timeout);
+        let is_valid = |capability: &ReadCapability, node| {
+            let mut batch = SignatureBatch::new();
+            capability.add_signatures(configuration.get_network_id(), &reader, &mut batch);
+            (capability.grantor, capability.scope) == (node, ReadScope::VenueTrades)
+                && batch.verify(&mut rand::rng()).is_ok()
+        };
+        let mut refusing_nodes = BTreeSet::new();
+        while Instant::now() < deadline {
+            for node in nodes {
+                self.endpoint.send(Envelope::new(node, &DropCopyRequest::Capability { reader }));
+            }
+            let resend_at = Instant::now() + RESEND_INTERVAL;
+            while let Ok(Some(event)) = timeout_at(resend_at, self.events.recv()).await {
+                let TransportEvent::Message(envelope) = event else { continue };
+                match envelope.decode() {
+                    _ if !nodes.contains(&envelope.peer) => {}
+                    Ok(TermsResponse::Capability(capability)) if is_valid(&capability, envelope.peer) => {
+                        return Ok(capability);
+                    }
+                    Ok(TermsResponse::Unauthorized) if refusing_nodes.insert(envelope.peer) => {
+                        self.check_refusals(refusing_nodes.len())?
+                    }
+                    _ => {}
+                }
+            }
+        }
+        bail!("no decision node of venue {} has granted a capability within {:?}", self.venue, self.timeout)
+    }
+
     /// Returns the terms that the nodes confirm within the timeout, of trades that the ledger accepted in `last_period`.
     pub async fn read_terms(
         &mut self,
@@ -81,7 +133,7 @@ impl TermsReader {
     ) -> Result<BTreeMap<Digest, TradeTerms>> {
         self.endpoint.add_changed_peers(configuration);
         self.request_id += 1;
-        let nodes = configuration.get_venue(self.venue).context("the venue does not exist")?.decision_nodes;
+        let nodes = self.list_nodes(configuration)?;
         let (mut tally, mut refusing_nodes, started_at) =
             (Tally::new(trade_tags), BTreeSet::new(), Instant::now());
         // The number of periods that each node has answered, backwards from `last_period`, and when to ask it next.
@@ -102,7 +154,11 @@ impl TermsReader {
                     let (period, trade_tags) = (last_period - offset, tally.copies.keys().copied().collect());
                     self.endpoint.send(Envelope::new(
                         *node,
-                        &TermsRequest { request_id: self.request_id, period, trade_tags },
+                        &DropCopyRequest::Terms(TermsRequest {
+                            request_id: self.request_id,
+                            period,
+                            trade_tags,
+                        }),
                     ));
                 }
             }
@@ -117,12 +173,9 @@ impl TermsReader {
                     (period_counts[index], send_times[index]) = (period_counts[index] + 1, started_at);
                     trades.into_iter().for_each(|terms| tally.add_copy(envelope.peer, terms));
                 }
-                Ok(TermsResponse::Unauthorized) if refusing_nodes.insert(index) => ensure!(
-                    refusing_nodes.len() < DECISION_WEAK_QUORUM,
-                    "the decision nodes of venue {} do not list key {} in drop_copy_keys",
-                    self.venue,
-                    self.endpoint.get_public_key()
-                ),
+                Ok(TermsResponse::Unauthorized) if refusing_nodes.insert(index) => {
+                    self.check_refusals(refusing_nodes.len())?
+                }
                 _ => {}
             }
         }
@@ -155,7 +208,11 @@ mod tests {
             tokio::spawn(async move {
                 while let Some(event) = events.recv().await {
                     let TransportEvent::Message(envelope) = event else { continue };
-                    let TermsRequest { request_id, period, .. } = envelope.decode().unwrap();
+                    let Ok(DropCopyRequest::Terms(TermsRequest { request_id, period, .. })) =
+                        envelope.decode()
+                    else {
+                        panic!("expected a request for terms")
+                    };
                     let trades = Vec::from_iter((index < 3 && period == 7).then(|| terms.clone()));
                     endpoint.send(Envelope::new(
                         envelope.peer,

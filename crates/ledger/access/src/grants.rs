@@ -7,7 +7,7 @@ use vireo_crypto::{PublicKey, SignatureBatch};
 use vireo_protocol::{
     NetworkId,
     limits::MAX_CURSORS_PER_READ,
-    rpc::{MAX_CAPABILITIES_PER_REQUEST, ReadCapability},
+    rpc::{MAX_CAPABILITIES_PER_REQUEST, ReadCapability, ReadScope},
 };
 
 /// The grantors of all readers that are not pinned. Past it, the reader with the most loses its own.
@@ -25,6 +25,8 @@ pub enum CapabilityError {
 pub(crate) enum Signer {
     Grantor,
     Delegate,
+    /// The grantor or its delegate, for [`ReadScope::VenueTrades`] only.
+    DropCopyGrantor,
 }
 
 /// Proof that each of some keys has given its read rights to one reader.
@@ -48,7 +50,12 @@ impl Grant {
         capabilities.iter().for_each(|capability| capability.add_signatures(network_id, &reader, &mut batch));
         batch.verify(rng).map_err(|_| CapabilityError::InvalidSignature)?;
         let get_grantor = |capability: &ReadCapability| {
-            (capability.grantor, capability.delegation.map_or(Signer::Grantor, |_| Signer::Delegate))
+            let signer = match (capability.scope, capability.delegation) {
+                (ReadScope::All, None) => Signer::Grantor,
+                (ReadScope::All, Some(_)) => Signer::Delegate,
+                (ReadScope::VenueTrades, _) => Signer::DropCopyGrantor,
+            };
+            (capability.grantor, signer)
         };
         Ok(Self { reader, grantors: capabilities.iter().map(get_grantor).collect() })
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
     Configuration, KeySet, StateKey, Stream, Venue, VenueCommittee, VenueId,
-    rpc::{Cursor, Query},
+    rpc::{Cursor, PublicQuery, Query, ReadScope, Selection},
 };
 
 use crate::grants::{Grant, Grants, Signer};
@@ -15,7 +15,7 @@ use crate::grants::{Grant, Grants, Signer};
 /// | key | may read |
 /// | --- | --- |
 /// | any | headers, changes, bonds, venues' totals, the public feed, and the stream of its own account |
-/// | a venue's node | that venue's streams |
+/// | a venue's node | that venue's streams and trades, and the count of its batches |
 /// | a current decision node | whether a note is unspent, given its id |
 /// | a current settlement node, or a listed auditor | everything |
 #[derive(Default)]
@@ -72,7 +72,9 @@ impl ReadPolicy {
         };
         let permits_cursor = |cursor: &Cursor| permits_stream(&cursor.stream);
         let permits_key = |key: &StateKey| match key {
-            StateKey::RecordCount(stream @ Stream::Account(_)) => permits_stream(stream),
+            StateKey::RecordCount(stream @ (Stream::Account(_) | Stream::Batches(_))) => {
+                permits_stream(stream)
+            }
             _ => matches!(
                 key,
                 StateKey::RecordCount(_)
@@ -82,23 +84,30 @@ impl ReadPolicy {
                     | StateKey::KeySet(_)
             ),
         };
+        let permits_page = |query: &PublicQuery| match query.selection {
+            Selection::Trades { venue, .. } => ReaderKeys { required_scope: ReadScope::VenueTrades, ..keys }
+                .contains_venue_node(configuration, ledger_time_ms, venue),
+            Selection::Blocks { .. } | Selection::Disputes { .. } | Selection::Nullifier { .. } => true,
+        };
         let is_permitted = match query {
             Query::Records { cursors, .. } => cursors.iter().all(permits_cursor),
             Query::State { keys } => keys.iter().all(permits_key),
             Query::Holdings(query) => permits_stream(&Stream::Account(query.account)),
             Query::Notes(_) => configuration.venues.iter().any(|venue| venue.decision_nodes.contains(reader)),
             Query::Blocks { .. } => false,
-            Query::Public(_) | Query::Locate(_) => true,
+            Query::Public(query) => permits_page(query),
+            Query::Locate(_) => true,
             Query::Confirm(assertion) => {
                 assertion.entries.iter().all(|(key, _)| permits_key(key))
                     && assertion.withheld.iter().all(|(_, position)| permits_cursor(position))
+                    && assertion.page.iter().all(|(query, _)| permits_page(query))
             }
         };
         is_permitted || self.permits_blocks(configuration, reader)
     }
 
     fn get_keys<'a>(&'a self, reader: &'a PublicKey) -> ReaderKeys<'a> {
-        ReaderKeys { reader, grantors: self.grants.get_grantors(reader) }
+        ReaderKeys { reader, grantors: self.grants.get_grantors(reader), required_scope: ReadScope::All }
     }
 }
 
@@ -106,12 +115,18 @@ impl ReadPolicy {
 struct ReaderKeys<'a> {
     reader: &'a PublicKey,
     grantors: Option<&'a BTreeMap<PublicKey, Signer>>,
+    required_scope: ReadScope,
 }
 
 impl ReaderKeys<'_> {
     fn contains_any(&self, keys: &[PublicKey]) -> bool {
-        keys.iter()
-            .any(|key| key == self.reader || self.grantors.is_some_and(|grantors| grantors.contains_key(key)))
+        let is_in_scope = |signer: &Signer| {
+            *signer != Signer::DropCopyGrantor || self.required_scope == ReadScope::VenueTrades
+        };
+        keys.iter().any(|key| {
+            key == self.reader
+                || self.grantors.and_then(|grantors| grantors.get(key)).is_some_and(is_in_scope)
+        })
     }
 
     /// A replaced node counts until the last claim that it may have to defend is final.

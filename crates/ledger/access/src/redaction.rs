@@ -7,8 +7,8 @@ use vireo_ledger_rules::StateTree;
 use vireo_protocol::{
     CertifiedHeader, ProvedRecord, Record, Stream,
     rpc::{
-        Assertion, BlockRecords, Cursor, PublicBlock, PublicPage, PublicQuery, PublicRecord, Selection,
-        compute_trade_tag,
+        Assertion, BlockRecords, Cursor, EventKind, PublicBlock, PublicPage, PublicQuery, PublicRecord,
+        Selection, compute_trade_tag,
     },
 };
 
@@ -16,6 +16,8 @@ use vireo_protocol::{
 const MAX_EXAMINED_RECORDS: usize = 16_384;
 /// The number of records that a block counts as, besides its own.
 pub(crate) const BLOCK_OVERHEAD_RECORDS: usize = 16;
+/// Examined records count in multiples of this, so that the end of a page does not reveal a block's record count.
+const EXAMINED_RECORDS_GRANULARITY: usize = 64;
 /// The most records that a node examines for the withheld ones of an assertion. One result spans fewer.
 const MAX_CHECKED_RECORDS: usize = 1 << 19;
 
@@ -74,10 +76,11 @@ pub fn read_public_page<L: CertifiedLedger>(
     while examined_count < MAX_EXAMINED_RECORDS
         && let Some(height) = find_next_height(ledger, selection)?.filter(|height| *height <= max_height)
         && let Some(block) = ledger.inspect_block(height, |certificate, records| {
+            examined_count +=
+                BLOCK_OVERHEAD_RECORDS + records.len() - records.len() % EXAMINED_RECORDS_GRANULARITY;
             select_records(&mut selection, certificate, records)
         })?
     {
-        examined_count += BLOCK_OVERHEAD_RECORDS + block.record_count as usize;
         page.last_height = height;
         if matches!(selection, Selection::Blocks { .. }) || !block.records.is_empty() {
             page.blocks.push(block);
@@ -101,18 +104,30 @@ fn find_next_height<L: CertifiedLedger>(ledger: &L, selection: Selection) -> Res
 }
 
 /// Returns what `selection` selects of a block, and moves `selection` past that block.
+///
+/// Proven trades follow all claims, since a trade's index among them would reveal its batch and so its venue.
 fn select_records(
     selection: &mut Selection,
     certificate: &CertifiedHeader,
     records: &[Record],
 ) -> PublicBlock {
+    let (mut claim_record_count, mut proven_trade_count) = (0, 0);
     let select_record = |(index, record): (u32, &Record)| {
-        let public = PublicRecord::new(index, &record.event);
+        let mut public = PublicRecord::new(0, &record.event);
+        if public.kind.is_claim() {
+            public.index = claim_record_count;
+            claim_record_count += 1;
+        }
+        proven_trade_count += u32::from(public.kind == EventKind::TradeSettled);
         match selection {
-            Selection::Blocks { .. } => Some(public),
+            Selection::Blocks { .. } => public.kind.is_claim().then_some(public),
             Selection::Trades { venue, .. } => {
                 let trade = record.event.find_trade().filter(|trade| trade.venue == *venue)?;
-                Some(PublicRecord { trade_tag: Some(compute_trade_tag(&trade.trade_digest)), ..public })
+                Some(PublicRecord {
+                    index,
+                    trade_tag: Some(compute_trade_tag(&trade.trade_digest)),
+                    ..public
+                })
             }
             Selection::Nullifier { nullifier, .. } => {
                 (public.nullifier == Some(*nullifier)).then_some(public)
@@ -121,18 +136,22 @@ fn select_records(
                 let (_, sequence) =
                     record.list_positions().find(|(stream, _)| *stream == Stream::Disputes(*venue))?;
                 *first_sequence = sequence + 1;
-                Some(public)
+                public.kind.is_claim().then_some(public)
             }
         }
     };
-    let selected = (0..).zip(records).filter_map(select_record).collect();
+    let mut selected: Vec<_> = (0..).zip(records).filter_map(select_record).collect();
+    let record_count = claim_record_count + proven_trade_count;
+    if let Selection::Blocks { .. } = selection {
+        selected.extend((claim_record_count..record_count).map(PublicRecord::for_proven_trade));
+    }
     if let Selection::Blocks { first_height }
     | Selection::Nullifier { first_height, .. }
     | Selection::Trades { first_height, .. } = selection
     {
         *first_height += 1;
     }
-    PublicBlock { certificate: certificate.clone(), record_count: records.len() as u32, records: selected }
+    PublicBlock { certificate: certificate.clone(), record_count, records: selected }
 }
 
 /// Returns whether `ledger` shows all of `assertion` to be true.

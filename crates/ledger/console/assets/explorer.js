@@ -111,7 +111,7 @@ function createBlock({ certificate, record_count, records }, openCount) {
         createKindBadge(record),
         createNullifierLink(record),
         " ",
-        createNote(`record ${record.index}`),
+        record.venue === null ? "" : createNote(`record ${record.index}`),
       ),
       createFields({ nullifier: record.nullifier, venue: record.venue, deadline_ms: record.deadline_ms }),
     );
@@ -127,7 +127,7 @@ function createBlock({ certificate, record_count, records }, openCount) {
         createElement("a", { href: `#block/${header.height}` }, `Block ${formatCount(header.height)}`),
       ),
       createNote(
-        `${new Date(header.wall_time_ms).toISOString()}, ${formatCount(record_count)} ${record_count === 1 ? "record" : "records"}`,
+        `${new Date(header.wall_time_ms).toISOString()}, ${formatCount(record_count)} public ${record_count === 1 ? "record" : "records"}`,
       ),
       createBadge("green", `Verified: ${signers.length} of ${SETTLEMENT_NODE_COUNT} signatures`),
     ),
@@ -159,8 +159,9 @@ function renderIntroduction() {
         "Select a record, or look up a nullifier or a height. ",
         "The console verifies the block's certificate, and has six settlement nodes confirm its records.",
       ),
-      createParagraph("A public record has ", "a nullifier, a venue, a deadline and an outcome."),
-      createParagraph("It never has ", "a party, an asset, a price, a quantity or an amount of cash."),
+      createParagraph("A claim shows ", "its nullifier, venue, deadline and outcome."),
+      createParagraph("A proven trade or a payment shows ", "its outcome to whoever knows its nullifier."),
+      createParagraph("A record never has ", "a party, an asset, a price, a quantity or an amount of cash."),
     ),
   );
 }

@@ -139,16 +139,16 @@ impl LedgerView {
     }
 
     fn apply_record(&mut self, record: &PublicRecord, sample: &mut Sample) {
+        if record.kind == EventKind::TradeSettled {
+            sample.trades += 1;
+            sample.settlements += 1;
+        }
         let Some((nullifier, venue)) = record.nullifier.zip(record.venue) else { return };
         let mut set_stage = |stage, challenge_deadline_ms| {
             self.claims.entry(nullifier).or_insert(OpenClaim { venue, challenge_deadline_ms, stage }).stage =
                 stage;
         };
         match (record.kind, record.deadline_ms) {
-            (EventKind::TradeSettled, _) => {
-                sample.trades += 1;
-                sample.settlements += 1;
-            }
             (EventKind::ClaimAccepted, challenge_deadline_ms) => {
                 sample.trades += 1;
                 set_stage(ClaimStage::Pending, challenge_deadline_ms);
@@ -279,6 +279,14 @@ pub(crate) mod tests {
             |sample: &Sample| (sample.second, sample.challenges, sample.settlements, sample.latency_ms);
         let values: Vec<_> = samples.iter().map(list_values).collect();
         assert_eq!(values, [(6, 2, 0, None), (7, 0, 1, Some(80)), (8, 0, 0, None)]);
+    }
+
+    #[test]
+    fn count_proven_trades_that_have_no_nullifier_or_venue() {
+        let mut view = LedgerView::default();
+        view.apply_block(&create_block(1, (0..3).map(PublicRecord::for_proven_trade)), None);
+
+        assert_eq!((view.samples[&1].trades, view.samples[&1].settlements), (3, 3));
     }
 
     #[test]

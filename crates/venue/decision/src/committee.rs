@@ -8,6 +8,7 @@ use vireo_market::{Market, Order, check_order, messages::get_coordinator_index};
 use vireo_protocol::{
     Configuration, DecisionCertificate, Revision, Venue, VenueCommittee, VenueId,
     limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE},
+    rpc::{ReadCapability, ReadScope},
 };
 
 /// An index into a venue's `decision_nodes`.
@@ -74,6 +75,12 @@ impl Committee {
             own_key,
             signing_key,
         })
+    }
+
+    /// Lets the transport key `reader` list this venue's trades at the ledger.
+    pub fn sign_trades_capability(&self, reader: &PublicKey) -> ReadCapability {
+        let network_id = self.configuration.get_network_id();
+        ReadCapability::with_scope(network_id, &self.signing_key, reader, ReadScope::VenueTrades)
     }
 
     /// Returns `false` once another node has replaced this one, which then only defends its claims.

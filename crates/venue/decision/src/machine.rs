@@ -145,7 +145,7 @@ impl DecisionCore {
                     self.handle_peer_message(now_ms, sender, message, envelope.payload.len(), effects);
                 }
             }
-            Channel::DropCopyRequest => self.drop_copy.handle_request(envelope, effects),
+            Channel::DropCopyRequest => self.drop_copy.handle_request(&self.committee, envelope, effects),
             Channel::LedgerResponse => self.handle_ledger_message(now_ms, envelope, effects),
             _ => {}
         }

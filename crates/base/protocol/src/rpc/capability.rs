@@ -7,10 +7,19 @@ use crate::NetworkId;
 
 pub const MAX_CAPABILITIES_PER_REQUEST: usize = 256;
 
+/// Which of its grantor's rights a capability gives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReadScope {
+    All,
+    /// Only [`super::Selection::Trades`].
+    VenueTrades,
+}
+
 /// Gives the read rights of `grantor` to one transport key. It is useless to whoever lacks that key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadCapability {
     pub grantor: PublicKey,
+    pub scope: ReadScope,
     /// Present if `signature` is that of a delegate, and not of `grantor`.
     pub delegation: Option<ReadDelegation>,
     pub signature: Signature,
@@ -28,8 +37,17 @@ fn compute_delegation_digest(grantor: &PublicKey, delegate: &PublicKey) -> Diges
     hash("vireo/read-delegation", &(grantor, delegate))
 }
 
-fn compute_capability_digest(network_id: &NetworkId, grantor: &PublicKey, reader: &PublicKey) -> Digest {
-    hash("vireo/read-capability", &(network_id, grantor, reader))
+fn compute_capability_digest(
+    network_id: &NetworkId,
+    grantor: &PublicKey,
+    reader: &PublicKey,
+    scope: ReadScope,
+) -> Digest {
+    let domain = match scope {
+        ReadScope::All => "vireo/read-capability",
+        ReadScope::VenueTrades => "vireo/venue-trades-capability",
+    };
+    hash(domain, &(network_id, grantor, reader))
 }
 
 impl ReadDelegation {
@@ -41,9 +59,18 @@ impl ReadDelegation {
 
 impl ReadCapability {
     pub fn new(network_id: &NetworkId, grantor_key: &SigningKey, reader: &PublicKey) -> Self {
+        Self::with_scope(network_id, grantor_key, reader, ReadScope::All)
+    }
+
+    pub fn with_scope(
+        network_id: &NetworkId,
+        grantor_key: &SigningKey,
+        reader: &PublicKey,
+        scope: ReadScope,
+    ) -> Self {
         let grantor = grantor_key.get_public_key();
-        let signature = grantor_key.sign(&compute_capability_digest(network_id, &grantor, reader));
-        Self { grantor, delegation: None, signature }
+        let signature = grantor_key.sign(&compute_capability_digest(network_id, &grantor, reader, scope));
+        Self { grantor, scope, delegation: None, signature }
     }
 
     /// Adds the signatures that make this capability valid for `reader` to `batch`.
@@ -52,7 +79,11 @@ impl ReadCapability {
             batch.add(&self.grantor, &compute_delegation_digest(&self.grantor, delegate), signature);
         }
         let signer = self.delegation.map_or(self.grantor, |delegation| delegation.delegate);
-        batch.add(&signer, &compute_capability_digest(network_id, &self.grantor, reader), &self.signature);
+        batch.add(
+            &signer,
+            &compute_capability_digest(network_id, &self.grantor, reader, self.scope),
+            &self.signature,
+        );
     }
 }
 
@@ -69,8 +100,14 @@ impl ReadCredential {
             Self::Grantor(signing_key) => ReadCapability::new(network_id, signing_key, reader),
             Self::Delegate { grantor, delegation, signing_key } => ReadCapability {
                 grantor: *grantor,
+                scope: ReadScope::All,
                 delegation: Some(*delegation),
-                signature: signing_key.sign(&compute_capability_digest(network_id, grantor, reader)),
+                signature: signing_key.sign(&compute_capability_digest(
+                    network_id,
+                    grantor,
+                    reader,
+                    ReadScope::All,
+                )),
             },
         }
     }

@@ -1,4 +1,4 @@
-//! The public feed: what everybody may read of each record. It names no account and no asset.
+//! The public feed: claims, and the number of proven trades. It names no account and no asset.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, hash};
@@ -27,17 +27,26 @@ pub enum EventKind {
     WindowsStarted,
 }
 
-/// The public part of a record.
+impl EventKind {
+    pub fn is_claim(self) -> bool {
+        use EventKind::{ClaimAccepted, ClaimChallenged, ClaimDefended, ClaimRejected, ClaimSettled};
+        matches!(self, ClaimAccepted | ClaimChallenged | ClaimDefended | ClaimSettled | ClaimRejected)
+    }
+}
+
+/// What anyone who knows a record's nullifier may read of it.
 ///
 /// It omits the challenger, since a gateway challenges only its own members' claims. It also omits the trade's
 /// digest, with which a reader could test guesses of the parties against a header's `record_root`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct PublicRecord {
-    /// The record's index in its block.
+    /// The index in the block's public list, or 0 for a record whose nullifier that list omits. Under
+    /// [`Selection::Trades`], the index among all records of the block.
     pub index: u32,
     pub kind: EventKind,
     /// That of the trade, payment or bond operation.
     pub nullifier: Option<Nullifier>,
+    /// Only for a claim. The venue of a proven trade would help a dealer tell whether a request has traded.
     pub venue: Option<VenueId>,
     /// The earliest challenge deadline of an accepted claim, or the earliest response deadline of a challenged one.
     pub deadline_ms: Option<u64>,
@@ -52,10 +61,22 @@ pub fn compute_trade_tag(trade_digest: &Digest) -> Digest {
 }
 
 impl PublicRecord {
+    /// Returns the entry that counts one proven trade in a block's public list.
+    pub fn for_proven_trade(index: u32) -> Self {
+        let kind = EventKind::TradeSettled;
+        Self { index, kind, nullifier: None, venue: None, deadline_ms: None, trade_tag: None }
+    }
+
     pub fn new(index: u32, event: &Event) -> Self {
         let trade = event.find_trade();
-        let (nullifier, venue) = trade.map(|trade| (trade.nullifier, trade.venue)).unzip();
-        let from_kind = |kind| Self { index, kind, nullifier, venue, deadline_ms: None, trade_tag: None };
+        let from_kind = |kind: EventKind| Self {
+            index,
+            kind,
+            nullifier: trade.map(|trade| trade.nullifier),
+            venue: trade.filter(|_| kind.is_claim()).map(|trade| trade.venue),
+            deadline_ms: None,
+            trade_tag: None,
+        };
         let with_deadline = |kind, deadline_ms| Self { deadline_ms: Some(deadline_ms), ..from_kind(kind) };
         let with_nullifier = |kind, nullifier| Self { nullifier: Some(nullifier), ..from_kind(kind) };
         match *event {
@@ -70,9 +91,7 @@ impl PublicRecord {
             Event::ClaimSettled { .. } => from_kind(EventKind::ClaimSettled),
             Event::ClaimRejected { .. } => from_kind(EventKind::ClaimRejected),
             Event::InstructionRefused { .. } => from_kind(EventKind::InstructionRefused),
-            Event::BatchExecuted { venue, .. } => {
-                Self { venue: Some(venue), ..from_kind(EventKind::BatchExecuted) }
-            }
+            Event::BatchExecuted { .. } => from_kind(EventKind::BatchExecuted),
             Event::PaymentApplied(ref effects) => {
                 with_nullifier(EventKind::PaymentApplied, effects.nullifier)
             }
@@ -88,13 +107,13 @@ impl PublicRecord {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Selection {
-    /// Every block, with all its records.
+    /// Every block with its public list: the records of claims, then one entry for each proven trade.
     Blocks { first_height: u64 },
     /// The records of [`crate::Stream::Disputes`], from the block that holds `first_sequence` on.
     Disputes { venue: VenueId, first_sequence: u64 },
     /// The records of one trade, payment or bond operation.
     Nullifier { nullifier: Nullifier, first_height: u64 },
-    /// The records of one venue's trades.
+    /// The records of one venue's trades. Only for that venue's nodes and their drop copy's readers.
     Trades { venue: VenueId, first_height: u64 },
 }
 
@@ -119,7 +138,7 @@ impl PublicQuery {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PublicBlock {
     pub certificate: CertifiedHeader,
-    /// The number of all the block's records, selected or not.
+    /// The length of the block's public list, selected or not.
     pub record_count: u32,
     pub records: Vec<PublicRecord>,
 }

@@ -2,7 +2,7 @@
 
 use tempfile::{TempDir, tempdir};
 use vireo_protocol::{
-    StateKey, StateValue, Stream,
+    Event, StateKey, StateValue, Stream,
     rpc::{Assertion, Cursor, EventKind, PublicQuery, PublicRecord, Query, ReadResult, Selection},
 };
 use vireo_store::{Store, StoreReader};
@@ -22,12 +22,19 @@ fn create_store() -> (Model, Store, StoreReader, TempDir) {
     (model, store, reader, directory)
 }
 
-/// Returns the height and the public part of each record whose streams `is_selected` accepts.
+/// Returns the height and the public part of each record of a claim whose streams `is_selected` accepts.
 fn list_records(model: &Model, is_selected: impl Fn(&[Stream]) -> bool) -> Vec<(u64, PublicRecord)> {
-    let records = (1..=BLOCK_COUNT)
-        .flat_map(|height| (0..).zip(&model.get_block(height).records).map(move |record| (height, record)));
-    let selected = records.filter(|(_, (_, record))| is_selected(&record.event.list_streams()));
-    selected.map(|(height, (index, record))| (height, PublicRecord::new(index, &record.event))).collect()
+    let events = (1..=BLOCK_COUNT).flat_map(|height| {
+        let claim_events =
+            list_events(model, height).filter(|event| PublicRecord::new(0, event).kind.is_claim());
+        (0..).zip(claim_events).map(move |(index, event)| (height, index, event))
+    });
+    let selected = events.filter(|(_, _, event)| is_selected(&event.list_streams()));
+    selected.map(|(height, index, event)| (height, PublicRecord::new(index, event))).collect()
+}
+
+fn list_events(model: &Model, height: u64) -> impl Iterator<Item = &Event> {
+    model.get_block(height).records.iter().map(|record| &record.event)
 }
 
 fn read_records(reader: &StoreReader, selection: Selection) -> Vec<(u64, PublicRecord)> {
@@ -40,13 +47,58 @@ fn read_records(reader: &StoreReader, selection: Selection) -> Vec<(u64, PublicR
 }
 
 #[test]
-fn list_every_record_and_a_venues_disputes_since_genesis() {
+fn list_every_claim_and_a_venues_disputes_since_genesis() {
     let (model, _store, reader, _directory) = create_store();
     let disputes = list_records(&model, |streams| streams.contains(&Stream::Disputes(0)));
 
     assert!(!disputes.is_empty());
     assert_eq!(read_records(&reader, Selection::Disputes { venue: 0, first_sequence: 0 }), disputes);
-    assert_eq!(read_records(&reader, Selection::Blocks { first_height: 1 }), list_records(&model, |_| true));
+    let mut feed = read_records(&reader, Selection::Blocks { first_height: 1 });
+    feed.retain(|(_, record)| record.kind != EventKind::TradeSettled);
+    assert_eq!(feed, list_records(&model, |_| true));
+    assert!(feed.iter().all(|(_, record)| record.nullifier.is_some() && record.venue.is_some()));
+}
+
+#[test]
+fn list_only_the_count_of_proven_trades_after_the_claims() {
+    let (model, _store, reader, _directory) = create_store();
+    let (claims, mut total_trade_count) = (list_records(&model, |_| true), 0);
+    for height in 1..=BLOCK_COUNT {
+        let result = reader.answer_query(&Query::Public(PublicQuery::for_block(height)));
+        let Ok(Some(ReadResult::Public(Some(page)))) = result else {
+            panic!("expected a page, got {result:?}")
+        };
+        let claim_count = claims.iter().filter(|claim| claim.0 == height).count();
+        let trade_count =
+            list_events(&model, height).filter(|event| matches!(event, Event::TradeSettled(_))).count();
+        let indexes = claim_count as u32..(claim_count + trade_count) as u32;
+
+        assert_eq!(page.blocks[0].record_count, indexes.end);
+        assert_eq!(
+            page.blocks[0].records[claim_count..],
+            Vec::from_iter(indexes.map(PublicRecord::for_proven_trade))
+        );
+        total_trade_count += trade_count;
+    }
+    assert!(total_trade_count > 0);
+}
+
+#[test]
+fn find_a_proven_trade_or_a_payment_by_its_nullifier_without_its_venue_or_index() {
+    let (model, _store, reader, _directory) = create_store();
+    for kind in [EventKind::TradeSettled, EventKind::PaymentApplied] {
+        let events = (1..=BLOCK_COUNT).flat_map(|height| list_events(&model, height));
+        let nullifiers = events
+            .map(|event| PublicRecord::new(0, event))
+            .filter(|record| record.kind == kind)
+            .filter_map(|record| record.nullifier);
+        let selection = Selection::Nullifier { nullifier: nullifiers.last().unwrap(), first_height: 1 };
+
+        let (_, record) =
+            read_records(&reader, selection).into_iter().find(|(_, record)| record.kind == kind).unwrap();
+
+        assert_eq!((record.venue, record.index, record.trade_tag), (None, 0, None));
+    }
 }
 
 #[test]

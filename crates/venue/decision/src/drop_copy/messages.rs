@@ -5,7 +5,7 @@ use vireo_crypto::{Digest, Opening, PublicKey};
 use vireo_market::{Match, Order};
 use vireo_protocol::{
     LineAssets,
-    rpc::compute_trade_tag,
+    rpc::{ReadCapability, compute_trade_tag},
     wire::{Channel, Message},
 };
 use vireo_prover::LineAmounts;
@@ -53,7 +53,16 @@ pub struct TermsRequest {
     pub trade_tags: Vec<Digest>,
 }
 
-impl Message for TermsRequest {
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum DropCopyRequest {
+    Terms(TermsRequest),
+    /// Asks for the right to list the venue's trades at the ledger, under the transport key `reader`.
+    Capability {
+        reader: PublicKey,
+    },
+}
+
+impl Message for DropCopyRequest {
     const CHANNEL: Channel = Channel::DropCopyRequest;
 }
 
@@ -66,6 +75,7 @@ pub enum TermsResponse {
         trades: Vec<TradeTerms>,
     },
     Unauthorized,
+    Capability(ReadCapability),
 }
 
 impl Message for TermsResponse {

@@ -16,6 +16,7 @@ use self::archive::Archive;
 pub use self::messages::*;
 use crate::{
     DecisionCore,
+    committee::Committee,
     log_entry::LogEntry,
     machine::{Completion, CompletionKind, Effects},
 };
@@ -78,13 +79,19 @@ impl DropCopy {
         self.pending_trades.extend(trades.into_iter().map(|trade| (period, trade)));
     }
 
-    pub fn handle_request(&mut self, envelope: &Envelope, effects: &mut Effects) {
+    pub fn handle_request(&mut self, committee: &Committee, envelope: &Envelope, effects: &mut Effects) {
         if !self.reader_keys.contains(&envelope.peer) {
-            effects.outbox.send(envelope.peer, &TermsResponse::Unauthorized);
-        } else if let Ok(request) = envelope.decode::<TermsRequest>()
-            && request.trade_tags.len() <= MAX_TRADES_PER_REQUEST
-        {
-            self.requests.insert(envelope.peer, request);
+            return effects.outbox.send(envelope.peer, &TermsResponse::Unauthorized);
+        }
+        match envelope.decode() {
+            Ok(DropCopyRequest::Terms(request)) if request.trade_tags.len() <= MAX_TRADES_PER_REQUEST => {
+                self.requests.insert(envelope.peer, request);
+            }
+            Ok(DropCopyRequest::Capability { reader }) => {
+                let capability = committee.sign_trades_capability(&reader);
+                effects.outbox.send(envelope.peer, &TermsResponse::Capability(capability));
+            }
+            _ => {}
         }
     }
 
