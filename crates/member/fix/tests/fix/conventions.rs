@@ -6,6 +6,7 @@ use vireo_prover::testing::BOND_ID;
 
 use crate::{
     fixture::*,
+    gateway::REQUESTED_PRICE,
     quotes::{REQUEST_ID, emit_request},
 };
 
@@ -39,6 +40,23 @@ fn take_the_offer_from_a_client_that_sells_the_terms_currency() {
     assert!(
         matches!(&fixture.gateway.answers[..], [Call::Quote { prices, .. }] if *prices == [800_000_000_000])
     );
+}
+
+#[test]
+fn quote_a_terms_amount_with_its_currency_and_the_bid_or_offer_of_the_base_currency() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    for (fields, price_tag, absent_fields) in [
+        ("54=1|15=USD", 132, "133="),
+        ("54=2|15=USD", 133, "132="),
+        ("54=1", 133, "132=|15="),
+        ("54=2", 132, "133=|15="),
+    ] {
+        let terms = format!("55=EUR/USD|{fields}|38=1000.00");
+        fixture.send_message(&mut client, &format!("35=R|131=A|146=1|{terms}"));
+        let expected_quote = format!("35=S|131=A|{terms}|{price_tag}={REQUESTED_PRICE}|{absent_fields}");
+        fixture.expect_messages(&client, &[&expected_quote]);
+    }
 }
 
 #[test]

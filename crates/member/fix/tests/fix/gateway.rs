@@ -13,6 +13,8 @@ use crate::fixture::{CLIENT, DEALER, parse_member};
 
 /// Small, so that catching up takes several pages.
 const PAGE_SIZE: usize = 3;
+/// The dealer's answer to every price request.
+pub const REQUESTED_PRICE: &str = "1.0837";
 
 pub struct ModelGateway {
     network_id: NetworkId,
@@ -97,6 +99,12 @@ impl ModelGateway {
                     next_sequence,
                     event_count,
                 }))
+            }
+            Call::RequestPrices { order, .. } => {
+                let instrument = self.market.get_instrument(&order.lines[0].instrument).unwrap();
+                let prices = vec![instrument.parse_price(REQUESTED_PRICE).unwrap()];
+                let answer = PriceAnswer::Quoted { quote_id: Digest::default(), prices, valid_for_ms: 1_000 };
+                Ok(Reply::Prices(PriceReport { order, answers: vec![(parse_member(DEALER), answer)] }))
             }
             Call::PollEvents(poll) => Ok(Reply::Events(self.poll_events(&poll)?)),
             Call::Quote { .. } | Call::Decline { .. } => {
