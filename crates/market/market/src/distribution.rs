@@ -1,16 +1,17 @@
 //! Coupons and redemptions: what a bond's terms owe its holders, and when those holders are recorded.
 //!
 //! A coupon's record time is that of the date roll from which trades no longer include it. The operators and the bond's
-//! terms thus fix that time, and an issuer cannot ask for holdings at any other. An order that includes the coupon signs
+//! terms thus fix that time, and an issuer cannot ask for holdings at any other. Every order in a bond signs
 //! a [`DateBound`], so it executes up to that time or not at all.
 
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_protocol::{ChangeAction, Configuration, DateBound};
+use vireo_protocol::{ChangeAction, Configuration, DateBound, Header};
 
 use crate::{
-    BondInstrument, Date, Instrument, InstrumentId, InstrumentKind, MAX_ROLL_DAYS, Market, schedule::Schedule,
+    BondInstrument, Date, Instrument, InstrumentId, InstrumentKind, Market, ROLL_OVERLAP_MS,
+    schedule::Schedule,
 };
 
 /// The encoding is in remittances on the ledger.
@@ -71,14 +72,14 @@ impl BondInstrument {
     }
 }
 
-/// Returns the ledger time from which gateways record holders, which is that of the adoption of rules 2.
-fn find_first_record_time_ms(configuration: &Configuration) -> u64 {
+/// Returns the ledger time from which gateways record holders, which is `overlap_ms` after the adoption of rules 2.
+fn find_first_record_time_ms(configuration: &Configuration, overlap_ms: u64) -> u64 {
     if configuration.get_genesis_spec().get_rules().allows_remittances() {
         return 0;
     }
     let mut changes = configuration.list_changes().iter();
     let adoption = changes.find(|change| matches!(change.get_change().action, ChangeAction::AdoptRules(_)));
-    adoption.map_or(u64::MAX, |change| change.get_header().ledger_time_ms)
+    adoption.map_or(u64::MAX, |change| change.get_header().ledger_time_ms + overlap_ms)
 }
 
 impl Market {
@@ -87,17 +88,36 @@ impl Market {
         self.history.rolls.last().is_some_and(|roll| ledger_time_ms <= roll.ledger_time_ms)
     }
 
-    /// Returns whether one roll could detach a coupon that a trade in `instruments` for `settlement_date` includes.
+    /// Returns the time after the adoption of rules 2 by which every trade in a bond without a date bound has expired.
+    fn get_adoption_overlap_ms(&self) -> u64 {
+        self.quote_timeout_ms + ROLL_OVERLAP_MS
+    }
+
+    fn includes_bond<'a>(&self, mut instruments: impl Iterator<Item = &'a InstrumentId>) -> bool {
+        instruments.any(|id| self.get_instrument(id).and_then(Instrument::get_bond_terms).is_some())
+    }
+
+    /// Returns whether an order in `instruments` must sign a date bound. The next coupon's date is irrelevant, since a
+    /// correction or several rolls can detach any coupon within the order's lifetime.
     pub fn requires_date_bound<'a>(
         &self,
         configuration: &Configuration,
         instruments: impl Iterator<Item = &'a InstrumentId>,
-        settlement_date: Date,
     ) -> bool {
-        let latest_date = Date(self.settlement_date.0.saturating_add(jiff::Span::new().days(MAX_ROLL_DAYS)));
-        configuration.get_rules().allows_date_bounds()
-            && (instruments.filter_map(|id| self.get_instrument(id)?.get_bond_terms()))
-                .any(|bond| bond.list_detached_coupons(settlement_date, latest_date).next().is_some())
+        configuration.get_rules().allows_date_bounds() && self.includes_bond(instruments)
+    }
+
+    /// Returns whether a trade under rules 1 could execute after a record time if the block after `header` adopts rules 2.
+    pub fn may_outlast_adoption<'a>(
+        &self,
+        configuration: &Configuration,
+        header: Option<&Header>,
+        instruments: impl Iterator<Item = &'a InstrumentId>,
+        expiry_ms: u64,
+    ) -> bool {
+        !configuration.get_rules().allows_date_bounds()
+            && header.is_none_or(|header| expiry_ms > header.ledger_time_ms + self.get_adoption_overlap_ms())
+            && self.includes_bond(instruments)
     }
 
     /// Returns the widest bound within which this market's date is the current one, or `None` if it lacks an update.
@@ -133,8 +153,8 @@ impl Market {
         bond: &BondInstrument,
         times_ms: impl std::ops::RangeBounds<u64>,
     ) -> Vec<(u64, Date)> {
-        let (rolls, first_time_ms, mut coupons) =
-            (&self.history.rolls, find_first_record_time_ms(configuration), Vec::new());
+        let first_time_ms = find_first_record_time_ms(configuration, self.get_adoption_overlap_ms());
+        let (rolls, mut coupons) = (&self.history.rolls, Vec::new());
         for (index, roll) in rolls.iter().enumerate() {
             let record_time_ms = roll.ledger_time_ms;
             if record_time_ms >= first_time_ms && times_ms.contains(&record_time_ms) {

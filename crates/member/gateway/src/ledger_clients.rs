@@ -73,6 +73,7 @@ impl LedgerClients {
         let account = account_key.get_public_key();
         let cursor = Cursor { stream: Stream::Account(account), sequence };
         if account == self.bond_account {
+            self.bond_complete = None;
             return self.bond.subscribe(cursor);
         }
         self.add_capability(account_key);

@@ -35,6 +35,8 @@ pub(crate) struct Distributions {
     announcements: BTreeMap<PublicKey, BTreeSet<Distribution>>,
     /// The encoded size of the events in all accounts' wallet histories.
     history_byte_count: usize,
+    /// Replaces [`MAX_HISTORY_BYTES`].
+    pub max_history_byte_count: Option<usize>,
     next_poll_ms: u64,
     attestations: Attestations,
     redemptions: Redemptions,
@@ -77,19 +79,28 @@ impl Context {
         self.market.find_date_bound(&self.configuration).filter(|bound| !bound.is_exceeded(header))
     }
 
-    /// Returns whether `request` includes a coupon and, as far as this gateway knows, could trade after its record time.
+    /// Returns whether `request` could trade a bond after a record time, as far as this gateway knows.
     pub fn may_cross_record_time(&self, request: &Request) -> bool {
         let (Self { market, configuration, .. }, date) = (self, request.terms.settlement_date);
         let instruments = request.terms.lines.iter().map(|line| &line.instrument);
+        let expiry_ms = request.authorization.body.expiry_ms;
+        if market.may_outlast_adoption(
+            configuration,
+            self.ledger.get_header(),
+            instruments.clone(),
+            expiry_ms,
+        ) {
+            return true;
+        }
         !(request.authorization.body.date_bound)
             .is_some_and(|bound| market.is_date_bound_safe(configuration, bound, date))
-            && market.requires_date_bound(configuration, instruments, date)
+            && market.requires_date_bound(configuration, instruments)
     }
 }
 
 impl Distributions {
     pub fn is_history_full(&self) -> bool {
-        self.history_byte_count >= MAX_HISTORY_BYTES
+        self.history_byte_count >= self.max_history_byte_count.unwrap_or(MAX_HISTORY_BYTES)
     }
 
     /// Must precede the application of `receipt` to the account's wallet.

@@ -1,6 +1,6 @@
 //! The states of an account's wallet while the gateway lacks a market update.
 //!
-//! That update may schedule a roll at any later time. Receipts cannot wait for it, since false claims must be challenged.
+//! That update may schedule a roll at any later time. Receipts do not wait for it, so that payments and FX trades continue.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use vireo_protocol::{Event, Receipt};
 use vireo_prover::AccountKeys;
 use vireo_wallet::{Wallet, open_events};
 
-/// The limit on the encoded events of all accounts: a quarter of a checkpoint's limit. Above it, receipts wait.
+/// The limit on the encoded events of all accounts: a quarter of a checkpoint's limit. Above it, only the watcher gets receipts.
 pub(super) const MAX_HISTORY_BYTES: usize = 64 << 20;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

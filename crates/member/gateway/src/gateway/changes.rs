@@ -40,16 +40,22 @@ impl GatewayCore {
 
     /// After a start, receipts may name instruments and members of a market update that the gateway lacks, so
     /// they wait for it. A gateway that has caught up once needs no such update: it signed every new trade.
-    ///
-    /// Receipts also wait for a due roll, since a coupon's holdings are those of the wallets at its ledger time.
-    /// No roll passes a missing update, which may never arrive, and false claims must be challenged meanwhile. Receipts
-    /// then apply until the wallets' histories, which restore those holdings, have reached their limit.
-    pub(super) fn is_waiting_for_market(&self) -> bool {
-        if self.context.market.is_behind(&self.context.configuration) {
-            self.context.complete.is_none() || self.distributions.is_history_full()
-        } else {
-            self.context.market.is_roll_due(self.get_latest_header())
-        }
+    /// It applies receipts until the wallets' histories, which restore the holdings at a late roll, reach their limit.
+    pub(super) fn is_waiting_for_update(&self) -> bool {
+        (self.context.complete.is_none() || self.distributions.is_history_full())
+            && self.context.market.is_behind(&self.context.configuration)
+    }
+
+    /// Receipts wait for a due roll, since a coupon's holdings are those of the wallets at its ledger time.
+    /// No roll passes a missing update, which may never arrive.
+    pub(super) fn is_waiting_for_roll(&self) -> bool {
+        self.context.market.is_roll_due(self.get_latest_header())
+            && !self.context.market.is_behind(&self.context.configuration)
+    }
+
+    /// Replaces the default limit on the events that the gateway applies while it lacks a market update.
+    pub fn set_max_history_byte_count(&mut self, max_byte_count: usize) {
+        self.distributions.max_history_byte_count = Some(max_byte_count);
     }
 
     /// Returns whether `market` lists a member at this gateway that it does not host.

@@ -3,6 +3,8 @@
 //! A busy gateway's share of one block takes tens of milliseconds to apply, so it is applied in slices, between
 //! which the core serves its other inputs. See `journal/member-interfaces.md`.
 
+mod read_ahead;
+
 use std::sync::Arc;
 
 use vireo_ledger_client::LedgerUpdate;
@@ -15,7 +17,7 @@ use crate::{
     api::EventKind,
     payments::create_payment_update,
     trades::{PendingTrade, create_trade_status, record_trade, report_pending_trades, update_trade_status},
-    watcher::{Claim, NoticeLookup},
+    watcher::NoticeLookup,
 };
 
 /// A slice takes about as long as a sync, and holds a whole block's updates for all but the busiest gateways.
@@ -35,17 +37,18 @@ impl GatewayCore {
     }
 
     pub(super) fn can_read_ledger(&self) -> bool {
-        self.ledger_updates.len() < if self.is_waiting_for_market() { 1 } else { MAX_QUEUED_UPDATES }
+        self.ledger_updates.len() < if self.is_waiting_for_roll() { 1 } else { MAX_QUEUED_UPDATES }
     }
 
     pub(super) fn can_apply_ledger_updates(&self) -> bool {
         !self.ledger_updates.is_empty()
-            && !self.is_waiting_for_market()
+            && !self.is_waiting_for_roll()
             && !self.context.log.is_encoding_checkpoint()
     }
 
     /// Applies one slice of the queued updates.
     pub(super) fn apply_ledger_updates(&mut self) {
+        self.advance_read_ahead();
         if !self.can_apply_ledger_updates() {
             return;
         }
@@ -132,19 +135,12 @@ impl GatewayCore {
                 receipt,
             );
         }
+        watcher.observe_event(receipt.get_event());
         match *receipt.get_event() {
-            Event::ClaimAccepted { ref effects, challenge_deadline_ms, .. } => {
-                let (trade_digest, venue) = (effects.reference.trade_digest, effects.reference.venue);
-                watcher.watch_claim(
-                    effects.reference.nullifier,
-                    Claim { trade_digest, venue, challenge_deadline_ms },
-                );
-            }
             Event::ClaimChallenged { reference, .. }
             | Event::ClaimDefended { reference, .. }
             | Event::ClaimSettled { reference, .. }
             | Event::ClaimRejected { reference, .. } => {
-                watcher.remove_claim(&reference.nullifier);
                 match *receipt.get_event() {
                     Event::ClaimChallenged { response_deadline_ms, .. } => {
                         watcher.own_claims.schedule_defence(reference.nullifier, response_deadline_ms)
@@ -184,6 +180,7 @@ impl GatewayCore {
                 payments.handle_refusal(context, &nullifier, digest, refusal)
             }
             Event::TradeSettled(_)
+            | Event::ClaimAccepted { .. }
             | Event::BondChanged { .. }
             | Event::BatchExecuted { .. }
             | Event::WindowsStarted { .. }
@@ -198,6 +195,8 @@ impl GatewayCore {
             tracing::info!(height = header.height, "caught up with the ledger");
             report_pending_trades(context);
         }
+        watcher.resume_checks();
+        watcher.clear_restored_claims();
         orders.handle_complete(context, header.ledger_time_ms);
         dealers.handle_complete(context, header.ledger_time_ms);
         payments.handle_complete(context, header.ledger_time_ms);

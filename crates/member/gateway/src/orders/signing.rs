@@ -60,13 +60,12 @@ impl Orders {
             return self.fail_order(context, nullifier, Failure::Expired);
         };
         let instruments = open.stored.order.lines.iter().map(|line| &line.instrument);
-        let is_bound_required = context.market.requires_date_bound(
-            &context.configuration,
-            instruments,
-            context.market.settlement_date,
-        );
+        let (market, configuration) = (&context.market, &context.configuration);
+        let is_bound_required = market.requires_date_bound(configuration, instruments.clone());
         let date_bound = is_bound_required.then(|| context.find_date_bound()).flatten();
-        if is_bound_required && date_bound.is_none() {
+        if (is_bound_required && date_bound.is_none())
+            || market.may_outlast_adoption(configuration, context.ledger.get_header(), instruments, expiry_ms)
+        {
             return self.retry_order(context, nullifier, DATE_POLL_INTERVAL_MS);
         }
         let (client, path_count) = (open.stored.client, open.stored.order.path_count);

@@ -19,7 +19,7 @@ use vireo_crypto::Digest;
 use vireo_ledger_client::SubmissionOutcome;
 use vireo_market::messages::{SealedNotice, ToVenue};
 use vireo_protocol::{
-    ChallengeBatch, DecisionCertificate, INCLUSION_MARGIN_MS, Nullifier, Signed, Submission, VenueId,
+    ChallengeBatch, DecisionCertificate, Event, INCLUSION_MARGIN_MS, Nullifier, Signed, Submission, VenueId,
     check_count,
     limits::{DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH},
 };
@@ -104,6 +104,10 @@ pub(crate) struct Watcher {
     /// `None` while a check is in progress, or while there is no claim.
     next_check_ms: Option<u64>,
     is_verifying: bool,
+    /// False while streams are replayed, when a later event may have ended any of `claims`.
+    is_caught_up: bool,
+    /// Whether the streams have passed records that only the watcher has seen.
+    pub is_reading_ahead: bool,
     /// The callers of manual challenges, by the digest of their submission.
     callers: BTreeMap<Digest, Caller>,
 }
@@ -143,6 +147,36 @@ impl Watcher {
     pub fn restore_backed_claims(&mut self, claims: Vec<Nullifier>) {
         claims.iter().for_each(|nullifier| self.remove_claim(nullifier));
         self.backed_claims.extend(claims);
+    }
+
+    /// Requires that the wallets have applied the events of all restored claims.
+    pub fn clear_restored_claims(&mut self) {
+        self.backed_claims = HashSet::new();
+    }
+
+    pub fn resume_checks(&mut self) {
+        self.is_caught_up = true;
+    }
+
+    pub fn suspend_checks(&mut self) {
+        (self.is_caught_up, self.next_check_ms) = (false, None);
+    }
+
+    pub fn observe_event(&mut self, event: &Event) {
+        match *event {
+            Event::ClaimAccepted { ref effects, challenge_deadline_ms, .. } => {
+                let (trade_digest, venue) = (effects.reference.trade_digest, effects.reference.venue);
+                self.watch_claim(
+                    effects.reference.nullifier,
+                    Claim { trade_digest, venue, challenge_deadline_ms },
+                );
+            }
+            Event::ClaimChallenged { reference, .. }
+            | Event::ClaimDefended { reference, .. }
+            | Event::ClaimSettled { reference, .. }
+            | Event::ClaimRejected { reference, .. } => self.remove_claim(&reference.nullifier),
+            _ => {}
+        }
     }
 
     pub fn watch_claim(&mut self, nullifier: Nullifier, claim: Claim) {
@@ -193,10 +227,9 @@ impl Watcher {
 
     /// Starts a check if one is due: the notices of the watched claims go to a worker thread.
     pub fn advance(&mut self, context: &mut Context) {
-        if context.complete.is_none() || self.is_verifying {
+        if !self.is_caught_up || self.is_verifying {
             return;
         }
-        self.backed_claims = HashSet::new();
         let window_ms = context.configuration.parameters.challenge_window_ms;
         let check_ms = context.now_ms + (window_ms / MIN_CHECKS_PER_WINDOW).clamp(1, MAX_CHECK_INTERVAL_MS);
         self.next_check_ms = (!self.claims.is_empty()).then(|| self.next_check_ms.unwrap_or(check_ms));

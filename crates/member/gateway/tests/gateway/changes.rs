@@ -13,7 +13,7 @@ use vireo_protocol::{
     rpc::SubmitStatus,
     wire::{Channel, Envelope},
 };
-use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
+use vireo_prover::testing::{BOND_ID, FX_ID, derive_test_key, derive_test_keys};
 
 use crate::fixture::*;
 
@@ -24,7 +24,7 @@ fn parse_date(text: &str) -> Date {
 }
 
 /// Returns once the ledger has executed the change.
-fn commit_change(fixture: &mut Fixture, action: ChangeAction, new_keys: &[PublicKey]) {
+pub fn commit_change(fixture: &mut Fixture, action: ChangeAction, new_keys: &[PublicKey]) {
     let create_address = |&key| NodeAddress { key, address: "node:1".to_owned(), consensus_address: None };
     let signed = fixture.network.sign_change(action, new_keys.iter().map(create_address).collect());
     let number = signed.change.number;
@@ -104,10 +104,18 @@ fn create_busy_fixture(seed: u64) -> Fixture {
     fixture
 }
 
-/// Rolls past the bond's coupon, so that a gateway trades it while it lacks an update.
-fn roll_past_coupon(fixture: &mut Fixture) {
-    let roll = create_roll(fixture, "2027-02-16");
-    change_market(fixture, roll);
+/// Returns a network in which the client can buy euros, which a gateway trades while it lacks an update.
+fn create_fx_fixture(seed: u64) -> Fixture {
+    let mut fixture = Fixture::new_funded(seed);
+    DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, "EUR", &[10 * MILLION]));
+    fixture.prices = [(DEALERS[0], "1.0838"), (DEALERS[1], "1.0837")].into();
+    fixture
+}
+
+fn create_fx_order(order_id: &str) -> NewOrder {
+    let mut order = create_order(order_id, MILLION, Mode::Proven);
+    (order.lines[0].instrument, order.lines[0].limit_price) = (FX_ID.parse().unwrap(), None);
+    order
 }
 
 /// Drops the market messages to `keys`.
@@ -243,38 +251,36 @@ fn recognize_a_repeated_order_to_all_dealers_after_the_dealers_have_changed() {
 
 #[test]
 fn enforce_a_suspension_at_the_venue_if_the_gateways_ignore_it() {
-    let mut fixture = Fixture::new_funded(4);
-    roll_past_coupon(&mut fixture);
+    let mut fixture = create_fx_fixture(4);
     withhold_updates(&mut fixture, [CLIENT, DEALERS[1]].map(get_gateway).into());
     change_market(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
-    settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[0]);
+    settle_order(&mut fixture, &create_fx_order("a"), DEALERS[0]);
 
     change_market(&mut fixture, MarketChange::SuspendMember(parse_member(CLIENT)));
-    fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
+    fixture.submit_order(&create_fx_order("b")).unwrap();
     fixture.run_for(20_000);
     assert_eq!(fixture.count_trades(), 1);
 }
 
 #[test]
 fn accept_only_the_committed_update_and_serve_it_only_to_holders_of_the_market() {
-    let mut fixture = Fixture::new_funded(5);
-    roll_past_coupon(&mut fixture);
+    let mut fixture = create_fx_fixture(5);
     let message = commit_update(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
     let MarketMessage::Updates { first_index, mut updates } = message.clone() else { unreachable!() };
     updates[0].changes = vec![MarketChange::SuspendMember(parse_member(DEALERS[0]))];
     let forged = MarketMessage::Updates { first_index, updates };
     assert_eq!(
         ask_node(&mut fixture, "operator-0", &forged),
-        [MarketMessage::Stored { sequence: 1, published_unix_ms: 0 }]
+        [MarketMessage::Stored { sequence: 0, published_unix_ms: 0 }]
     );
     // Trading goes on while no node has the plaintext.
-    settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[1]);
+    settle_order(&mut fixture, &create_fx_order("a"), DEALERS[1]);
 
     assert_eq!(
         ask_node(&mut fixture, "operator-0", &message),
-        [MarketMessage::Stored { sequence: 2, published_unix_ms: 0 }]
+        [MarketMessage::Stored { sequence: 1, published_unix_ms: 0 }]
     );
-    let fetch = MarketMessage::Fetch { first_index: 1, published_unix_ms: 0 };
+    let fetch = MarketMessage::Fetch { first_index: 0, published_unix_ms: 0 };
     assert_eq!(ask_node(&mut fixture, "gateway-client-1", &fetch), [message]);
     assert_eq!(ask_node(&mut fixture, "challenger", &fetch), []);
 }

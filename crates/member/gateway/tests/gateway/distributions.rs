@@ -7,11 +7,13 @@ use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest};
 use vireo_market::{
     BondInstrument, Distribution, Instrument, InstrumentKind, MarketChange, ROLL_OVERLAP_MS, RollSchedule,
 };
-use vireo_protocol::{DateBound, Event, Mode, Refusal, Submission, wire::Envelope};
-use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
+use vireo_protocol::{
+    ChangeAction, DateBound, Event, GenesisSpec, Mode, Refusal, Rules, Submission, wire::Envelope,
+};
+use vireo_prover::testing::{BOND_ID, create_genesis_spec, derive_test_key, derive_test_keys};
 
 use crate::{
-    changes::{ask_node, change_market, commit_update, create_roll, schedule_roll},
+    changes::{ask_node, change_market, commit_change, commit_update, create_roll, schedule_roll},
     fixture::*,
     modified_gateway::FAULTY_CLIENT,
     watcher::{create_false_claim, wait_for_rejection},
@@ -31,8 +33,12 @@ fn create_fixture(seed: u64) -> Fixture {
 }
 
 fn announce_coupon(fixture: &mut Fixture) {
+    announce_dated_coupon(fixture, COUPON_DATE);
+}
+
+fn announce_dated_coupon(fixture: &mut Fixture, coupon_date: &str) {
     let distribution =
-        Distribution { instrument: BOND_ID.parse().unwrap(), coupon_date: COUPON_DATE.parse().ok() };
+        Distribution { instrument: BOND_ID.parse().unwrap(), coupon_date: coupon_date.parse().ok() };
     let request = IssuerRequest { request_id: 1, call: IssuerCall::Announce(distribution) };
     fixture
         .simulation
@@ -226,17 +232,19 @@ fn challenge_a_false_claim_while_a_withheld_update_blocks_a_scheduled_roll() {
 
 #[test]
 fn charge_no_accrued_interest_after_the_record_time_of_an_unpublished_roll() {
-    let mut fixture = create_fixture(7);
-    announce_coupon(&mut fixture);
-    let roll = create_roll(&fixture, COUPON_DATE);
-    let plaintext = commit_update(&mut fixture, roll);
-    fixture.run_for(2 * ROLL_OVERLAP_MS);
+    for delay_ms in [0, 2 * ROLL_OVERLAP_MS] {
+        let mut fixture = create_fixture(7);
+        announce_coupon(&mut fixture);
+        let roll = create_roll(&fixture, COUPON_DATE);
+        let plaintext = commit_update(&mut fixture, roll);
+        fixture.run_for(delay_ms);
 
-    fixture.submit_order(&create_long_order("delayed")).unwrap();
-    fixture.run_for(3_000);
-    ask_node(&mut fixture, "operator-0", &plaintext);
+        fixture.submit_order(&create_long_order("delayed")).unwrap();
+        fixture.run_for(3_000);
+        ask_node(&mut fixture, "operator-0", &plaintext);
 
-    check_coupon_follows_price(&mut fixture, "delayed", false);
+        check_coupon_follows_price(&mut fixture, "delayed", false);
+    }
 }
 
 #[test]
@@ -422,4 +430,133 @@ fn pay_the_holders_at_a_roll_whose_schedule_arrives_after_their_later_receipts()
     announce_coupon(&mut fixture);
 
     assert_eq!(read_cash(&mut fixture), [11 * MILLION, 11 * COUPON_PER_MILLION, 9 * COUPON_PER_MILLION]);
+}
+
+#[test]
+fn reprice_an_order_whose_distant_coupon_is_detached_by_consecutive_rolls() {
+    let mut fixture = create_fixture(5);
+    roll_to_coupon_date(&mut fixture);
+    fixture.is_instructing = false;
+    fixture.submit_order(&create_long_order("late")).unwrap();
+    fixture.run_until(|fixture| !fixture.auctions.is_empty());
+    let (venue, auction) = fixture.auctions.pop().unwrap();
+    for date in ["03-15", "04-12", "05-10", "06-07", "07-02", "07-30", "08-16"] {
+        let roll = create_roll(&fixture, &format!("2027-{date}"));
+        let plaintext = commit_update(&mut fixture, roll);
+        ask_node(&mut fixture, "operator-0", &plaintext);
+    }
+
+    let expiry_ms = auction.order.get_authorization().expiry_ms;
+    let batch = fixture.network.create_batch_draft(venue, &[auction], Mode::Proven).0;
+    fixture.submit_batch(batch);
+    fixture.is_instructing = true;
+    fixture.run_for(200);
+    assert!(fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms) < expiry_ms);
+
+    let line = fixture.wait_for_settlement("late", DEALERS[1]).lines.remove(0);
+    assert_eq!(line.settlement_date.to_string(), "2027-08-16");
+    announce_dated_coupon(&mut fixture, "2027-08-15");
+    let coupon = 10 * COUPON_PER_MILLION;
+    assert_eq!(read_cash(&mut fixture), [11 * MILLION - line.cash, coupon, line.cash + coupon]);
+}
+
+#[test]
+fn ask_no_dealer_about_an_order_for_the_previous_date_with_the_current_date_bound() {
+    for (is_date_current, expected_count) in [(true, 1), (false, 0)] {
+        let mut fixture = Fixture::new_funded(8);
+        let amounts = vec![(fixture.network.get_asset_id("USD"), 2 * MILLION)];
+        let funding = fixture.network.create_funding(FAULTY_CLIENT, amounts);
+        fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
+        let previous_market = fixture.network.market.clone();
+        let roll = create_roll(&fixture, COUPON_DATE);
+        change_market(&mut fixture, roll);
+        let date_bound = fixture.network.market.find_date_bound(&fixture.network.configuration);
+        if !is_date_current {
+            fixture.network.market = previous_market;
+        }
+
+        let mut order = fixture.sign_order(MILLION, "100", &[DEALERS[1]], &funding);
+        let signed = &mut order.request.authorization;
+        signed.body.date_bound = date_bound;
+        let digest = signed.body.compute_digest(fixture.network.configuration.get_network_id());
+        signed.signature = derive_test_keys(FAULTY_CLIENT).signing_key.sign(&digest);
+        fixture.send_to_coordinator(0, &order, 0);
+        fixture.run_for(5_000);
+
+        let requests = fixture.events.iter().filter(|event| matches!(event.kind, EventKind::Request(_)));
+        assert_eq!([requests.count(), fixture.count_trades()], [expected_count; 2]);
+    }
+}
+
+#[test]
+fn record_no_coupon_until_every_bond_trade_under_rules_1_has_expired() {
+    for (delay_ms, expected_count) in [(0, 0), (12_000, 1)] {
+        let spec = GenesisSpec { version: 1, ..create_genesis_spec(Default::default()) };
+        let rules = Rules { version: 2, ..spec.get_rules() };
+        let mut fixture = Fixture::from_genesis(1, spec, false);
+        fixture.run_for(1_000);
+        let header = fixture.committee.inspect_ledger(|ledger| *ledger.get_header());
+        let (network, bond) = (&fixture.network, fixture.get_bond().clone());
+        let max_expiry_ms = header.ledger_time_ms + network.market.quote_timeout_ms + ROLL_OVERLAP_MS;
+        let is_refused = |expiry_ms| {
+            network.market.may_outlast_adoption(
+                &network.configuration,
+                Some(&header),
+                [&bond.id].into_iter(),
+                expiry_ms,
+            )
+        };
+        assert_eq!([max_expiry_ms, max_expiry_ms + 1].map(is_refused), [false, true]);
+
+        commit_change(&mut fixture, ChangeAction::AdoptRules(rules), &[]);
+        fixture.run_for(delay_ms);
+        let roll = create_roll(&fixture, COUPON_DATE);
+        commit_update(&mut fixture, roll);
+
+        let (network, terms) = (&fixture.network, bond.get_bond_terms().unwrap());
+        assert_eq!(
+            network.market.list_recorded_coupons(&network.configuration, terms, ..).len(),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn challenge_a_false_claim_while_the_wallets_wait_for_a_withheld_update() {
+    for is_restarted in [true, false] {
+        let mut fixture = create_fixture(9);
+        schedule_coupon_roll(&mut fixture);
+        let claim = create_false_claim(&mut fixture);
+        fixture.simulation.call_core(fixture.client_gateway, |core, _, _| {
+            core.get_core_mut().set_max_history_byte_count(1)
+        });
+        let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(get_gateway);
+        gateways.into_iter().for_each(|key| fixture.simulation.pause_node(key));
+        fixture.run_for(1_000);
+        fixture.submit_batch(claim);
+        fixture.run_until(|fixture| fixture.count_trades() == 1);
+        let plaintext = commit_update(&mut fixture, MarketChange::SetCoverPrices { are_shown: true });
+        let amounts = vec![(fixture.network.get_asset_id("USD"), MILLION)];
+        fixture.network.create_funding(CLIENT, amounts);
+        fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
+        fixture.run_for(4_000);
+        fixture.simulation.resume_node(gateways[0]);
+        if is_restarted {
+            fixture.simulation.restart_node(gateways[0]);
+        }
+
+        fixture.run_until(|fixture| {
+            fixture.count_events(|event| matches!(event, Event::ClaimRejected { .. })) == 1
+        });
+        fixture.run_for(3_000);
+        let is_final =
+            |event: &MemberEvent| matches!(&event.kind, EventKind::Order(status) if status.is_final());
+        assert!(!fixture.events.iter().any(is_final), "the wallet applied the rejection without the update");
+
+        ask_node(&mut fixture, "operator-0", &plaintext);
+        gateways[1..].iter().for_each(|key| fixture.simulation.resume_node(*key));
+        wait_for_rejection(&mut fixture);
+        announce_coupon(&mut fixture);
+        assert_eq!(read_cash(&mut fixture), [12 * MILLION, 10 * COUPON_PER_MILLION, 10 * COUPON_PER_MILLION]);
+    }
 }

@@ -122,7 +122,14 @@ impl Fixture {
     }
 
     fn from_parameters(seed: u64, parameters: Parameters, has_instruction_nodes: bool) -> Self {
-        let mut spec = create_genesis_spec(parameters);
+        Self::from_genesis(seed, create_genesis_spec(parameters), has_instruction_nodes)
+    }
+
+    pub fn from_genesis(
+        seed: u64,
+        mut spec: vireo_protocol::GenesisSpec,
+        has_instruction_nodes: bool,
+    ) -> Self {
         let mut key_shares = Vec::new();
         for venue in spec.venues.iter_mut().filter(|_| has_instruction_nodes) {
             let secret = derive_test_secret("key generation");
