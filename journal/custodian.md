@@ -64,7 +64,9 @@ The ledger need not see a roll, only its two possible causes, and every header h
 coupon signs an upper limit on each, so the record time is the roll's own, whatever an order's lifetime. Both gateways check before they
 sign, so the party that would lose relies on no one else.
 
-Only bonds within 28 days of a record time carry the 12 bytes, because any change costs each bounded attempt in flight a second auction.
+At first only bonds within 28 days of a record time carried the 12 bytes, because any change costs each bounded attempt in flight a second auction.
+That was wrong: consecutive rolls or a correction can detach any coupon within an attempt's lifetime. Every bond order now carries them. The ledger
+cannot refuse such changes instead, since it sees only their digests. Rules 1 has no bound, so records start once its trades have expired after the adoption.
 A dealer still quotes for a bound that has passed: the ledger's refusal makes the client retry at once, whereas silence would end the order as
 a quote timeout. Such a match counts against the client like one with a short lifetime. One cost remains. These bonds used to trade for 4 s while a
 gateway lacked an update, and now wait for it from the start.

@@ -30,6 +30,8 @@ therefore keeps one wallet for each account and the events since, and replays th
 
 The wait for a due roll had the same fault. No roll passes a missing update, so with a schedule in force a withheld plaintext held all receipts from the
 next roll on, and nobody challenged a false claim. A gateway that lacks an update now ignores a due roll, since the wallet histories restore its holdings.
-Two waits for a missing update remain: before a started gateway has first caught up, and above the histories' limit.
+Wallets still wait for a missing update before a started gateway has first caught up, and above the histories' limit. Both waits stopped challenges too.
+Applying those receipts would report trades without their instruments or lose holdings, and queueing them has no bound. The watcher needs no market, so it
+alone gets them, and the streams restart from the wallets' positions when the update arrives. The cost is a second read of those receipts.
 
 The host's time zone database was replaced by the bundled one: two firms with different versions would have computed different record times.
