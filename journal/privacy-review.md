@@ -30,7 +30,7 @@ a known range: 85 to 110% of the deposit, or 40,000,000 above the boundary. That
 | Scale amounts by a secret factor | One trade of known size gives the factor. Not built. |
 | Subtract a secret offset from each note in the allocator, and redraw it when another client trades | Not built. It is the next thing to try, since the client's own trades would no longer locate a known boundary. |
 
-Splits are public payments, and unfilled orders can cause them. By reading, that gives coarse comparisons with a dealer's notes without any trade. It was not measured.
+Splits were listed in the public feed, and are still visible on an idle ledger, and unfilled orders can cause them. By reading, that gives coarse comparisons with a dealer's notes without any trade. It was not measured.
 
 ## The earlier leaks, and the issuer
 
@@ -59,12 +59,22 @@ signal, and cannot exclude a difference of a few milliseconds.
 
 ## The public feed
 
-A challenger needs only each claim's nullifier, venue, deadline and outcome. The feed also has each proven trade's venue and nullifier, each batch's venue,
+A challenger needs only each claim's nullifier, venue, deadline and outcome. The feed also had each proven trade's venue and nullifier, each batch's venue,
 and the kind of every other record.
 
 A proven trade's nullifier is harmless, since a losing dealer cannot compute it. Its venue is not: a dealer's gateway knows which venue asked, so only that venue's
 trades hide the request. With 12 equally busy venues and 5 trades/s, a window of 200 ms has no other trade 92% of the time instead of 37%, assuming Poisson arrivals.
 
-It was not removed. The venue also follows from the adjacent `batch_executed` record, from `Selection::Trades`, which the drop copy reads without
-authorization, and from the public record count of the venue's batch stream. All four must change together, and settlement nodes would have to authorize
-drop-copy keys. Claims would keep their venues.
+The venue also followed from the adjacent `batch_executed` record, from the trade's index among a batch's claims, from `Selection::Trades`, from the record count
+of the venue's batch stream, and from a node's confirmation of a guess at either of the last two. The feed also showed a dealer's splits as payments.
+A block now lists only its claims' records and its number of proven trades, and the other reads need the venue's rights.
+
+| Option | Result |
+| --- | --- |
+| Clear the venue and keep every record | Not built. A proven trade between two claims is in their batch, and the records without a kind can be counted. |
+| List claims, count proven trades, and renumber | **Chosen.** A page's end would still give sums of record counts, so the limit on examined records counts in multiples of 64. A node thus examines up to five times as many records for a page of small blocks. |
+| List drop-copy keys at the settlement nodes | Not built. Each venue's reader would need a restart at 11 more firms. |
+| Let the decision nodes relay the list of trades | Not built. Its completeness would depend on the venue instead of the ledger. |
+| A decision node signs the reader a capability | **Chosen.** A capability does not expire, so it has a scope that excludes the venue's streams, which name parties. The command now needs one running decision node that lists its key, even with `--allow-missing-terms`. |
+
+By reading, a header's `record_root` and `set_digest` still show a payment in a block without trades. Claims keep their venues.
