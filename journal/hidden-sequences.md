@@ -15,3 +15,5 @@ of a record, whose time was not measured. A gateway that hosts both parties rece
 
 A second review found two faults in the first version. Hiding keeps a record's digest, so one lying peer could serve a redacted block to
 a node that catches up; a whole block now may hide nothing. And the salt began as a hash of the public change that adopts the rules; it now begins from the set hash.
+
+The same hash now also [covers the account's notes](hidden-effects.md).

@@ -32,6 +32,8 @@ a known range: 85 to 110% of the deposit, or 40,000,000 above the boundary. That
 
 Splits were listed in the public feed, and are still visible on an idle ledger, and unfilled orders can cause them. By reading, that gives coarse comparisons with a dealer's notes without any trade. It was not measured.
 
+Since this review, a receipt under rules 2 [omits the counterparty's notes](hidden-effects.md). The measurement by time remains.
+
 ## The earlier leaks, and the issuer
 
 | Role | Attempt | Result |

@@ -68,5 +68,8 @@ fn show_only_the_members_own_sequence_in_each_receipt() {
     for receipt in listed.iter().chain(&polled) {
         receipt.proved.check_inclusion(receipt.get_header()).unwrap();
         assert_eq!(receipt.proved.record.list_positions().count(), 1);
+        if let vireo_protocol::Event::TradeSettled(effects) = receipt.get_event() {
+            assert_ne!(effects.client.is_hidden(), effects.dealer.is_hidden());
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The outcomes of execution. Events determine the whole state, so a node can rebuild it from them alone.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use vireo_crypto::{Commitment, Digest, PublicKey};
 
 use crate::{
@@ -37,11 +37,53 @@ pub struct LineLegs {
 }
 
 /// What a trade does to one party's notes at once, whether or not the legs are held in escrow.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+///
+/// From rules 2 on, the counterparty's copy is empty: see [`crate::Record::hide_accounts`].
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct PartyEffects {
     pub spent_notes: Vec<Nullifier>,
     pub change: Vec<Output>,
     pub memo: Memo,
+    /// The number of a hidden client's change notes, whose output indexes precede the dealer's. Otherwise zero.
+    #[serde(skip)]
+    pub(crate) hidden_change_count: u16,
+}
+
+impl PartyEffects {
+    pub fn new(spent_notes: Vec<Nullifier>, change: Vec<Output>, memo: Memo) -> Self {
+        Self { spent_notes, change, memo, hidden_change_count: 0 }
+    }
+
+    pub(crate) fn new_hidden(hidden_change_count: u16) -> Self {
+        Self { spent_notes: Vec::new(), change: Vec::new(), memo: Memo(Vec::new()), hidden_change_count }
+    }
+
+    /// Each party of a valid trade has an input, a change note and a memo, so only hidden effects are empty.
+    pub fn is_hidden(&self) -> bool {
+        self.spent_notes.is_empty() && self.change.is_empty() && self.memo.0.is_empty()
+    }
+
+    /// Saturates for a forged record, whose `change` can exceed the ledger's limits.
+    pub(crate) fn get_change_count(&self) -> u16 {
+        u16::try_from(self.change.len()).unwrap_or(u16::MAX).max(self.hidden_change_count)
+    }
+}
+
+/// Only hidden effects encode `hidden_change_count`, so all others have the encoding of rules 1.
+impl BorshSerialize for PartyEffects {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { spent_notes, change, memo, hidden_change_count } = self;
+        (spent_notes, change, memo).serialize(writer)?;
+        if self.is_hidden() { hidden_change_count.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for PartyEffects {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (spent_notes, change, memo) = BorshDeserialize::deserialize_reader(reader)?;
+        let effects = Self::new(spent_notes, change, memo);
+        if effects.is_hidden() { u16::deserialize_reader(reader).map(Self::new_hidden) } else { Ok(effects) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -63,7 +105,8 @@ impl TradeEffects {
 
     /// Returns the change notes of `party`. Their output indexes follow those of the legs, client first.
     pub fn list_change_notes(&self, party: Party) -> impl Iterator<Item = Note> {
-        let preceding_count = if party == Party::Dealer { self.client.change.len() } else { 0 };
+        let preceding_count =
+            if party == Party::Dealer { usize::from(self.client.get_change_count()) } else { 0 };
         let (owner, nullifier) = (self.reference.get_account(party), self.reference.nullifier);
         let outputs = self.get_party(party).change.iter().zip(2 * self.lines.len() + preceding_count..);
         outputs.map(move |(output, index)| output.create_note(owner, nullifier, index))

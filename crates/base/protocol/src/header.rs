@@ -116,8 +116,8 @@ impl CertifiedHeader {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReceiptError {
-    #[error("a record of the block hides a sequence")]
-    HiddenSequence,
+    #[error("a record of the block hides the sequence and private fields of an account")]
+    HiddenAccount,
     #[error("the header at height {height} is not certified: {source}")]
     Uncertified { height: u64, source: QuorumError },
     #[error("the records do not match record_root at height {height}")]
@@ -202,9 +202,9 @@ impl CertifiedBlock {
         rng: &mut impl CryptoRng,
     ) -> Result<(), ReceiptError> {
         ReceiptError::check_certificate(&self.certificate, configuration, rng)?;
-        // Hiding a sequence keeps a record's digest, but a node needs every sequence to apply and index the record.
-        if self.records.iter().any(Record::has_hidden_sequence) {
-            return Err(ReceiptError::HiddenSequence);
+        // Hiding an account keeps a record's digest, but a node needs the whole record to apply and index it.
+        if self.records.iter().any(Record::has_hidden_account) {
+            return Err(ReceiptError::HiddenAccount);
         }
         ReceiptError::check_root(&self.certificate.header, Some(build_record_tree(&self.records).get_root()))
     }

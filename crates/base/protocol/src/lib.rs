@@ -10,6 +10,7 @@ mod date_bound;
 mod decision;
 mod dispute;
 mod event;
+mod event_fields;
 mod genesis;
 mod header;
 mod input_binding;

@@ -1,5 +1,5 @@
-//! A leaf of a block's record tree. Its digest covers each account's sequence through a salted hash, so a receipt can
-//! omit the counterparty's. See `journal/hidden-sequences.md`.
+//! A leaf of a block's record tree. Its digest covers each account's sequence and private fields through a salted hash,
+//! so a receipt can omit the counterparty's. See `journal/hidden-sequences.md` and `journal/hidden-effects.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, hash};
@@ -9,31 +9,28 @@ use crate::{Event, StateValue, Stream};
 /// Replaces a hidden sequence. No stream gets this long.
 const HIDDEN_SEQUENCE: u64 = 1 << 63;
 
-/// The salt of a visible sequence, or the commitment to a hidden one.
-type Words = [u64; 2];
+const SALT_WORD_COUNT: usize = 2;
+const DIGEST_WORD_COUNT: usize = 4;
 
 /// An event with its position in each of its streams.
 ///
 /// The positions are certified with the event, so a reader detects any omitted event as a gap. Two copies of a record
-/// may hide different sequences, so compare their digests.
+/// may hide different accounts, so compare their digests.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
     pub event: Event,
     /// Zero-based, in the order of [`Event::list_streams`], which starts with the accounts. From rules 2 on, a record
-    /// of several streams continues with two words for each account: see [`append_sequence_salts`].
+    /// of several streams continues with each account's salt (see [`append_sequence_salts`]), or its digest if it is hidden.
     pub sequences: Vec<u64>,
 }
 
-fn truncate_digest(digest: Digest) -> Words {
+fn split_digest(digest: Digest) -> [u64; DIGEST_WORD_COUNT] {
     let (chunks, _) = digest.0.as_chunks();
-    [chunks[0], chunks[1]].map(u64::from_le_bytes)
+    std::array::from_fn(|index| u64::from_le_bytes(chunks[index]))
 }
 
-fn commit_to_sequence(sequence: u64, words: Words) -> Words {
-    match sequence {
-        HIDDEN_SEQUENCE => words,
-        _ => truncate_digest(hash("vireo/sequence", &(words, sequence))),
-    }
+fn count_account_words(sequence: u64) -> usize {
+    if sequence == HIDDEN_SEQUENCE { DIGEST_WORD_COUNT } else { SALT_WORD_COUNT }
 }
 
 fn count_salted_streams(streams: &[Stream]) -> usize {
@@ -45,31 +42,57 @@ fn count_salted_streams(streams: &[Stream]) -> usize {
 /// [`crate::StateKey::Salt`], which no member may read.
 pub fn append_sequence_salts(sequences: &mut Vec<u64>, streams: &[Stream], state_salt: StateValue) {
     for (index, stream) in streams[..count_salted_streams(streams)].iter().enumerate() {
-        sequences
-            .extend(truncate_digest(hash("vireo/sequence-salt", &(state_salt, stream, sequences[index]))));
+        let words = split_digest(hash("vireo/sequence-salt", &(state_salt, stream, sequences[index])));
+        sequences.extend(&words[..SALT_WORD_COUNT]);
     }
 }
 
 impl Record {
+    /// Returns false for a record of rules 1, one of a single stream, and a malformed one. A hidden account's private
+    /// fields must be empty, because no digest would cover them.
     fn has_salts(&self, streams: &[Stream]) -> bool {
-        let salt_count = count_salted_streams(streams);
-        salt_count > 0 && self.sequences.len() == streams.len() + 2 * salt_count
+        let mut accounts = streams[..count_salted_streams(streams)].iter().zip(&self.sequences);
+        let word_count: usize = accounts.clone().map(|(_, &sequence)| count_account_words(sequence)).sum();
+        word_count > 0
+            && self.sequences.len() == streams.len() + word_count
+            && accounts.all(|(stream, &sequence)| {
+                sequence != HIDDEN_SEQUENCE || self.event.get_private_fields(stream).is_empty()
+            })
     }
 
-    /// The result does not depend on which sequences are hidden.
+    /// `word_index` is the index in `sequences` of the account's salt or digest.
+    fn compute_account_digest(
+        &self,
+        stream: &Stream,
+        sequence: u64,
+        word_index: usize,
+    ) -> [u64; DIGEST_WORD_COUNT] {
+        let get_word = |index| self.sequences[word_index + index];
+        if sequence == HIDDEN_SEQUENCE {
+            return std::array::from_fn(get_word);
+        }
+        let salt: [u64; SALT_WORD_COUNT] = std::array::from_fn(get_word);
+        split_digest(hash("vireo/record-account", &(salt, sequence, self.event.get_private_fields(stream))))
+    }
+
+    /// The result does not depend on which accounts are hidden.
     pub fn compute_digest(&self) -> Digest {
         let streams = self.event.list_streams();
         if !self.has_salts(&streams) {
             return hash("vireo/record", self);
         }
-        let (sequences, words) = self.sequences.split_at(streams.len());
-        let commitments: Vec<_> = (sequences.iter().zip(words.as_chunks().0))
-            .map(|(&sequence, &words)| commit_to_sequence(sequence, words))
-            .collect();
-        hash("vireo/salted-record", &(&self.event, &commitments, &sequences[commitments.len()..]))
+        let (account_sequences, other_sequences) =
+            self.sequences[..streams.len()].split_at(count_salted_streams(&streams));
+        let (mut account_digests, mut word_index) =
+            (Vec::with_capacity(account_sequences.len()), streams.len());
+        for (stream, &sequence) in streams.iter().zip(account_sequences) {
+            account_digests.push(self.compute_account_digest(stream, sequence, word_index));
+            word_index += count_account_words(sequence);
+        }
+        hash("vireo/salted-record", &(self.event.get_shared_fields(), account_digests, other_sequences))
     }
 
-    pub fn has_hidden_sequence(&self) -> bool {
+    pub fn has_hidden_account(&self) -> bool {
         self.sequences.contains(&HIDDEN_SEQUENCE)
             && self.list_positions().count() < self.event.list_streams().len()
     }
@@ -80,39 +103,156 @@ impl Record {
         positions.filter(|(_, sequence)| *sequence != HIDDEN_SEQUENCE)
     }
 
-    /// Hides the sequence of each account whose stream fails `is_visible`. A record without salts stays unchanged.
-    pub fn hide_sequences(&mut self, is_visible: impl Fn(&Stream) -> bool) {
+    /// Replaces the sequence, salt and private fields of each account whose stream fails `is_visible` by their digest.
+    ///
+    /// The private fields are a party's [`crate::PartyEffects`] and a sender's spent notes. A record without salts
+    /// stays unchanged.
+    pub fn hide_accounts(&mut self, is_visible: impl Fn(&Stream) -> bool) {
         let streams = self.event.list_streams();
         if !self.has_salts(&streams) {
             return;
         }
-        let (sequences, words) = self.sequences.split_at_mut(streams.len());
-        for ((stream, sequence), words) in streams.iter().zip(sequences).zip(words.as_chunks_mut().0) {
-            if !is_visible(stream) {
-                (*sequence, *words) = (HIDDEN_SEQUENCE, commit_to_sequence(*sequence, *words));
+        let mut word_index = streams.len();
+        for (index, stream) in streams[..count_salted_streams(&streams)].iter().enumerate() {
+            if self.sequences[index] != HIDDEN_SEQUENCE && !is_visible(stream) {
+                let digest = self.compute_account_digest(stream, self.sequences[index], word_index);
+                self.sequences.splice(word_index..word_index + SALT_WORD_COUNT, digest);
+                self.sequences[index] = HIDDEN_SEQUENCE;
+                self.event.clear_private_fields(stream);
             }
+            word_index += count_account_words(self.sequences[index]);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use vireo_crypto::PublicKey;
+    use vireo_crypto::{Commitment, PublicKey};
 
     use super::*;
-    use crate::{Nullifier, TradeReference};
+    use crate::{
+        AssetId, LineAssets, LineLegs, Memo, Nullifier, Output, Party, PartyEffects, PaymentEffects,
+        PaymentKind, Payout, Ranking, Side, TradeEffects, TradeReference, wire::encode,
+    };
+
+    const REFERENCE: TradeReference = TradeReference {
+        nullifier: Nullifier([4; 32]),
+        trade_digest: Digest([5; 32]),
+        client: PublicKey([1; 32]),
+        dealer: PublicKey([2; 32]),
+        venue: 0,
+    };
+    const OUTPUT: Output = Output { asset: AssetId([7; 16]), commitment: Commitment([8; 32]) };
+
+    /// The dealer has `note_count` inputs and change notes, and the client has two.
+    fn create_trade(note_count: usize) -> TradeEffects {
+        let [client, dealer] = [2, note_count].map(|count| {
+            PartyEffects::new(vec![Nullifier([9; 32]); count], vec![OUTPUT; count], Memo(vec![10; 8]))
+        });
+        let assets =
+            LineAssets { side: Side::Buy, traded_asset: OUTPUT.asset, cash_asset: AssetId([11; 16]) };
+        let lines = vec![LineLegs { assets, quantity: OUTPUT.commitment, cash: OUTPUT.commitment }];
+        TradeEffects { reference: REFERENCE, attempt: 0, lines, client, dealer }
+    }
+
+    /// Returns one record of each event that has private fields. The dealer spends `note_count` notes in each.
+    fn create_records(note_count: usize) -> [Record; 3] {
+        let ranking = Ranking { side: Side::Buy, winner: OUTPUT.commitment };
+        let payment = PaymentEffects {
+            kind: PaymentKind::Transfer,
+            nullifier: REFERENCE.nullifier,
+            digest: REFERENCE.trade_digest,
+            sender: REFERENCE.dealer,
+            spent_notes: vec![Nullifier([9; 32]); note_count],
+            payouts: vec![Payout { owner: REFERENCE.client, outputs: vec![OUTPUT], memo: Memo(vec![10; 8]) }],
+        };
+        let effects = create_trade(note_count);
+        let events = [
+            Event::TradeSettled(effects.clone()),
+            Event::ClaimAccepted { effects, ranking, evidence_weight: 4, challenge_deadline_ms: 1 },
+            Event::PaymentApplied(payment),
+        ];
+        events.map(|event| {
+            let mut sequences = vec![10, 20];
+            append_sequence_salts(&mut sequences, &event.list_streams(), StateValue::Salt(Digest([6; 32])));
+            Record { event, sequences }
+        })
+    }
+
+    fn restrict_record(mut record: Record, party: Party) -> Record {
+        record.hide_accounts(|stream| *stream == Stream::Account(REFERENCE.get_account(party)));
+        borsh::from_slice(&encode(&record)).unwrap()
+    }
+
+    #[test]
+    fn keep_the_digest_when_hiding_an_account_and_change_it_with_any_byte() {
+        for record in create_records(3) {
+            let [client_copy, dealer_copy] = Party::ALL.map(|party| restrict_record(record.clone(), party));
+            let empty_copy = restrict_record(client_copy.clone(), Party::Dealer);
+            for copy in [&record, &client_copy, &dealer_copy, &empty_copy] {
+                assert_eq!(copy.compute_digest(), record.compute_digest());
+                for index in 0..encode(copy).len() {
+                    let mut bytes = encode(copy);
+                    bytes[index] ^= 1;
+                    let forged_digest = borsh::from_slice(&bytes).ok().as_ref().map(Record::compute_digest);
+                    assert_ne!(forged_digest, Some(record.compute_digest()), "byte {index} of {copy:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn change_the_digest_if_a_hidden_account_has_private_fields() {
+        for record in create_records(1) {
+            let forged =
+                Record { event: record.event.clone(), ..restrict_record(record.clone(), Party::Client) };
+            assert_ne!(forged.compute_digest(), record.compute_digest());
+        }
+    }
+
+    #[test]
+    fn give_the_client_one_event_and_size_for_any_notes_of_the_dealer() {
+        let [first, second] = [1, 3].map(|note_count| {
+            let copies = create_records(note_count).map(|record| restrict_record(record, Party::Client));
+            copies.map(|copy| (encode(&copy).len(), copy.event))
+        });
+        assert_eq!(first, second);
+    }
+
+    #[test]
+    fn list_the_same_change_notes_when_the_counterparty_is_hidden() {
+        for party in Party::ALL {
+            let [record, ..] = create_records(3);
+            let Event::TradeSettled(effects) = restrict_record(record, party).event else {
+                panic!("the first record is not a settled trade");
+            };
+            assert!(effects.get_party(party.get_counterparty()).is_hidden());
+            assert!(effects.list_change_notes(party).eq(create_trade(3).list_change_notes(party)));
+        }
+    }
+
+    #[test]
+    fn keep_the_bytes_and_digest_of_a_record_without_salts() {
+        let record = Record { event: Event::TradeSettled(create_trade(1)), sequences: vec![10, 20] };
+        let TradeEffects { reference, attempt, lines, client, dealer } = create_trade(1);
+        let parties = [client, dealer].map(|party| (party.spent_notes, party.change, party.memo));
+        let expected_fields = (0u8, reference, attempt, lines, parties, vec![10u64, 20]);
+
+        let copy = restrict_record(record, Party::Client);
+
+        assert_eq!(encode(&copy), encode(&expected_fields));
+        assert_eq!(copy.compute_digest(), hash("vireo/record", &expected_fields));
+    }
 
     #[test]
     fn keep_the_digest_when_hiding_a_sequence_and_change_it_with_any_word() {
-        let [client, dealer, challenger] = [1, 2, 3].map(|byte| PublicKey([byte; 32]));
-        let (nullifier, trade_digest) = (Nullifier([4; 32]), Digest([5; 32]));
-        let reference = TradeReference { nullifier, trade_digest, client, dealer, venue: 0 };
+        let (reference, dealer, challenger) = (REFERENCE, REFERENCE.dealer, PublicKey([3; 32]));
         let (event, mut sequences) = (Event::ClaimDefended { reference, challenger }, vec![10, 20, 30, 40]);
         append_sequence_salts(&mut sequences, &event.list_streams(), StateValue::Salt(Digest([6; 32])));
         let record = Record { event, sequences };
 
         let mut hidden = record.clone();
-        hidden.hide_sequences(|stream| *stream == Stream::Account(dealer));
+        hidden.hide_accounts(|stream| *stream == Stream::Account(dealer));
 
         let expected_positions = [(Stream::Account(dealer), 20), (Stream::Disputes(0), 40)];
         assert_eq!(Vec::from_iter(hidden.list_positions()), expected_positions);

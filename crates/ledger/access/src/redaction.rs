@@ -47,7 +47,7 @@ pub trait CertifiedLedger {
 }
 
 /// Returns one block's part of the answer to `cursors`. Each of `records` that only a challenger's stream selects is
-/// replaced by its position, and the others hide the sequences of other accounts.
+/// replaced by its position, and the others hide the sequences and private fields of other accounts.
 pub fn create_block_records(
     cursors: &[Cursor],
     certificate: CertifiedHeader,
@@ -62,7 +62,7 @@ pub fn create_block_records(
         withheld.extend((!is_readable).then_some(position));
         is_readable
     });
-    records.iter_mut().for_each(|proved| proved.record.hide_sequences(|stream| streams.contains(stream)));
+    records.iter_mut().for_each(|proved| proved.record.hide_accounts(|stream| streams.contains(stream)));
     BlockRecords { certificate, records, withheld }
 }
 

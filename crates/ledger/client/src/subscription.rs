@@ -107,7 +107,7 @@ impl Subscription {
     }
 }
 
-/// Hides the sequences of other accounts, which a node leaves visible if one gateway follows both parties.
+/// Hides other accounts' sequences and private fields, which a node sends if one gateway follows both parties.
 fn restrict_receipt(receipt: &Arc<Receipt>, stream: Stream) -> Arc<Receipt> {
     let mut receipt = receipt.clone();
     if receipt
@@ -116,7 +116,7 @@ fn restrict_receipt(receipt: &Arc<Receipt>, stream: Stream) -> Arc<Receipt> {
         .list_positions()
         .any(|(other, _)| other != stream && matches!(other, Stream::Account(_)))
     {
-        Arc::make_mut(&mut receipt).proved.record.hide_sequences(|other| *other == stream);
+        Arc::make_mut(&mut receipt).proved.record.hide_accounts(|other| *other == stream);
     }
     receipt
 }

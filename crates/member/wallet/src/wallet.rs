@@ -186,6 +186,9 @@ impl Wallet {
     /// Returns what the account's next event pays to others, if that is a payment of one asset that it has sent.
     pub fn compute_debit(&self, opened: &OpenedEvent) -> Option<u64> {
         let Event::PaymentApplied(effects) = opened.event else { return None };
+        if effects.sender != self.account {
+            return None;
+        }
         let groups: BTreeSet<_> =
             effects.spent_notes.iter().map(|note| self.group_ids.get(note)).collect::<Option<_>>()?;
         let mut debit: i128 = groups.into_iter().map(|group| self.groups[group].total.value).sum();

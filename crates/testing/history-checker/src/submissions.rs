@@ -332,10 +332,12 @@ fn derive_effects(reference: TradeReference, trade: &Trade, values: &TradeValues
         (Party::Client, &values.client_change, &trade.client_memo),
         (Party::Dealer, &values.dealer_change, &trade.dealer_memo),
     ];
-    let [client, dealer] = parties.map(|(party, change, memo)| PartyEffects {
-        spent_notes: list_input_nullifiers(reference.get_account(party), trade.get_inputs(party)).collect(),
-        change: change.iter().map(|&(asset, point)| Output { asset, commitment: point.compress() }).collect(),
-        memo: memo.clone(),
+    let [client, dealer] = parties.map(|(party, change, memo)| {
+        PartyEffects::new(
+            list_input_nullifiers(reference.get_account(party), trade.get_inputs(party)).collect(),
+            change.iter().map(|&(asset, point)| Output { asset, commitment: point.compress() }).collect(),
+            memo.clone(),
+        )
     });
     let lines = trade.order.body.lines.iter().zip(&trade.cash);
     let lines = lines.map(|(line, &cash)| LineLegs { assets: line.assets, quantity: line.quantity, cash });

@@ -135,11 +135,8 @@ fn derive_trade_effects<'a>(
 ) -> TradeEffects {
     let mut derive_party = |owner: PublicKey, inputs: &[InputNote], memo: &Memo| {
         let change = list_input_assets(inputs).into_iter().zip(&mut *change);
-        PartyEffects {
-            spent_notes: list_input_nullifiers(owner, inputs).collect(),
-            change: change.map(|(asset, &commitment)| Output { asset, commitment }).collect(),
-            memo: memo.clone(),
-        }
+        let change = change.map(|(asset, &commitment)| Output { asset, commitment }).collect();
+        PartyEffects::new(list_input_nullifiers(owner, inputs).collect(), change, memo.clone())
     };
     let (order, quote) = (&trade.order.body, &trade.quote.body);
     let lines = order.lines.iter().zip(&trade.cash);

@@ -481,9 +481,9 @@ fn refuse_a_certified_block_that_hides_a_sequence() {
     let mut block =
         CertifiedBlock { certificate: network.certify_header(executed.header), records: executed.records };
     assert_eq!(block.verify(&network.configuration, &mut network.rng), Ok(()));
-    block.records[0].hide_sequences(|_| false);
+    block.records[0].hide_accounts(|_| false);
     assert_eq!(
         block.verify(&network.configuration, &mut network.rng),
-        Err(vireo_protocol::ReceiptError::HiddenSequence)
+        Err(vireo_protocol::ReceiptError::HiddenAccount)
     );
 }

@@ -163,7 +163,7 @@ impl Model {
             .map(|record| find_withheld(record).is_none().then(|| record.clone()))
             .collect();
         for record in prefix.iter_mut().flatten() {
-            record.hide_sequences(|stream| cursors.iter().any(|cursor| cursor.stream == *stream));
+            record.hide_accounts(|stream| cursors.iter().any(|cursor| cursor.stream == *stream));
         }
         assert!(prefix.iter().flatten().eq(&records));
         prefix

@@ -104,6 +104,8 @@ pub struct History {
     pub answer_delay_ms: u64,
     /// The amount of each deposited note of a member, unless it is [`NOTE_AMOUNT`].
     pub note_amounts: BTreeMap<&'static str, u64>,
+    /// The number of a member's deposited notes of each asset, unless it is the default.
+    pub note_counts: BTreeMap<&'static str, usize>,
     /// The only venue that a member trusts.
     pub venues: BTreeMap<&'static str, VenueId>,
 }
@@ -116,6 +118,11 @@ impl History {
     pub fn with_note_amount(mut self, members: &[&'static str], amount: u64) -> Self {
         self.note_amounts.extend(members.iter().map(|member| (*member, amount)));
         self
+    }
+
+    pub fn with_notes(mut self, member: &'static str, note_count: usize, amount: u64) -> Self {
+        self.note_counts.insert(member, note_count);
+        self.with_note_amount(&[member], amount)
     }
 
     pub fn with_venue(mut self, members: &[&'static str], venue: VenueId) -> Self {

@@ -211,6 +211,43 @@ fn hide_other_trades_and_the_dealers_holdings_from_a_client() {
     );
 }
 
+/// `payer` delivers about [`QUANTITY`] in `action`, from one note in the first history and from three in the second.
+#[track_caller]
+fn check_funding_views(observers: &[&str], payer: &'static str, action: Action) {
+    let trade_count = action.find_auction().is_some().into();
+    let histories = [NOTE_AMOUNT, 2 * QUANTITY / 5]
+        .map(|amount| History::new([action.clone()]).with_notes(payer, 3, amount));
+    check_views(observers, &histories, trade_count, &History::new([Wait]).with_notes(payer, 3, NOTE_AMOUNT));
+
+    // A settlement node sees the number of inputs, but no amount.
+    let [first_view, second_view] = histories.map(|history| observe_history(&history, &["settlement-0"]).0);
+    assert!(first_view.find_difference(&second_view).is_some(), "both histories spend equally many notes");
+}
+
+#[test]
+fn hide_the_dealers_inputs_from_the_client_of_a_proven_trade() {
+    let action = Order(create_trade("client-1", "dealer-0"));
+    check_funding_views(&["client-1", "gateway-client-1"], "dealer-0", action);
+}
+
+#[test]
+fn hide_the_dealers_inputs_from_the_client_of_a_claim() {
+    let action = create_claim(create_trade("client-1", "dealer-0"));
+    check_funding_views(&["client-1", "gateway-client-1"], "dealer-0", action);
+}
+
+#[test]
+fn hide_the_clients_inputs_from_the_dealer() {
+    let action = Order(create_trade("client-1", "dealer-0"));
+    check_funding_views(&["dealer-0", "gateway-dealer-0"], "client-1", action);
+}
+
+#[test]
+fn hide_the_senders_inputs_from_a_payee() {
+    let action = create_transfer("client-0", "client-1", "USD", QUANTITY);
+    check_funding_views(&["client-1", "gateway-client-1"], "client-0", action);
+}
+
 #[test]
 fn hide_why_an_auction_had_no_trade_from_a_client_with_a_modified_gateway() {
     let create_history = |price, cash_amount| {

@@ -121,8 +121,9 @@ impl Run<'_> {
         self.run_for(ISSUER_STARTUP_MS);
         for member in MEMBERS {
             let amount = self.history.note_amounts.get(member).copied().unwrap_or(NOTE_AMOUNT);
+            let note_count = self.history.note_counts.get(member).copied().unwrap_or(NOTES_PER_ASSET);
             // Each note has its own deposit and amount, so that no shuffle and no digest selects an input.
-            for (asset, index) in ASSETS.iter().flat_map(|asset| [asset; NOTES_PER_ASSET]).zip(0..) {
+            for (asset, index) in ASSETS.iter().flat_map(|asset| vec![asset; note_count]).zip(0..) {
                 let (operation_id, notes) =
                     (format!("{member}-{index}"), vec![(parse_literal(asset), amount + index)]);
                 let deposit = Request::Operation(Operation::Deposit { operation_id, member, notes });
