@@ -67,13 +67,16 @@ impl Oracle {
 
     /// Returns whether `planned` has a short lifetime, or can lose its default one to a halt or its lease to a restart.
     fn can_expire(&self, planned: &PlannedOrder) -> bool {
-        let gateway = &get_member(planned.client).gateway;
-        let has_gateway_restart = self.plan.faults.iter().any(|fault| {
-            matches!(fault.kind, FaultKind::Crash | FaultKind::Wipe | FaultKind::Rollback)
-                && fault.nodes.iter().any(|node| get_key(node) == *gateway)
-        });
         planned.order.lifetime_ms.is_some()
-            || (!planned.is_after_healing && (self.plan.can_halt_ledger || has_gateway_restart))
+            || (!planned.is_after_healing
+                && (self.plan.can_halt_ledger || self.has_gateway_restart(planned.client)))
+    }
+
+    pub(super) fn has_gateway_restart(&self, member: &str) -> bool {
+        self.plan.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::Crash | FaultKind::Wipe | FaultKind::Rollback)
+                && fault.nodes.iter().any(|node| get_key(node) == get_member(member).gateway)
+        })
     }
 
     fn check_failure(&self, planned: &PlannedOrder, failure: Failure) -> CheckResult<Counter> {
