@@ -7,7 +7,7 @@
 use std::{collections::HashMap, hash::Hash};
 
 /// The refusals within this time of the first one are one burst.
-const BURST_MS: u64 = 2_000;
+pub(crate) const BURST_MS: u64 = 2_000;
 /// What a burst adds to an account's debt. Each trade subtracts one.
 const BURST_DEBT: u32 = 4;
 /// A burst that starts at this debt excludes the account.

@@ -18,7 +18,7 @@ impl Orders {
         let order = self.orders.get_mut(&nullifier).expect("a no-match result belongs to an open order");
         let are_unspent = context.accounts[order.account].get_funds().are_on_ledger(&order.inputs);
         if are_unspent && !order.history.has_expected_inputs {
-            self.fail_order(context, nullifier, failure);
+            self.fail_or_retry_with_all_dealers(context, nullifier, failure);
         } else if are_unspent
             && validate_hosted_order(context, order.account, &order.stored.order)
                 .is_ok_and(|limits| limits == order.limits)

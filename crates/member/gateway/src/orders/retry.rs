@@ -5,7 +5,7 @@ use vireo_market::Unmatched;
 use vireo_protocol::{Nullifier, Refusal, TradeReference};
 
 use super::{
-    Orders, Phase,
+    OpenOrder, Orders, Phase,
     attempt::AttemptOutcome,
     terms::list_open_dealers,
     time_budget::{MIN_SPOILED_ATTEMPTS, compute_time_budget_ms},
@@ -13,7 +13,7 @@ use super::{
 use crate::{
     api::{Failure, OrderState},
     context::Context,
-    refusals::RefusalHistory,
+    refusals::{BURST_MS, RefusalHistory},
     storage::StoredOrder,
 };
 
@@ -39,6 +39,10 @@ pub(super) struct RetryHistory {
     pub has_expected_inputs: bool,
     /// The dealer of each winning quote that the ledger has refused or that has expired.
     spoiling_dealers: Vec<PublicKey>,
+    /// When the latest of `spoiling_dealers` was added.
+    spoiled_ms: u64,
+    /// The order's failure unless its last attempt, which asks all dealers, trades.
+    deferred_failure: Option<Failure>,
     invalid_count: u32,
     disrupted_count: u32,
     busy_count: u32,
@@ -53,6 +57,15 @@ impl RetryHistory {
         }
     }
 
+    fn record_spoiled_attempt(&mut self, now_ms: u64, dealer: PublicKey) {
+        self.spoiling_dealers.push(dealer);
+        self.spoiled_ms = now_ms;
+    }
+
+    fn count_spoiled_attempts(&self, dealer: &PublicKey) -> u64 {
+        self.spoiling_dealers.iter().filter(|other| *other == dealer).count() as u64
+    }
+
     /// Returns the accounts of the dealers that the next attempt asks. It asks excluded ones only if no other remains.
     pub fn list_dealers(
         &self,
@@ -60,23 +73,22 @@ impl RetryHistory {
         refusals: &RefusalHistory<PublicKey>,
         stored: &StoredOrder,
     ) -> Vec<PublicKey> {
-        let count_spoiled_attempts = |account: &PublicKey| {
-            self.spoiling_dealers.iter().filter(|other| *other == account).count() as u64
-        };
+        let open_dealers = list_open_dealers(&context.market, &stored.client, &stored.order);
+        if self.deferred_failure.is_some() {
+            return open_dealers.collect();
+        }
         let has_attempts_left = |account: &PublicKey| {
-            count_spoiled_attempts(account)
+            self.count_spoiled_attempts(account)
                 < if refusals.has_traded(account) { MAX_SPOILED_ATTEMPTS } else { MIN_SPOILED_ATTEMPTS }
         };
         let is_deadline_near = context.estimate_ledger_time_ms() + compute_time_budget_ms(context, 1)
             > stored.lifetime.deadline_ms;
         let is_excluded = |account: &PublicKey| {
             refusals.is_excluded(context.now_ms, account)
-                || (is_deadline_near && count_spoiled_attempts(account) >= MIN_SPOILED_ATTEMPTS)
+                || (is_deadline_near && self.count_spoiled_attempts(account) >= MIN_SPOILED_ATTEMPTS)
         };
         let (excluded, admitted): (Vec<_>, Vec<_>) =
-            list_open_dealers(&context.market, &stored.client, &stored.order)
-                .filter(has_attempts_left)
-                .partition(is_excluded);
+            open_dealers.filter(has_attempts_left).partition(is_excluded);
         if admitted.is_empty() { excluded } else { admitted }
     }
 }
@@ -106,17 +118,48 @@ impl Orders {
         {
             tracing::warn!(dealer = %trade.dealer, exclusion_ms, "leaving out a dealer whose quotes the ledger refuses");
         }
-        let is_spoiled = matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired);
-        order.history.spoiling_dealers.extend(is_spoiled.then_some(trade.dealer));
+        if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
+            order.history.record_spoiled_attempt(context.now_ms, trade.dealer);
+        }
         self.retry_with_remaining_dealers(context, nullifier);
     }
 
     fn retry_with_remaining_dealers(&mut self, context: &mut Context, nullifier: Nullifier) {
         let order = &self.orders[&nullifier];
-        if order.history.list_dealers(context, &self.dealer_refusals, &order.stored).is_empty() {
-            self.fail_order(context, nullifier, order.history.select_failure(false));
+        if order.history.deferred_failure.is_some()
+            || order.history.list_dealers(context, &self.dealer_refusals, &order.stored).is_empty()
+        {
+            self.fail_or_retry_with_all_dealers(context, nullifier, order.history.select_failure(false));
         } else {
             self.schedule_retry(context, nullifier, 0);
+        }
+    }
+
+    /// Fails an order that its remaining dealers cannot fill, unless a left-out dealer can be asked once more.
+    ///
+    /// A correct dealer's gateway that lags the ledger quotes on spent notes in consecutive attempts. So the last
+    /// attempt starts [`BURST_MS`] after the latest refusal, or earlier if the deadline is near.
+    pub(super) fn fail_or_retry_with_all_dealers(
+        &mut self,
+        context: &mut Context,
+        nullifier: Nullifier,
+        failure: Failure,
+    ) {
+        let order = self.orders.get_mut(&nullifier).expect("an attempt belongs to an open order");
+        let history = &mut order.history;
+        let has_left_out_dealer = history.spoiling_dealers.iter().any(|dealer| {
+            (MIN_SPOILED_ATTEMPTS..MAX_SPOILED_ATTEMPTS).contains(&history.count_spoiled_attempts(dealer))
+                && !self.dealer_refusals.is_excluded(context.now_ms, dealer)
+        });
+        if history.deferred_failure.is_none() && has_left_out_dealer {
+            history.deferred_failure = Some(failure);
+            let delay_ms = (history.spoiled_ms + BURST_MS).saturating_sub(context.now_ms);
+            let expiry_ms = context.estimate_ledger_time_ms() + context.get_attempt_lifetime_ms();
+            let max_delay_ms = order.stored.lifetime.deadline_ms.saturating_sub(expiry_ms);
+            self.schedule_retry(context, nullifier, delay_ms.min(max_delay_ms));
+        } else {
+            let failure = history.deferred_failure.unwrap_or(failure);
+            self.fail_order(context, nullifier, failure);
         }
     }
 
@@ -126,12 +169,23 @@ impl Orders {
         nullifier: Nullifier,
         outcome: AttemptOutcome,
     ) {
-        let Some(history) = self.orders.get_mut(&nullifier).map(|order| &mut order.history) else { return };
+        let Some(OpenOrder { history, phase: Phase::Attempting(attempt), .. }) =
+            self.orders.get_mut(&nullifier)
+        else {
+            return;
+        };
         match outcome {
             AttemptOutcome::Unmatched { no_match_reason, was_disrupted } => {
                 let is_timeout = no_match_reason == Unmatched::Timeout;
                 history.disrupted_count += 1;
-                if !(is_timeout && was_disrupted) || history.disrupted_count > MAX_DISRUPTED_RETRIES {
+                let may_lack_quotes = if is_timeout {
+                    was_disrupted
+                } else {
+                    // A dealer's gateway declines to a venue that asks late, so only the other venue may have its quote.
+                    attempt.order.get_authorization().venues.len() > 1
+                        && context.now_ms >= attempt.sent_ms + context.market.quote_timeout_ms
+                };
+                if !may_lack_quotes || history.disrupted_count > MAX_DISRUPTED_RETRIES {
                     let failure = history.select_failure(is_timeout);
                     return self.defer_no_match(context, nullifier, failure);
                 }
@@ -160,7 +214,7 @@ impl Orders {
                 return self.delay_outcome(nullifier, context.now_ms + BACKOFF_STEP_MS);
             }
             AttemptOutcome::QuoteExpired(dealer) => {
-                history.spoiling_dealers.push(dealer);
+                history.record_spoiled_attempt(context.now_ms, dealer);
                 return self.retry_with_remaining_dealers(context, nullifier);
             }
             AttemptOutcome::Unresponsive => {}

@@ -1,6 +1,6 @@
 //! A dealer may spoil an order's attempts only while another dealer still has time to trade.
 
-use vireo_gateway::api::NewOrder;
+use vireo_gateway::api::{Failure, NewOrder};
 use vireo_protocol::Mode;
 
 use crate::fixture::*;
@@ -10,6 +10,11 @@ fn create_fixture(invalid_quote_count: usize) -> Fixture {
     let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
     fixture.wait_for_settlement("a", DEALERS[1]);
+    spoil_quotes(&mut fixture, invalid_quote_count);
+    fixture
+}
+
+fn spoil_quotes(fixture: &mut Fixture, invalid_quote_count: usize) {
     let mut quote_count = 0;
     fixture.change_quotes(DEALERS[1], move |quote| {
         quote_count += 1;
@@ -17,7 +22,27 @@ fn create_fixture(invalid_quote_count: usize) -> Fixture {
             quote.authorization.body.inputs[0].origin.output_index = 9_999;
         }
     });
-    fixture
+}
+
+#[test]
+fn ask_a_left_out_dealer_once_more_if_no_other_dealer_fills_the_order() {
+    for (dealers, invalid_quote_count) in
+        [(&DEALERS[..], 2), (&DEALERS[1..], 2), (&DEALERS[..], 9), (&DEALERS[1..], 9)]
+    {
+        let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
+        spoil_quotes(&mut fixture, invalid_quote_count);
+        let mut order = create_order("a", MILLION, Mode::Proven);
+        order.dealers = dealers.iter().copied().map(parse_member).collect();
+        order.lines[0].limit_price = Some(fixture.get_bond().parse_price("99.6").unwrap());
+
+        fixture.submit_order(&order).unwrap();
+
+        if invalid_quote_count == 2 {
+            fixture.wait_for_settlement("a", DEALERS[1]);
+        } else {
+            assert_eq!((fixture.wait_for_failure("a"), fixture.count_refusals()), (Failure::NoTrade, 3));
+        }
+    }
 }
 
 #[test]

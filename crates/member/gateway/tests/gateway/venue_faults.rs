@@ -91,3 +91,21 @@ fn exclude_a_client_that_keeps_signing_the_id_of_a_traded_order() {
 
     assert_eq!((fixture.count_trades(), fixture.count_refusals(), count_requests(&fixture)), (1, 7, 8));
 }
+
+#[test]
+fn repeat_an_auction_if_one_venue_stops_with_the_quotes_and_the_other_asks_late() {
+    let mut fixture = Fixture::new_funded(1);
+    let [first_nodes, second_nodes] =
+        [0, 1].map(|venue| fixture.network.configuration.venues[venue].decision_nodes);
+    fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0, 1] }).unwrap();
+    second_nodes.iter().for_each(|node| fixture.simulation.pause_node(*node));
+    fixture.start_order(&NewOrder { path_count: 2, ..create_order("a", MILLION, Mode::Proven) });
+    fixture
+        .run_until(|fixture| fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
+    first_nodes.iter().for_each(|node| fixture.simulation.crash_node(*node));
+    fixture.run_for(800);
+
+    second_nodes.iter().for_each(|node| fixture.simulation.resume_node(*node));
+
+    assert_eq!(fixture.wait_for_settlement("a", DEALERS[1]).venue, 1);
+}
