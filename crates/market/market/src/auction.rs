@@ -151,7 +151,8 @@ impl Auction {
 
     /// Returns what the client is told if the auction has no trade.
     pub fn get_no_match_reason(&self) -> Unmatched {
-        if self.is_complete() { Unmatched::NoTrade } else { Unmatched::Timeout }
+        let is_answered = self.is_complete() && !self.responses.iter().any(Response::is_timeout);
+        if is_answered { Unmatched::NoTrade } else { Unmatched::Timeout }
     }
 
     /// Returns whether [`Self::select_winner`] finds a winner, without deriving any opening.

@@ -24,6 +24,8 @@ pub const MAX_NOTE_WAIT_PERCENT: u64 = 40;
 pub const NO_MATCH_DELAY_PERCENT: u64 = MAX_NOTE_WAIT_PERCENT + 20;
 /// The time that a venue has to batch, verify and deliver a no-match result once the auction has closed.
 pub const NO_MATCH_MARGIN_MS: u64 = 200;
+/// The longest time beyond the quote timeout for which a venue waits for the response of a dealer's gateway.
+pub const MAX_EXTENSION_MS: u64 = 3_000;
 pub const MAX_FETCHED_DECISIONS: usize = 1_024;
 
 /// Returns the decision member to which gateways send a venue's orders unless they suspect it.

@@ -45,22 +45,35 @@ pub enum Response {
         dealer: PublicKey,
         signature: Signature,
     },
+    /// The dealer's program has not answered within the quote timeout. Signed over [`compute_timeout_digest`].
+    Timeout {
+        dealer: PublicKey,
+        signature: Signature,
+    },
 }
 
 impl Response {
     pub fn get_dealer(&self) -> &PublicKey {
         match self {
             Self::Quote(quote) => &quote.authorization.body.dealer,
-            Self::Decline { dealer, .. } => dealer,
+            Self::Decline { dealer, .. } | Self::Timeout { dealer, .. } => dealer,
         }
     }
 
     pub fn as_quote(&self) -> Option<&Quote> {
         match self {
             Self::Quote(quote) => Some(quote),
-            Self::Decline { .. } => None,
+            Self::Decline { .. } | Self::Timeout { .. } => None,
         }
     }
+
+    pub fn is_timeout(&self) -> bool {
+        matches!(self, Self::Timeout { .. })
+    }
+}
+
+pub fn compute_timeout_digest(order_digest: &Digest) -> Digest {
+    hash("vireo/timeout", order_digest)
 }
 
 pub fn compute_decline_digest(order_digest: &Digest) -> Digest {

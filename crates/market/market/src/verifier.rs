@@ -9,7 +9,7 @@ use vireo_protocol::{
 
 use crate::{
     Auction, MAX_REFERENCE_BYTES, Market, MemberRole, Order, Quote, Request, Response, auction::is_funded,
-    compute_decline_digest,
+    compute_decline_digest, compute_timeout_digest,
 };
 
 /// No variant holds a plaintext value, so that any process may log it.
@@ -212,6 +212,9 @@ impl<'a> Verifier<'a> {
                     self.openings.add(commitment, &price);
                 }
                 self.signatures.add(&body.dealer, &body.compute_digest(order_digest), signature);
+            }
+            Response::Timeout { dealer, signature } => {
+                self.signatures.add(dealer, &compute_timeout_digest(order_digest), signature);
             }
             Response::Decline { dealer, signature } => {
                 self.signatures.add(dealer, &compute_decline_digest(order_digest), signature);

@@ -4,7 +4,7 @@ use rand::{CryptoRng, RngExt};
 use vireo_crypto::{Digest, Opening, PublicKey, Secret};
 use vireo_market::{
     AuctionTerms, CurrencyValue, DecimalError, InstrumentId, Market, MissingReferenceData, Order, Quote,
-    QuoteTerms, Request, RequestLine, RequestTerms, Response, compute_decline_digest,
+    QuoteTerms, Request, RequestLine, RequestTerms, Response, compute_decline_digest, compute_timeout_digest,
 };
 use vireo_protocol::{
     DateBound, InputBinding, InputNote, NetworkId, OrderAuthorization, OrderLine, QuoteAuthorization, Side,
@@ -204,6 +204,11 @@ pub fn create_quote_with_salt(
     };
     let signature = keys.signing_key.sign(&body.compute_digest(order_digest));
     Quote { authorization: Signed { body, signature }, terms }
+}
+
+pub fn create_timeout(keys: &AccountKeys, order_digest: &Digest) -> Response {
+    let signature = keys.signing_key.sign(&compute_timeout_digest(order_digest));
+    Response::Timeout { dealer: keys.get_account(), signature }
 }
 
 pub fn create_decline(keys: &AccountKeys, order_digest: &Digest) -> Response {

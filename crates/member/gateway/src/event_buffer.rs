@@ -44,6 +44,8 @@ pub(crate) struct EventBuffer {
     polls: BTreeMap<PublicKey, WaitingPoll>,
     /// When each API key's latest poll was answered.
     answer_times_ms: BTreeMap<PublicKey, u64>,
+    /// The time from an answer to the next poll, for each API key's latest poll.
+    round_trips_ms: BTreeMap<PublicKey, u64>,
     /// Whether an event or a poll has arrived since the polls were last served.
     has_changed: bool,
     next_deadline_ms: Option<u64>,
@@ -59,6 +61,7 @@ impl EventBuffer {
             events,
             polls,
             answer_times_ms: BTreeMap::new(),
+            round_trips_ms: BTreeMap::new(),
             has_changed: false,
             next_deadline_ms: None,
         }
@@ -97,6 +100,7 @@ impl EventBuffer {
 
     pub fn add_poll(&mut self, now_ms: u64, caller: Caller, mut poll: EventPoll) {
         poll.cached_heights.truncate(MAX_CACHED_HEADERS);
+        self.round_trips_ms.insert(caller.key, self.get_poll_gap_ms(now_ms, &caller.key));
         let deadline_ms = now_ms + MAX_POLL_WAIT_MS;
         self.polls.insert(caller.key, WaitingPoll { call_id: caller.call_id, poll, deadline_ms });
         self.has_changed = true;
@@ -129,6 +133,17 @@ impl EventBuffer {
     /// Returns the latest time at which `key` had a poll open.
     pub fn get_last_poll_ms(&self, now_ms: u64, key: &PublicKey) -> Option<u64> {
         if self.polls.contains_key(key) { Some(now_ms) } else { self.answer_times_ms.get(key).copied() }
+    }
+
+    /// Returns the current round trip to the program with `key`, which includes this gateway's input queue. It is 0
+    /// if that program does not poll continuously.
+    pub fn get_poll_round_trip_ms(&self, now_ms: u64, key: &PublicKey) -> u64 {
+        let last_ms = self.round_trips_ms.get(key).copied().unwrap_or(0);
+        Some(last_ms.max(self.get_poll_gap_ms(now_ms, key))).filter(|ms| *ms < MAX_POLL_WAIT_MS).unwrap_or(0)
+    }
+
+    fn get_poll_gap_ms(&self, now_ms: u64, key: &PublicKey) -> u64 {
+        self.get_last_poll_ms(now_ms, key).map_or(0, |poll_ms| now_ms - poll_ms)
     }
 
     /// Returns the cursor of the next event that `key` may read.

@@ -40,6 +40,8 @@ pub(crate) struct TrackedAuction {
     /// The order with the responses that arrived before `deadline_ms` or that another member has shown.
     pub entry: BatchEntry,
     pub deadline_ms: u64,
+    /// The time beyond which no extension moves `deadline_ms`. `None` until the first extension.
+    pub max_deadline_ms: Option<u64>,
     /// The earliest time at which the auction closes without a winner. No message moves it.
     no_match_ms: u64,
     /// Whether every dealer had answered by `no_match_ms`.
@@ -101,6 +103,9 @@ impl TrackedAuction {
 
     pub fn record_response_time(&mut self, now_ms: u64) {
         self.is_complete_in_time |= self.is_complete() && now_ms <= self.no_match_ms;
+        if self.is_complete() && self.max_deadline_ms.is_some() {
+            self.deadline_ms = self.deadline_ms.min(now_ms);
+        }
     }
 
     /// A later match must not close early either, or only an auction without a winner would be escalated.
@@ -192,6 +197,7 @@ impl Book {
         let tracked = TrackedAuction {
             entry,
             deadline_ms,
+            max_deadline_ms: None,
             no_match_ms: now_ms.saturating_add(self.no_match_delay_ms),
             is_complete_in_time: false,
             report_ms: 0,
@@ -237,8 +243,8 @@ impl Book {
         if let Ok(index) = entry.find_response(&dealer) {
             Arc::make_mut(&mut entry.auction).responses.remove(index);
             entry.unverified_parts.retain(|part| *part != Part::Response(dealer));
-            excluded_dealers.push(dealer);
         }
+        excluded_dealers.push(dealer);
     }
 
     /// Adds a verified auction, or merges it into the tracked one so that no part is verified again.

@@ -5,13 +5,16 @@ use std::{collections::BTreeSet, sync::Arc};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Auction, Order, Response, check_order, check_response,
-    messages::{MAX_FETCHED_DECISIONS, MAX_ORDER_LIFETIME_MS, OrderRefusal, ToMember, ToVenue},
+    messages::{
+        MAX_EXTENSION_MS, MAX_FETCHED_DECISIONS, MAX_ORDER_LIFETIME_MS, OrderRefusal, ToMember, ToVenue,
+    },
 };
 
 use crate::{
     DecisionCore,
     batch::{BatchEntry, is_valid_response},
     book::{AuctionState, count_bytes},
+    late_gateways::{EXTENSION_STEP_MS, GatewayPair},
     machine::Effects,
     quotas::{MAX_UNCOUNTED_RESPONSE_BYTES, VERIFICATION_COST, estimate_auction_bytes},
 };
@@ -20,6 +23,8 @@ use crate::{
 const MIN_COLLECTION_MS: u64 = 150;
 /// A coordinator closes this long after its deadline, by when the other members' timers have run out too.
 const CLOSE_DELAY_MS: u64 = 10;
+/// Beyond its first step, an extension leaves this much of the order's lifetime for settlement.
+const SETTLEMENT_RESERVE_MS: u64 = 3_000;
 /// The least time between two requests to the dealers of one order.
 const REQUEST_INTERVAL_MS: u64 = 250;
 /// A request of 128 lines with the longest instrument ids takes about 11 KiB.
@@ -51,6 +56,18 @@ impl DecisionCore {
             }
             ToVenue::Response { order_digest, response } => {
                 if self.committee.find_gateway(response.get_dealer()) == Some(sender) {
+                    // The coordinator may be waiting for a response that cannot reach it.
+                    if self.book.get(&order_digest).is_some_and(|tracked| {
+                        tracked.get_state() == AuctionState::Watching
+                            && now_ms + EXTENSION_STEP_MS >= tracked.deadline_ms
+                    }) {
+                        let coordinator =
+                            self.committee.list_peers().find(|peer| self.committee.get_rank(*peer) == 0);
+                        let message = ToVenue::Response { order_digest, response: response.clone() };
+                        effects
+                            .outbox
+                            .broadcast(coordinator.map(|peer| self.committee.get_key(peer)), &message);
+                    }
                     self.handle_response(now_ms, sender, order_digest, response);
                 } else if self.committee.find_peer(&sender).is_some() {
                     self.handle_relayed_response(now_ms, sender, order_digest, response);
@@ -218,19 +235,67 @@ impl DecisionCore {
         let mut request = order.request.clone();
         request.authorization.body.withhold_inputs();
         for &dealer in order.terms.dealers.iter().filter(|dealer| tracked.is_awaiting(dealer)) {
-            if let Some(gateway) = self.committee.find_gateway(&dealer) {
+            if let Some(gateway) = self.committee.find_gateway(&dealer)
+                && (tracked.max_deadline_ms.is_none() || self.late_gateways.admit_repeat(now_ms, gateway))
+            {
                 effects.outbox.send(gateway, &ToMember::Request { dealer, request: request.clone() });
             }
         }
     }
 
+    /// Moves the deadline of an incomplete auction if it has passed, and returns whether it has done so.
+    pub(crate) fn extend_deadline(
+        &mut self,
+        now_ms: u64,
+        order_digest: &Digest,
+        effects: &mut Effects,
+    ) -> bool {
+        let Some(tracked) = self.book.get_mut(order_digest) else { return false };
+        let order = &tracked.entry.auction.order;
+        let spare_ms = (order.get_authorization().expiry_ms)
+            .saturating_sub(self.disputes.estimate_ledger_time_ms(now_ms) + SETTLEMENT_RESERVE_MS);
+        let max_deadline_ms =
+            tracked.max_deadline_ms.unwrap_or(now_ms + spare_ms.clamp(EXTENSION_STEP_MS, MAX_EXTENSION_MS));
+        let client_gateway = self.committee.find_gateway(&order.get_authorization().client);
+        let is_due = (tracked.get_response_deadline_ms()..max_deadline_ms).contains(&now_ms);
+        let Some(client_gateway) = client_gateway.filter(|_| is_due) else { return false };
+        let is_first_step = tracked.max_deadline_ms.is_none();
+        let granted_count = (order.terms.dealers.iter().filter(|dealer| tracked.is_awaiting(dealer)))
+            .filter_map(|dealer| self.committee.find_gateway(dealer))
+            .map(|dealer_gateway| GatewayPair { dealer_gateway, client_gateway })
+            .filter(|pair| self.late_gateways.grant_extension(now_ms, *pair, is_first_step))
+            .count();
+        tracked.max_deadline_ms = Some(if granted_count > 0 { max_deadline_ms } else { now_ms });
+        if granted_count > 0 {
+            tracked.deadline_ms = max_deadline_ms.min(now_ms + EXTENSION_STEP_MS);
+            self.ask_dealers(now_ms, order_digest, effects);
+        }
+        granted_count > 0
+    }
+
+    /// Only for an auction that has timed out. The report does not depend on the other dealers' responses.
+    pub(crate) fn report_dealer_outage(&self, now_ms: u64, order_digest: Digest, effects: &mut Effects) {
+        let Some(tracked) = self.book.get(&order_digest) else { return };
+        let has_outage = (tracked.entry.auction.order.terms.dealers.iter())
+            .filter(|dealer| tracked.is_awaiting(dealer))
+            .filter_map(|dealer| self.committee.find_gateway(dealer))
+            .any(|gateway| self.late_gateways.is_restarting(now_ms, &gateway));
+        if has_outage {
+            let message = ToMember::Refused { order_digest, refusal: OrderRefusal::DealerDisconnected };
+            self.send_to_client(&order_digest, &message, effects);
+        }
+    }
+
     /// Stores a response from its dealer's own gateway. It is verified with the batch.
     fn handle_response(&mut self, now_ms: u64, gateway: PublicKey, order_digest: Digest, response: Response) {
+        self.late_gateways.record_response(&gateway);
         let Some(tracked) = self.book.get(&order_digest) else { return };
-        if !tracked.is_awaiting(response.get_dealer()) || now_ms >= tracked.get_response_deadline_ms() {
+        let is_late = tracked.max_deadline_ms.is_some_and(|max_deadline_ms| now_ms >= max_deadline_ms);
+        if !tracked.is_awaiting(response.get_dealer()) || is_late {
             return;
         }
         if let Err(error) = check_response(&tracked.entry.auction.order, &response) {
+            self.book.exclude_dealer(&order_digest, *response.get_dealer());
             return tracing::debug!(%order_digest, %error, "ignoring an invalid response");
         }
         let byte_count = count_bytes(&response);

@@ -95,7 +95,7 @@ impl DecisionCore {
                 let is_reported = !winners.contains(dealer)
                     && match response {
                         Some(Response::Quote(_)) => self.losses.record_loss(verified, dealer),
-                        Some(Response::Decline { .. }) => false,
+                        Some(Response::Decline { .. } | Response::Timeout { .. }) => false,
                         None => true,
                     };
                 if is_reported && let Some(gateway) = self.committee.find_gateway(dealer) {

@@ -22,10 +22,10 @@ use crate::{
     disputes::Disputes,
     drop_copy::{Archived, DropCopy},
     funding::FundingChecks,
+    late_gateways::LateGateways,
     losses::Losses,
     metrics::{self, Metrics},
     note_reads::NoteReads,
-    outages::GatewayOutages,
     peer::{MAX_AUCTIONS_PER_BATCH, MissingNotes, PeerMessage},
     quotas::{WorkQuotas, estimate_gateway_cost, estimate_peer_cost},
     signer::Signer,
@@ -56,7 +56,7 @@ pub struct DecisionCore {
     pub(crate) signer: Signer,
     pub(crate) funding: FundingChecks,
     pub(crate) losses: Losses,
-    pub(crate) outages: GatewayOutages,
+    pub(crate) late_gateways: LateGateways,
     pub(crate) quotas: WorkQuotas,
     pub(crate) disputes: Disputes,
     pub(crate) drop_copy: DropCopy,
@@ -86,7 +86,7 @@ impl DecisionCore {
             coordinator: Coordinator::new(&committee, &mut rng),
             signer: Signer::default(),
             losses: Losses::default(),
-            outages: GatewayOutages::default(),
+            late_gateways: LateGateways::default(),
             quotas: WorkQuotas::default(),
             disputes: Disputes::new(&committee, seed),
             drop_copy: DropCopy::default(),
@@ -231,7 +231,14 @@ impl DecisionCore {
     fn handle_auction_timers(&mut self, now_ms: u64, effects: &mut Effects) {
         let mut certificate_queries = Vec::new();
         while let Some((order_digest, state)) = self.book.pop_due_timer(now_ms) {
+            let is_extended = self.extend_deadline(now_ms, &order_digest, effects);
             match state {
+                AuctionState::Collecting if is_extended => self.collect_responses(now_ms, order_digest),
+                AuctionState::Watching if is_extended => {
+                    self.book.get_mut(&order_digest).expect("the auction was just extended").watch =
+                        Default::default();
+                    self.schedule_certificate_query(now_ms, order_digest);
+                }
                 AuctionState::Collecting => self.close_auction(now_ms, order_digest),
                 AuctionState::Watching => certificate_queries.push(order_digest),
                 AuctionState::QueryingCertificates => {
@@ -264,11 +271,11 @@ impl Core for DecisionCore {
         let now_ms = self.clock.advance_to(now_ms);
         match input {
             Input::Message(envelope) => self.handle_envelope(now_ms, &envelope, effects),
-            Input::Connected(peer) => self.outages.handle_connect(peer),
+            Input::Connected(peer) => self.late_gateways.handle_connect(peer),
             Input::Disconnected(peer) => match self.committee.find_peer(&peer) {
                 Some(member) => self.coordinator.handle_disconnect(now_ms, member),
                 None => {
-                    self.outages.handle_disconnect(now_ms, &self.committee.market, peer);
+                    self.late_gateways.handle_disconnect(now_ms, &self.committee.market, peer);
                     self.disputes.handle_disconnect(now_ms, &peer)
                 }
             },

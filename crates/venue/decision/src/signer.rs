@@ -202,6 +202,9 @@ impl DecisionCore {
             batch.invalid_parts.iter().map(|invalid| (invalid.order_digest, RejectReason::Invalid)).collect();
         let mut last_deadline_ms = now_ms;
         for verified in &batch.auctions {
+            if !verified.auction.is_complete() {
+                self.extend_deadline(now_ms, &verified.order_digest, effects);
+            }
             match self.review_auction(now_ms, verified, &batch.root) {
                 Ok(deadline_ms) => {
                     last_deadline_ms = last_deadline_ms.max(deadline_ms);

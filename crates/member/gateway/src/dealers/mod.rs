@@ -13,6 +13,7 @@ mod presence;
 mod prices;
 mod quotes;
 mod requests;
+mod timeouts;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
@@ -25,6 +26,7 @@ pub(crate) use presence::Presence;
 use quotes::UnsignedQuote;
 pub(crate) use quotes::{QuoteCall, SignedQuote};
 pub(crate) use requests::VerifiedQuoteRequests;
+use timeouts::AnswerTimers;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Request, Response, messages::ToVenue};
 use vireo_protocol::{Memo, VenueId};
@@ -47,8 +49,6 @@ struct Answer {
     sealed_covers: BTreeMap<(VenueId, usize), Memo>,
     /// The decision nodes that have asked, each of which gets the same response.
     requesters: Vec<PublicKey>,
-    /// When the latest of `requesters` first asked. Its timer is the last to run out.
-    asked_ms: u64,
     /// One for each venue that the order names.
     reports: Vec<VenueReports>,
     /// `None` until the dealer answers.
@@ -101,7 +101,7 @@ pub(crate) struct Dealers {
     verifying_request_count: usize,
     /// The funded quotes of the current burst of inputs.
     unsigned_quotes: Vec<UnsignedQuote>,
-    /// The requests that may be valid only under a market update that this gateway lacks.
+    /// The requests that may be valid only under a market update that this gateway lacks, or once it has caught up.
     deferred_requests: VecDeque<InboundQuoteRequest>,
     /// The quote calls of the current burst of inputs.
     callers: Vec<(Caller, Digest, AccountIndex)>,
@@ -122,6 +122,7 @@ pub(crate) struct Dealers {
     deferred_grants: Vec<(Digest, AccountIndex, Vec<GroupId>)>,
     /// The forged requests that each decision node may still send in the name of each client.
     forgery_budgets: Budgets<(PublicKey, PublicKey)>,
+    answer_timers: AnswerTimers,
     exposures: Exposures,
     prices: prices::Prices,
     client_limits: ClientLimits,
@@ -133,6 +134,10 @@ pub(crate) struct Dealers {
 }
 
 impl Answer {
+    fn has_timed_out(&self) -> bool {
+        self.response.as_ref().is_some_and(Response::is_timeout)
+    }
+
     fn send_response(&self, context: &mut Context, order_digest: Digest, peers: &[PublicKey]) {
         if let Some(response) = self.response.clone() {
             context
@@ -145,7 +150,8 @@ impl Answer {
 
 impl Dealers {
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        self.share_times.first().map(|(due_ms, ..)| *due_ms)
+        let share_ms = self.share_times.first().map(|(due_ms, ..)| *due_ms);
+        share_ms.into_iter().chain(self.answer_timers.get_next_deadline_ms()).min()
     }
 
     fn find_answer(&mut self, digest: &Digest, dealer: AccountIndex) -> Option<&mut Answer> {

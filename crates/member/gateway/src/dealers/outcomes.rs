@@ -86,9 +86,10 @@ impl Answer {
         self.reports.iter_mut().find(|reports| reports.venue == venue)
     }
 
-    /// Returns whether every venue that has asked has closed the auction without this dealer.
+    /// Returns whether the dealer has timed out, or every venue that has asked has closed the auction without it.
     pub(super) fn is_closed(&self) -> bool {
-        self.list_asking_venues().all(|reports| count_members(reports.late_members) >= DECISION_QUORUM)
+        self.has_timed_out()
+            || self.list_asking_venues().all(|reports| count_members(reports.late_members) >= DECISION_QUORUM)
     }
 
     fn list_asking_venues(&self) -> impl Iterator<Item = &VenueReports> {
@@ -252,6 +253,7 @@ impl Dealers {
         if let Some(presence) = &mut self.presence {
             presence.record_ready(context.now_ms);
         }
+        let has_just_caught_up = self.recovery_end_ms.is_none();
         self.recovery_end_ms.get_or_insert_with(|| {
             let has_history =
                 context.accounts.iter().any(|account| account.get_wallet().get_event_count() > 0);
@@ -261,6 +263,9 @@ impl Dealers {
                 0
             }
         });
+        if has_just_caught_up {
+            self.handle_market_change(context);
+        }
         let (now_ms, max_age_ms) = (context.now_ms, context.market.quote_timeout_ms + OUTCOME_GRACE_MS);
         while let Some((_, digest)) =
             self.arrivals.pop_front_if(|(time_ms, _)| *time_ms + max_age_ms <= now_ms)

@@ -98,8 +98,7 @@ impl Dealers {
         }
         let order_alias = answer.order_alias;
         let is_accepted_price = answer.price_request_id.is_some();
-        let is_late =
-            answer.is_closed() || context.now_ms >= answer.asked_ms + context.market.quote_timeout_ms;
+        let is_late = answer.is_closed();
         let Some(QuoteCall { prices, lifetime_ms }) = quote else {
             self.decline_request(context, &digest, dealer, DeclineReason::Dealer);
             return Ok(());
@@ -312,14 +311,16 @@ impl Dealers {
         self.finish_waiting(context, digest, dealer, QuoteState::Declined(reason));
     }
 
-    fn publish_response(
+    pub(super) fn publish_response(
         &mut self,
         context: &mut Context,
         digest: &Digest,
         dealer: AccountIndex,
         response: Response,
     ) {
-        let Some(answer) = self.find_answer(digest, dealer) else { return };
+        let Some(answer) = self.find_answer(digest, dealer).filter(|answer| !answer.has_timed_out()) else {
+            return;
+        };
         answer.response = Some(response);
         answer.send_response(context, *digest, &answer.requesters);
     }

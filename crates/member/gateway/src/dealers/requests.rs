@@ -131,7 +131,8 @@ impl Dealers {
         request: Request,
     ) {
         let authorization = &request.authorization.body;
-        let is_live = is_request_live(context, &request);
+        let is_catching_up = context.complete.is_none();
+        let is_live = is_catching_up || is_request_live(context, &request);
         let is_self_trade = authorization.client == context.accounts[dealer].keys.get_account();
         let has_budget =
             self.forgery_budgets.has_token(context.now_ms, &(sender, authorization.client), FORGERY_BUDGET);
@@ -139,6 +140,9 @@ impl Dealers {
             return;
         }
         let digest = authorization.compute_digest(context.configuration.get_network_id());
+        if is_catching_up {
+            return self.defer_request(InboundQuoteRequest { sender, venue, dealer, digest, request });
+        }
         if self.find_answer(&digest, dealer).is_none() && !self.is_request_admitted(context, dealer, &request)
         {
             return send_decline(context, sender, digest, dealer);
@@ -167,7 +171,7 @@ impl Dealers {
         self.deferred_requests.push_back(inbound);
     }
 
-    /// Handles the requests that were ahead of the previous market or configuration.
+    /// Handles the requests that were ahead of the previous market or configuration, or arrived during the catch-up.
     pub fn handle_market_change(&mut self, context: &mut Context) {
         for InboundQuoteRequest { sender, venue, dealer, request, .. } in
             std::mem::take(&mut self.deferred_requests)
@@ -265,7 +269,6 @@ impl Dealers {
                 trade_digests: Default::default(),
                 sealed_covers: Default::default(),
                 requesters: vec![sender],
-                asked_ms: context.now_ms,
                 reports: venues.map(|&named| VenueReports::new(named, named == venue)).collect(),
                 state: None,
                 is_wait_reported: false,
@@ -287,6 +290,7 @@ impl Dealers {
             if self.quote_accepted_price(context, digest, dealer) {
                 return;
             }
+            self.answer_timers.start_timer(context, digest, dealer);
             let open = &self.requests[&digest];
             self.client_limits
                 .record_unfilled_request(context, (dealer, open.request.authorization.body.client));
@@ -304,7 +308,6 @@ impl Dealers {
         reports.has_asked = true;
         if !answer.requesters.contains(&sender) {
             answer.requesters.push(sender);
-            answer.asked_ms = context.now_ms;
         }
         answer.send_response(context, digest, &[sender]);
     }

@@ -310,6 +310,7 @@ impl GatewayCore {
         let Self { context, orders, dealers, watcher, .. } = self;
         orders.spawn_signing_jobs(context);
         dealers.share_overdue_notes(context);
+        dealers.send_timeouts(context);
         dealers.spawn_signing_jobs(context);
         dealers.reply_to_callers(context);
         watcher.advance(context);

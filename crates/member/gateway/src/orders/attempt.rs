@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Order, Unmatched,
-    messages::{NO_MATCH_DELAY_PERCENT, NO_MATCH_MARGIN_MS, OrderRefusal, SealedNotice, ToVenue},
+    messages::{
+        MAX_EXTENSION_MS, NO_MATCH_DELAY_PERCENT, NO_MATCH_MARGIN_MS, OrderRefusal, SealedNotice, ToVenue,
+    },
 };
 use vireo_protocol::limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE};
 use vireo_prover::is_notice_within_limits;
@@ -279,7 +281,9 @@ impl Attempt {
         let adaptive_ms =
             MAX_ADAPTIVE_TIMEOUT_MS.min(MATCH_TIMEOUT_RATIO * context.venues.match_latency.get_mean_ms());
         let match_timeout_ms = adaptive_ms.max(context.market.quote_timeout_ms * ESCALATION_PERCENT / 100);
-        let end_ms = self.sent_ms + context.market.quote_timeout_ms + OUTCOME_GRACE_MS + adaptive_ms;
+        let is_open = self.paths.iter().any(|path| path.opened_ms.is_some());
+        let extension_ms = if is_open { MAX_EXTENSION_MS } else { adaptive_ms };
+        let end_ms = self.sent_ms + context.market.quote_timeout_ms + OUTCOME_GRACE_MS + extension_ms;
         let no_match_timeout_ms =
             context.market.quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100 + NO_MATCH_MARGIN_MS;
         let max_postponement_ms = no_match_timeout_ms.saturating_sub(match_timeout_ms);

@@ -10,6 +10,7 @@ mod dishonest_members;
 mod distributions;
 mod faults;
 mod fixture;
+mod late_quotes;
 mod migration;
 mod missing_notes;
 mod modified_gateway;

@@ -138,7 +138,9 @@ fn wait_for_slow_dealers_without_a_takeover() {
     let late_order = &fixture.orders[&late_digest];
     fixture.assert_decided_as(late_digest, &omit_response(&late_order.auction, "dealer-1"));
     assert!(late_order.latency_ms >= Some(1_000));
-    assert!(late_order.late_dealers.contains(&derive_test_key("dealer-1")));
+    let auctions = fixture.certified_batches.iter().flat_map(|batch| &batch.auctions);
+    let timeouts = auctions.flat_map(|auction| &auction.responses).filter(|response| response.is_timeout());
+    assert!(timeouts.map(|response| *response.get_dealer()).eq(derive_dealer_keys([1])));
     let is_takeover = |(sender, _, message): &(_, _, _)| {
         matches!(message, PeerMessage::Proposal { .. }) && *sender != get_member_key(0)
     };

@@ -101,10 +101,11 @@ fn sign_an_early_timeout_only_after_the_own_timer_also_with_an_empty_disk() {
     let mut fixture = Fixture::new(4);
     fixture.silence_member(0);
     let auction = fixture.create_auction();
-    fixture.script_dealers(&auction, &[10, SILENT_MS, 20]);
+    fixture.script_dealers(&auction, &[10, DEAD_GATEWAY_MS, 20]);
     let proposed = [omit_response(&auction, "dealer-1")];
     fixture.forge_proposal(0, 1, &proposed);
-    fixture.run_for(700);
+    // The order's lifetime allows an extension of 1 s, and of one step at the member that restarts.
+    fixture.run_for(1_700);
     fixture.simulation.wipe_node(get_member_key(1));
     fixture.simulation.restart_node(get_member_key(1));
     fixture.run_for(50);
@@ -112,7 +113,7 @@ fn sign_an_early_timeout_only_after_the_own_timer_also_with_an_empty_disk() {
 
     fixture.run_for(250);
     assert_eq!(count_endorsements(&fixture, 1), 0);
-    fixture.run_for(750);
+    fixture.run_for(1_000);
     assert_eq!(count_endorsements(&fixture, 1), 5);
     fixture.run_for(50);
     assert_eq!(count_endorsements(&fixture, 1), 6);
@@ -180,23 +181,26 @@ fn include_a_quote_that_only_other_members_received() {
 #[test]
 fn certify_other_auctions_while_members_wait_for_an_unescalated_one() {
     let mut fixture = Fixture::new(7);
-    let auction = fixture.create_auction();
-    let unescalated_digest = fixture.script_dealers(&auction, &[10, SILENT_MS, 20]);
+    // This lifetime allows an extension of one step.
+    fixture.network.expiry_ms = fixture.simulation.get_time_ms() + 4_000;
+    let auction = fixture.network.create_bond_auction("unescalated");
+    let unescalated_digest = fixture.script_dealers(&auction, &[10, DEAD_GATEWAY_MS, 20]);
     let message = vireo_market::messages::ToVenue::Order {
         order: auction.order.clone(),
         age_ms: 0,
         is_escalated: false,
     };
     fixture.send(get_gateway_key("client-0"), 0, &message);
-    fixture.run_for(940);
+    fixture.run_for(1_190);
     fixture.submit_bond_order(PROMPT_DEALERS);
     fixture.run_for(30);
     let prompt_digest = fixture.submit_bond_order(PROMPT_DEALERS);
-    fixture.wait_for_outcomes(1_300);
+    fixture.wait_for_outcomes(1_550);
 
     assert!(list_rejections(&fixture).contains(&(unescalated_digest, RejectReason::Early)));
     assert!(fixture.orders[&prompt_digest].latency_ms < Some(150));
     fixture.assert_decided_as(unescalated_digest, &omit_response(&auction, "dealer-1"));
+    assert!(fixture.orders[&unescalated_digest].late_dealers.contains(&derive_test_key("dealer-1")));
 }
 
 #[test]

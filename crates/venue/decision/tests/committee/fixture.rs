@@ -20,8 +20,10 @@ use vireo_protocol::{
     wire::{Channel, Envelope, Message},
 };
 use vireo_prover::{
-    derive_trade,
-    testing::{DEALER_COUNT, TestNetwork, create_genesis_spec, derive_test_key, derive_test_secret},
+    create_timeout, derive_trade,
+    testing::{
+        DEALER_COUNT, TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys, derive_test_secret,
+    },
 };
 use vireo_runtime::{
     Core,
@@ -36,7 +38,10 @@ pub const CHALLENGE_WINDOW_MS: u64 = 4_000;
 pub const RESPONSE_WINDOW_MS: u64 = 8_000;
 /// The think times of `dealer-0` to `dealer-2`. `dealer-1` has the best quote in a bond auction.
 pub const PROMPT_DEALERS: &[u64] = &[10, 40, 20];
+/// The think time of a dealer whose gateway signs a timeout.
 pub const SILENT_MS: u64 = 1_000_000;
+/// The think time of a dealer whose gateway sends nothing.
+pub const DEAD_GATEWAY_MS: u64 = 2_000_000;
 
 pub fn get_member_key(member: usize) -> PublicKey {
     derive_test_key(&format!("decision-0-{member}"))
@@ -342,10 +347,15 @@ impl Fixture {
             for (dealer, member) in order.open_requests.extract_if(.., is_ready) {
                 let gateway =
                     self.network.market.get_member_by_account(&dealer).expect("it is a member").gateway;
-                for response in
-                    order.auction.responses.iter().filter(|response| *response.get_dealer() == dealer)
-                {
-                    let message = ToVenue::Response { order_digest, response: response.clone() };
+                let timeout =
+                    (order.think_times_ms[&dealer] >= self.network.market.quote_timeout_ms).then(|| {
+                        let id =
+                            &self.network.market.get_member_by_account(&dealer).expect("it is a member").id;
+                        create_timeout(&derive_test_keys(id.as_str()), &order_digest)
+                    });
+                let answer = order.auction.responses.iter().find(|response| *response.get_dealer() == dealer);
+                if let Some(response) = timeout.or(answer.cloned()) {
+                    let message = ToVenue::Response { order_digest, response };
                     self.simulation.send_message(gateway, Envelope::new(member, &message));
                 }
             }
@@ -383,8 +393,15 @@ impl Fixture {
             ToMember::Request { dealer, request } => {
                 let order_digest =
                     request.authorization.body.compute_digest(self.network.configuration.get_network_id());
+                let timeout_ms = self.network.market.quote_timeout_ms;
                 let order = self.get_order_mut(&order_digest);
-                order.ready_times_ms.entry(dealer).or_insert(now_ms + order.think_times_ms[&dealer]);
+                let think_time_ms = order.think_times_ms[&dealer];
+                let delay_ms = if think_time_ms == DEAD_GATEWAY_MS {
+                    think_time_ms
+                } else {
+                    think_time_ms.min(timeout_ms)
+                };
+                order.ready_times_ms.entry(dealer).or_insert(now_ms + delay_ms);
                 order.open_requests.push((dealer, member));
             }
             ToMember::Matched { certificate, notices } => {

@@ -1,0 +1,67 @@
+//! Tells the venue when a dealer's program has used up the quote timeout.
+//!
+//! The time counts from the request's event, so no delay between the venue and this gateway counts against the dealer.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use vireo_crypto::Digest;
+use vireo_prover::create_timeout;
+
+use super::Dealers;
+use crate::{accounts::AccountIndex, context::Context};
+
+/// The most that the delay between this gateway and a program adds to the quote timeout.
+const MAX_DEFERRAL_MS: u64 = 1_000;
+/// The time in which a gateway that has missed a timer reads the answers that wait in its sockets.
+const CATCH_UP_MS: u64 = 100;
+
+/// (due time, order digest, dealer)
+type Timer = (u64, Digest, AccountIndex);
+
+#[derive(Default)]
+pub(super) struct AnswerTimers {
+    /// In order of due time.
+    timers: VecDeque<Timer>,
+    /// The timers that have run out while an answer could be in transit.
+    deferred_timers: BTreeSet<Timer>,
+}
+
+impl AnswerTimers {
+    pub fn start_timer(&mut self, context: &Context, digest: Digest, dealer: AccountIndex) {
+        self.timers.push_back((context.now_ms + context.market.quote_timeout_ms, digest, dealer));
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.timers.front().into_iter().chain(self.deferred_timers.first()).map(|(due_ms, ..)| *due_ms).min()
+    }
+}
+
+impl Dealers {
+    pub fn send_timeouts(&mut self, context: &mut Context) {
+        let now_ms = context.now_ms;
+        while let Some(&(due_ms, digest, dealer)) = self.answer_timers.timers.front() {
+            if self.is_unanswered(&digest, dealer) {
+                let Some(lateness_ms) = now_ms.checked_sub(due_ms) else { break };
+                let round_trips_ms = (context.accounts[dealer].api_keys.iter())
+                    .map(|key| context.events.get_poll_round_trip_ms(now_ms, key));
+                let deferral_ms =
+                    round_trips_ms.fold(lateness_ms.min(CATCH_UP_MS), u64::max).min(MAX_DEFERRAL_MS);
+                self.answer_timers.deferred_timers.insert((now_ms + deferral_ms, digest, dealer));
+            }
+            self.answer_timers.timers.pop_front();
+        }
+        while let Some(&(_, digest, dealer)) =
+            self.answer_timers.deferred_timers.first().filter(|(due_ms, ..)| *due_ms <= now_ms)
+        {
+            self.answer_timers.deferred_timers.pop_first();
+            if self.is_unanswered(&digest, dealer) {
+                let response = create_timeout(&context.accounts[dealer].keys, &digest);
+                self.publish_response(context, &digest, dealer, response);
+            }
+        }
+    }
+
+    fn is_unanswered(&mut self, digest: &Digest, dealer: AccountIndex) -> bool {
+        self.find_answer(digest, dealer).is_some_and(|answer| answer.state.is_none())
+    }
+}

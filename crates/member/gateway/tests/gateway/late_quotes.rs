@@ -1,0 +1,108 @@
+//! Time that the network or a gateway adds to a request or a quote delays the auction, and does not change its winner.
+
+use std::{cell::RefCell, rc::Rc};
+
+use vireo_crypto::PublicKey;
+use vireo_gateway::api::*;
+use vireo_protocol::{
+    Mode,
+    wire::{Channel, Envelope},
+};
+
+use crate::fixture::*;
+
+/// Returns the time from the order to its settlement with `expected_dealer`.
+#[track_caller]
+fn measure_trade_ms(fixture: &mut Fixture, order_id: &str, expected_dealer: &str) -> u64 {
+    let start_ms = fixture.simulation.get_time_ms();
+    fixture.submit_order(&create_order(order_id, MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement(order_id, expected_dealer);
+    fixture.simulation.get_time_ms() - start_ms
+}
+
+/// Submits an order, and holds the messages that `is_delayed` selects for `delay_ms`.
+fn check_best_quote_wins(delay_ms: u64, is_delayed: impl Fn(&PublicKey, &Envelope) -> bool + 'static) {
+    let mut fixture = Fixture::new_funded(1);
+    let messages = Rc::new(RefCell::new(Vec::new()));
+    let delayed_messages = messages.clone();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        let is_delayed = is_delayed(sender, envelope);
+        delayed_messages.borrow_mut().extend(is_delayed.then(|| (*sender, envelope.clone())));
+        !is_delayed
+    });
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(delay_ms);
+
+    fixture.simulation.set_message_filter(|_, _| true);
+    messages
+        .take()
+        .into_iter()
+        .for_each(|(sender, message)| fixture.simulation.send_message(sender, message));
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    let is_request = |event: &&MemberEvent| matches!(event.kind, EventKind::Request(_));
+    assert_eq!(fixture.events.iter().filter(is_request).count(), DEALERS.len(), "delay_ms {delay_ms}");
+}
+
+#[test]
+fn keep_the_best_quote_if_its_request_is_delayed_past_the_quote_timeout() {
+    let gateway = get_gateway(DEALERS[1]);
+    for delay_ms in [1_100, 3_700] {
+        check_best_quote_wins(delay_ms, move |_, envelope| {
+            envelope.peer == gateway && envelope.channel == Channel::ToMember
+        });
+    }
+}
+
+#[test]
+fn keep_the_best_quote_if_it_is_delayed_past_the_quote_timeout() {
+    let gateway = get_gateway(DEALERS[1]);
+    for delay_ms in [1_100, 3_700] {
+        check_best_quote_wins(delay_ms, move |sender, envelope| {
+            *sender == gateway && envelope.channel == Channel::ToVenue
+        });
+    }
+}
+
+#[test]
+fn keep_the_best_quote_if_it_waits_in_its_gateways_input_queue() {
+    let gateway = get_gateway(DEALERS[1]);
+    check_best_quote_wins(1_800, move |_, envelope| {
+        envelope.peer == gateway && envelope.channel == Channel::GatewayRequest
+    });
+}
+
+#[test]
+fn keep_the_best_quote_while_its_gateway_restarts() {
+    let mut fixture = Fixture::new_funded(2);
+    fixture.simulation.crash_node(get_gateway(DEALERS[1]));
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(2_500);
+
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+    // A program polls again when it reconnects.
+    let poll = EventPoll { cursor: None, with_receipts: true, cached_heights: Vec::new() };
+    fixture.start_call(DEALERS[1], Call::PollEvents(poll));
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn close_at_the_quote_timeout_if_a_dealers_program_does_not_answer() {
+    let mut fixture = Fixture::new_funded(3);
+    fixture.prices.remove(DEALERS[1]);
+
+    let latency_ms = measure_trade_ms(&mut fixture, "a", DEALERS[0]);
+
+    assert!((1_000..1_300).contains(&latency_ms), "latency_ms {latency_ms}");
+}
+
+#[test]
+fn wait_only_once_for_a_silent_gateway() {
+    let mut fixture = Fixture::new_funded(4);
+    fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+
+    let latencies_ms = ["a", "b", "c"].map(|order_id| measure_trade_ms(&mut fixture, order_id, DEALERS[0]));
+
+    assert!(latencies_ms[0] < 4_500 && latencies_ms[1].max(latencies_ms[2]) < 1_300, "{latencies_ms:?}");
+}

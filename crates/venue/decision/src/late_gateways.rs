@@ -1,0 +1,129 @@
+//! Decides whether an auction waits beyond the quote timeout for a dealer's gateway.
+//!
+//! A correct gateway answers every request, at the latest with a signed timeout, so a missing response is in transit
+//! or its gateway is faulty. A client can send requests that a correct gateway drops, so lateness is counted for each
+//! pair of gateways. See `journal/late-quotes.md`.
+
+use std::collections::HashMap;
+
+use vireo_crypto::PublicKey;
+use vireo_market::Market;
+use vireo_runtime::{Budget, Budgets};
+
+/// An auction is extended in steps of this length. The first is the usual transit of a signed timeout, and is free.
+pub(crate) const EXTENSION_STEP_MS: u64 = 250;
+/// A gateway that is overdue and sends nothing for this long is not waited for, until it responds or connects.
+const MAX_SILENCE_MS: u64 = vireo_market::messages::MAX_EXTENSION_MS;
+/// A token is a millisecond in which a dealer's gateway extends any number of one client gateway's auctions.
+const EXTENSION_BUDGET: Budget = Budget { capacity: 60_000, period_ms: 300_000 };
+/// A token is one repeated request, so the repeats do not grow with a gateway's backlog.
+const REPEAT_BUDGET: Budget = Budget { capacity: 256, period_ms: 4_000 };
+/// How long after its disconnect a gateway counts as restarting. It includes the time to catch up with the ledger.
+const RESTART_WINDOW_MS: u64 = 10_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct GatewayPair {
+    pub dealer_gateway: PublicKey,
+    pub client_gateway: PublicKey,
+}
+
+struct Outage {
+    start_ms: u64,
+    has_reconnected: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct LateGateways {
+    /// By dealer gateway and client gateway, when a response first was overdue since the former's last message.
+    silent_since_ms: HashMap<PublicKey, HashMap<PublicKey, u64>>,
+    /// The time up to which each pair's extensions have been charged.
+    charged_until_ms: HashMap<GatewayPair, u64>,
+    extension_budgets: Budgets<GatewayPair>,
+    repeat_budgets: Budgets<PublicKey>,
+    /// The latest outage of each gateway of the market.
+    outages: HashMap<PublicKey, Outage>,
+}
+
+impl LateGateways {
+    pub fn record_response(&mut self, dealer_gateway: &PublicKey) {
+        self.silent_since_ms.remove(dealer_gateway);
+    }
+
+    /// Returns whether an auction that lacks a response waits for another [`EXTENSION_STEP_MS`].
+    pub fn grant_extension(&mut self, now_ms: u64, pair: GatewayPair, is_first_step: bool) -> bool {
+        let clients = self.silent_since_ms.entry(pair.dealer_gateway).or_default();
+        if now_ms >= *clients.entry(pair.client_gateway).or_insert(now_ms) + MAX_SILENCE_MS {
+            return false;
+        }
+        if is_first_step {
+            return true;
+        }
+        let (charged_until_ms, end_ms) =
+            (self.charged_until_ms.entry(pair).or_default(), now_ms + EXTENSION_STEP_MS);
+        let cost_ms = end_ms - now_ms.max(*charged_until_ms);
+        let is_granted = self.extension_budgets.try_spend_tokens(now_ms, pair, EXTENSION_BUDGET, cost_ms);
+        if is_granted {
+            *charged_until_ms = end_ms;
+        }
+        is_granted
+    }
+
+    /// Returns whether to send an overdue request again.
+    pub fn admit_repeat(&mut self, now_ms: u64, dealer_gateway: PublicKey) -> bool {
+        self.repeat_budgets.try_spend_tokens(now_ms, dealer_gateway, REPEAT_BUDGET, 1)
+    }
+
+    pub fn is_restarting(&self, now_ms: u64, gateway: &PublicKey) -> bool {
+        self.outages.get(gateway).is_some_and(|outage| now_ms < outage.start_ms + RESTART_WINDOW_MS)
+    }
+
+    pub fn handle_connect(&mut self, peer: PublicKey) {
+        self.silent_since_ms.remove(&peer);
+        self.repeat_budgets.refill_bucket(&peer);
+        self.outages.entry(peer).and_modify(|outage| outage.has_reconnected = true);
+    }
+
+    /// Each failed dial repeats the disconnect, and starts no new outage.
+    pub fn handle_disconnect(&mut self, now_ms: u64, market: &Market, peer: PublicKey) {
+        let is_gateway = || market.members.iter().any(|member| member.gateway == peer);
+        if self.outages.get(&peer).map_or_else(is_gateway, |outage| outage.has_reconnected) {
+            self.outages.insert(peer, Outage { start_ms: now_ms, has_reconnected: false });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_pair(client: u8) -> GatewayPair {
+        GatewayPair { dealer_gateway: PublicKey([0; 32]), client_gateway: PublicKey([client; 32]) }
+    }
+
+    #[test]
+    fn stop_waiting_for_a_silent_gateway_until_it_responds() {
+        let (mut gateways, pair) = (LateGateways::default(), create_pair(1));
+
+        assert!(gateways.grant_extension(0, pair, true));
+        assert!(!gateways.grant_extension(MAX_SILENCE_MS, pair, true));
+        assert!(gateways.grant_extension(MAX_SILENCE_MS, create_pair(2), true));
+        gateways.record_response(&pair.dealer_gateway);
+        assert!(gateways.grant_extension(MAX_SILENCE_MS, pair, true));
+    }
+
+    #[test]
+    fn limit_a_gateway_that_is_always_late_to_a_fifth_of_the_time() {
+        let (mut gateways, pair) = (LateGateways::default(), create_pair(1));
+        let mut count_granted_steps = |steps: std::ops::Range<u64>| {
+            let is_granted = |step: &u64| {
+                gateways.record_response(&pair.dealer_gateway);
+                gateways.grant_extension(step * EXTENSION_STEP_MS, pair, false)
+            };
+            steps.filter(is_granted).count()
+        };
+
+        assert_eq!(count_granted_steps(0..240), 240);
+        count_granted_steps(240..1_000);
+        assert_eq!(count_granted_steps(1_000..2_000), 200);
+    }
+}
