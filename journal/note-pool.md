@@ -75,10 +75,49 @@ Input counts still show a ratio between a trade and its account's notes. Hiding 
 A dealer whose funds exist but are tied up in other quotes' notes could decline, which gives the order to a worse quote.
 Instead it signs over notes that other quotes hold. The ledger spends a note once, so if both win it refuses one, and that
 client's gateway asks again. A dealer declines as `Reserved` only if its matched quotes leave too little, and a client
-leaves out a dealer only after six refusals. A client past its cap at a dealer (1,024 quotes, or all the dealer's holding
-of the asset) gets quotes that hold no notes.
+leaves out a dealer only after six refusals. A client past its cap at a dealer (1,024 quotes) gets quotes that hold no notes.
+
+## Leases for quotes
+
+The sections above describe what orders and payments still do. For quotes it leaked: an unfilled request held notes by its amount, and the
+[privacy review](privacy-review.md) measured a holding through that. Now every answer, even a decline, leases one note for the quote timeout. The code that
+leases and splits is never given an amount. A quote above its note signs on further notes without holding them, and holds them once it is matched.
+
+| Option | Result |
+| --- | --- |
+| No quote waits: sign on the outputs of a split before its proof exists | Not built. Held notes would still follow amounts, so collisions would answer the same comparison. A large split's proof could also lose the race with the trade. |
+| Large quotes avoid each other's further notes | Not built. It should prevent most collisions in a burst, but an unfilled amount would decide whether two real trades collide. |
+| End a lease at `lost` | Not built. A dealer that declines gets no report, so the lease's end would show whether the holding covered the amount. |
+| Shorten the fixed time of a no-match result | Not built. Quotes still wait, the check of the client's notes must end by then, and each auction with a later answer closes at the timeout. |
+| Leases, with exclusive notes for the one retry that follows a collision | **Chosen.** That retry's amount has been matched, so it was funded. |
+
+The model now holds a losing quote for 750 ms after the match, and has the flows below. Each cell is one seeded run: best fit by exact amount, then leases.
+
+| Flow | Orders | Wait ms p99 | Wait ms max | Inputs a trade | Split outputs | Refused |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,500/s, 60 s | 150,000 | 69, 30 | 730, 613 | 3.10, 3.16 | 74,955, 32,196 | 1, 5 |
+| 10,000/s, 20 s, 3 to 5 quotes | 200,000 | 241, 210 | 1,080, 885 | 2.89, 2.63 | 452,203, 176,941 | 3, 19 |
+| 2,500/s, one dealer wins 65% and holds 105% of what it delivers | 150,000 | 70, 40 | 748, 748 | 3.13, 3.17 | 77,253, 30,365 | 0, 4 |
+| The same, and dealers only sell one bond | 150,000 | 72, 80 | 698, 698 | 2.23, 2.21 | 81,137, 59,862 | 0, 10 |
+| Burst in 1 ms, dealers hold 105% | 200 | 1,175, 745 | 1,225, 765 | 4.07, 5.08 | 3,210, 2,335 | 18, 66 |
+| Burst in 100 ms, 105% | 200 | 1,188, 817 | 1,458, 900 | 4.39, 5.32 | 4,165, 2,616 | 16, 64 |
+| Burst in 1,000 ms, 105% | 200 | 605, 510 | 1,366, 920 | 5.83, 5.15 | 5,490, 2,218 | 2, 8 |
+| Burst in 1 ms, 2,000% | 200 | 235, 245 | 245, 615 | 5.00, 3.35 | 5,707, 1,375 | 0, 1 |
+| Burst in 100 ms, 2,000% | 200 | 427, 686 | 506, 747 | 4.16, 3.65 | 5,316, 2,168 | 0, 4 |
+| Burst in 1,000 ms, 2,000% | 200 | 168, 225 | 171, 250 | 4.88, 4.36 | 4,888, 2,301 | 0, 0 |
+
+In the bursts the client has one note, and each dealer has a deposit's four. The failed variants at 10,000/s, whose refusals came as the pools first grew:
+
+| Variant | Refused |
+| --- | --- |
+| A lease takes any free note. Leases then take the large notes, and each split finds only one or two. | 4,020 |
+| A lease reuses the note of a lease older than 200 ms first, and takes a large note after 200 ms | Over 3,600 |
+| A lease never takes a large note during a split, a split has up to 512 outputs, and twice as many notes are spare (first 5 s) | 37 |
+| The open leases aim at a fifth of the holding instead of a third (first 5 s) | 8 |
 
 ## Still slow
 
-A burst within 100 ms waits up to 1.2 s if the dealers also hold only 105% of it, because then nearly all of their funds
-are needed at once.
+A burst that needs much of a dealer's holding at once has a third of its orders refused and retried. Avoiding that takes notes that fit the amounts, which is the leak.
+
+The model is sensitive to slow splits. With 200 ms for a split and 100 ms for a decision, the first 4 s of the three flows at 2,500/s had 14, 45 and 180 refusals
+instead of 1, 0 and 0. None of this has been measured on a real network.

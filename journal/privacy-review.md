@@ -4,7 +4,7 @@ A model review by a model that had written none of the code. It used one client'
 sandbox networks, through REST, the command line and the console, and tried to learn another member's trade or holding. It ran no modified gateway.
 The machine's load average was 100 to 240 on 32 cores, so no time here is a performance result.
 
-**The client succeeded, and still does at a higher cost.** The dealer learned only what the public feed shows. The issuer learned nothing.
+**The client succeeded.** [Leases](note-pool.md#leases-for-quotes) have since replaced the rounding below, and the review has not been repeated on them. The dealer learned only what the public feed shows. The issuer learned nothing.
 
 ## A client measures a dealer's holding
 

@@ -3,7 +3,7 @@
 //! Unless stated, a holding is 1.05 times its owner's obligations. It prints how long requests wait for notes, and how many
 //! inputs, splits and shared notes that takes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use rand::{
     RngExt, SeedableRng,
@@ -34,13 +34,16 @@ const SIZES: [(u64, u32); 10] = [
     (50_000, 1),
 ];
 const MAX_THINK_MS: u64 = 50;
-/// From the last quote until the losers know.
+/// From the last quote until the winner knows.
 const DECISION_MS: u64 = 30;
 /// From the start of a split until the settlement nodes have stored it, when its outputs can be used.
 const SPLIT_MS: u64 = 80;
 /// From a match until the gateway has the receipt.
 const LEDGER_MS: u64 = 300;
+/// From a match until the losers know.
+const LOSS_REPORT_MS: u64 = 750;
 const WINDOW_MS: u64 = 20_000;
+const QUOTE_TIMEOUT_MS: u64 = 1_000;
 const MAX_QUOTE_WAIT_MS: u64 = 400;
 
 struct Order {
@@ -57,6 +60,7 @@ enum Step {
     RequestNotes { member: usize, order: usize },
     ShareNotes { member: usize, order: usize },
     CloseAuction(usize),
+    ReportLosses(usize),
     ExecuteTrade(usize),
     AddNotes { member: usize, asset: usize, amounts: Vec<u64> },
     ExecuteSplit { member: usize, asset: AssetId, inputs: Vec<GroupId>, amounts: Vec<u64> },
@@ -73,6 +77,10 @@ struct Model {
     inputs: HashMap<(usize, usize), Vec<GroupId>>,
     /// The time from each order to its trade, less the time that it takes without waiting for notes.
     delays_ms: Vec<u64>,
+    /// The orders whose winning quote the ledger has refused, each with its refused attempts that await a loss report.
+    retry_counts: HashMap<usize, usize>,
+    /// The scheduled calls of allocators, by member and time.
+    timers: HashSet<(usize, u64)>,
     input_count: usize,
     split_count: usize,
     split_output_count: usize,
@@ -90,7 +98,13 @@ fn create_zipf(count: usize) -> WeightedIndex<f64> {
 }
 
 /// `hot_share` of the orders ask the first dealer and go to it, besides those that do so by chance.
-fn generate_orders(order_count: usize, duration_ms: u64, client_count: usize, hot_share: f64) -> Vec<Order> {
+fn generate_orders(
+    order_count: usize,
+    duration_ms: u64,
+    client_count: usize,
+    min_dealer_count: usize,
+    hot_share: f64,
+) -> Vec<Order> {
     let mut rng = ChaCha12Rng::seed_from_u64(1);
     let [clients, dealers, bonds, pairs] =
         [client_count, DEALER_COUNT, BOND_COUNT, PAIRS.len()].map(create_zipf);
@@ -102,7 +116,7 @@ fn generate_orders(order_count: usize, duration_ms: u64, client_count: usize, ho
             (CURRENCY_COUNT + bonds.sample(&mut rng), 0)
         };
         let mut named_dealers = Vec::from_iter(rng.random_bool(hot_share).then_some(0));
-        let dealer_count = rng.random_range(1..=5);
+        let dealer_count = rng.random_range(min_dealer_count..=5);
         while named_dealers.len() < dealer_count {
             let dealer = dealers.sample(&mut rng);
             named_dealers.extend((!named_dealers.contains(&dealer)).then_some(dealer));
@@ -165,6 +179,7 @@ impl Model {
         parties.iter().for_each(|member| self.allocators[*member].release(index));
         if !inputs.iter().all(|inputs| self.are_unspent(inputs)) {
             self.refused_count += 1;
+            *self.retry_counts.entry(index).or_default() += 1;
             return self.schedule_step(0, Step::RequestNotes { member: order.client, order: index });
         }
         self.delays_ms.push(self.now_ms - order.time_ms - MAX_THINK_MS - DECISION_MS - LEDGER_MS);
@@ -184,14 +199,23 @@ impl Model {
             Step::RequestNotes { member, order } => {
                 let asset = create_asset_id(orders[order].assets[usize::from(member < DEALER_COUNT)]);
                 let needs = [Need::new(asset, orders[order].amount)];
-                self.unfunded_count +=
-                    usize::from(self.allocators[member].request(self.now_ms, order, &needs).is_err());
+                let (allocator, now_ms) = (&mut self.allocators[member], self.now_ms);
+                let lease = (member < DEALER_COUNT)
+                    .then(|| allocator.lease_notes(now_ms, &[asset], QUOTE_TIMEOUT_MS, order as u64));
+                let has_collided =
+                    member == orders[order].dealers[0] && self.retry_counts.contains_key(&order);
+                let result = match lease {
+                    None => allocator.request(now_ms, order, &needs),
+                    Some(_) if has_collided => allocator.request_after_collision(now_ms, order, &needs),
+                    Some(lease) => allocator.request_on_lease(order, &needs, lease),
+                };
+                self.unfunded_count += usize::from(result.is_err());
                 vec![member]
             }
             Step::ShareNotes { member, order } => {
                 if self.allocators[member].is_waiting(order) {
                     self.shared_count += 1;
-                    match self.allocators[member].share_notes(order) {
+                    match self.allocators[member].share_notes(self.now_ms, order) {
                         Ok(inputs) => self.handle_grant(orders, member, order, inputs),
                         Err(_) => self.unfunded_count += 1,
                     }
@@ -200,13 +224,23 @@ impl Model {
             }
             Step::CloseAuction(index) => {
                 let dealers = &orders[index].dealers;
-                self.allocators[dealers[0]].record_win(index);
+                self.allocators[dealers[0]].record_match(index);
                 for &dealer in &dealers[1..] {
                     self.inputs.remove(&(dealer, index));
-                    self.allocators[dealer].release(index);
                 }
+                self.schedule_step(LOSS_REPORT_MS, Step::ReportLosses(index));
                 self.schedule_step(LEDGER_MS, Step::ExecuteTrade(index));
                 dealers.clone()
+            }
+            // The next attempt has taken over the reservations.
+            Step::ReportLosses(index) if self.retry_counts.get(&index).is_some_and(|count| *count > 0) => {
+                self.retry_counts.entry(index).and_modify(|count| *count -= 1);
+                Vec::new()
+            }
+            Step::ReportLosses(index) => {
+                let losers = &orders[index].dealers[1..];
+                losers.iter().for_each(|dealer| self.allocators[*dealer].release(index));
+                losers.to_vec()
             }
             Step::ExecuteTrade(index) => {
                 self.execute_trade(&orders[index], index);
@@ -239,7 +273,9 @@ impl Model {
                 }
             }
         }
-        if let Some(due_ms) = self.allocators[member].get_next_deadline_ms() {
+        if let Some(due_ms) = self.allocators[member].get_next_deadline_ms()
+            && self.timers.insert((member, due_ms))
+        {
             self.schedule_step(
                 due_ms - self.now_ms,
                 Step::AddNotes { member, asset: 0, amounts: Vec::new() },
@@ -302,21 +338,34 @@ fn main() {
         "| scenario | orders | wait ms p99 / p99.9 / max | inputs a trade | splits / outputs \
          | shared / refused / unfunded | notes a holding, start / end |"
     );
-    let orders = generate_orders(150_000, 60_000, CLIENT_COUNT, 0.0);
-    run_scenario("2,500/s, 60 s", &orders, usize::MAX, 105);
-    run_scenario("the same, deposits unsplit", &orders, 0, 105);
-    run_scenario("2,500/s, 10 s", &generate_orders(25_000, 10_000, CLIENT_COUNT, 0.0), usize::MAX, 105);
-    run_scenario(
-        "5,000/s, 60 s, hot dealer",
-        &generate_orders(300_000, 60_000, CLIENT_COUNT, 0.55),
-        usize::MAX,
-        105,
-    );
+    let create_flow = |rate: usize, seconds: usize, min_dealer_count, hot_share| {
+        generate_orders(rate * seconds, 1_000 * seconds as u64, CLIENT_COUNT, min_dealer_count, hot_share)
+    };
+    // The hot dealer is asked only when it wins, so its obligations are what it delivers.
+    let create_hot_flow = || {
+        create_flow(2_500, 60, 1, 0.55).into_iter().map(|mut order| {
+            let winner = order.dealers[0];
+            order.dealers.retain(|dealer| *dealer != 0 || winner == 0);
+            order
+        })
+    };
+    let sales = create_hot_flow().map(|order| Order { assets: [0, CURRENCY_COUNT], ..order });
+    let flows = [
+        ("2,500/s, 60 s", create_flow(2_500, 60, 1, 0.0)),
+        ("10,000/s, 20 s, 3 to 5 quotes", create_flow(10_000, 20, 3, 0.0)),
+        ("2,500/s, 60 s, one dealer wins 65%", create_hot_flow().collect()),
+        ("the same, and dealers only sell one bond", sales.collect()),
+    ];
+    std::thread::scope(|scope| {
+        for (name, orders) in &flows {
+            scope.spawn(|| run_scenario(name, orders, usize::MAX, 105));
+        }
+    });
     for (dealer_percent, duration_ms) in
         [105, 2_000].into_iter().flat_map(|percent| [1, 100, 1_000].map(|ms| (percent, ms)))
     {
         let name = format!("burst in {duration_ms} ms, one note, dealers hold {dealer_percent}%");
-        let orders: Vec<_> = (generate_orders(200, duration_ms, 1, 0.0).into_iter())
+        let orders: Vec<_> = (generate_orders(200, duration_ms, 1, 1, 0.0).into_iter())
             .map(|order| Order { assets: [0, CURRENCY_COUNT], ..order })
             .collect();
         run_scenario(&name, &orders, DEALER_COUNT, dealer_percent);

@@ -1,7 +1,10 @@
 //! Reserves an account's notes for concurrent orders, quotes and payments.
 
+mod quotes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use quotes::LeaseId;
 use vireo_protocol::{AssetId, limits::MAX_INPUT_NOTES};
 
 use crate::{
@@ -50,11 +53,17 @@ struct Reservation {
     ticket: u64,
     /// Each need with its inputs, which are empty while it waits.
     parts: Vec<(Need, Vec<GroupId>)>,
+    /// With a lease, the reservation itself holds its inputs only while it is matched.
+    lease: Option<LeaseId>,
     is_matched: bool,
     has_won: bool,
 }
 
 impl Reservation {
+    fn new(ticket: u64, parts: Vec<(Need, Vec<GroupId>)>) -> Self {
+        Self { ticket, parts, lease: None, is_matched: false, has_won: false }
+    }
+
     fn list_inputs(&self) -> Vec<GroupId> {
         self.parts.iter().flat_map(|(_, inputs)| inputs).copied().collect()
     }
@@ -71,6 +80,10 @@ pub struct Allocator<H> {
     next_ticket: u64,
     /// The pools whose waiters may be servable, each with the time at which to try.
     due_pools: BTreeSet<(u64, AssetId)>,
+    /// The assets of each open lease, by its end time and ticket.
+    leases: BTreeMap<(u64, u64), Vec<AssetId>>,
+    /// The quotes with a lease and without inputs, each with the time at which to try.
+    due_quotes: BTreeSet<(u64, H)>,
 }
 
 impl<H> Default for Allocator<H> {
@@ -80,6 +93,8 @@ impl<H> Default for Allocator<H> {
             reservations: BTreeMap::new(),
             next_ticket: 0,
             due_pools: BTreeSet::new(),
+            leases: BTreeMap::new(),
+            due_quotes: BTreeSet::new(),
         }
     }
 }
@@ -95,7 +110,7 @@ impl<H: Copy + Ord> Allocator<H> {
     }
 
     /// Returns the amount of `asset` that is reserved, and the number of its notes.
-    pub(crate) fn get_usage(&self, asset: &AssetId) -> (u128, usize) {
+    pub fn get_usage(&self, asset: &AssetId) -> (u128, usize) {
         let notes = self.pools.get(asset).map(|pool| &pool.notes);
         notes.map_or((0, 0), |notes| (notes.get_total() - notes.get_free_total(), notes.get_count()))
     }
@@ -110,23 +125,16 @@ impl<H: Copy + Ord> Allocator<H> {
     /// `needs` must be non-empty, with distinct assets.
     pub fn request(&mut self, now_ms: u64, holder: H, needs: &[Need]) -> Result<(), Shortfall> {
         self.release(holder);
-        // An authorization needs an input of each asset that it delivers, even for an amount of zero.
-        let needs = needs.iter().map(|need| {
-            let minimum = need.minimum.max(1);
-            Need { minimum, amount: need.amount.max(minimum), ..*need }
-        });
-        if needs.clone().any(|need| self.get_total(&need.asset) < need.minimum.into()) {
-            return Err(Shortfall::Insufficient);
-        }
+        let needs = self.check_needs(needs)?;
         let (ticket, asset_count) = (self.next_ticket, needs.len());
         self.next_ticket += 1;
-        for Need { asset, minimum, amount } in needs.clone() {
+        for &Need { asset, minimum, amount } in &needs {
             let (max_input_count, may_overtake) = (get_max_input_count(asset_count), asset_count == 1);
             let waiter = Waiter { holder, minimum, amount, max_input_count, may_overtake, since_ms: now_ms };
             self.update_pool(asset, |pool| pool.add_waiter(ticket, waiter));
         }
-        let parts = needs.map(|need| (need, Vec::new())).collect();
-        self.reservations.insert(holder, Reservation { ticket, parts, is_matched: false, has_won: false });
+        let parts = needs.into_iter().map(|need| (need, Vec::new())).collect();
+        self.reservations.insert(holder, Reservation::new(ticket, parts));
         Ok(())
     }
 
@@ -140,7 +148,7 @@ impl<H: Copy + Ord> Allocator<H> {
             (pool.notes.sum_amounts(&groups) >= amount.into()).then_some((*need, groups))
         };
         let Some(parts) = needs.iter().map(find_part).collect() else { return false };
-        let reservation = Reservation { ticket: self.next_ticket, parts, is_matched: false, has_won: false };
+        let reservation = Reservation::new(self.next_ticket, parts);
         if reservation.list_inputs().len() != inputs.len() {
             return false;
         }
@@ -160,8 +168,13 @@ impl<H: Copy + Ord> Allocator<H> {
     /// Ends the wait of `holder` by granting it notes that others may hold too.
     ///
     /// The ledger spends a note once, so if two of its holders both win, it refuses one and that order is retried.
-    pub fn share_notes(&mut self, holder: H) -> Result<Vec<GroupId>, Shortfall> {
+    pub fn share_notes(&mut self, now_ms: u64, holder: H) -> Result<Vec<GroupId>, Shortfall> {
         let reservation = self.reservations.get_mut(&holder).ok_or(Shortfall::Insufficient)?;
+        if let Some(lease) = reservation.lease {
+            return self
+                .select_quote_inputs(now_ms, holder, lease, true)
+                .inspect_err(|_| self.release(holder));
+        }
         let (ticket, max_input_count) =
             (reservation.ticket, MAX_INPUT_NOTES / reservation.parts.len().max(1));
         let mut result = Ok(());
@@ -218,14 +231,24 @@ impl<H: Copy + Ord> Allocator<H> {
 
     /// Ends the request or the reservation of `holder`, if it has one.
     pub fn release(&mut self, holder: H) {
-        let Some(Reservation { ticket, parts, is_matched, has_won }) = self.reservations.remove(&holder)
+        let Some(Reservation { ticket, parts, lease, is_matched, has_won }) =
+            self.reservations.remove(&holder)
         else {
             return;
+        };
+        let weight = match (lease, is_matched) {
+            (Some(_), false) => return,
+            (Some(lease), true) => {
+                self.end_lease(lease);
+                SPENDING_WEIGHT
+            }
+            (None, false) => HELD_WEIGHT,
+            (None, true) => HELD_WEIGHT + SPENDING_WEIGHT,
         };
         for (need, inputs) in parts {
             self.update_pool(need.asset, |pool| {
                 pool.remove_waiter(ticket);
-                pool.notes.release(&inputs, HELD_WEIGHT + if is_matched { SPENDING_WEIGHT } else { 0 });
+                pool.notes.release(&inputs, weight);
                 pool.won_total -= if has_won { need.amount.into() } else { 0 };
             });
         }
@@ -239,19 +262,38 @@ impl<H: Copy + Ord> Allocator<H> {
     /// Serves the requests that the changes since the last call allow.
     pub fn advance(&mut self, now_ms: u64) -> Vec<Allocation<H>> {
         let (mut allocations, mut outcomes) = (Vec::new(), Vec::new());
+        self.expire_leases(now_ms);
         while let Some(&(_, asset)) = self.due_pools.first().filter(|(due_ms, _)| *due_ms <= now_ms) {
             self.due_pools.pop_first();
-            let due_ms = self.pools.entry(asset).or_default().serve_waiters(now_ms, &mut outcomes);
+            let due_ms = self.pools.entry(asset).or_default().serve_requests(now_ms, &mut outcomes);
             self.due_pools.extend(due_ms.map(|due_ms| (due_ms, asset)));
             for outcome in outcomes.drain(..) {
                 allocations.extend(self.apply_outcome(now_ms, asset, outcome));
             }
         }
+        self.serve_quotes(now_ms, &mut allocations);
         allocations
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        self.due_pools.first().map(|(due_ms, _)| *due_ms)
+        let deadlines_ms = [
+            self.due_pools.first().map(|(due_ms, _)| *due_ms),
+            self.due_quotes.first().map(|(due_ms, _)| *due_ms),
+            self.leases.keys().next().map(|(end_ms, _)| *end_ms),
+        ];
+        deadlines_ms.into_iter().flatten().min()
+    }
+
+    /// Returns `needs` with positive amounts, if the account holds each minimum.
+    fn check_needs(&self, needs: &[Need]) -> Result<Vec<Need>, Shortfall> {
+        let check_need = |need: &Need| {
+            // An authorization needs an input of each asset that it delivers, even for an amount of zero.
+            let minimum = need.minimum.max(1);
+            (self.get_total(&need.asset) >= minimum.into())
+                .then_some(Need { minimum, amount: need.amount.max(minimum), ..*need })
+                .ok_or(Shortfall::Insufficient)
+        };
+        needs.iter().map(check_need).collect()
     }
 
     fn update_pool(&mut self, asset: AssetId, update: impl FnOnce(&mut NotePool<H>)) {

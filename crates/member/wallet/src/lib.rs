@@ -12,7 +12,7 @@ mod opening;
 mod pool;
 mod wallet;
 
-pub use allocator::{Allocation, Allocator, Need, Shortfall};
+pub use allocator::{Allocation, Allocator, LeaseId, Need, Shortfall};
 pub use deposit::split_deposit;
 pub use funds::{Balance, Funds};
 pub use holding::Holding;

@@ -54,9 +54,9 @@ fn tell_reserved_from_insufficient() {
     allocator.record_win(1);
 
     assert_eq!(request_amount(&mut allocator, 0, 2, 41), []);
-    assert_eq!(allocator.share_notes(2), Err(Shortfall::Reserved));
+    assert_eq!(allocator.share_notes(0, 2), Err(Shortfall::Reserved));
     assert_eq!(request_amount(&mut allocator, 0, 3, 40), []);
-    assert_eq!(allocator.share_notes(3), Ok(vec![0]));
+    assert_eq!(allocator.share_notes(0, 3), Ok(vec![0]));
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn replace_a_note_that_is_spent_while_its_request_waits_for_another_asset() {
         allocator.apply_change(NoteChange::Removed { asset: OTHER_ASSET, group: 1 });
 
         if is_shared {
-            assert_eq!(allocator.share_notes(2), Ok(vec![0, 2]));
+            assert_eq!(allocator.share_notes(0, 2), Ok(vec![0, 2]));
         } else {
             allocator.release(1);
             assert_eq!(list_grants(&mut allocator, 0), [(2, vec![0, 2])]);

@@ -1,71 +1,63 @@
-//! Bounds what one client's requests can hold reserved at a dealer, and how precisely they can measure its notes.
-//!
-//! An unfilled request holds notes, which changes the time and the inputs of the client's next trade. Each comparison
-//! of a requested amount with the dealer's notes therefore has one side rounded to [`RESERVATION_BITS`].
+//! Bounds the number of a dealer's notes that one client's requests can lease.
 
-use std::collections::{HashMap, hash_map::Entry};
+use std::collections::{HashMap, VecDeque, hash_map::Entry};
 
-use vireo_crypto::PublicKey;
-use vireo_protocol::AssetId;
-use vireo_wallet::{Allocator, Need};
+use rand::RngExt;
+use vireo_protocol::{AssetId, OrderAuthorization, Party};
+use vireo_wallet::LeaseId;
 
-use crate::accounts::{AccountIndex, Holder};
+use super::client_limits::Pair;
+use crate::{accounts::AccountIndex, context::Context};
 
-/// The number of one client's quotes that may hold or wait for a dealer's notes of one asset.
-const MAX_QUOTES_PER_CLIENT: usize = 1_024;
-/// The significant bits of a reserved amount. With fewer, a quote reserves more than 1/16 above its need.
-const RESERVATION_BITS: u32 = 5;
+/// The number of one client's requests that may lease a dealer's notes of one asset.
+const MAX_LEASES_PER_CLIENT: usize = 1_024;
 
-fn round_up_amount(amount: u128) -> u128 {
-    let bit_count = u128::BITS - amount.leading_zeros();
-    amount.next_multiple_of(1 << bit_count.saturating_sub(RESERVATION_BITS))
-}
-
-/// Returns `need` with the amount that a quote reserves for it. Its `minimum` stays exact.
-pub(super) fn round_up_need(need: Need) -> Need {
-    Need { amount: round_up_amount(need.amount.into()).try_into().unwrap_or(u64::MAX), ..need }
-}
-
-/// The number and the total amount of the quotes of each dealer, client and asset.
 #[derive(Default)]
-pub(super) struct Exposures(HashMap<(AccountIndex, PublicKey, AssetId), (usize, u128)>);
+pub(super) struct Exposures {
+    lease_counts: HashMap<(Pair, AssetId), usize>,
+    /// When each lease stops counting, oldest first.
+    expiries: VecDeque<(u64, (Pair, AssetId))>,
+}
 
 impl Exposures {
-    /// Adds `needs`, and returns whether the client is still within its cap: [`MAX_QUOTES_PER_CLIENT`] quotes
-    /// that together need no more than `max_percent` of what the dealer holds, rounded up.
+    /// Leases, for the quote timeout, a note of each asset that `dealer` would deliver, unless the client is at its cap.
     ///
-    /// A need whose rounded amount exceeds the holding is past the cap, so that it holds no notes whether or not the
-    /// holding covers its minimum.
-    pub fn add_needs(
+    /// `order` has only commitments, so the lease cannot depend on an amount.
+    pub fn lease_notes(
         &mut self,
+        context: &mut Context,
         dealer: AccountIndex,
-        client: PublicKey,
-        needs: &[Need],
-        allocator: &Allocator<Holder>,
-        max_percent: u8,
-    ) -> bool {
-        let mut is_within_cap = true;
-        for need in needs {
-            let (count, amount) = self.0.entry((dealer, client, need.asset)).or_default();
-            *count += 1;
-            *amount += u128::from(need.minimum);
-            let holding = allocator.get_total(&need.asset);
-            is_within_cap &= *count <= MAX_QUOTES_PER_CLIENT
-                && u128::from(need.amount) <= holding
-                && *amount * 100 <= round_up_amount(holding) * u128::from(max_percent);
-        }
-        is_within_cap
+        order: &OrderAuthorization,
+    ) -> LeaseId {
+        let (now_ms, duration_ms) = (context.now_ms, context.market.quote_timeout_ms);
+        self.remove_expired_leases(now_ms);
+        let max_percent = usize::from(context.accounts[dealer].controls.limits.max_client_reserved_percent);
+        let allocator = context.accounts.update_allocator(dealer);
+        let mut assets: Vec<_> =
+            order.lines.iter().map(|line| line.assets.select_leg(Party::Dealer, (), ()).0).collect();
+        assets.sort_unstable();
+        assets.dedup();
+        assets.retain(|asset| {
+            let key = ((dealer, order.client), *asset);
+            let count = self.lease_counts.get(&key).copied().unwrap_or(0);
+            // At 100% the leases may outnumber the notes, which makes the pool split.
+            let is_within_cap = count < MAX_LEASES_PER_CLIENT
+                && (max_percent == 100 || 100 * count < max_percent * allocator.get_usage(asset).1);
+            if is_within_cap {
+                self.lease_counts.insert(key, count + 1);
+                self.expiries.push_back((now_ms + duration_ms, key));
+            }
+            is_within_cap
+        });
+        allocator.lease_notes(now_ms, &assets, duration_ms, context.rng.random())
     }
 
-    pub fn remove_needs(&mut self, dealer: AccountIndex, client: PublicKey, needs: &[Need]) {
-        for need in needs {
-            if let Entry::Occupied(mut entry) = self.0.entry((dealer, client, need.asset)) {
-                let (count, amount) = *entry.get();
-                if count == 1 {
-                    entry.remove();
-                } else {
-                    entry.insert((count - 1, amount - u128::from(need.minimum)));
-                }
+    fn remove_expired_leases(&mut self, now_ms: u64) {
+        while let Some((_, key)) = self.expiries.pop_front_if(|(expiry_ms, _)| *expiry_ms <= now_ms) {
+            if let Entry::Occupied(entry) = self.lease_counts.entry(key).and_modify(|count| *count -= 1)
+                && *entry.get() == 0
+            {
+                entry.remove();
             }
         }
     }

@@ -31,7 +31,7 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Request, Response, messages::ToVenue};
 use vireo_protocol::{Memo, VenueId};
 use vireo_runtime::Budgets;
-use vireo_wallet::{GroupId, Need};
+use vireo_wallet::{GroupId, LeaseId};
 
 use crate::{
     accounts::{AccountIndex, Holder},
@@ -59,8 +59,12 @@ struct Answer {
     prices: Vec<u64>,
     /// The expiry of the quote, which is no later than that of the request.
     expiry_ms: u64,
-    /// What the quote holds or waits for.
-    needs: Vec<Need>,
+    /// `None` until the dealer's first call, valid or not.
+    lease: Option<LeaseId>,
+    /// Whether the allocator has the quote, with inputs or waiting for them.
+    has_reservation: bool,
+    /// Whether the ledger has refused the quote's notes, and no later attempt has been quoted.
+    has_collided: bool,
     /// `None` also while a quote in state `Sent` is being signed.
     response: Option<Response>,
     /// Whether the ledger has this dealer's trade of the order, whose events supersede those of the quote.
@@ -200,13 +204,8 @@ impl Dealers {
     }
 
     fn release_notes(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
-        let needs = self.find_answer(digest, dealer).map(|answer| std::mem::take(&mut answer.needs));
-        if let Some(needs) = needs.filter(|needs| !needs.is_empty()) {
-            self.exposures.remove_needs(
-                dealer,
-                self.requests[digest].request.authorization.body.client,
-                &needs,
-            );
+        if self.find_answer(digest, dealer).is_some_and(|answer| std::mem::take(&mut answer.has_reservation))
+        {
             context.accounts.update_allocator(dealer).release(Holder::Quote(*digest));
         }
     }

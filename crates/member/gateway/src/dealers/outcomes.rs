@@ -234,6 +234,10 @@ impl Dealers {
             let (pair, open) = (self.get_pair(&digest, dealer), &self.requests[&digest]);
             match refusal {
                 Refusal::InputSpent => self.client_limits.record_refusal(context.now_ms, pair),
+                Refusal::DealerInputSpent => {
+                    let answer = self.find_answer(&digest, dealer).expect("the quote is sent");
+                    answer.has_collided |= !answer.is_withdrawn;
+                }
                 Refusal::DuplicateNullifier => {
                     let expiry_ms = open.request.authorization.body.expiry_ms;
                     self.client_limits.record_duplicate(context, pair, reference.nullifier, expiry_ms)

@@ -9,7 +9,6 @@ use vireo_wallet::{GroupId, Need, Shortfall};
 use super::{
     Dealers,
     controls::{check_lifetime, find_broken_limit},
-    exposure::round_up_need,
 };
 use crate::{
     accounts::{AccountIndex, Holder},
@@ -99,6 +98,12 @@ impl Dealers {
         let order_alias = answer.order_alias;
         let is_accepted_price = answer.price_request_id.is_some();
         let is_late = answer.is_closed();
+        // Whether the answer is a decline can depend on the holding, so every answer in time leases notes.
+        let lease = answer.lease;
+        let order = &self.requests[&digest].request.authorization.body;
+        let lease =
+            (!is_late).then(|| lease.unwrap_or_else(|| self.exposures.lease_notes(context, dealer, order)));
+        self.find_answer(&digest, dealer).expect("the answer was just found").lease = lease;
         let Some(QuoteCall { prices, lifetime_ms }) = quote else {
             self.decline_request(context, &digest, dealer, DeclineReason::Dealer);
             return Ok(());
@@ -111,12 +116,12 @@ impl Dealers {
         if !is_accepted_price {
             check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
         }
-        if is_late {
+        let Some(lease) = lease else {
             let state = self.select_late_state(&digest);
             let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
             (answer.state, answer.prices) = (Some(state), prices);
             return Ok(());
-        }
+        };
         let limits = &context.accounts[dealer].controls.limits;
         let suspension = context.is_suspended(dealer).then_some(DeclineReason::Suspended);
         if let Some(reason) =
@@ -128,7 +133,6 @@ impl Dealers {
         }
         let lifetime_ms = lifetime_ms.into_iter().chain(limits.quote_lifetime_ms).min().unwrap_or(u64::MAX);
         let expiry_ms = open.expiry_ms.min(context.estimate_ledger_time_ms().saturating_add(lifetime_ms));
-        let max_reserved_percent = limits.max_client_reserved_percent;
         let cash = (open.request.compute_cash(&prices)).ok_or_else(|| {
             create_argument_error("the total cash at these prices exceeds the largest amount")
         })?;
@@ -154,28 +158,40 @@ impl Dealers {
             self.quote_expiries.insert((expiry_ms, digest, dealer));
         }
         // The ledger honours one attempt of an order at most, so this one takes over the notes of the others.
+        let mut follows_collision = false;
         for other in self.digests.list_digests(order_alias) {
+            follows_collision |= self.take_collision(&other, &digest, dealer);
             if self.get_state(&other, dealer) != Some(QuoteState::Waiting) {
                 self.release_notes(context, &other, dealer);
             }
         }
-        let needs: Vec<_> = needs.into_iter().map(round_up_need).collect();
-        let allocator = context.accounts.update_allocator(dealer);
-        let is_within_cap = self.exposures.add_needs(dealer, client, &needs, allocator, max_reserved_percent);
-        let reservation = allocator.request(context.now_ms, Holder::Quote(digest), &needs);
-        let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
-        (answer.state, answer.prices, answer.needs) = (Some(QuoteState::Waiting), prices, needs);
-        answer.expiry_ms = expiry_ms;
-        if let Err(shortfall) = reservation {
-            self.handle_shortfall(context, &digest, dealer, shortfall);
-        } else if is_within_cap {
-            self.share_times.insert((share_ms, digest, dealer));
+        let (allocator, holder) = (context.accounts.update_allocator(dealer), Holder::Quote(digest));
+        // Amounts that have been matched were not free to ask for, so they may hold notes exclusively.
+        let reservation = if follows_collision {
+            allocator.request_after_collision(context.now_ms, holder, &needs)
         } else {
-            // Past its cap a client still gets a quote, but one that neither queues for notes nor holds them.
-            self.share_notes(context, &digest, dealer);
-            self.release_notes(context, &digest, dealer);
+            allocator.request_on_lease(holder, &needs, lease)
+        };
+        let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
+        (answer.state, answer.prices, answer.expiry_ms) = (Some(QuoteState::Waiting), prices, expiry_ms);
+        answer.has_reservation = true;
+        match reservation {
+            Ok(()) => _ = self.share_times.insert((share_ms, digest, dealer)),
+            Err(shortfall) => self.handle_shortfall(context, &digest, dealer, shortfall),
         }
         Ok(())
+    }
+
+    /// Returns, once, whether the quote for `earlier` has collided and `digest` requests the same lines.
+    fn take_collision(&mut self, earlier: &Digest, digest: &Digest, dealer: AccountIndex) -> bool {
+        let has_collided =
+            self.find_answer(earlier, dealer).is_some_and(|answer| std::mem::take(&mut answer.has_collided));
+        let list_lines = |digest: &Digest| {
+            let request = &self.requests[digest].request;
+            let lines = request.authorization.body.lines.iter().zip(&request.terms.lines);
+            lines.map(|(signed, line)| (signed.assets, line.quantity))
+        };
+        has_collided && list_lines(earlier).eq(list_lines(digest))
     }
 
     /// Replies to the calls of this burst of inputs, after the allocators have served what they can.
@@ -194,8 +210,14 @@ impl Dealers {
     /// It first sends the deferred quotes whose inputs are now on the ledger.
     pub fn share_overdue_notes(&mut self, context: &mut Context) {
         for (digest, dealer, inputs) in std::mem::take(&mut self.deferred_grants) {
-            if self.get_state(&digest, dealer) == Some(QuoteState::Waiting) {
-                self.handle_grant(context, &digest, dealer, &inputs);
+            if self.get_state(&digest, dealer) != Some(QuoteState::Waiting) {
+                continue;
+            }
+            // Another winner may have spent `inputs`. The quote then selects others at its share time.
+            if context.accounts[dealer].get_funds().are_on_ledger(&inputs) {
+                self.send_quote(context, &digest, dealer, &inputs);
+            } else {
+                self.deferred_grants.push((digest, dealer, inputs));
             }
         }
         while let Some(&(_, digest, dealer)) =
@@ -293,7 +315,7 @@ impl Dealers {
     }
 
     fn share_notes(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
-        match context.accounts.update_allocator(dealer).share_notes(Holder::Quote(*digest)) {
+        match context.accounts.update_allocator(dealer).share_notes(context.now_ms, Holder::Quote(*digest)) {
             Ok(inputs) => self.send_quote(context, digest, dealer, &inputs),
             Err(shortfall) => self.handle_shortfall(context, digest, dealer, shortfall),
         }

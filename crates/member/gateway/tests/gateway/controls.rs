@@ -180,14 +180,15 @@ fn sign_and_report_the_shorter_expiry_of_a_quote() {
 
 #[test]
 fn reserve_nothing_for_a_client_past_its_cap() {
-    for (percent, expected_reserved) in [(10, 10 * MILLION), (9, 0)] {
+    for (percent, expected_reserved) in [(10, 10 * MILLION), (0, 0)] {
         let mut fixture = Fixture::new_funded(8);
-        fixture.is_instructing = false;
         set_limits(&mut fixture, DealerLimits { max_client_reserved_percent: percent, ..Default::default() })
             .unwrap();
 
-        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
-        fixture.run_until(|fixture| fixture.auctions.len() == 1);
+        let mut order = create_order("a", MILLION, Mode::Proven);
+        order.lines[0].limit_price = fixture.get_bond().parse_price("1").ok();
+        fixture.submit_order(&order).unwrap();
+        fixture.run_for(100);
 
         assert_eq!(fixture.get_balance(BEST_DEALER, BOND_ID)[1], expected_reserved, "{percent}%");
     }

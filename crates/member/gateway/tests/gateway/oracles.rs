@@ -155,61 +155,53 @@ fn show_no_input_note_of_the_client_in_a_request() {
     }
 }
 
-/// Makes a small trade while unfilled orders for `quantities` hold the dealer's `notes`.
+/// Makes two small trades while three unfilled orders for `quantity` are open at a dealer that holds `notes`.
 ///
-/// Returns whether its quote waited for notes, and the indexes in `notes` of those that the trade spent.
-fn record_probe_trade(notes: &[u64], quantities: &[u64]) -> (bool, Vec<usize>) {
+/// Returns each auction's time with the number of the dealer's inputs, and then the ledger's record count.
+fn record_probe_trades(notes: &[u64], quantity: u64) -> Vec<(Vec<u8>, u64)> {
     let mut fixture = Fixture::new(6);
-    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 8]);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 16]);
     fixture.deposit_notes(DEALERS[1], BOND_ID, notes);
     let create_dealer_order = |order_id: &str, quantity| NewOrder {
         dealers: vec![parse_member(DEALERS[1])],
         ..create_order(order_id, quantity, Mode::Proven)
     };
-    for (index, &quantity) in quantities.iter().enumerate() {
-        let mut order = create_dealer_order(&index.to_string(), quantity);
+    for order_id in ["a", "b", "c"] {
+        let mut order = create_dealer_order(order_id, quantity);
         order.lines[0].limit_price = fixture.get_bond().parse_price("1").ok();
-        fixture.submit_order(&order).unwrap();
+        fixture.start_order(&order);
         fixture.run_for(40);
     }
-    let start_ms = fixture.simulation.get_time_ms();
-    fixture.submit_order(&create_dealer_order("probe", MILLION / 1_000)).unwrap();
-    fixture.run_until(|fixture| !fixture.auctions.is_empty());
+    let (start_ms, mut view) = (fixture.simulation.get_time_ms(), Vec::new());
+    for (index, order_id) in ["d", "e"].into_iter().enumerate() {
+        fixture.start_order(&create_dealer_order(order_id, MILLION / 1_000));
+        fixture.run_until(|fixture| fixture.auctions.len() > index);
+        let quote =
+            fixture.auctions[index].1.responses.iter().find_map(|response| response.as_quote()).unwrap();
+        let input_count = quote.authorization.body.inputs.len() as u64;
+        view.push((encode(&input_count), fixture.simulation.get_time_ms() - start_ms));
+    }
+    fixture.run_for(2_000);
+    assert_eq!((fixture.count_trades(), fixture.auctions.len()), (2, 2), "quantity {quantity}");
+    view.push((encode(&(fixture.count_events(|_| true) as u64)), 0));
+    view
+}
 
-    let has_waited = fixture.simulation.get_time_ms() - start_ms > 300;
-    let quote = fixture.auctions[0].1.responses.iter().find_map(|response| response.as_quote()).unwrap();
-    (
-        has_waited,
-        quote.authorization.body.inputs.iter().map(|input| input.origin.output_index.into()).collect(),
-    )
+/// Sweeps the unfilled quantity across each of `notes`, a third of their total of 10 million, and that total.
+fn assert_same_probe_trades(notes: &[u64]) {
+    let expected = record_probe_trades(notes, MILLION / 1_000);
+    for tenth_count in [9, 25, 33, 35, 99, 101, 200] {
+        let view = record_probe_trades(notes, tenth_count * MILLION / 10);
+        assert!(is_same_view(&view, &expected), "{tenth_count} tenths: {view:?}, expected {expected:?}");
+    }
 }
 
 #[test]
-fn hide_a_change_of_a_holding_from_the_wait_for_notes() {
-    let large_note = 65 * MILLION / 10;
-    let [before, after, reduced] = [35 * MILLION / 10, 345 * MILLION / 100, MILLION / 10]
-        .map(|note| record_probe_trade(&[large_note, note], &[large_note, 347 * MILLION / 100]).0);
-
-    assert_eq!(before, after);
-    assert_ne!(before, reduced);
+fn hide_how_an_unfilled_quantity_compares_with_a_single_note() {
+    assert_same_probe_trades(&[10 * MILLION]);
 }
 
 #[test]
-fn hide_a_change_of_a_note_from_the_inputs_of_a_trade() {
-    let [before, after, halved] = [5 * MILLION, 495 * MILLION / 100, 5 * MILLION / 2].map(|note| {
-        [4 * MILLION, 497 * MILLION / 100]
-            .map(|quantity| record_probe_trade(&[10 * MILLION, note], &[quantity]).1)
-    });
-
-    assert_eq!(before, after);
-    assert_ne!(before, halved);
-}
-
-#[test]
-fn hide_whether_a_holding_just_covers_an_unfilled_order() {
-    let [before, after, doubled] = [10 * MILLION, 995 * MILLION / 100, 20 * MILLION]
-        .map(|note| record_probe_trade(&[note], &[997 * MILLION / 100]));
-
-    assert_eq!(before, after);
-    assert_ne!(before, doubled);
+fn hide_how_an_unfilled_quantity_compares_with_several_notes() {
+    assert_same_probe_trades(&[MILLION, 2 * MILLION, 3 * MILLION, 4 * MILLION]);
 }

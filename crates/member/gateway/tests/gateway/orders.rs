@@ -147,7 +147,11 @@ fn serve_a_burst_from_single_notes_at_the_best_quote() {
 
     order_ids.iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
     assert_eq!(fixture.get_balance(CLIENT, BOND_ID), [78 * MILLION / 10, 0, 0, 0]);
-    assert_eq!(fixture.count_events(|event| matches!(event, Event::InstructionRefused { .. })), 0);
+    // The burst needs 78% of the holding, so quotes exceed their leased notes and can collide. A retry must not.
+    assert_eq!(
+        fixture.count_events(|event| matches!(event, Event::InstructionRefused { attempt: 1.., .. })),
+        0
+    );
 }
 
 #[test]

@@ -1,10 +1,14 @@
 //! The notes of one asset, and the queue of requests that wait for them.
 
+mod leases;
 mod notes;
+mod selection;
 mod splitting;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub(crate) use leases::LeaseRequest;
+use leases::Leases;
 pub(crate) use notes::{HELD_WEIGHT, NoteSet, SPENDING_WEIGHT};
 
 use crate::GroupId;
@@ -48,6 +52,7 @@ pub(crate) struct NotePool<H> {
     pub won_total: u128,
     /// By ticket, which is the order of arrival.
     waiters: BTreeMap<u64, Waiter<H>>,
+    leases: Leases,
     /// The inputs of the split in progress. A pool has one at a time.
     split_inputs: Option<Vec<GroupId>>,
     /// A moving average of the requested amounts.
@@ -65,6 +70,7 @@ impl<H> Default for NotePool<H> {
             notes: NoteSet::default(),
             won_total: 0,
             waiters: BTreeMap::new(),
+            leases: Leases::default(),
             split_inputs: None,
             mean_amount: 0,
             recent_amounts: VecDeque::new(),
@@ -93,7 +99,7 @@ impl<H: Copy> NotePool<H> {
     }
 
     pub fn has_waiters(&self) -> bool {
-        !self.waiters.is_empty()
+        !self.waiters.is_empty() || !self.leases.waiting.is_empty()
     }
 
     pub fn finish_split(&mut self) {
@@ -105,8 +111,19 @@ impl<H: Copy> NotePool<H> {
         u64::try_from(self.notes.get_total()).map_or(amount, |total| total.min(amount))
     }
 
-    /// Serves the waiters, and returns the time at which to call again even if nothing changes.
-    pub fn serve_waiters(&mut self, now_ms: u64, outcomes: &mut Vec<PoolOutcome<H>>) -> Option<u64> {
+    /// Serves the waiters and the leases, and returns the time at which to call again even if nothing changes.
+    pub fn serve_requests(&mut self, now_ms: u64, outcomes: &mut Vec<PoolOutcome<H>>) -> Option<u64> {
+        [self.serve_waiters(now_ms, outcomes), self.serve_leases(now_ms, outcomes)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn has_overdue_waiter(&self, now_ms: u64) -> bool {
+        self.waiters.values().next().is_some_and(|waiter| now_ms >= waiter.since_ms + OVERTAKE_WINDOW_MS)
+    }
+
+    fn serve_waiters(&mut self, now_ms: u64, outcomes: &mut Vec<PoolOutcome<H>>) -> Option<u64> {
         let (_, first) = self.waiters.first_key_value()?;
         let burst_end_ms = first.since_ms + BURST_WAIT_MS;
         let is_oversized = |amount: u64| amount / BURST_NOTE_RATIO >= first.amount;

@@ -58,6 +58,20 @@ impl NoteSet {
         self.free_notes.iter().rev().copied()
     }
 
+    /// Returns the amounts and ids of the free notes from `min_amount` to `max_amount`, smallest first.
+    pub fn list_free_range(
+        &self,
+        min_amount: u64,
+        max_amount: u64,
+    ) -> impl DoubleEndedIterator<Item = (u64, GroupId)> {
+        self.free_notes.range((min_amount, 0)..=(max_amount, GroupId::MAX)).copied()
+    }
+
+    /// Returns the amount of `group`, unless it is spent or about to be.
+    pub fn find_unmatched_amount(&self, group: &GroupId) -> Option<u64> {
+        self.slots.get(group).filter(|slot| slot.contention < SPENDING_WEIGHT).map(|slot| slot.amount)
+    }
+
     pub fn contains_all(&self, groups: &[GroupId]) -> bool {
         groups.iter().all(|group| self.slots.contains_key(group))
     }
@@ -142,6 +156,11 @@ impl NoteSet {
         if let Some(inputs) = self.hold_best_fit(amount, max_input_count) {
             return Some(inputs);
         }
+        self.select_shared(amount, max_input_count).inspect(|inputs| self.hold(inputs, HELD_WEIGHT))
+    }
+
+    /// Returns the least contended note that covers `amount`, or else the largest notes.
+    pub fn select_shared(&self, amount: u64, max_input_count: usize) -> Option<Vec<GroupId>> {
         let sufficient_notes = self.slots.iter().filter(|(_, slot)| slot.amount >= amount);
         let inputs = match sufficient_notes.min_by_key(|(_, slot)| (slot.contention, slot.amount)) {
             Some((group, _)) => vec![*group],
@@ -157,7 +176,6 @@ impl NoteSet {
                 notes[..=last_index].iter().map(|(_, group)| *group).collect()
             }
         };
-        self.hold(&inputs, HELD_WEIGHT);
         Some(inputs)
     }
 }

@@ -15,13 +15,26 @@ const MAX_SPARE_NOTES: u64 = 256;
 const SPARE_NOTE_RATIO: u64 = 2;
 /// A pool grows ahead of demand once this many notes were held at once.
 const MIN_GROWTH_PEAK: usize = 4;
-const GROWTH_CHECK_INTERVAL_MS: u64 = 50;
-const MAX_GROWTH_INPUTS: usize = 32;
+pub(super) const GROWTH_CHECK_INTERVAL_MS: u64 = 50;
+pub(super) const MAX_GROWTH_INPUTS: usize = 32;
 
 /// What the free notes give some waiters. The granted notes are held.
 struct Trial {
     grants: Vec<(u64, Vec<GroupId>)>,
     unserved_amounts: Vec<u64>,
+}
+
+/// Returns up to [`MAX_INPUT_NOTES`] of `notes`, stopping once they total `sufficient_total` and before they total 2^64.
+pub(super) fn collect_inputs(
+    notes: impl Iterator<Item = (u64, GroupId)>,
+    sufficient_total: u64,
+) -> Vec<GroupId> {
+    (notes.take(MAX_INPUT_NOTES))
+        .scan(0, |total: &mut u64, (amount, group)| {
+            *total = total.checked_add(amount).filter(|_| *total < sufficient_total)?;
+            Some(group)
+        })
+        .collect()
 }
 
 impl<H: Copy> NotePool<H> {
@@ -88,10 +101,14 @@ impl<H: Copy> NotePool<H> {
         }
     }
 
-    /// Keeps at least as many useful notes free as were recently held at once.
+    /// Keeps at least as many useful notes free as were recently held at once. A pool with leases has its own rule.
     pub(super) fn split_for_demand(&mut self, now_ms: u64, outcomes: &mut Vec<PoolOutcome<H>>) {
         let peak_count = self.peak_held_count;
-        if self.split_inputs.is_some() || peak_count < MIN_GROWTH_PEAK || now_ms < self.next_growth_check_ms {
+        if self.split_inputs.is_some()
+            || self.leases.open_count > 0
+            || peak_count < MIN_GROWTH_PEAK
+            || now_ms < self.next_growth_check_ms
+        {
             return;
         }
         self.next_growth_check_ms = now_ms + GROWTH_CHECK_INTERVAL_MS;
@@ -111,16 +128,8 @@ impl<H: Copy> NotePool<H> {
         }
     }
 
-    /// Returns up to `max_count` of the largest free notes, stopping once they total `sufficient_total` and
-    /// before they total 2^64.
     fn list_largest_notes(&self, max_count: usize, sufficient_total: u64) -> Vec<GroupId> {
-        let notes = self.notes.list_free_notes().take(max_count.min(MAX_INPUT_NOTES));
-        notes
-            .scan(0, |total: &mut u64, (amount, group)| {
-                *total = total.checked_add(amount).filter(|_| *total < sufficient_total)?;
-                Some(group)
-            })
-            .collect()
+        collect_inputs(self.notes.list_free_notes().take(max_count), sufficient_total)
     }
 
     fn start_trial(&mut self, waiters: &[(u64, Waiter<H>)]) -> Trial {
@@ -146,7 +155,7 @@ impl<H: Copy> NotePool<H> {
     ///
     /// Settlement nodes count outputs, so zeros replace the notes that `inputs` cannot afford. The count then shows
     /// only how many requests wait or were held.
-    fn start_split(
+    pub(super) fn start_split(
         &mut self,
         inputs: Vec<GroupId>,
         exact_amounts: &[u64],
@@ -154,7 +163,7 @@ impl<H: Copy> NotePool<H> {
         outcomes: &mut Vec<PoolOutcome<H>>,
     ) {
         let mut remainder =
-            u64::try_from(self.notes.sum_amounts(&inputs)).expect("list_largest_notes bounds the total");
+            u64::try_from(self.notes.sum_amounts(&inputs)).expect("collect_inputs bounds the total");
         let mut amounts = Vec::new();
         for &amount in exact_amounts {
             if amount <= remainder {
@@ -180,6 +189,15 @@ impl<H: Copy> NotePool<H> {
         let affordable_count = remainder / self.mean_amount.saturating_mul(SPARE_NOTE_RATIO).max(1);
         amounts.extend(divide_evenly(remainder, spare_count.min(affordable_count).max(1)));
         amounts.resize(output_count, 0);
+        self.emit_split(inputs, amounts, outcomes);
+    }
+
+    pub(super) fn emit_split(
+        &mut self,
+        inputs: Vec<GroupId>,
+        amounts: Vec<u64>,
+        outcomes: &mut Vec<PoolOutcome<H>>,
+    ) {
         self.notes.hold(&inputs, SPENDING_WEIGHT);
         self.split_inputs = Some(inputs.clone());
         outcomes.push(PoolOutcome::Split { inputs, amounts });

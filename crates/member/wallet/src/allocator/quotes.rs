@@ -1,0 +1,126 @@
+//! Funds a dealer's quotes. Until a quote is matched, its amount affects nothing but its own inputs and its own wait.
+
+use vireo_protocol::{AssetId, limits::MAX_INPUT_NOTES};
+
+use super::{Allocation, Allocator, Need, Reservation, Shortfall};
+use crate::{GroupId, pool::LeaseRequest};
+
+/// How often a quote checks whether its lease has notes.
+const LEASE_POLL_MS: u64 = 5;
+/// How often a quote repeats a selection that has failed. Each reads the whole pool, so a large pool adds to it.
+const MIN_SELECTION_POLL_MS: u64 = 20;
+const NOTES_PER_POLL_MS: usize = 8;
+
+/// Names a lease of [`Allocator::lease_notes`].
+#[derive(Clone, Copy)]
+pub struct LeaseId {
+    end_ms: u64,
+    ticket: u64,
+    seed: u64,
+}
+
+fn get_max_input_count(asset_count: usize) -> usize {
+    (MAX_INPUT_NOTES / asset_count.max(1)).max(1)
+}
+
+impl<H: Copy + Ord> Allocator<H> {
+    /// Leases a note of each of the distinct `assets` for `duration_ms`. `seed` must be secret and random.
+    ///
+    /// The caller must lease for every answer, also a decline. Only the release of a matched quote ends a lease early.
+    pub fn lease_notes(&mut self, now_ms: u64, assets: &[AssetId], duration_ms: u64, seed: u64) -> LeaseId {
+        let (ticket, end_ms) = (self.next_ticket, now_ms + duration_ms);
+        self.next_ticket += 1;
+        let (wait_end_ms, max_input_count) = (now_ms + duration_ms / 2, get_max_input_count(assets.len()));
+        let request = LeaseRequest { ticket, since_ms: now_ms, wait_end_ms, max_input_count, seed };
+        assets.iter().for_each(|asset| self.update_pool(*asset, |pool| pool.add_lease(request)));
+        self.leases.insert((end_ms, ticket), assets.to_vec());
+        LeaseId { end_ms, ticket, seed }
+    }
+
+    /// Like [`Self::request`], but the inputs start with the notes of `lease`, and are held only once they are matched.
+    pub fn request_on_lease(&mut self, holder: H, needs: &[Need], lease: LeaseId) -> Result<(), Shortfall> {
+        self.release(holder);
+        let parts = self.check_needs(needs)?.into_iter().map(|need| (need, Vec::new())).collect();
+        self.reservations
+            .insert(holder, Reservation { lease: Some(lease), ..Reservation::new(lease.ticket, parts) });
+        self.due_quotes.insert((0, holder));
+        Ok(())
+    }
+
+    /// Like [`Self::request`], for a quote that repeats a match whose notes another trade has spent.
+    pub fn request_after_collision(
+        &mut self,
+        now_ms: u64,
+        holder: H,
+        needs: &[Need],
+    ) -> Result<(), Shortfall> {
+        self.request(now_ms, holder, needs)?;
+        needs
+            .iter()
+            .for_each(|need| self.update_pool(need.asset, |pool| pool.reclaim_notes_for_waiters(now_ms)));
+        Ok(())
+    }
+
+    pub(super) fn end_lease(&mut self, lease: LeaseId) {
+        for asset in self.leases.remove(&(lease.end_ms, lease.ticket)).unwrap_or_default() {
+            self.update_pool(asset, |pool| pool.end_lease(lease.ticket));
+        }
+    }
+
+    pub(super) fn expire_leases(&mut self, now_ms: u64) {
+        while let Some(&(end_ms, ticket)) = self.leases.keys().next().filter(|(end_ms, _)| *end_ms <= now_ms)
+        {
+            self.end_lease(LeaseId { end_ms, ticket, seed: 0 });
+        }
+    }
+
+    pub(super) fn serve_quotes(&mut self, now_ms: u64, allocations: &mut Vec<Allocation<H>>) {
+        while let Some(&(_, holder)) = self.due_quotes.first().filter(|(due_ms, _)| *due_ms <= now_ms) {
+            self.due_quotes.pop_first();
+            let reservation = self.reservations.get(&holder).filter(|_| self.is_waiting(holder));
+            let Some(&Reservation { lease: Some(lease), ref parts, .. }) = reservation else { continue };
+            let pools = parts.iter().map(|(need, _)| &self.pools[&need.asset]);
+            if pools.clone().any(|pool| pool.find_waiting_lease(lease.ticket).is_some()) {
+                self.due_quotes.insert((now_ms + LEASE_POLL_MS, holder));
+                continue;
+            }
+            let note_count: usize = pools.map(|pool| pool.notes.get_count()).sum();
+            match self.select_quote_inputs(now_ms, holder, lease, false) {
+                Ok(inputs) => allocations.push(Allocation::Granted { holder, inputs }),
+                Err(Shortfall::Reserved) => {
+                    let poll_ms = MIN_SELECTION_POLL_MS + (note_count / NOTES_PER_POLL_MS) as u64;
+                    self.due_quotes.insert((now_ms + poll_ms, holder));
+                }
+                Err(Shortfall::Insufficient) => {
+                    self.release(holder);
+                    allocations.push(Allocation::Insufficient { holder });
+                }
+            }
+        }
+    }
+
+    /// With `may_share`, the inputs can be notes of recent leases, or even notes that others are about to spend.
+    pub(super) fn select_quote_inputs(
+        &mut self,
+        now_ms: u64,
+        holder: H,
+        LeaseId { ticket, seed, .. }: LeaseId,
+        may_share: bool,
+    ) -> Result<Vec<GroupId>, Shortfall> {
+        let reservation = self.reservations.get_mut(&holder).ok_or(Shortfall::Insufficient)?;
+        let max_input_count = get_max_input_count(reservation.parts.len());
+        let select_part = |&(need, _): &(Need, _)| {
+            let pool = &self.pools[&need.asset];
+            let amount = pool.cap_amount(need.amount);
+            if amount < need.minimum {
+                return Err(Shortfall::Insufficient);
+            }
+            let inputs =
+                (pool.select_quote_inputs(now_ms, (ticket, seed), amount, max_input_count, may_share))
+                    .or_else(|| may_share.then(|| pool.notes.select_shared(amount, max_input_count))?);
+            Ok((need, inputs.ok_or(Shortfall::Reserved)?))
+        };
+        reservation.parts = reservation.parts.iter().map(select_part).collect::<Result<_, _>>()?;
+        Ok(reservation.list_inputs())
+    }
+}
