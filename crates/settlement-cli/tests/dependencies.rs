@@ -16,6 +16,7 @@ const CONFIDENTIAL_CRATES: &[&str] = &[
     "vireo-identity",
     "vireo-settlement-cli",
     "vireo-crypto",
+    "vireo-kernel",
     "vireo-ledger-rules",
     "vireo-metrics",
     "vireo-protocol",

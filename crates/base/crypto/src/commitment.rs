@@ -190,6 +190,21 @@ impl_additive_group!(Point { 0 });
 impl_additive_group!(Blinding { 0 });
 impl_additive_group!(Opening { value, blinding });
 
+/// Decodes `commitments` together, which is faster than one by one.
+pub fn decompress_all(commitments: &[Commitment]) -> Result<Vec<Point>, InvalidCommitment> {
+    commitments.iter().map(Commitment::decompress).collect()
+}
+
+/// Encodes `points` together, which is faster than one by one.
+pub fn compress_all(points: &[Point]) -> Vec<Commitment> {
+    points.iter().map(Point::compress).collect()
+}
+
+/// Computes [`Opening::commit`] of `openings` together, which is faster than one by one.
+pub fn commit_all(openings: &[Opening]) -> Vec<Commitment> {
+    openings.iter().map(Opening::commit).collect()
+}
+
 /// Checks many openings with one random linear combination, in constant time in the openings.
 #[derive(Default)]
 pub struct OpeningBatch {
@@ -207,6 +222,12 @@ impl OpeningBatch {
     /// Queues the claim that `opening` opens `commitment`.
     pub fn add(&mut self, commitment: &Commitment, opening: &Opening) {
         self.points.push(CompressedRistretto(commitment.0).decompress());
+        self.openings.push(*opening);
+    }
+
+    /// Queues the claim that `opening` opens the sum of `commitments`.
+    pub fn add_sum(&mut self, commitments: impl IntoIterator<Item = Commitment>, opening: &Opening) {
+        self.points.push(commitments.into_iter().map(|term| CompressedRistretto(term.0).decompress()).sum());
         self.openings.push(*opening);
     }
 

@@ -3,9 +3,13 @@
 use std::cell::Cell;
 
 use borsh::BorshSerialize;
+use vireo_kernel::hash::{Arch, HashBatch};
 
 /// Largest encoding buffer, in bytes, that a thread keeps between calls.
 const MAX_RETAINED_BUFFER_SIZE: usize = 1 << 20;
+
+/// Fewer messages than this are faster to hash one by one.
+const MIN_BATCH_SIZE: usize = 4;
 
 crate::define_bytes!(
     /// A 256-bit BLAKE3 digest.
@@ -16,6 +20,31 @@ crate::define_bytes!(
 /// Hashes the borsh encoding of `value`, prefixed by the length and the bytes of `domain`.
 pub fn hash(domain: &'static str, value: &(impl BorshSerialize + ?Sized)) -> Digest {
     with_encoding(&(domain, value), |bytes| Digest(blake3::hash(bytes).into()))
+}
+
+/// Computes [`hash`] of `values` together, which for short values is several times faster than one by one.
+pub fn hash_all<T: BorshSerialize>(domain: &'static str, values: impl IntoIterator<Item = T>) -> Vec<Digest> {
+    let values = values.into_iter();
+    let Some(mut batch) = create_batch(&values) else {
+        return values.map(|value| hash(domain, &value)).collect();
+    };
+    values.for_each(|value| with_encoding(&(domain, value), |bytes| batch.push(bytes)));
+    batch.finalize().into_iter().map(Digest).collect()
+}
+
+/// Returns a batch for `messages`, or `None` if the library should hash them.
+pub(crate) fn create_batch(messages: &impl Iterator) -> Option<HashBatch> {
+    let (min_count, max_count) = messages.size_hint();
+    max_count.is_none_or(|count| count >= MIN_BATCH_SIZE).then(|| HashBatch::new(Arch::new(), min_count))
+}
+
+/// Computes the keyed BLAKE3 hash of each of `messages`, under a public `key`.
+pub(crate) fn hash_all_keyed(key: &[u8; 32], messages: impl Iterator<Item: AsRef<[u8]>>) -> Vec<Digest> {
+    let Some(mut batch) = create_batch(&messages) else {
+        return messages.map(|message| Digest(blake3::keyed_hash(key, message.as_ref()).into())).collect();
+    };
+    messages.for_each(|message| batch.push_keyed(key, message.as_ref()));
+    batch.finalize().into_iter().map(Digest).collect()
 }
 
 /// Passes the borsh encoding of `value` to `consume`. One contiguous input lets BLAKE3 use SIMD across chunks.

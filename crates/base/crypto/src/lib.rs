@@ -14,8 +14,11 @@ mod small_order;
 
 pub use backend::get_backend_name;
 pub use bytes::ParseHexError;
-pub use commitment::{Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, OpeningBatch, Point};
-pub use hash::{Digest, hash};
+pub use commitment::{
+    Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, OpeningBatch, Point, commit_all,
+    compress_all, decompress_all,
+};
+pub use hash::{Digest, hash, hash_all};
 pub use merkle::{MerklePath, MerkleTree};
 pub use proof::{
     MAX_RELATION_PRODUCTS, MAX_RELATION_VALUES, PRICE_SCALE, Product, Proof, ProofBatch, ProofError,
@@ -24,6 +27,6 @@ pub use proof::{
 pub use secret::Secret;
 pub use signature::{
     InvalidSignature, PublicKey, Signature, SignatureBackend, SignatureBatch, SigningKey,
-    encode_signed_message,
+    encode_signed_message, sign_all,
 };
 pub use small_order::is_small_order_x25519;

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Digest;
+use crate::{Digest, hash::hash_all_keyed};
 
 const LEAF_KEY: &[u8; 32] = b"vireo/merkle/leaf/v1............";
 const NODE_KEY: &[u8; 32] = b"vireo/merkle/node/v1............";
@@ -15,8 +15,12 @@ fn hash_leaf(leaf: &Digest) -> Digest {
     Digest(blake3::keyed_hash(LEAF_KEY, &leaf.0).into())
 }
 
+fn encode_node(left: &Digest, right: &Digest) -> [u8; 64] {
+    *[left.0, right.0].as_flattened().as_array().expect("two digests have 64 bytes")
+}
+
 fn hash_node(left: &Digest, right: &Digest) -> Digest {
-    Digest(blake3::keyed_hash(NODE_KEY, [left.0, right.0].as_flattened()).into())
+    Digest(blake3::keyed_hash(NODE_KEY, &encode_node(left, right)).into())
 }
 
 fn hash_root(top: &Digest, leaf_count: u32) -> Digest {
@@ -43,12 +47,13 @@ impl MerkleTree {
     /// Panics if there are more than `u32::MAX` leaves.
     pub fn new(leaves: Vec<Digest>) -> Self {
         let leaf_count = u32::try_from(leaves.len()).expect("the leaf count fits in u32");
-        let mut level: Vec<Digest> = leaves.into_iter().map(|leaf| hash_leaf(&leaf)).collect();
+        let mut level = hash_all_keyed(LEAF_KEY, leaves.iter().map(|leaf| &leaf.0));
         let mut levels = Vec::new();
         while level.len() > 1 {
             let (pairs, promoted) = level.as_chunks();
-            let parents = pairs.iter().map(|[left, right]| hash_node(left, right));
-            let parents = parents.chain(promoted.iter().copied()).collect();
+            let mut parents =
+                hash_all_keyed(NODE_KEY, pairs.iter().map(|[left, right]| encode_node(left, right)));
+            parents.extend(promoted);
             levels.push(std::mem::replace(&mut level, parents));
         }
         Self { levels, leaf_count, root: hash_root(&level.pop().unwrap_or_default(), leaf_count) }

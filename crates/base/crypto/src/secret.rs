@@ -4,10 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::Scalar;
 use rand::CryptoRng;
 use subtle::ConstantTimeEq;
-use zeroize::{Zeroize, ZeroizeOnDrop};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::bytes::impl_redacted_debug;
-use crate::hash::with_encoding;
+use crate::hash::{create_batch, with_encoding};
 use crate::{Blinding, Digest};
 
 /// 32 secret bytes from which other secrets derive. Erased on drop.
@@ -17,7 +17,7 @@ pub struct Secret([u8; 32]);
 impl_redacted_debug!(Secret);
 
 /// Separates the derivations, so that a published digest reveals nothing about a secret of the same domain.
-#[derive(BorshSerialize)]
+#[derive(Clone, Copy, BorshSerialize)]
 enum OutputKind {
     Secret,
     Digest,
@@ -59,6 +59,51 @@ impl Secret {
             domain,
             value,
         ))))
+    }
+
+    /// Computes [`Self::derive_secret`] of each secret and value together, which is faster than one by one.
+    pub fn derive_secrets<'a, T: BorshSerialize>(
+        domain: &'static str,
+        inputs: impl IntoIterator<Item = (&'a Self, T)>,
+    ) -> Vec<Secret> {
+        Self::derive_all(OutputKind::Secret, domain, inputs, |bytes| Self(*bytes))
+    }
+
+    /// Computes [`Self::derive_digest`] of each secret and value together, which is faster than one by one.
+    pub fn derive_digests<'a, T: BorshSerialize>(
+        domain: &'static str,
+        inputs: impl IntoIterator<Item = (&'a Self, T)>,
+    ) -> Vec<Digest> {
+        Self::derive_all(OutputKind::Digest, domain, inputs, |bytes| Digest(*bytes))
+    }
+
+    /// Computes [`Self::derive_blinding`] of each secret and value together, which is faster than one by one.
+    pub fn derive_blindings<'a, T: BorshSerialize>(
+        domain: &'static str,
+        inputs: impl IntoIterator<Item = (&'a Self, T)>,
+    ) -> Vec<Blinding> {
+        Self::derive_all(OutputKind::Blinding, domain, inputs, |bytes| {
+            Blinding(Scalar::from_bytes_mod_order_wide(bytes))
+        })
+    }
+
+    fn derive_all<'a, const N: usize, T: BorshSerialize, Output>(
+        kind: OutputKind,
+        domain: &'static str,
+        inputs: impl IntoIterator<Item = (&'a Self, T)>,
+        convert: impl Fn(&[u8; N]) -> Output,
+    ) -> Vec<Output> {
+        let inputs = inputs.into_iter().map(|(secret, value)| (secret, (kind, domain, value)));
+        let Some(mut batch) = create_batch(&inputs) else {
+            return inputs.map(|(secret, input)| convert(&secret.derive_bytes(&input))).collect();
+        };
+        for (secret, input) in inputs {
+            with_encoding(&input, |bytes| {
+                batch.push_secret(&secret.0, bytes);
+                bytes.zeroize();
+            });
+        }
+        Zeroizing::new(batch.finalize()).iter().map(convert).collect()
     }
 
     fn derive_bytes<const N: usize>(&self, input: &impl BorshSerialize) -> [u8; N] {

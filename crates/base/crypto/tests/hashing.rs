@@ -74,3 +74,20 @@ fn compute_distinct_merkle_roots_for_empty_zero_and_repeated_leaves() {
         (0..9).map(|count| MerkleTree::new(vec![Digest::default(); count]).get_root()).collect();
     assert_eq!(roots.len(), 9);
 }
+
+#[test]
+fn hash_and_derive_in_batches_like_one_by_one() {
+    for count in [0, 1, 3, 4, 40] {
+        let secrets: Vec<_> = (0..count).map(|index| Secret::from_bytes([index; 32])).collect();
+        let values: Vec<_> = (0..count).map(|index| vec![index; 70 * usize::from(index)]).collect();
+        let list_inputs = || secrets.iter().zip(&values);
+        let digests = values.iter().map(|value| hash("test", value));
+        assert!(digests.eq(vireo_crypto::hash_all("test", &values)));
+        let derived = list_inputs().map(|(secret, value)| secret.derive_secret("test", value));
+        assert!(derived.eq(Secret::derive_secrets("test", list_inputs())));
+        let derived = list_inputs().map(|(secret, value)| secret.derive_digest("test", value));
+        assert!(derived.eq(Secret::derive_digests("test", list_inputs())));
+        let derived = list_inputs().map(|(secret, value)| secret.derive_blinding("test", value));
+        assert!(derived.eq(Secret::derive_blindings("test", list_inputs())));
+    }
+}

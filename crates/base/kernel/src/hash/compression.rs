@@ -1,0 +1,120 @@
+//! BLAKE3's compression function, in a loop over lanes that the compiler vectorizes.
+
+use pulp::{Arch, Simd, WithSimd};
+use zeroize::DefaultIsZeroes;
+
+pub(super) const LANE_COUNT: usize = 16;
+pub(super) const IV: [u32; 8] =
+    [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a, 0x510e_527f, 0x9b05_688c, 0x1f83_d9ab, 0x5be0_cd19];
+
+/// One word of each lane.
+pub(super) type Lanes = [u32; LANE_COUNT];
+
+/// The input of one compression, or with `Word = Lanes` of one in each lane.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Input<Word = u32> {
+    pub chaining_value: [Word; 8],
+    pub block: [Word; 16],
+    /// The low half of the counter. The high half is zero for any message under 4 TiB.
+    pub counter: Word,
+    pub byte_count: Word,
+    pub flags: Word,
+}
+
+impl<Word: Copy + Default> DefaultIsZeroes for Input<Word> {}
+
+/// Holds the inputs and outputs of [`LANE_COUNT`] compressions.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub(super) struct Compressor {
+    pub input: Input<Lanes>,
+    pub output: [Lanes; 16],
+}
+
+impl DefaultIsZeroes for Compressor {}
+
+impl Compressor {
+    #[inline(always)]
+    pub fn set_input(&mut self, lane: usize, input: &Input) {
+        let lanes = &mut self.input;
+        (0..8).for_each(|index| lanes.chaining_value[index][lane] = input.chaining_value[index]);
+        (0..16).for_each(|index| lanes.block[index][lane] = input.block[index]);
+        (lanes.counter[lane], lanes.byte_count[lane], lanes.flags[lane]) =
+            (input.counter, input.byte_count, input.flags);
+    }
+
+    /// Returns the first `N` words of the output of `lane`.
+    #[inline(always)]
+    pub fn get_output<const N: usize>(&self, lane: usize) -> [u32; N] {
+        std::array::from_fn(|index| self.output[index][lane])
+    }
+
+    pub fn compress(&mut self, arch: Arch) {
+        arch.dispatch(self);
+    }
+}
+
+impl WithSimd for &mut Compressor {
+    type Output = ();
+
+    #[inline(always)]
+    #[expect(clippy::needless_range_loop, reason = "closures would not inherit the target features")]
+    fn with_simd<S: Simd>(self, _: S) {
+        let Compressor { input, output } = self;
+        for lane in 0..LANE_COUNT {
+            let (mut state, mut block) = ([0; 16], [0; 16]);
+            for index in 0..8 {
+                state[index] = input.chaining_value[index][lane];
+            }
+            [state[8], state[9], state[10], state[11], ..] = IV;
+            (state[12], state[14], state[15]) =
+                (input.counter[lane], input.byte_count[lane], input.flags[lane]);
+            for index in 0..16 {
+                block[index] = input.block[index][lane];
+            }
+            // The compiler vectorizes only an innermost loop, so the rounds cannot be one.
+            apply_round(&mut state, &mut block);
+            apply_round(&mut state, &mut block);
+            apply_round(&mut state, &mut block);
+            apply_round(&mut state, &mut block);
+            apply_round(&mut state, &mut block);
+            apply_round(&mut state, &mut block);
+            apply_round(&mut state, &mut block);
+            for index in 0..8 {
+                output[index][lane] = state[index] ^ state[index + 8];
+                output[index + 8][lane] = state[index + 8] ^ input.chaining_value[index][lane];
+            }
+        }
+    }
+}
+
+/// Mixes the columns and the diagonals, and permutes `block` for the next round.
+#[inline(always)]
+fn apply_round(state: &mut [u32; 16], block: &mut [u32; 16]) {
+    let m = *block;
+    mix_words(state, [0, 4, 8, 12], m[0], m[1]);
+    mix_words(state, [1, 5, 9, 13], m[2], m[3]);
+    mix_words(state, [2, 6, 10, 14], m[4], m[5]);
+    mix_words(state, [3, 7, 11, 15], m[6], m[7]);
+    mix_words(state, [0, 5, 10, 15], m[8], m[9]);
+    mix_words(state, [1, 6, 11, 12], m[10], m[11]);
+    mix_words(state, [2, 7, 8, 13], m[12], m[13]);
+    mix_words(state, [3, 4, 9, 14], m[14], m[15]);
+    *block = [
+        m[2], m[6], m[3], m[10], m[7], m[0], m[4], m[13], m[1], m[11], m[12], m[5], m[9], m[14], m[15], m[8],
+    ];
+}
+
+#[inline(always)]
+fn mix_words(state: &mut [u32; 16], indexes: [usize; 4], first: u32, second: u32) {
+    mix_word(state, indexes, first, [16, 12]);
+    mix_word(state, indexes, second, [8, 7]);
+}
+
+#[inline(always)]
+fn mix_word(state: &mut [u32; 16], [a, b, c, d]: [usize; 4], word: u32, rotations: [u32; 2]) {
+    state[a] = state[a].wrapping_add(state[b]).wrapping_add(word);
+    state[d] = (state[d] ^ state[a]).rotate_right(rotations[0]);
+    state[c] = state[c].wrapping_add(state[d]);
+    state[b] = (state[b] ^ state[c]).rotate_right(rotations[1]);
+}
