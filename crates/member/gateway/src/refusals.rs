@@ -50,6 +50,10 @@ impl<K: Eq + Hash> RefusalHistory<K> {
 
     pub fn record_trade(&mut self, key: K) {
         let history = self.0.entry(key).or_default();
+        if !history.has_traded && history.debt <= MAX_DEBT {
+            // Only `MAX_DEBT_WITHOUT_TRADE` can have caused an exclusion, and it no longer applies.
+            history.exclusion_end_ms = 0;
+        }
         (history.has_traded, history.debt) = (true, history.debt.saturating_sub(1));
     }
 
@@ -96,6 +100,19 @@ mod tests {
                 [true, false],
                 "{interval_ms}"
             );
+        }
+    }
+
+    #[test]
+    fn end_an_exclusion_at_the_first_trade_only_within_max_debt() {
+        for (burst_count, is_exclusion_expected) in [(3, false), (5, false), (6, true)] {
+            let (mut history, now_ms) = (RefusalHistory::default(), burst_count * BURST_MS);
+            (1..=burst_count).for_each(|number| _ = history.record_refusal(number * BURST_MS, ()));
+            assert!(history.is_excluded(now_ms, &()));
+
+            history.record_trade(());
+
+            assert_eq!(history.is_excluded(now_ms, &()), is_exclusion_expected, "{burst_count}");
         }
     }
 
