@@ -109,11 +109,14 @@ fail.** In both, the ledger refuses a dishonest dealer's winning quote two or th
 With a [default lifetime that is counted in attempts](order-deadlines.md#the-default-lifetime), seeds 0 to 9,999 pass, also with the narrower allowance for `Expired`. That was `a4c0bb8` with this change alone.
 On `ae95718`, which also has the changes to lost quotes and restarts, **four seeds fail**, none by expiry:
 
-| seeds | report |
-| --- | --- |
-| 2192, 9368 | A wiped dealer gateway reported a quote as `late`, and the dealer traded that order. |
-| 7944 | A tradable order ended `no_trade` after the ledger had twice refused the notes of a wiped dealer gateway. |
-| 2847 | A tradable order ended `no_trade` 16 s after its acceptance, following a halt. The ledger had refused nothing. |
+| seeds | report | cause | change |
+| --- | --- | --- | --- |
+| 2192, 9368 | A dealer traded a request that was reported as `late`. | The oracle was wrong. The late answer was never signed. After a wipe, a lying client repeated the order, and the dealer was asked and answered again. A wiped gateway cannot recognize that request. | The oracle drops `late` when a restarted gateway asks again and no quote was sent before. |
+| 7944 | A tradable order ended `no_trade`. | The only eligible dealer's gateway was five blocks behind, so it quoted twice from a stale wallet, and was left out. | A last attempt asks all dealers, up to 2 s after the latest refusal. This order had a lifetime of about 4 s, and now ends `expired`. |
+| 2847 | A tradable two-path order ended `no_trade`. | The venue with the quotes completed no trade. The paused one asked late and got only declines, and its result counted. | A two-path no-match that takes longer than the quote timeout is repeated. |
+
+On `0a700fb`, with those changes, only seed 6229 of the 10,000 failed: the second best quote won. Three cancellations after a match had excluded a correct client
+at the best dealer, just before their first trade. A first trade now ends such an exclusion. Without that trade the exclusion is intended, and the oracle does not model it.
 
 ## Comparing views
 
