@@ -7,14 +7,23 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{NodeConfig, logging::initialize_logging};
 
+/// How long the allocator keeps freed memory. With its default, each batch takes page faults for the same memory again.
+const PURGE_DELAY_MS: std::ffi::c_long = 20_000;
+
 /// Hides the process's memory from other processes, ignores SIGHUP, starts the diagnostic log of `config`, makes a panic
-/// on any thread end the process, and raises the open-file limit. The executable calls it once, before it runs a node.
+/// on any thread end the process, sizes the pool for parallel iterators, and raises the open-file limit.
+///
+/// The executable calls it once, before it runs a node.
 pub fn initialize_node_process(config: &NodeConfig) -> anyhow::Result<()> {
     // Otherwise any process of the same user could read this one's memory, and its files through `/proc/PID/root`.
     // It also prevents a piped core dump, which ignores the limit below.
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     ignore_hangup()?;
     initialize_logging(config)?;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    (rayon::ThreadPoolBuilder::new().num_threads(config.worker_thread_count))
+        .thread_name(|_| "parallel".into())
+        .build_global()?;
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);

@@ -1,8 +1,12 @@
 //! Worker threads with two priorities.
 
-use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+use std::{io, time::Duration};
+
 use rustix::process::{getpriority_process, setpriority_process};
-use tokio::sync::mpsc::UnboundedSender;
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::mpsc::UnboundedSender,
+};
 
 use crate::{Job, Priority, monitor::process::measure_job};
 
@@ -11,8 +15,36 @@ use crate::{Job, Priority, monitor::process::measure_job};
 /// When the CPUs are saturated, work then queues in the batched cryptography, where a longer queue makes larger
 /// and cheaper batches. Votes, acknowledgements and receipts stay prompt, so timeouts do not add more work.
 const NORMAL_JOB_NICENESS: i32 = 7;
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// A rayon pool for each priority, on which a job's parallel iterators run too. The core bounds its outstanding jobs.
+/// Tokio's pool for blocking calls. It starts a thread only when all others are busy, and an idle thread does not spin.
+struct ThreadPool(Option<Runtime>);
+
+impl ThreadPool {
+    fn new(name: &str, max_thread_count: usize, initialize_thread: fn()) -> io::Result<Self> {
+        let runtime = (Builder::new_current_thread().max_blocking_threads(max_thread_count))
+            .thread_name(name)
+            .thread_keep_alive(IDLE_THREAD_TIMEOUT)
+            .on_thread_start(initialize_thread)
+            .build()?;
+        Ok(Self(Some(runtime)))
+    }
+
+    fn spawn_job(&self, run: impl FnOnce() + Send + 'static) {
+        self.0.as_ref().expect("only drop takes the runtime").spawn_blocking(run);
+    }
+}
+
+impl Drop for ThreadPool {
+    /// Does not wait for running jobs, which an asynchronous caller could not.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// A thread pool for each priority. The core bounds its outstanding jobs.
 pub struct Workers<C> {
     urgent_pool: ThreadPool,
     normal_pool: ThreadPool,
@@ -29,20 +61,11 @@ pub fn lower_thread_priority() {
 }
 
 impl<C: Send + 'static> Workers<C> {
-    /// Starts `thread_count` threads for each priority.
-    pub fn start(
-        thread_count: usize,
-        completion_sender: UnboundedSender<C>,
-    ) -> Result<Self, ThreadPoolBuildError> {
-        let create_builder = |name: &'static str| {
-            ThreadPoolBuilder::new()
-                .num_threads(thread_count)
-                .thread_name(move |index| format!("{name}-{index}"))
-        };
-        let normal_builder = create_builder("worker").start_handler(|_| lower_thread_priority());
+    /// Uses up to `thread_count` threads for each priority.
+    pub fn start(thread_count: usize, completion_sender: UnboundedSender<C>) -> io::Result<Self> {
         Ok(Self {
-            urgent_pool: create_builder("urgent").build()?,
-            normal_pool: normal_builder.build()?,
+            urgent_pool: ThreadPool::new("urgent", thread_count, || {})?,
+            normal_pool: ThreadPool::new("worker", thread_count, lower_thread_priority)?,
             completion_sender,
         })
     }
@@ -57,7 +80,7 @@ impl<C: Send + 'static> Workers<C> {
         let completion_sender = self.completion_sender.clone();
         let run = measure_job(job.priority, job.run);
         // The receiver is closed only during shutdown.
-        pool.spawn(move || drop(completion_sender.send(run())));
+        pool.spawn_job(move || drop(completion_sender.send(run())));
     }
 }
 
@@ -78,13 +101,13 @@ mod tests {
         let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
         let workers = Workers::start(1, sender).unwrap();
         let (release_sender, release_receiver) = std::sync::mpsc::channel();
-        let describe_thread = || (getpriority_process(None).unwrap(), rayon::current_num_threads());
-        let run_normal = move || release_receiver.recv().map(|()| describe_thread()).unwrap();
+        let get_niceness = || getpriority_process(None).unwrap();
+        let run_normal = move || release_receiver.recv().map(|()| get_niceness()).unwrap();
         workers.submit_job(Job { priority: Priority::Normal, run: Box::new(run_normal) });
-        workers.submit_job(Job { priority: Priority::Urgent, run: Box::new(describe_thread) });
+        workers.submit_job(Job { priority: Priority::Urgent, run: Box::new(get_niceness) });
         let niceness = getpriority_process(None).unwrap();
-        assert_eq!(receiver.blocking_recv(), Some((niceness, 1)));
+        assert_eq!(receiver.blocking_recv(), Some(niceness));
         release_sender.send(()).unwrap();
-        assert_eq!(receiver.blocking_recv(), Some(((niceness + NORMAL_JOB_NICENESS).min(19), 1)));
+        assert_eq!(receiver.blocking_recv(), Some((niceness + NORMAL_JOB_NICENESS).min(19)));
     }
 }

@@ -253,7 +253,7 @@ impl Shared {
         self.config.trusted_peers.contains(key) || self.has_address(key)
     }
 
-    fn has_address(&self, key: &PublicKey) -> bool {
+    pub(crate) fn has_address(&self, key: &PublicKey) -> bool {
         self.addresses.read().contains_key(key)
     }
 

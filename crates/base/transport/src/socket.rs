@@ -26,6 +26,9 @@ const MIN_DIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_DIAL_BACKOFF: Duration = Duration::from_millis(500);
 /// The kernel closes a connection whose sent data stays unacknowledged, or whose window stays closed, this long.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for a peer that this endpoint can dial. After a partition, a new connection is faster than TCP's next
+/// retransmission, whose delay grows to the partition's duration.
+const REDIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel probes a connection that has been idle this long. No process wakes up for that.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
 /// Keeps the backlog for a slow peer in the outbound queue, where it expires, and out of the kernel.
@@ -42,7 +45,7 @@ fn configure_socket(socket: TcpStream) -> io::Result<TcpStream> {
     let options = SockRef::from(&socket);
     options.set_tcp_nodelay(true)?;
     options.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
-    options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    options.set_tcp_user_timeout(Some(REDIAL_TIMEOUT))?;
     options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))?;
     Ok(socket)
 }
@@ -78,6 +81,9 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
 async fn accept_connection(shared: Arc<Shared>, socket: TcpStream) -> io::Result<()> {
     let handshake = shared.identity.accept(configure_socket(socket)?);
     let (key, stream) = timeout(shared.config.handshake_timeout, handshake).await??;
+    if !shared.has_address(&key) {
+        SockRef::from(stream.get_ref().0.get_ref()).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    }
     let (peer, registration) = shared.add_connection(key, Direction::Inbound);
     shared.clone().spawn_task(async move { serve_connection(&shared, &peer, registration, stream).await });
     Ok(())
