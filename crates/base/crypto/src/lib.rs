@@ -1,6 +1,7 @@
 //! Hashes, signatures, Merkle trees, commitments and zero-knowledge proofs.
 
 mod backend;
+mod bisection;
 #[doc(hidden)]
 pub mod bytes;
 mod commitment;
@@ -13,6 +14,7 @@ mod signature;
 mod small_order;
 
 pub use backend::get_backend_name;
+pub use bisection::verify_each;
 pub use bytes::ParseHexError;
 pub use commitment::{
     Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, OpeningBatch, Point, commit_all,

@@ -1,7 +1,7 @@
 //! What a decision committee certifies about an auction. It holds no plaintext and no loser's identity.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Commitment, Digest, MerklePath, Relation, Signature, SignatureBatch, hash};
+use vireo_crypto::{Commitment, Digest, MerklePath, Relation, Signature, SignatureBatch, hash, hash_all};
 
 use crate::{
     Committed, Configuration, KeySet, NetworkId, QuorumError, Revision, Side, VenueCommittee, VenueId,
@@ -26,13 +26,18 @@ pub struct Decision {
 impl Decision {
     /// Returns this decision's leaf in the tree that a [`DecisionCertificate`] signs.
     pub fn compute_digest(&self) -> Digest {
-        hash("vireo/decision", self)
+        compute_decision_digests([self])[0]
     }
 
     /// Returns the number of quotes rounded up to a multiple of four, which hides the exact number.
     pub fn get_evidence_weight(&self) -> u16 {
         u16::try_from((self.rivals.len() + 1).next_multiple_of(4)).unwrap_or(u16::MAX)
     }
+}
+
+/// Computes [`Decision::compute_digest`] of `decisions` together.
+pub fn compute_decision_digests<'a>(decisions: impl IntoIterator<Item = &'a Decision>) -> Vec<Digest> {
+    hash_all("vireo/decision", decisions)
 }
 
 /// Appends the requirement that `winner` is no worse than each of `rivals`.

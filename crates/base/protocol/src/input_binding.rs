@@ -5,9 +5,9 @@ use borsh::{
     BorshDeserialize, BorshSerialize,
     io::{Error, ErrorKind, Read, Result, Write},
 };
-use vireo_crypto::{Digest, hash};
+use vireo_crypto::{Digest, hash_all};
 
-use crate::OrderAuthorization;
+use crate::{OrderAuthorization, trade::ORDER_TAG_DOMAIN};
 
 const DATE_BOUND_FLAG: u8 = 0x80;
 
@@ -26,9 +26,9 @@ pub enum InputBinding {
 impl OrderAuthorization {
     /// Removes the inputs and the tag of a salted order. Its digest and signature stay the same.
     pub fn withhold_inputs(&mut self) {
-        if let Some(input_digest) = self.compute_input_digest() {
-            self.order_tag = self.compute_tag_digest();
-            (self.inputs, self.input_binding) = (Vec::new(), InputBinding::Withheld(input_digest));
+        if let Some(HiddenDigests { tag, inputs }) = compute_hidden_digests(&[self])[0] {
+            (self.order_tag, self.inputs, self.input_binding) =
+                (tag, Vec::new(), InputBinding::Withheld(inputs));
         }
     }
 
@@ -39,15 +39,33 @@ impl OrderAuthorization {
             InputBinding::Direct | InputBinding::Salted(_) => crate::hash_order_tag(&self.order_tag),
         }
     }
+}
 
-    /// Returns `None` if the order's digest must hash the inputs themselves, so that no input is ever unsigned.
-    pub(crate) fn compute_input_digest(&self) -> Option<Digest> {
-        match self.input_binding {
-            InputBinding::Salted(salt) => Some(hash("vireo/order-inputs", &(salt, &self.inputs))),
-            InputBinding::Withheld(digest) if self.inputs.is_empty() => Some(digest),
-            InputBinding::Direct | InputBinding::Withheld(_) => None,
+/// What replaces the tag and the inputs in the digest of an order.
+#[derive(Clone, Copy)]
+pub(crate) struct HiddenDigests {
+    pub tag: Digest,
+    pub inputs: Digest,
+}
+
+/// Returns `None` for each order whose digest must hash the inputs themselves, so that no input is ever unsigned.
+pub(crate) fn compute_hidden_digests(orders: &[&OrderAuthorization]) -> Vec<Option<HiddenDigests>> {
+    let salted_orders = orders.iter().filter_map(|order| match &order.input_binding {
+        InputBinding::Salted(salt) => Some((salt, order)),
+        InputBinding::Direct | InputBinding::Withheld(_) => None,
+    });
+    let tag_digests = hash_all(ORDER_TAG_DOMAIN, salted_orders.clone().map(|(_, order)| &order.order_tag));
+    let input_digests =
+        hash_all("vireo/order-inputs", salted_orders.map(|(salt, order)| (salt, &order.inputs)));
+    let mut salted_digests = tag_digests.into_iter().zip(input_digests);
+    let select_digests = |order: &&OrderAuthorization| match order.input_binding {
+        InputBinding::Salted(_) => salted_digests.next().map(|(tag, inputs)| HiddenDigests { tag, inputs }),
+        InputBinding::Withheld(inputs) if order.inputs.is_empty() => {
+            Some(HiddenDigests { tag: order.order_tag, inputs })
         }
-    }
+        InputBinding::Direct | InputBinding::Withheld(_) => None,
+    };
+    orders.iter().map(select_digests).collect()
 }
 
 /// The byte of `is_claim_allowed` also holds the variants of `input_binding` and `date_bound`, whose contents come last.

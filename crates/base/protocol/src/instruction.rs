@@ -2,9 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{Commitment, Digest, Proof, Signature, hash};
+use vireo_crypto::{Commitment, Digest, Proof, Signature, compress_all, hash};
 
-use crate::{DecisionCertificate, NetworkId, ProvedDecision, Trade, VenueId, VenueRevisions};
+use crate::{
+    DecisionCertificate, DecodedValues, NetworkId, ProvedDecision, Trade, TradeValues, VenueId,
+    VenueRevisions, compute_trade_digests, decompress_trades,
+};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -42,12 +45,21 @@ pub struct InstructionSummary {
 
 impl Instruction {
     pub fn compute_summary(&self) -> InstructionSummary {
-        let claim_weight = match self.backing {
+        compute_summaries(std::slice::from_ref(self))[0]
+    }
+}
+
+/// Computes [`Instruction::compute_summary`] of `instructions` together.
+pub fn compute_summaries(instructions: &[Instruction]) -> Vec<InstructionSummary> {
+    let trade_digests = compute_trade_digests(instructions.iter().map(|instruction| &instruction.trade));
+    let create_summary = |(instruction, trade_digest): (&Instruction, _)| {
+        let claim_weight = match instruction.backing {
             Backing::Claim { evidence_weight } => Some(evidence_weight),
             Backing::Evidence(_) => None,
         };
-        InstructionSummary { trade_digest: self.trade.compute_digest(), claim_weight }
-    }
+        InstructionSummary { trade_digest, claim_weight }
+    };
+    instructions.iter().zip(trade_digests).map(create_summary).collect()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -68,10 +80,11 @@ pub struct InstructionBatch {
     pub rules_revision: crate::Revision,
 }
 
-/// Returns the change commitments of each instruction in order, omitting those of a malformed trade.
+/// Returns the change commitments of each instruction in order, or none at all if a trade is malformed.
 pub fn list_change(instructions: &[Instruction]) -> Vec<Commitment> {
-    let values = instructions.iter().filter_map(|instruction| instruction.trade.decompress_values().ok());
-    values.flat_map(|values| values.list_change().map(|point| point.compress()).collect::<Vec<_>>()).collect()
+    let trades = instructions.iter().map(|instruction| &instruction.trade);
+    let values = decompress_trades(trades, DecodedValues::LegsAndChange).unwrap_or_default();
+    compress_all(&Vec::from_iter(values.iter().flat_map(TradeValues::list_change)))
 }
 
 /// Returns the digest that the quorum signs. It omits the proof, so that signing and proving overlap.

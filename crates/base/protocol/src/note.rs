@@ -1,7 +1,7 @@
 //! Notes, which hold all value, and the nullifiers that make each spend unique.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Commitment, InvalidCommitment, Point, PublicKey, define_bytes, hash};
+use vireo_crypto::{Commitment, InvalidCommitment, Point, PublicKey, define_bytes, hash, hash_all};
 
 define_bytes! {
     /// An issuer index (first byte) and a keyed hash of the asset's name. Settlement nodes lack the key.
@@ -43,8 +43,15 @@ pub struct Note {
 impl Note {
     /// Returns the note's id, which is also its nullifier: the ledger holds it until the note is spent.
     pub fn compute_nullifier(&self) -> Nullifier {
-        Nullifier(hash("vireo/note", self).0)
+        Nullifier(hash(NOTE_DOMAIN, self).0)
     }
+}
+
+const NOTE_DOMAIN: &str = "vireo/note";
+
+/// Computes [`Note::compute_nullifier`] of `notes` together.
+pub fn compute_note_ids(notes: impl IntoIterator<Item = Note>) -> Vec<Nullifier> {
+    hash_all(NOTE_DOMAIN, notes).into_iter().map(|digest| Nullifier(digest.0)).collect()
 }
 
 /// A note that is yet to receive its owner and origin.

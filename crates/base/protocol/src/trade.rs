@@ -2,9 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{Commitment, Digest, PublicKey, Signature, hash};
+use vireo_crypto::{Commitment, Digest, PublicKey, Signature, hash, hash_all};
 
-use crate::{AssetId, DateBound, InputBinding, InputNote, Memo, NetworkId, Nullifier, VenueId};
+use crate::{
+    AssetId, DateBound, InputBinding, InputNote, Memo, NetworkId, Nullifier, VenueId,
+    input_binding::compute_hidden_digests,
+};
 
 /// The client's side of a line: a buyer receives the traded asset and pays cash.
 #[derive(
@@ -87,9 +90,15 @@ pub struct OrderAuthorization {
 impl OrderAuthorization {
     /// Returns the digest that the client signs, and that each quote refers to.
     pub fn compute_digest(&self, network_id: &NetworkId) -> Digest {
-        let Some(input_digest) = self.compute_input_digest() else {
-            return hash("vireo/order", &(network_id, self));
-        };
+        compute_order_digests(network_id, &[self])[0]
+    }
+
+    pub fn compute_nullifier(&self, network_id: &NetworkId) -> Nullifier {
+        compute_order_nullifier(network_id, &self.client, &self.order_tag)
+    }
+
+    /// Returns what the digest of an order covers if that replaces its tag and its inputs by their digests.
+    fn get_salted_fields(&self, tag_digest: Digest, input_digest: Digest) -> impl BorshSerialize {
         let Self {
             client,
             order_tag: _,
@@ -103,9 +112,9 @@ impl OrderAuthorization {
             input_binding: _,
             date_bound,
         } = self;
-        let fields = (
+        (
             client,
-            self.compute_tag_digest(),
+            tag_digest,
             attempt,
             input_digest,
             lines,
@@ -114,23 +123,42 @@ impl OrderAuthorization {
             expiry_ms,
             terms_digest,
             date_bound,
-        );
-        hash("vireo/salted-order", &(network_id, fields))
-    }
-
-    pub fn compute_nullifier(&self, network_id: &NetworkId) -> Nullifier {
-        compute_order_nullifier(network_id, &self.client, &self.order_tag)
+        )
     }
 }
 
+/// Computes [`OrderAuthorization::compute_digest`] of `orders` together.
+pub fn compute_order_digests(network_id: &NetworkId, orders: &[&OrderAuthorization]) -> Vec<Digest> {
+    let hidden_digests = compute_hidden_digests(orders);
+    let orders = || orders.iter().zip(&hidden_digests);
+    let direct_values = orders().filter(|(_, hidden)| hidden.is_none()).map(|(order, _)| (network_id, order));
+    let salted_values = orders().filter_map(|(order, hidden)| {
+        hidden.map(|hidden| (network_id, order.get_salted_fields(hidden.tag, hidden.inputs)))
+    });
+    let mut digests = [hash_all("vireo/order", direct_values), hash_all("vireo/salted-order", salted_values)]
+        .map(Vec::into_iter);
+    hidden_digests.iter().filter_map(|hidden| digests[usize::from(hidden.is_some())].next()).collect()
+}
+
+pub(crate) const ORDER_TAG_DOMAIN: &str = "vireo/order-tag-digest";
+
 /// Returns the digest that dealers see instead of `order_tag`.
 pub fn hash_order_tag(order_tag: &Digest) -> Digest {
-    hash("vireo/order-tag-digest", order_tag)
+    hash(ORDER_TAG_DOMAIN, order_tag)
 }
 
 /// Depends on neither venue, attempt nor notes, so that a retry or a second path collides with it.
 pub fn compute_order_nullifier(network_id: &NetworkId, client: &PublicKey, order_tag: &Digest) -> Nullifier {
-    Nullifier(hash("vireo/order-nullifier", &(network_id, client, order_tag)).0)
+    compute_order_nullifiers(network_id, [(client, order_tag)])[0]
+}
+
+/// Computes [`compute_order_nullifier`] of each client and order tag together.
+pub fn compute_order_nullifiers<'a>(
+    network_id: &NetworkId,
+    orders: impl IntoIterator<Item = (&'a PublicKey, &'a Digest)>,
+) -> Vec<Nullifier> {
+    let digests = hash_all("vireo/order-nullifier", orders.into_iter().map(|order| (network_id, order)));
+    digests.into_iter().map(|digest| Nullifier(digest.0)).collect()
 }
 
 /// A dealer's authority to trade one order attempt at committed prices.
@@ -149,8 +177,15 @@ pub struct QuoteAuthorization {
 impl QuoteAuthorization {
     /// Returns the digest that the dealer signs.
     pub fn compute_digest(&self, order_digest: &Digest) -> Digest {
-        hash("vireo/quote", &(order_digest, self))
+        compute_quote_digests([(order_digest, self)])[0]
     }
+}
+
+/// Computes [`QuoteAuthorization::compute_digest`] of each order digest and quote together.
+pub fn compute_quote_digests<'a>(
+    quotes: impl IntoIterator<Item = (&'a Digest, &'a QuoteAuthorization)>,
+) -> Vec<Digest> {
+    hash_all("vireo/quote", quotes)
 }
 
 /// An authorization with its owner's signature over the authorization's digest.
@@ -179,7 +214,7 @@ impl Trade {
 
     /// Returns the digest that a decision certificate and an instruction signature cover.
     pub fn compute_digest(&self) -> Digest {
-        hash("vireo/trade", self)
+        compute_trade_digests([self])[0]
     }
 
     pub fn get_inputs(&self, party: Party) -> &[InputNote] {
@@ -188,4 +223,9 @@ impl Trade {
             Party::Dealer => &self.quote.body.inputs,
         }
     }
+}
+
+/// Computes [`Trade::compute_digest`] of `trades` together.
+pub fn compute_trade_digests<'a>(trades: impl IntoIterator<Item = &'a Trade>) -> Vec<Digest> {
+    hash_all("vireo/trade", trades)
 }

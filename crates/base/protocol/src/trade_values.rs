@@ -2,9 +2,9 @@
 
 use std::ops::{Add, Sub};
 
-use vireo_crypto::{InvalidCommitment, Point, Product, Relation};
+use vireo_crypto::{Commitment, InvalidCommitment, Point, Product, Relation, decompress_all};
 
-use crate::{AssetId, InputNote, LineAssets, Party, Side, Trade, list_input_assets, sum_inputs};
+use crate::{AssetId, InputNote, LineAssets, OrderLine, Party, Side, Trade, list_input_assets};
 
 /// A commitment or its opening.
 pub trait Committed: Copy + Default + Add<Output = Self> + Sub<Output = Self> {}
@@ -47,7 +47,14 @@ pub fn compute_change<T: Committed>(
     funding: &[T],
     lines: &[LineValues<T>],
 ) -> Result<Vec<(AssetId, T)>, TradeError> {
-    let mut change: Vec<_> = list_input_assets(inputs).into_iter().zip(funding.iter().copied()).collect();
+    subtract_legs(payer, list_input_assets(inputs).into_iter().zip(funding.iter().copied()).collect(), lines)
+}
+
+fn subtract_legs<T: Committed>(
+    payer: Party,
+    mut change: Vec<(AssetId, T)>,
+    lines: &[LineValues<T>],
+) -> Result<Vec<(AssetId, T)>, TradeError> {
     for line in lines {
         let (asset, amount) = line.assets.select_leg(payer, line.quantity, line.cash);
         let entry = change.iter_mut().find(|(input_asset, _)| *input_asset == asset);
@@ -119,33 +126,81 @@ impl<T: Committed> TradeValues<T> {
     }
 }
 
+/// The values of a trade that [`decompress_trades`] decodes. The others are the identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DecodedValues {
+    All,
+    LegsAndChange,
+}
+
 impl Trade {
     pub fn decompress_values(&self) -> Result<TradeValues<Point>, TradeError> {
-        let (order_lines, prices) = (&self.order.body.lines, &self.quote.body.prices);
-        if prices.len() != order_lines.len() || self.cash.len() != order_lines.len() {
+        Ok(decompress_trades([self].into_iter(), DecodedValues::All)?.remove(0))
+    }
+
+    /// Appends the commitments in the order in which [`Self::read_values`] takes their points.
+    fn append_commitments(
+        &self,
+        decoded: DecodedValues,
+        commitments: &mut Vec<Commitment>,
+    ) -> Result<(), TradeError> {
+        let (lines, prices) = (&self.order.body.lines, &self.quote.body.prices);
+        if prices.len() != lines.len() || self.cash.len() != lines.len() {
             return Err(TradeError::LineCountMismatch {
-                line_count: order_lines.len(),
+                line_count: lines.len(),
                 price_count: prices.len(),
                 cash_count: self.cash.len(),
             });
         }
-        let mut lines = Vec::with_capacity(order_lines.len());
-        for ((line, price), cash) in order_lines.iter().zip(prices).zip(&self.cash) {
-            lines.push(LineValues {
-                assets: line.assets,
-                quantity: line.quantity.decompress()?,
-                accrued: line.accrued.decompress()?,
-                limit: line.limit.decompress()?,
-                price: price.decompress()?,
-                cash: cash.decompress()?,
-            });
+        for ((line, &price), &cash) in lines.iter().zip(prices).zip(&self.cash) {
+            commitments.extend([line.quantity, cash]);
+            if decoded == DecodedValues::All {
+                commitments.extend([line.accrued, line.limit, price]);
+            }
         }
-        let compute_party_change = |party| {
-            let inputs = self.get_inputs(party);
-            compute_change(party, inputs, &sum_inputs(inputs)?, &lines)
-        };
-        let client_change = compute_party_change(Party::Client)?;
-        let dealer_change = compute_party_change(Party::Dealer)?;
-        Ok(TradeValues { lines, client_change, dealer_change })
+        for party in Party::ALL {
+            commitments.extend(self.get_inputs(party).iter().map(|input| input.commitment));
+        }
+        Ok(())
     }
+
+    /// Takes the trade's points from the front of `points`.
+    fn read_values(
+        &self,
+        decoded: DecodedValues,
+        points: &mut &[Point],
+    ) -> Result<TradeValues<Point>, TradeError> {
+        let mut take_points = |count| points.split_off(..count).expect("each commitment has a point");
+        let read_line = |line: &OrderLine| {
+            let line_points = take_points(if decoded == DecodedValues::All { 5 } else { 2 });
+            let [quantity, cash, accrued, limit, price] =
+                std::array::from_fn(|index| line_points.get(index).copied().unwrap_or_default());
+            LineValues { assets: line.assets, quantity, accrued, limit, price, cash }
+        };
+        let lines: Vec<_> = self.order.body.lines.iter().map(read_line).collect();
+        let [client_change, dealer_change] = Party::ALL.map(|party| {
+            let inputs = self.get_inputs(party);
+            let mut funding: Vec<(AssetId, Point)> = Vec::with_capacity(1);
+            for (input, &point) in inputs.iter().zip(take_points(inputs.len())) {
+                match funding.iter_mut().find(|(asset, _)| *asset == input.asset) {
+                    Some((_, total)) => *total += point,
+                    None => funding.push((input.asset, point)),
+                }
+            }
+            subtract_legs(party, funding, &lines)
+        });
+        Ok(TradeValues { lines, client_change: client_change?, dealer_change: dealer_change? })
+    }
+}
+
+/// Decodes the commitments of `trades` together, and derives their change. Fails if any trade is malformed.
+pub fn decompress_trades<'a>(
+    trades: impl Iterator<Item = &'a Trade> + Clone,
+    decoded: DecodedValues,
+) -> Result<Vec<TradeValues<Point>>, TradeError> {
+    let mut commitments = Vec::with_capacity(12 * trades.size_hint().0);
+    trades.clone().try_for_each(|trade| trade.append_commitments(decoded, &mut commitments))?;
+    let points = decompress_all(&commitments)?;
+    let mut unread_points = &points[..];
+    trades.map(|trade| trade.read_values(decoded, &mut unread_points)).collect()
 }

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use vireo_crypto::{Commitment, Digest, Point, Proof, ProofScheme, PublicKey, Relation};
+use vireo_crypto::{Commitment, Digest, Point, Proof, ProofScheme, Relation, compress_all, decompress_all};
 use vireo_protocol::{
-    AssetId, Backing, Configuration, Decision, DecisionCertificate, EvidenceBatch, InputNote,
-    InstructionBatch, KeySet, LineLegs, LineValues, Memo, Output, PartyEffects, Payment, PaymentEffects,
-    PaymentKind, ProvedDecision, Ranking, Rules, Submission, Trade, TradeEffects, TradeReference,
-    append_ranking, compute_batch_context, compute_score, list_input_assets, list_input_nullifiers,
+    AssetId, Backing, Configuration, DecisionCertificate, DecodedValues, EvidenceBatch, InputNote,
+    InstructionBatch, KeySet, LineLegs, LineValues, Memo, Note, Nullifier, Output, PartyEffects, Payment,
+    PaymentEffects, PaymentKind, ProvedDecision, Ranking, Rules, Submission, Trade, TradeEffects,
+    TradeReference, append_ranking, compute_batch_context, compute_note_ids, compute_order_nullifiers,
+    compute_score, decompress_trades, list_input_assets,
 };
 
 use super::{Action, Digests, ValidationError, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
@@ -58,16 +59,26 @@ fn append_instructions(
     relation: &mut Relation<Point>,
     batch: &InstructionBatch,
 ) -> Result<(), ValidationError> {
-    let mut change = Vec::with_capacity(batch.change.len());
-    for instruction in &batch.instructions {
-        let values = instruction.trade.decompress_values()?;
+    let trades = batch.instructions.iter().map(|instruction| &instruction.trade);
+    let values = decompress_trades(trades, DecodedValues::All)?;
+    let decisions = batch.instructions.iter().map(|instruction| match &instruction.backing {
+        Backing::Evidence(proved) => Some(&proved.decision),
+        Backing::Claim { .. } => None,
+    });
+    let rivals: Vec<_> = decisions.clone().flatten().flat_map(|decision| &decision.rivals).copied().collect();
+    let mut rivals = decompress_all(&rivals)?.into_iter();
+    let mut change = Vec::with_capacity(2 * values.len());
+    relation.values.reserve(7 * values.len() + rivals.len() + 1);
+    for (values, decision) in values.iter().zip(decisions) {
         values.append_to(rules, relation);
-        change.extend(values.list_change().map(|point| point.compress()));
-        if let Backing::Evidence(proved) = &instruction.backing {
-            append_decision(relation, &proved.decision, compute_score(&values.lines).1)?;
+        change.extend(values.list_change());
+        if let Some(decision) = decision {
+            let (winner, rivals) =
+                (compute_score(&values.lines).1, rivals.by_ref().take(decision.rivals.len()));
+            append_ranking(relation, decision.ranking.side, winner, rivals);
         }
     }
-    if change == batch.change { Ok(()) } else { Err(ValidationError::ChangeMismatch) }
+    if compress_all(&change) == batch.change { Ok(()) } else { Err(ValidationError::ChangeMismatch) }
 }
 
 /// Derives the effects of `batch`, taking its listed change on trust.
@@ -79,6 +90,10 @@ pub(super) fn derive_instructions(
     let mut certificates = CertificateUsage::new(&batch.certificates);
     let mut instructions = Vec::with_capacity(batch.instructions.len());
     let mut change = batch.change.iter();
+    let trades = || batch.instructions.iter().map(|instruction| &instruction.trade);
+    let order_tags = trades().map(|trade| (&trade.order.body.client, &trade.order.body.order_tag));
+    let nullifiers = compute_order_nullifiers(configuration.get_network_id(), order_tags);
+    let mut input_ids = compute_note_ids(trades().flat_map(list_input_notes)).into_iter();
     for (index, (instruction, summary)) in batch.instructions.iter().zip(&digests.summaries).enumerate() {
         let trade = &instruction.trade;
         let ranking = derive_ranking(trade)?;
@@ -89,14 +104,14 @@ pub(super) fn derive_instructions(
             certificates.find_key_set(proved, index)?;
         }
         let reference = TradeReference {
-            nullifier: trade.order.body.compute_nullifier(configuration.get_network_id()),
+            nullifier: nullifiers[index],
             trade_digest: summary.trade_digest,
             client: trade.order.body.client,
             dealer: trade.quote.body.dealer,
             venue: batch.venue,
         };
         instructions.push(VerifiedInstruction {
-            effects: derive_trade_effects(reference, trade, &mut change),
+            effects: derive_trade_effects(reference, trade, &mut input_ids, &mut change),
             ranking,
             claim_weight: summary.claim_weight,
             order_expiry_ms: trade.order.body.expiry_ms,
@@ -119,24 +134,31 @@ fn derive_ranking(trade: &Trade) -> Result<Ranking, ValidationError> {
         return Ok(Ranking { side: line.assets.side, winner: price });
     }
     // That of a package depends only on its cash.
-    let lines = trade.order.body.lines.iter().zip(&trade.cash).map(|(line, cash)| {
+    let lines = trade.order.body.lines.iter().zip(decompress_all(&trade.cash)?).map(|(line, cash)| {
         let [quantity, accrued, limit, price] = [Point::default(); 4];
-        Ok(LineValues { assets: line.assets, quantity, accrued, limit, price, cash: cash.decompress()? })
+        LineValues { assets: line.assets, quantity, accrued, limit, price, cash }
     });
-    let (side, score) = compute_score(&lines.collect::<Result<Vec<_>, ValidationError>>()?);
+    let (side, score) = compute_score(&Vec::from_iter(lines));
     Ok(Ranking { side, winner: score.compress() })
 }
 
-/// Takes the trade's change commitments from the front of `change`.
+fn list_input_notes(trade: &Trade) -> impl Iterator<Item = Note> {
+    let (order, quote) = (&trade.order.body, &trade.quote.body);
+    let client_notes = order.inputs.iter().map(|&body| Note { owner: order.client, body });
+    client_notes.chain(quote.inputs.iter().map(|&body| Note { owner: quote.dealer, body }))
+}
+
+/// Takes the trade's items from the front of `input_ids` and of `change`.
 fn derive_trade_effects<'a>(
     reference: TradeReference,
     trade: &Trade,
+    input_ids: &mut impl Iterator<Item = Nullifier>,
     change: &mut impl Iterator<Item = &'a Commitment>,
 ) -> TradeEffects {
-    let mut derive_party = |owner: PublicKey, inputs: &[InputNote], memo: &Memo| {
+    let mut derive_party = |inputs: &[InputNote], memo: &Memo| {
         let change = list_input_assets(inputs).into_iter().zip(&mut *change);
         let change = change.map(|(asset, &commitment)| Output { asset, commitment }).collect();
-        PartyEffects::new(list_input_nullifiers(owner, inputs).collect(), change, memo.clone())
+        PartyEffects::new(input_ids.take(inputs.len()).collect(), change, memo.clone())
     };
     let (order, quote) = (&trade.order.body, &trade.quote.body);
     let lines = order.lines.iter().zip(&trade.cash);
@@ -146,8 +168,8 @@ fn derive_trade_effects<'a>(
         lines: lines
             .map(|(line, &cash)| LineLegs { assets: line.assets, quantity: line.quantity, cash })
             .collect(),
-        client: derive_party(order.client, &order.inputs, &trade.client_memo),
-        dealer: derive_party(quote.dealer, &quote.inputs, &trade.dealer_memo),
+        client: derive_party(&order.inputs, &trade.client_memo),
+        dealer: derive_party(&quote.inputs, &trade.dealer_memo),
     }
 }
 
@@ -157,10 +179,15 @@ fn derive_evidence(
 ) -> Result<Vec<VerifiedEvidence>, ValidationError> {
     let mut certificates = CertificateUsage::new(&batch.certificates);
     let mut items = Vec::with_capacity(batch.evidence.len());
+    let decisions = batch.evidence.iter().map(|evidence| &evidence.decision.decision);
+    let scores =
+        decisions.flat_map(|decision| [&decision.ranking.winner].into_iter().chain(&decision.rivals));
+    let mut scores = decompress_all(&Vec::from_iter(scores.copied()))?.into_iter();
     for (index, evidence) in batch.evidence.iter().enumerate() {
         let key_set = certificates.find_key_set(&evidence.decision, index)?;
         let decision = &evidence.decision.decision;
-        append_decision(relation, decision, decision.ranking.winner.decompress()?)?;
+        let winner = scores.next().expect("each decision has a winner");
+        append_ranking(relation, decision.ranking.side, winner, scores.by_ref().take(decision.rivals.len()));
         items.push(VerifiedEvidence {
             claim: evidence.claim,
             key_set,
@@ -173,16 +200,6 @@ fn derive_evidence(
     Ok(items)
 }
 
-fn append_decision(
-    relation: &mut Relation<Point>,
-    decision: &Decision,
-    winner: Point,
-) -> Result<(), ValidationError> {
-    let rivals = decision.rivals.iter().map(|rival| rival.decompress()).collect::<Result<Vec<_>, _>>()?;
-    append_ranking(relation, decision.ranking.side, winner, rivals);
-    Ok(())
-}
-
 fn derive_payment(
     configuration: &Configuration,
     payment: &Payment,
@@ -191,14 +208,15 @@ fn derive_payment(
 ) -> Result<PaymentEffects, ValidationError> {
     let body = &payment.body;
     let mut residues = BTreeMap::<AssetId, Point>::new();
-    for input in &body.inputs {
-        *residues.entry(input.asset).or_default() += input.commitment.decompress()?;
+    let outputs = (body.payouts.iter().enumerate())
+        .flat_map(|(index, payout)| payout.outputs.iter().map(move |output| (index, output)));
+    let commitments = (body.inputs.iter().map(|input| input.commitment))
+        .chain(outputs.clone().map(|(_, output)| output.commitment));
+    let mut points = decompress_all(&Vec::from_iter(commitments))?.into_iter();
+    for (input, point) in body.inputs.iter().zip(&mut points) {
+        *residues.entry(input.asset).or_default() += point;
     }
-    let payouts = body.payouts.iter().enumerate();
-    for (payout_index, output) in
-        payouts.flat_map(|(index, payout)| payout.outputs.iter().map(move |output| (index, output)))
-    {
-        let point = output.commitment.decompress()?;
+    for ((payout_index, output), point) in outputs.zip(points) {
         relation.values.push(point);
         let is_minted =
             matches!((body.kind, payout_index), (PaymentKind::Deposit, _) | (PaymentKind::Redemption, 1));
@@ -215,7 +233,9 @@ fn derive_payment(
         nullifier: body.compute_nullifier(configuration.get_network_id()),
         digest,
         sender: body.sender,
-        spent_notes: list_input_nullifiers(body.sender, &body.inputs).collect(),
+        spent_notes: compute_note_ids(
+            body.inputs.iter().map(|&input| Note { owner: body.sender, body: input }),
+        ),
         payouts: body.payouts.clone(),
     })
 }

@@ -8,7 +8,7 @@ mod verified;
 use std::collections::BTreeMap;
 
 use rand::CryptoRng;
-use vireo_crypto::{InvalidCommitment, ProofBatch, ProofError, SignatureBatch};
+use vireo_crypto::{InvalidCommitment, ProofBatch, ProofError, SignatureBatch, verify_each};
 use vireo_protocol::{
     AssetId, ChangeError, Configuration, QuorumError, Revision, ShapeError, Submission, TradeError, VenueId,
     rpc::InvalidReason,
@@ -95,9 +95,9 @@ pub fn verify_submissions(
             Ok((submission, Digests::compute(configuration, submission)))
         })
         .collect();
-    reject_invalid(&mut hashed, &mut |group| {
+    reject_invalid(&mut hashed, |group| {
         let mut batch = SignatureBatch::new();
-        for (submission, digests) in group.iter().flatten() {
+        for (submission, digests) in group {
             signatures::add_signatures(configuration, submission, digests, &mut batch)?;
         }
         batch.verify(rng).map_err(|_| ValidationError::InvalidSignature)
@@ -109,9 +109,9 @@ pub fn verify_submissions(
             result.and_then(|(submission, digests)| derive_action(configuration, submission, &digests))
         })
         .collect();
-    reject_invalid(&mut derived, &mut |group| {
+    reject_invalid(&mut derived, |group| {
         let mut batches = BTreeMap::new();
-        for statement in group.iter().flatten().filter_map(|(_, statement)| statement.as_ref()) {
+        for statement in group.iter().filter_map(|(_, statement)| statement.as_ref()) {
             let batch = batches.entry(statement.scheme).or_insert_with(|| ProofBatch::new(statement.scheme));
             batch.add(&statement.context, &statement.relation, statement.proof)?;
         }
@@ -140,18 +140,12 @@ pub fn derive_submission_unchecked(
 
 type Outcome<T> = Result<T, ValidationError>;
 
-/// Replaces each item of `group` that fails `verify` by its error. `verify` checks all `Ok` items of a slice.
-fn reject_invalid<T>(group: &mut [Outcome<T>], verify: &mut impl FnMut(&[Outcome<T>]) -> Outcome<()>) {
-    if group.iter().all(Result::is_err) {
-        return;
-    }
-    match (verify(group), group) {
-        (Ok(()), _) => {}
-        (Err(error), [item]) => *item = Err(error),
-        (Err(_), group) => {
-            let (left, right) = group.split_at_mut(group.len() / 2);
-            reject_invalid(left, verify);
-            reject_invalid(right, verify);
+/// Replaces each `Ok` item that fails `verify_group` by its error.
+fn reject_invalid<T>(items: &mut [Outcome<T>], verify_group: impl FnMut(&[&T]) -> Outcome<()>) {
+    let results = verify_each(&Vec::from_iter(items.iter().flatten()), verify_group);
+    for (item, result) in items.iter_mut().filter(|item| item.is_ok()).zip(results) {
+        if let Err(error) = result {
+            *item = Err(error);
         }
     }
 }

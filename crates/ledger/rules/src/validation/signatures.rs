@@ -2,8 +2,8 @@
 
 use vireo_crypto::{Digest, SignatureBatch};
 use vireo_protocol::{
-    BondChange, Configuration, Instruction, InstructionSummary, QuorumError, Submission,
-    compute_batch_digest, compute_evidence_context,
+    BondChange, Configuration, InstructionSummary, QuorumError, Submission, compute_batch_digest,
+    compute_evidence_context, compute_order_digests, compute_quote_digests, compute_summaries,
 };
 
 use super::ValidationError;
@@ -22,7 +22,7 @@ impl Digests {
         let mut summaries = Vec::new();
         let submission = match submission {
             Submission::Instructions(batch) => {
-                summaries.extend(batch.instructions.iter().map(Instruction::compute_summary));
+                summaries = compute_summaries(&batch.instructions);
                 compute_batch_digest(network_id, batch.venue, batch.revisions, &summaries)
             }
             Submission::Evidence(batch) => compute_evidence_context(network_id, &batch.evidence),
@@ -48,15 +48,14 @@ pub(super) fn add_signatures(
             let [_, key_set] = batch.revisions.list_key_sets(batch.venue);
             let venue = configuration.get_key_set(&key_set).ok_or(QuorumError::UnknownKeySet(key_set))?;
             signatures.add(&venue.instruction_key, digest, &batch.signature);
-            for Instruction { trade, .. } in &batch.instructions {
-                let (order, quote) = (&trade.order, &trade.quote);
-                let order_digest = order.body.compute_digest(configuration.get_network_id());
-                signatures.add(&order.body.client, &order_digest, &order.signature);
-                signatures.add(
-                    &quote.body.dealer,
-                    &quote.body.compute_digest(&order_digest),
-                    &quote.signature,
-                );
+            let trades = || batch.instructions.iter().map(|instruction| &instruction.trade);
+            let orders: Vec<_> = trades().map(|trade| &trade.order.body).collect();
+            let order_digests = compute_order_digests(configuration.get_network_id(), &orders);
+            let quote_digests =
+                compute_quote_digests(order_digests.iter().zip(trades().map(|trade| &trade.quote.body)));
+            for ((trade, order_digest), quote_digest) in trades().zip(&order_digests).zip(&quote_digests) {
+                signatures.add(&trade.order.body.client, order_digest, &trade.order.signature);
+                signatures.add(&trade.quote.body.dealer, quote_digest, &trade.quote.signature);
             }
             for certificate in &batch.certificates {
                 certificate.add_signatures(configuration, signatures)?;
