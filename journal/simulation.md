@@ -117,6 +117,7 @@ On `ae95718`, which also has the changes to lost quotes and restarts, **four see
 
 On `0a700fb`, with those changes, only seed 6229 of the 10,000 failed: the second best quote won. Three cancellations after a match had excluded a correct client
 at the best dealer, just before their first trade. A first trade now ends such an exclusion. Without that trade the exclusion is intended, and the oracle does not model it.
+On `dca4b21`, **seeds 0 to 9,999 pass**.
 
 ## Comparing views
 
