@@ -1,13 +1,17 @@
 //! The auction rule, as a pure function of an order and its responses.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Opening, Secret, impl_redacted_debug};
-use vireo_protocol::{AssetId, LineValues, Party, compute_margin, compute_score, list_input_assets};
+use vireo_crypto::{Blinding, Commitment, Opening, Secret, impl_redacted_debug};
+use vireo_protocol::{
+    AssetId, LineValues, Party, Side, compute_margin, compute_score, limits::MAX_QUOTES_PER_ORDER,
+    list_input_assets,
+};
 
 use crate::{
-    Order, Quote, RankedLine, Request, Response,
+    Order, Quote, RankedLine, Request, Response, derive_cash_openings, derive_limit_openings,
+    derive_price_openings, derive_request_openings,
     messages::QuotedPrices,
-    ranking::{NetCost, compute_cash},
+    ranking::{NetCost, compute_cash, open_scores, pad_scores},
 };
 
 /// A closed auction: the input of the rule, and the witness behind its decision.
@@ -32,32 +36,55 @@ impl_redacted_debug!(Unmatched);
 /// A quote with the openings of the trade that it would make.
 pub struct Candidate<'a> {
     pub quote: &'a Quote,
-    /// Determines the blindings of the cash: see [`derive_cash_opening`].
+    /// Determines the blindings of the cash: see [`derive_cash_openings`].
     pub trade_secret: Secret,
     pub lines: Vec<LineValues<Opening>>,
 }
 
 pub struct Match<'a> {
+    pub order: &'a Order,
     pub winner: Candidate<'a>,
-    /// The other quotes that the client could have traded on, best first.
-    pub rivals: Vec<Candidate<'a>>,
+    /// The other quotes that the client could have traded on, best first, each with the blinding of its score.
+    pub rivals: Vec<(&'a Quote, Blinding)>,
 }
 
 impl Match<'_> {
     /// Returns the winning quote, then its rivals best first.
     pub fn list_ranked_prices(&self) -> Vec<QuotedPrices> {
-        ([&self.winner].into_iter().chain(&self.rivals))
-            .map(|candidate| QuotedPrices {
-                dealer: candidate.quote.authorization.body.dealer,
-                prices: candidate.quote.terms.prices.clone(),
-                score_blinding: Some(compute_score(&candidate.lines).1.blinding),
+        let winner = (self.winner.quote, compute_score(&self.winner.lines).1.blinding);
+        ([&winner].into_iter().chain(&self.rivals))
+            .map(|&(quote, blinding)| QuotedPrices {
+                dealer: quote.authorization.body.dealer,
+                prices: quote.terms.prices.clone(),
+                score_blinding: Some(blinding),
             })
             .collect()
     }
-}
 
-pub fn derive_cash_opening(trade_secret: &Secret, line_index: usize, cash: u64) -> Opening {
-    Opening::new(cash, trade_secret.derive_blinding("vireo/cash-blinding", &line_index))
+    /// Returns the side by which the decision ranks, and the opening of each of its scores: the winner's, then the
+    /// rivals' and the padding.
+    pub fn open_scores(&self) -> (Side, Vec<Opening>) {
+        let Order { request, terms } = self.order;
+        let (side, mut scores) = if let ([line], []) = (&self.winner.lines[..], &terms.currency_values[..]) {
+            let rivals =
+                self.rivals.iter().map(|&(quote, blinding)| Opening::new(quote.terms.prices[0], blinding));
+            (line.assets.side, [line.price].into_iter().chain(rivals).collect())
+        } else {
+            open_scores(&request.list_ranked_lines(), &terms.currency_values, &self.list_ranked_prices())
+                .expect("the auction rule ranks only quotes that price every line")
+        };
+        let rival_count = terms.dealers.len().saturating_sub(1).min(MAX_QUOTES_PER_ORDER);
+        if self.rivals.len() < rival_count {
+            pad_scores(&mut scores, rival_count, &terms.derive_padding_salt());
+        }
+        (side, scores)
+    }
+
+    /// Returns the commitments of the first scores of [`Self::open_scores`], as far as the quotes hold them.
+    pub fn list_signed_scores(&self) -> Vec<Commitment> {
+        let quotes = [self.winner.quote].into_iter().chain(self.rivals.iter().map(|(quote, _)| *quote));
+        quotes.map_while(|quote| quote.authorization.body.prices.as_array().map(|&[price]| price)).collect()
+    }
 }
 
 impl Request {
@@ -102,7 +129,8 @@ impl<'a> PricedQuote<'a> {
     fn new(order: &Order, quote: &'a Quote) -> Option<Self> {
         let (authorization, terms, prices) = (order.get_authorization(), &order.terms, &quote.terms.prices);
         let cash = order.request.compute_cash(prices)?;
-        let is_complete = [authorization.lines.len(), terms.limits.len(), prices.len()] == [cash.len(); 3];
+        let is_complete = [authorization.lines.len(), order.request.terms.lines.len(), terms.limits.len()]
+            == [prices.len(); 3];
         let is_firm =
             quote.authorization.body.expiry_ms >= terms.min_quote_expiry_ms.min(authorization.expiry_ms);
         let is_within_limits =
@@ -125,21 +153,6 @@ impl<'a> PricedQuote<'a> {
     fn is_affordable(&self, order: &Order) -> bool {
         let legs = order.request.sum_legs(Party::Client, &self.cash);
         is_funded(&order.get_authorization().inputs, &order.terms.funding, &legs)
-    }
-
-    fn into_candidate(self, order: &Order, order_values: &[LineValues<Opening>]) -> Candidate<'a> {
-        let Self { quote, cash } = self;
-        let trade_secret =
-            order.terms.client_secret.derive_secret("vireo/trade-secret", &quote.terms.dealer_secret);
-        let priced_lines = order_values.iter().zip(quote.terms.list_price_openings()).zip(cash).enumerate();
-        let lines = priced_lines
-            .map(|(index, ((line, price), cash))| LineValues {
-                price,
-                cash: derive_cash_opening(&trade_secret, index, cash),
-                ..*line
-            })
-            .collect();
-        Candidate { quote, trade_secret, lines }
     }
 }
 
@@ -178,27 +191,75 @@ impl Auction {
     /// client's input notes cover it. An exact tie goes to the lowest dealer key. A quote that does not win an auction
     /// wins none that has the same responses and more.
     pub fn select_winner(&self) -> Result<Match<'_>, Unmatched> {
-        let order = &self.order;
-        let authorization = order.get_authorization();
-        let order_values: Vec<_> = (authorization.lines.iter())
-            .zip(order.request.terms.list_openings())
-            .zip(order.terms.list_limit_openings())
-            .map(|((line, (quantity, accrued)), limit)| LineValues {
-                assets: line.assets,
-                quantity,
-                accrued,
-                limit,
-                price: Opening::default(),
-                cash: Opening::default(),
-            })
-            .collect();
-        let mut candidates =
-            self.rank_quotes().into_iter().map(|quote| quote.into_candidate(order, &order_values));
-        Ok(Match {
-            winner: candidates.next().ok_or(self.get_no_match_reason())?,
-            rivals: candidates.collect(),
-        })
+        select_winners(&[self]).remove(0)
     }
+}
+
+/// Returns those of the ranked `quotes` whose cash needs an opening: the winner, and every quote of a package.
+fn select_cash_quotes<'a, 'b>(quotes: &'b [PricedQuote<'a>]) -> &'b [PricedQuote<'a>] {
+    if quotes[0].cash.len() == 1 { &quotes[..1] } else { quotes }
+}
+
+/// Computes [`Auction::select_winner`] of each of `auctions`, deriving each kind of opening together.
+pub fn select_winners<'a>(auctions: &[&'a Auction]) -> Vec<Result<Match<'a>, Unmatched>> {
+    let rankings: Vec<_> = auctions.iter().map(|&auction| (auction, auction.rank_quotes())).collect();
+    let matches = || {
+        let matched = rankings.iter().filter(|(_, quotes)| !quotes.is_empty());
+        matched.map(|(auction, quotes)| (&auction.order, quotes))
+    };
+    let cash_quotes: Vec<_> = matches()
+        .flat_map(|(order, quotes)| select_cash_quotes(quotes).iter().map(move |priced| (order, priced)))
+        .collect();
+    let trade_secrets = Secret::derive_secrets(
+        "vireo/trade-secret",
+        cash_quotes
+            .iter()
+            .map(|(order, priced)| (&order.terms.client_secret, &priced.quote.terms.dealer_secret)),
+    );
+    let cash_lines = cash_quotes.iter().zip(&trade_secrets).flat_map(|((_, priced), secret)| {
+        priced.cash.iter().enumerate().map(move |(index, &cash)| (secret, index, cash.into()))
+    });
+    let cash = derive_cash_openings(cash_lines);
+    let requests = derive_request_openings(matches().map(|(order, _)| &order.request.terms));
+    let limits = derive_limit_openings(matches().map(|(order, _)| &order.terms));
+    let prices =
+        derive_price_openings(matches().flat_map(|(_, quotes)| quotes).map(|priced| &priced.quote.terms));
+
+    let (mut cash, mut prices) = (cash.into_iter(), prices.into_iter());
+    let (mut trade_secrets, mut line_range) = (trade_secrets.iter(), 0..0);
+    let create_match = |(auction, quotes): &(&'a Auction, Vec<PricedQuote<'a>>)| {
+        let (winner, rivals) = quotes.split_first()?;
+        let signed_lines = &auction.order.get_authorization().lines;
+        line_range = line_range.end..line_range.end + signed_lines.len();
+        let mut create_candidate = |priced: &PricedQuote<'a>, prices: &mut std::vec::IntoIter<Opening>| {
+            let lines = line_range.clone().zip(signed_lines.iter()).zip(prices.zip(&mut cash));
+            let lines = lines.map(|((index, line), (price, cash))| {
+                let (quantity, accrued) = requests[index];
+                LineValues { assets: line.assets, quantity, accrued, limit: limits[index], price, cash }
+            });
+            Some(Candidate {
+                quote: priced.quote,
+                lines: lines.collect(),
+                trade_secret: trade_secrets.next()?.clone(),
+            })
+        };
+        let winner = create_candidate(winner, &mut prices)?;
+        let open_rival = |rival: &PricedQuote<'a>| {
+            let score = match signed_lines.len() {
+                1 => prices.next()?,
+                _ => compute_score(&create_candidate(rival, &mut prices)?.lines).1,
+            };
+            Some((rival.quote, score.blinding))
+        };
+        Some(Match {
+            order: &auction.order,
+            winner,
+            rivals: rivals.iter().map(open_rival).collect::<Option<_>>()?,
+        })
+    };
+    (rankings.iter().map(create_match).zip(auctions))
+        .map(|(matched, auction)| matched.ok_or_else(|| auction.get_no_match_reason()))
+        .collect()
 }
 
 /// Returns whether `funding`, the totals of `inputs`, covers `required_amounts`.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, Opening, PublicKey, Secret, impl_redacted_debug};
 use vireo_protocol::{OrderAuthorization, Signed};
 
-use crate::{Date, InstrumentId};
+use crate::{Date, InstrumentId, derive_limit_openings, derive_request_openings};
 
 pub const MAX_REFERENCE_BYTES: usize = 128;
 
@@ -13,30 +13,6 @@ pub const MAX_REFERENCE_BYTES: usize = 128;
 pub struct MemoKey {
     pub salt: [u8; 16],
     pub key: Secret,
-}
-
-/// A committed value that all the dealers of an order can open.
-#[derive(Clone, Copy, BorshSerialize)]
-pub enum RequestField {
-    Quantity,
-    Accrued,
-}
-
-impl RequestField {
-    /// The blinding depends on `settlement_date`, so the commitment on the ledger also fixes the trade's date.
-    pub fn derive_opening(
-        self,
-        request_secret: &Secret,
-        settlement_date: Date,
-        line_index: usize,
-        amount: impl Into<i128>,
-    ) -> Opening {
-        let context = (self, settlement_date, line_index);
-        Opening {
-            value: amount.into(),
-            blinding: request_secret.derive_blinding("vireo/request-blinding", &context),
-        }
-    }
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,18 +41,20 @@ pub struct RequestTerms {
 impl RequestTerms {
     /// Returns the value of [`OrderAuthorization::terms_digest`].
     pub fn compute_digest(&self) -> Digest {
-        self.request_secret.derive_digest("vireo/request-terms", self)
+        Self::compute_digests([self])[0]
+    }
+
+    /// Computes [`Self::compute_digest`] of each of `terms` together.
+    pub fn compute_digests<'a>(terms: impl IntoIterator<Item = &'a Self>) -> Vec<Digest> {
+        Secret::derive_digests(
+            "vireo/request-terms",
+            terms.into_iter().map(|terms| (&terms.request_secret, terms)),
+        )
     }
 
     /// Returns the openings of the quantity and the accrued interest of each line.
     pub fn list_openings(&self) -> impl Iterator<Item = (Opening, Opening)> {
-        self.lines.iter().enumerate().map(|(index, line)| {
-            let (secret, date) = (&self.request_secret, self.settlement_date);
-            (
-                RequestField::Quantity.derive_opening(secret, date, index, line.quantity),
-                RequestField::Accrued.derive_opening(secret, date, index, line.accrued),
-            )
-        })
+        derive_request_openings([self]).into_iter()
     }
 }
 
@@ -102,7 +80,15 @@ pub struct AuctionTerms {
 impl AuctionTerms {
     /// Returns the value of [`RequestTerms::auction_digest`].
     pub fn compute_digest(&self) -> Digest {
-        self.client_secret.derive_digest("vireo/auction-terms", self)
+        Self::compute_digests([self])[0]
+    }
+
+    /// Computes [`Self::compute_digest`] of each of `terms` together.
+    pub fn compute_digests<'a>(terms: impl IntoIterator<Item = &'a Self>) -> Vec<Digest> {
+        Secret::derive_digests(
+            "vireo/auction-terms",
+            terms.into_iter().map(|terms| (&terms.client_secret, terms)),
+        )
     }
 
     /// Returns the salt of [`crate::pad_scores`].
@@ -111,8 +97,7 @@ impl AuctionTerms {
     }
 
     pub fn list_limit_openings(&self) -> impl Iterator<Item = Opening> {
-        let derive_blinding = |index| self.client_secret.derive_blinding("vireo/limit-blinding", &index);
-        self.limits.iter().enumerate().map(move |(index, &limit)| Opening::new(limit, derive_blinding(index)))
+        derive_limit_openings([self]).into_iter()
     }
 }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, Opening, PublicKey, Secret, Signature, hash, impl_redacted_debug};
 use vireo_protocol::{QuoteAuthorization, Signed};
 
-use crate::MemoKey;
+use crate::{MemoKey, derive_price_openings};
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct QuoteTerms {
@@ -22,12 +22,19 @@ impl_redacted_debug!(QuoteTerms);
 impl QuoteTerms {
     /// Returns the value of [`QuoteAuthorization::terms_digest`].
     pub fn compute_digest(&self) -> Digest {
-        self.dealer_secret.derive_digest("vireo/quote-terms", self)
+        Self::compute_digests([self])[0]
+    }
+
+    /// Computes [`Self::compute_digest`] of each of `terms` together.
+    pub fn compute_digests<'a>(terms: impl IntoIterator<Item = &'a Self>) -> Vec<Digest> {
+        Secret::derive_digests(
+            "vireo/quote-terms",
+            terms.into_iter().map(|terms| (&terms.dealer_secret, terms)),
+        )
     }
 
     pub fn list_price_openings(&self) -> impl Iterator<Item = Opening> {
-        let derive_blinding = |index| self.dealer_secret.derive_blinding("vireo/price-blinding", &index);
-        self.prices.iter().enumerate().map(move |(index, &price)| Opening::new(price, derive_blinding(index)))
+        derive_price_openings([self]).into_iter()
     }
 }
 

@@ -1,15 +1,16 @@
-//! Checks requests, orders and responses, deferring all their curve arithmetic to one batch.
+//! Checks requests, orders and responses, deferring their hashes and curve arithmetic to one batch.
 
 use rand::CryptoRng;
 use vireo_crypto::{Digest, Opening, OpeningBatch, SignatureBatch};
 use vireo_protocol::{
-    Configuration, InputNote, Party, ShapeError, Signed, VenueId, check_count, limits::MAX_QUOTES_PER_ORDER,
-    list_input_assets, sum_inputs,
+    Configuration, InputNote, Party, ShapeError, Signed, VenueId, check_count, compute_quote_digests,
+    limits::MAX_QUOTES_PER_ORDER, list_input_assets,
 };
 
 use crate::{
-    Auction, MAX_REFERENCE_BYTES, Market, MemberRole, Order, Quote, Request, Response, auction::is_funded,
-    compute_decline_digest, compute_timeout_digest,
+    Auction, AuctionTerms, MAX_REFERENCE_BYTES, Market, MemberRole, Order, Quote, QuoteTerms, Request,
+    RequestTerms, Response, auction::is_funded, compute_decline_digest, compute_timeout_digest,
+    derive_limit_openings, derive_price_openings, derive_request_openings,
 };
 
 /// No variant holds a plaintext value, so that any process may log it.
@@ -53,6 +54,11 @@ pub enum VerificationError {
 pub struct Verifier<'a> {
     configuration: &'a Configuration,
     market: &'a Market,
+    /// Each with its order's digest.
+    requests: Vec<(&'a Request, Digest)>,
+    orders: Vec<&'a Order>,
+    /// Each with its order's digest.
+    quotes: Vec<(&'a Quote, Digest)>,
     signatures: SignatureBatch,
     openings: OpeningBatch,
 }
@@ -63,6 +69,35 @@ fn ensure(condition: bool, error: VerificationError) -> Result<(), VerificationE
 
 /// Checks everything about a request but its signature and openings.
 pub fn check_request(market: &Market, request: &Request, venue: VenueId) -> Result<(), VerificationError> {
+    check_request_fields(market, request, venue)?;
+    check_request_digests([request].into_iter())
+}
+
+fn check_digests(
+    actual: Vec<Digest>,
+    expected: impl Iterator<Item = Digest>,
+) -> Result<(), VerificationError> {
+    ensure(expected.eq(actual), VerificationError::TermsMismatch)
+}
+
+fn check_request_digests<'a>(
+    requests: impl Iterator<Item = &'a Request> + Clone,
+) -> Result<(), VerificationError> {
+    let digests = RequestTerms::compute_digests(requests.clone().map(|request| &request.terms));
+    check_digests(digests, requests.map(|request| request.authorization.body.terms_digest))
+}
+
+fn check_auction_digests(orders: &[&Order]) -> Result<(), VerificationError> {
+    let digests = AuctionTerms::compute_digests(orders.iter().map(|order| &order.terms));
+    check_digests(digests, orders.iter().map(|order| order.request.terms.auction_digest))
+}
+
+fn check_quote_digests<'a>(quotes: impl Iterator<Item = &'a Quote> + Clone) -> Result<(), VerificationError> {
+    let digests = QuoteTerms::compute_digests(quotes.clone().map(|quote| &quote.terms));
+    check_digests(digests, quotes.map(|quote| quote.authorization.body.terms_digest))
+}
+
+fn check_request_fields(market: &Market, request: &Request, venue: VenueId) -> Result<(), VerificationError> {
     let (authorization, terms) = (&request.authorization.body, &request.terms);
     authorization.check_lines_and_venues(venue)?;
     let line_count = authorization.lines.len();
@@ -71,7 +106,6 @@ pub fn check_request(market: &Market, request: &Request, venue: VenueId) -> Resu
     let client =
         market.get_member_by_account(&authorization.client).ok_or(VerificationError::UnknownClient)?;
     ensure(!client.is_suspended, VerificationError::Suspended)?;
-    ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
     let date = terms.settlement_date;
     ensure(market.is_open_date(date, authorization.expiry_ms), VerificationError::WrongDate)?;
     for (index, (signed, line)) in authorization.lines.iter().zip(&terms.lines).enumerate() {
@@ -92,16 +126,21 @@ pub fn check_request(market: &Market, request: &Request, venue: VenueId) -> Resu
 
 /// Checks everything about an order but its signature and openings, which costs no curve arithmetic.
 pub fn check_order(market: &Market, order: &Order, venue: VenueId) -> Result<(), VerificationError> {
+    check_order_fields(market, order, venue)?;
+    check_auction_digests(&[order])?;
+    check_request_digests([&order.request].into_iter())
+}
+
+fn check_order_fields(market: &Market, order: &Order, venue: VenueId) -> Result<(), VerificationError> {
     let (authorization, terms) = (order.get_authorization(), &order.terms);
     check_count("dealers", terms.dealers.len(), 1, MAX_QUOTES_PER_ORDER)?;
     check_count("limits", terms.limits.len(), authorization.lines.len(), authorization.lines.len())?;
-    ensure(terms.compute_digest() == order.request.terms.auction_digest, VerificationError::TermsMismatch)?;
     let is_dealer = |account| {
         market.get_member_by_account(account).is_some_and(|member| member.role == MemberRole::Dealer)
     };
     let is_ascending = terms.dealers.is_sorted_by(|left, right| left < right);
     ensure(is_ascending && terms.dealers.iter().all(is_dealer), VerificationError::InvalidDealers)?;
-    check_request(market, &order.request, venue)?;
+    check_request_fields(market, &order.request, venue)?;
     authorization.check_shape(venue)?;
     let lines = &order.request.terms.lines;
     let instruments =
@@ -119,13 +158,17 @@ pub fn check_order(market: &Market, order: &Order, venue: VenueId) -> Result<(),
 
 /// Checks everything about a response to `order` but its signature and openings.
 pub fn check_response(order: &Order, response: &Response) -> Result<(), VerificationError> {
+    check_response_fields(order, response)?;
+    check_quote_digests(response.as_quote().into_iter())
+}
+
+fn check_response_fields(order: &Order, response: &Response) -> Result<(), VerificationError> {
     ensure(order.terms.dealers.contains(response.get_dealer()), VerificationError::DealerNotNamed)?;
     let Response::Quote(quote) = response else { return Ok(()) };
     let (authorization, terms, request) = (&quote.authorization.body, &quote.terms, &order.request);
     authorization.check_shape(order.get_authorization())?;
     let line_count = authorization.prices.len();
     check_count("plaintext prices", terms.prices.len(), line_count, line_count)?;
-    ensure(terms.compute_digest() == authorization.terms_digest, VerificationError::TermsMismatch)?;
     ensure(!terms.prices.contains(&0), VerificationError::InvalidPrice)?;
     let cash = request.compute_cash(&terms.prices).ok_or(VerificationError::InvalidPrice)?;
     let required_amounts = request.sum_legs(Party::Dealer, &cash);
@@ -151,28 +194,42 @@ impl Auction {
 
 impl<'a> Verifier<'a> {
     pub fn new(configuration: &'a Configuration, market: &'a Market) -> Self {
-        Self { configuration, market, signatures: SignatureBatch::new(), openings: OpeningBatch::new() }
+        Self {
+            configuration,
+            market,
+            requests: Vec::new(),
+            orders: Vec::new(),
+            quotes: Vec::new(),
+            signatures: SignatureBatch::new(),
+            openings: OpeningBatch::new(),
+        }
     }
 
     /// Adds what a dealer checks, and returns the order's digest.
-    pub fn add_request(&mut self, request: &Request, venue: VenueId) -> Result<Digest, VerificationError> {
-        check_request(self.market, request, venue)?;
+    pub fn add_request(&mut self, request: &'a Request, venue: VenueId) -> Result<Digest, VerificationError> {
+        check_request_fields(self.market, request, venue)?;
         self.check_rules(request)?;
-        Ok(self.add_checked_request(request))
+        let order_digest = request.authorization.body.compute_digest(self.configuration.get_network_id());
+        self.requests.push((request, order_digest));
+        Ok(order_digest)
     }
 
-    /// Adds what a venue checks, and returns the order's digest.
-    pub fn add_order(&mut self, order: &Order, venue: VenueId) -> Result<Digest, VerificationError> {
-        check_order(self.market, order, venue)?;
+    /// Adds what a venue checks. The caller must have computed `order_digest` from `order`.
+    pub fn add_order(
+        &mut self,
+        order: &'a Order,
+        order_digest: &Digest,
+        venue: VenueId,
+    ) -> Result<(), VerificationError> {
+        check_order_fields(self.market, order, venue)?;
         self.check_rules(&order.request)?;
         let authorization = order.get_authorization();
         authorization.check_input_binding(self.configuration.get_rules())?;
         authorization.check_date_bound(self.configuration.get_rules())?;
-        self.add_funding(&authorization.inputs, &order.terms.funding)?;
-        for (signed, limit) in authorization.lines.iter().zip(order.terms.list_limit_openings()) {
-            self.openings.add(&signed.limit, &limit);
-        }
-        Ok(self.add_checked_request(&order.request))
+        self.add_funding(&authorization.inputs, &order.terms.funding);
+        self.orders.push(order);
+        self.requests.push((&order.request, *order_digest));
+        Ok(())
     }
 
     /// Refuses accrued interest that the ledger's rules cannot settle.
@@ -187,10 +244,11 @@ impl<'a> Verifier<'a> {
         &mut self,
         order: &Order,
         order_digest: &Digest,
-        response: &Response,
+        response: &'a Response,
     ) -> Result<(), VerificationError> {
         self.add_signed_prices(order, order_digest, response)?;
-        response.as_quote().map_or(Ok(()), |quote| self.add_quote_funding(quote))
+        response.as_quote().into_iter().for_each(|quote| self.add_quote_funding(quote));
+        Ok(())
     }
 
     /// Adds all that ranking a response to `order` relies on, which is everything but the opening of its funding.
@@ -198,20 +256,17 @@ impl<'a> Verifier<'a> {
         &mut self,
         order: &Order,
         order_digest: &Digest,
-        response: &Response,
+        response: &'a Response,
     ) -> Result<(), VerificationError> {
-        check_response(order, response)?;
+        check_response_fields(order, response)?;
         match response {
-            Response::Quote(Quote { authorization: Signed { body, signature }, terms }) => {
+            Response::Quote(quote @ Quote { authorization: Signed { body, .. }, terms }) => {
                 let dealer = self.market.get_member_by_account(&body.dealer);
                 ensure(!dealer.is_some_and(|dealer| dealer.is_suspended), VerificationError::Suspended)?;
                 let mut prices = order.request.terms.lines.iter().zip(&terms.prices);
                 let is_exact = prices.all(|(line, &price)| line.compute_signed_price(price) == Some(price));
                 ensure(is_exact, VerificationError::InvalidPrice)?;
-                for (commitment, price) in body.prices.iter().zip(terms.list_price_openings()) {
-                    self.openings.add(commitment, &price);
-                }
-                self.signatures.add(&body.dealer, &body.compute_digest(order_digest), signature);
+                self.quotes.push((quote, *order_digest));
             }
             Response::Timeout { dealer, signature } => {
                 self.signatures.add(dealer, &compute_timeout_digest(order_digest), signature);
@@ -224,41 +279,64 @@ impl<'a> Verifier<'a> {
     }
 
     /// Adds the opening of the funding of a quote, whose other parts [`Self::add_signed_prices`] covers.
-    pub fn add_quote_funding(&mut self, quote: &Quote) -> Result<(), VerificationError> {
-        self.add_funding(&quote.authorization.body.inputs, &quote.terms.funding)
+    pub fn add_quote_funding(&mut self, quote: &Quote) {
+        self.add_funding(&quote.authorization.body.inputs, &quote.terms.funding);
     }
 
     /// Adds an order with all its responses, and returns the order's digest.
-    pub fn add_auction(&mut self, auction: &Auction, venue: VenueId) -> Result<Digest, VerificationError> {
+    pub fn add_auction(&mut self, auction: &'a Auction, venue: VenueId) -> Result<Digest, VerificationError> {
         auction.check_response_order()?;
-        let order_digest = self.add_order(&auction.order, venue)?;
+        let order_digest =
+            auction.order.get_authorization().compute_digest(self.configuration.get_network_id());
+        self.add_order(&auction.order, &order_digest, venue)?;
         for response in &auction.responses {
             self.add_response(&auction.order, &order_digest, response)?;
         }
         Ok(order_digest)
     }
 
-    pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), VerificationError> {
+    pub fn verify(mut self, rng: &mut impl CryptoRng) -> Result<(), VerificationError> {
+        check_auction_digests(&self.orders)?;
+        check_request_digests(self.requests.iter().map(|(request, _)| *request))?;
+        check_quote_digests(self.quotes.iter().map(|(quote, _)| *quote))?;
+        self.add_signatures();
+        self.add_openings();
         self.signatures.verify(rng).map_err(|_| VerificationError::InvalidSignature)?;
         self.openings.verify(rng).map_err(|_| VerificationError::InvalidOpening)
     }
 
-    fn add_checked_request(&mut self, request: &Request) -> Digest {
-        let Signed { body, signature } = &request.authorization;
-        for (signed, (quantity, accrued)) in body.lines.iter().zip(request.terms.list_openings()) {
-            self.openings.add(&signed.quantity, &quantity);
-            self.openings.add(&signed.accrued, &accrued);
+    fn add_signatures(&mut self) {
+        for (Request { authorization: Signed { body, signature }, .. }, order_digest) in &self.requests {
+            self.signatures.add(&body.client, order_digest, signature);
         }
-        let order_digest = body.compute_digest(self.configuration.get_network_id());
-        self.signatures.add(&body.client, &order_digest, signature);
-        order_digest
+        let quotes =
+            self.quotes.iter().map(|(quote, order_digest)| (order_digest, &quote.authorization.body));
+        for ((quote, _), digest) in self.quotes.iter().zip(compute_quote_digests(quotes)) {
+            self.signatures.add(&quote.authorization.body.dealer, &digest, &quote.authorization.signature);
+        }
     }
 
-    fn add_funding(&mut self, inputs: &[InputNote], funding: &[Opening]) -> Result<(), VerificationError> {
-        let totals = sum_inputs(inputs).map_err(|_| VerificationError::InvalidOpening)?;
-        for (total, opening) in totals.iter().zip(funding) {
-            self.openings.add_point(*total, opening);
+    /// The checks of the fields have established that each line has exactly one opening of each kind.
+    fn add_openings(&mut self) {
+        let lines = self.requests.iter().flat_map(|(request, _)| &request.authorization.body.lines);
+        let openings = derive_request_openings(self.requests.iter().map(|(request, _)| &request.terms));
+        for (line, (quantity, accrued)) in lines.zip(&openings) {
+            self.openings.add(&line.quantity, quantity);
+            self.openings.add(&line.accrued, accrued);
         }
-        Ok(())
+        let lines = self.orders.iter().flat_map(|order| &order.get_authorization().lines);
+        for (line, limit) in lines.zip(&derive_limit_openings(self.orders.iter().map(|order| &order.terms))) {
+            self.openings.add(&line.limit, limit);
+        }
+        let prices = self.quotes.iter().flat_map(|(quote, _)| &quote.authorization.body.prices);
+        let openings = derive_price_openings(self.quotes.iter().map(|(quote, _)| &quote.terms));
+        prices.zip(&openings).for_each(|(price, opening)| self.openings.add(price, opening));
+    }
+
+    fn add_funding(&mut self, inputs: &[InputNote], funding: &[Opening]) {
+        for (asset, total) in list_input_assets(inputs).into_iter().zip(funding) {
+            let notes = inputs.iter().filter(|input| input.asset == asset);
+            self.openings.add_sum(notes.map(|input| input.commitment), total);
+        }
     }
 }

@@ -7,7 +7,7 @@
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce, aead::Aead};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Blinding, Opening, Secret, impl_redacted_debug};
-use vireo_market::{Date, EncryptionKey, MemoKey, RequestField, derive_cash_opening};
+use vireo_market::{Date, EncryptionKey, MemoKey, RequestField, derive_cash_openings, derive_field_openings};
 use vireo_protocol::{Memo, Nullifier, Output, Payout, wire::encode};
 use x25519_dalek::{PublicKey, StaticSecret};
 use zeroize::Zeroizing;
@@ -88,17 +88,23 @@ impl TradeMemo {
 
     /// Returns the openings of the quantity and the cash of each line.
     pub fn list_openings(&self) -> impl Iterator<Item = (Opening, Opening)> {
-        self.lines.iter().enumerate().map(|(index, line)| {
+        Self::derive_openings([self]).into_iter()
+    }
+
+    /// Computes [`Self::list_openings`] of each of `memos` together, and concatenates the results.
+    pub fn derive_openings<'a>(memos: impl IntoIterator<Item = &'a Self>) -> Vec<(Opening, Opening)> {
+        let lines: Vec<_> = (memos.into_iter())
+            .flat_map(|memo| memo.lines.iter().enumerate().map(move |(index, line)| (memo, index, line)))
+            .collect();
+        let quantities = derive_field_openings(lines.iter().map(|&(memo, index, line)| {
             (
-                RequestField::Quantity.derive_opening(
-                    &self.request_secret,
-                    line.settlement_date,
-                    index,
-                    line.quantity,
-                ),
-                derive_cash_opening(&self.trade_secret, index, line.cash),
+                &memo.request_secret,
+                (RequestField::Quantity, line.settlement_date, index),
+                line.quantity.into(),
             )
-        })
+        }));
+        let cash = lines.iter().map(|&(memo, index, line)| (&memo.trade_secret, index, line.cash.into()));
+        quantities.into_iter().zip(derive_cash_openings(cash)).collect()
     }
 }
 

@@ -1,14 +1,12 @@
 //! Derives the hidden statement of a match. It uses no randomness, so all decision members agree.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Commitment, Opening, Relation, Secret};
+use vireo_crypto::{Commitment, Digest, Opening, Relation, Secret, commit_all};
 use vireo_market::{
-    Auction, CurrencyValue, Match, Order, RankedLine, Unmatched, messages::QuotedPrices, open_scores,
-    pad_scores,
+    Auction, CurrencyValue, Match, RankedLine, Unmatched, messages::QuotedPrices, open_scores, pad_scores,
 };
 use vireo_protocol::{
-    Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change,
-    limits::MAX_QUOTES_PER_ORDER,
+    Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change, compute_trade_digests,
 };
 
 use crate::{LineAmounts, TradeMemo};
@@ -31,14 +29,10 @@ impl RankingWitness {
         quotes: &[QuotedPrices],
         padding_salt: &Secret,
     ) -> Option<Self> {
-        let (side, mut rivals) = open_scores(lines, currency_values, quotes)?;
-        pad_scores(&mut rivals, decision.rivals.len(), padding_salt);
-        let winner = rivals.remove(0);
-        let mut rivals: Vec<_> = rivals.into_iter().map(|rival| (rival.commit(), rival)).collect();
-        rivals.sort_by_key(|(commitment, _)| *commitment);
-        let (commitments, rivals): (Vec<_>, _) = rivals.into_iter().unzip();
-        (Ranking { side, winner: winner.commit() } == decision.ranking && commitments == decision.rivals)
-            .then_some(Self { side, winner, rivals })
+        let (side, mut scores) = open_scores(lines, currency_values, quotes)?;
+        pad_scores(&mut scores, decision.rivals.len(), padding_salt);
+        let (opened, witness) = rank_scores(decision.trade_digest, side, &scores, &commit_all(&scores));
+        (opened == *decision).then_some(witness)
     }
 
     pub fn is_winner_best(&self) -> bool {
@@ -61,51 +55,61 @@ pub struct DerivedTrade {
     pub witness: RankingWitness,
 }
 
-/// Returns the ranking, the rivals' commitments and their witness, without deriving the trade.
-pub fn derive_ranking(order: &Order, matched: &Match) -> (Ranking, Vec<Commitment>, RankingWitness) {
-    let (lines, quotes) = (order.request.list_ranked_lines(), matched.list_ranked_prices());
-    let (side, mut openings) = open_scores(&lines, &order.terms.currency_values, &quotes)
-        .expect("the auction rule ranks only quotes that price every line");
-    let rival_count = order.terms.dealers.len().saturating_sub(1).min(MAX_QUOTES_PER_ORDER);
-    pad_scores(&mut openings, rival_count, &order.terms.derive_padding_salt());
-    let mut candidates = [&matched.winner].into_iter().chain(&matched.rivals);
-    let commit_score = |score: Opening| match candidates
-        .next()
-        .map(|candidate| &candidate.quote.authorization.body.prices[..])
-    {
-        Some(&[price]) => (price, score),
-        _ => (score.commit(), score),
-    };
-    let mut scores: Vec<_> = openings.into_iter().map(commit_score).collect();
-    let (winner_commitment, winner) = scores.remove(0);
-    scores.sort_by_key(|(commitment, _)| *commitment);
-    let (rival_commitments, rivals) = scores.into_iter().unzip();
-    (Ranking { side, winner: winner_commitment }, rival_commitments, RankingWitness { side, winner, rivals })
+/// Returns the decision and the witness of `scores`, of which the first is the winner's and which open `commitments`.
+pub(crate) fn rank_scores(
+    trade_digest: Digest,
+    side: Side,
+    scores: &[Opening],
+    commitments: &[Commitment],
+) -> (Decision, RankingWitness) {
+    let mut indexes: Vec<_> = (1..scores.len()).collect();
+    indexes.sort_by_key(|&index| &commitments[index]);
+    let (rival_commitments, rivals) =
+        indexes.into_iter().map(|index| (commitments[index], scores[index])).unzip();
+    let ranking = Ranking { side, winner: commitments[0] };
+    (
+        Decision { trade_digest, ranking, rivals: rival_commitments },
+        RankingWitness { side, winner: scores[0], rivals },
+    )
 }
 
 /// Applies the auction rule to a verified auction and derives the winner's trade.
 ///
 /// An unverified auction never causes a panic: its result is an error, or a decision that no certificate lists.
 pub fn derive_trade(auction: &Auction) -> Result<DerivedTrade, Unmatched> {
-    let matched = auction.select_winner()?;
-    let cash = matched.winner.lines.iter().map(|line| line.cash.commit()).collect();
-    derive_matched_trade(&auction.order, &matched, cash)
+    derive_trades(&[&auction.select_winner()?]).remove(0)
 }
 
-/// Derives the trade of `matched`. The caller must establish that `cash` commits to the cash of each line.
-pub fn derive_matched_trade(
-    order: &Order,
-    matched: &Match,
-    cash: Vec<Commitment>,
-) -> Result<DerivedTrade, Unmatched> {
-    let winner = &matched.winner;
-    let (quote, lines) = (winner.quote, winner.lines.clone());
+/// Derives the trade of each of `matches`, computing all commitments together, and then all digests.
+pub fn derive_trades(matches: &[&Match]) -> Vec<Result<DerivedTrade, Unmatched>> {
+    let (mut rankings, mut openings) = (Vec::with_capacity(matches.len()), Vec::with_capacity(matches.len()));
+    for matched in matches {
+        let ((side, scores), commitments) = (matched.open_scores(), matched.list_signed_scores());
+        openings.extend(&scores[commitments.len()..]);
+        openings.extend(matched.winner.lines.iter().map(|line| line.cash));
+        rankings.push((side, scores, commitments));
+    }
+    let (mut computed, mut trades) = (commit_all(&openings).into_iter(), Vec::with_capacity(matches.len()));
+    for (matched, (_, scores, commitments)) in matches.iter().zip(&mut rankings) {
+        commitments.extend(computed.by_ref().take(scores.len() - commitments.len()));
+        trades.push(create_trade(matched, computed.by_ref().take(matched.winner.lines.len()).collect()));
+    }
+    let trade_digests = compute_trade_digests(&trades);
+    (matches.iter().zip(rankings).zip(trades.into_iter().zip(trade_digests)))
+        .map(|((matched, (side, scores, commitments)), (trade, trade_digest))| {
+            let (decision, witness) = rank_scores(trade_digest, side, &scores, &commitments);
+            Ok(DerivedTrade { values: derive_values(matched, &trade)?, trade, decision, witness })
+        })
+        .collect()
+}
+
+fn create_trade(Match { order, winner, .. }: &Match, cash: Vec<Commitment>) -> Trade {
     let get_amount =
         |opening: Opening| opening.get_amount().expect("the auction rule derives openings from u64 amounts");
     let memo = TradeMemo {
         request_secret: order.request.terms.request_secret.clone(),
         trade_secret: winner.trade_secret.clone(),
-        lines: (lines.iter())
+        lines: (winner.lines.iter())
             .map(|line| LineAmounts {
                 quantity: get_amount(line.quantity),
                 price: get_amount(line.price),
@@ -114,19 +118,25 @@ pub fn derive_matched_trade(
             })
             .collect(),
     };
-    let trade = Trade {
+    Trade {
         order: order.request.authorization.clone(),
-        quote: quote.authorization.clone(),
+        quote: winner.quote.authorization.clone(),
         cash,
         client_memo: memo.seal(&order.terms.memo_key),
-        dealer_memo: memo.seal(&quote.terms.memo_key),
-    };
+        dealer_memo: memo.seal(&winner.quote.terms.memo_key),
+    }
+}
+
+fn derive_values(
+    Match { order, winner, .. }: &Match,
+    trade: &Trade,
+) -> Result<TradeValues<Opening>, Unmatched> {
     let derive_change = |party, funding| {
-        compute_change(party, trade.get_inputs(party), funding, &lines).map_err(|_| Unmatched::NoTrade)
+        compute_change(party, trade.get_inputs(party), funding, &winner.lines).map_err(|_| Unmatched::NoTrade)
     };
-    let client_change = derive_change(Party::Client, &order.terms.funding)?;
-    let dealer_change = derive_change(Party::Dealer, &quote.terms.funding)?;
-    let (ranking, rivals, witness) = derive_ranking(order, matched);
-    let decision = Decision { trade_digest: trade.compute_digest(), ranking, rivals };
-    Ok(DerivedTrade { trade, decision, values: TradeValues { lines, client_change, dealer_change }, witness })
+    Ok(TradeValues {
+        lines: winner.lines.clone(),
+        client_change: derive_change(Party::Client, &order.terms.funding)?,
+        dealer_change: derive_change(Party::Dealer, &winner.quote.terms.funding)?,
+    })
 }

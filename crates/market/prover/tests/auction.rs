@@ -89,8 +89,15 @@ fn refuse_auction_that_a_coordinator_has_altered() {
     let mut network = TestNetwork::default();
     let auction = network.create_bond_auction("order");
     type Alteration = fn(&mut Auction);
-    let alterations: [(Alteration, VerificationError); 7] = [
-        (|auction| auction.order.terms.dealers.truncate(2), VerificationError::TermsMismatch),
+    let alterations: [(Alteration, VerificationError); 8] = [
+        (|auction| auction.order.terms.dealers.truncate(2), VerificationError::DealerNotNamed),
+        (
+            |auction| {
+                auction.order.terms.dealers.truncate(2);
+                auction.responses.truncate(2);
+            },
+            VerificationError::TermsMismatch,
+        ),
         (|auction| auction.order.terms.limits[0] += 1, VerificationError::TermsMismatch),
         (|auction| auction.order.terms.memo_key.salt[0] ^= 1, VerificationError::TermsMismatch),
         (

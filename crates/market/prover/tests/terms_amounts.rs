@@ -22,11 +22,12 @@ fn select_the_best_rate_and_refuse_a_price_between_rates() {
     let mut network = TestNetwork::default();
     let line = network.create_line(TERMS_ID, Side::Sell, "1000000", Some("1.2"));
     let draft = network.create_order_draft("order", vec![line], 2);
-    let mut auction = network.create_auction(draft, &[&["1.0836"], &["1.0835"]]);
+    let auction = network.create_auction(draft, &[&["1.0836"], &["1.0835"]]);
     assert_eq!(auction.select_winner().unwrap().winner.lines[0].cash.value, 92_293_493);
     let mut verifier = Verifier::new(&network.configuration, &network.market);
     verifier.add_auction(&auction, 0).unwrap();
 
+    let mut auction = auction.clone();
     let Response::Quote(quote) = &mut auction.responses[0] else { unreachable!() };
     quote.terms.prices[0] -= 3;
     quote.authorization.body.terms_digest = quote.terms.compute_digest();

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
-use vireo_crypto::{Commitment, Digest, MerkleTree, Opening, OpeningBatch, PublicKey, Secret};
+use vireo_crypto::{Commitment, Digest, MerkleTree, PublicKey, Secret, verify_each};
 use vireo_market::{
     Auction, CurrencyValue, Match, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
+    select_winners,
 };
 use vireo_protocol::{Decision, Nullifier};
-use vireo_prover::{RankingWitness, derive_matched_trade};
+use vireo_prover::{DerivedTrade, RankingWitness, derive_trades};
 
 use crate::{committee::Committee, drop_copy::TradeTerms, peer::MissingNotes};
 
@@ -119,11 +120,10 @@ pub(crate) struct VerifiedBatch {
     pub invalid_parts: Vec<InvalidPart>,
 }
 
-/// `proposed_cash` is the coordinator's list of cash commitments, or empty. It never changes the result.
 pub(crate) fn verify_batch(
     committee: &Committee,
     entries: Vec<BatchEntry>,
-    proposed_cash: &[Commitment],
+    _proposed_cash: &[Commitment],
     missing_notes: &MissingNotes,
     rng: &mut impl CryptoRng,
 ) -> VerifiedBatch {
@@ -134,18 +134,13 @@ pub(crate) fn verify_batch(
     let mut invalid_parts = Vec::new();
     find_invalid_parts(committee, &parts, rng, &mut invalid_parts);
 
-    let valid_entries = entries.iter().filter(|entry| is_valid_entry(entry, &invalid_parts));
-    let mut outcomes: Vec<_> = valid_entries
-        .map(|entry| {
+    let valid_entries: Vec<_> =
+        entries.iter().filter(|entry| is_valid_entry(entry, &invalid_parts)).collect();
+    let outcomes = select_winners(&Vec::from_iter(valid_entries.iter().map(|entry| &*entry.auction)));
+    let mut outcomes: Vec<_> = (valid_entries.into_iter().zip(outcomes))
+        .map(|(entry, outcome)| {
             let is_funded = !missing_notes.contains_key(&entry.order_digest);
-            (
-                entry,
-                if is_funded {
-                    entry.auction.select_winner()
-                } else {
-                    Err(entry.auction.get_no_match_reason())
-                },
-            )
+            (entry, if is_funded { outcome } else { Err(entry.auction.get_no_match_reason()) })
         })
         .collect();
     let parts: Vec<_> = outcomes
@@ -156,14 +151,14 @@ pub(crate) fn verify_batch(
     outcomes.retain(|(entry, _)| is_valid_entry(entry, &invalid_parts));
 
     let matches = outcomes.iter().flat_map(|(_, outcome)| outcome);
-    let mut cash = list_cash_commitments(matches, proposed_cash, rng).into_iter();
+    let mut derived_trades = derive_trades(&Vec::from_iter(matches)).into_iter();
 
     let (mut auctions, mut trades) = (Vec::with_capacity(entries.len()), Vec::with_capacity(entries.len()));
     let mut trade_terms = Vec::new();
     for (entry, outcome) in outcomes {
         let outcome = outcome.and_then(|matched| {
-            let cash = cash.by_ref().take(matched.winner.lines.len()).collect();
-            let record = derive_record(entry, &matched, cash)?;
+            let derived = derived_trades.next().expect("each match has a result")?;
+            let record = create_record(entry, &matched, derived);
             if committee.has_drop_copy {
                 trade_terms.push(TradeTerms::new(
                     &record.decision.trade_digest,
@@ -215,23 +210,6 @@ fn list_funding_parts<'a>(
         .map(move |quote| (entry, Part::Funding(quote.authorization.body.dealer)))
 }
 
-/// Returns the cash commitment of each line of `matches`, and computes them only if `proposed_cash` is wrong.
-fn list_cash_commitments<'a>(
-    matches: impl Iterator<Item = &'a Match<'a>>,
-    proposed_cash: &[Commitment],
-    rng: &mut impl CryptoRng,
-) -> Vec<Commitment> {
-    let openings: Vec<_> = matches.flat_map(|matched| &matched.winner.lines).map(|line| &line.cash).collect();
-    if proposed_cash.len() == openings.len() {
-        let mut batch = OpeningBatch::new();
-        proposed_cash.iter().zip(&openings).for_each(|(commitment, opening)| batch.add(commitment, opening));
-        if batch.verify(rng).is_ok() {
-            return proposed_cash.to_vec();
-        }
-    }
-    openings.into_iter().map(Opening::commit).collect()
-}
-
 /// Verifies one response by itself, for the rare response that a proposal omits.
 pub(crate) fn is_valid_response(
     committee: &Committee,
@@ -251,17 +229,10 @@ fn find_invalid_parts(
     rng: &mut impl CryptoRng,
     invalid_parts: &mut Vec<InvalidPart>,
 ) {
-    if parts.is_empty() {
-        return;
-    }
-    let Err(error) = verify_parts(committee, parts, rng) else { return };
-    if let [(entry, part)] = *parts {
-        invalid_parts.push(InvalidPart { order_digest: entry.order_digest, part, error });
-    } else {
-        let (left, right) = parts.split_at(parts.len() / 2);
-        find_invalid_parts(committee, left, rng, invalid_parts);
-        find_invalid_parts(committee, right, rng, invalid_parts);
-    }
+    let results = verify_each(parts, |group| verify_parts(committee, group, rng));
+    invalid_parts.extend(parts.iter().zip(results).filter_map(|(&(entry, part), result)| {
+        Some(InvalidPart { order_digest: entry.order_digest, part, error: result.err()? })
+    }));
 }
 
 fn verify_parts(
@@ -273,29 +244,24 @@ fn verify_parts(
     for (entry, part) in parts {
         let order = &entry.auction.order;
         match part {
-            Part::Order => drop(verifier.add_order(order, committee.venue)?),
+            Part::Order => verifier.add_order(order, &entry.order_digest, committee.venue)?,
             Part::Response(dealer) => {
                 let response = entry.get_response(dealer).expect("an entry holds each of its parts");
                 verifier.add_signed_prices(order, &entry.order_digest, response)?;
             }
             Part::Funding(dealer) => {
                 let quote = entry.get_response(dealer).and_then(Response::as_quote);
-                verifier.add_quote_funding(quote.expect("an entry holds each of its parts"))?;
+                verifier.add_quote_funding(quote.expect("an entry holds each of its parts"));
             }
         }
     }
     verifier.verify(rng)
 }
 
-fn derive_record(
-    entry: &BatchEntry,
-    matched: &Match,
-    cash: Vec<Commitment>,
-) -> Result<TradeRecord, Unmatched> {
+fn create_record(entry: &BatchEntry, matched: &Match, derived: DerivedTrade) -> TradeRecord {
     let auction = &entry.auction;
-    let derived = derive_matched_trade(&auction.order, matched, cash)?;
     let order = auction.order.get_authorization();
-    Ok(TradeRecord {
+    TradeRecord {
         order_digest: entry.order_digest,
         client: order.client,
         expiry_ms: derived.trade.get_expiry_ms(),
@@ -305,5 +271,5 @@ fn derive_record(
         quotes: matched.list_ranked_prices(),
         currency_values: auction.order.terms.currency_values.clone(),
         padding_salt: auction.order.terms.derive_padding_salt(),
-    })
+    }
 }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use rand::CryptoRng;
 use vireo_crypto::{MerkleTree, OpeningBatch, SignatureBatch};
-use vireo_market::{Auction, Response, messages::CertifiedBatch};
+use vireo_market::{Auction, Response, messages::CertifiedBatch, select_winners};
 use vireo_protocol::{
     Configuration, Decision, DecisionCertificate, Mode, ProvedDecision, QuorumError, VenueId,
 };
-use vireo_prover::{CertifiedDecision, DefenceBatch, DerivedTrade, InstructionDraft, derive_matched_trade};
+use vireo_prover::{CertifiedDecision, DefenceBatch, DerivedTrade, InstructionDraft, derive_trades};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
@@ -52,7 +52,7 @@ impl VerifiedBatch {
         batch: &CertifiedBatch,
         rng: &mut impl CryptoRng,
     ) -> Result<Self, BatchError> {
-        let CertifiedBatch { certificate, decisions, auctions, cash } = batch;
+        let CertifiedBatch { certificate, decisions, auctions, .. } = batch;
         if certificate.venue != venue {
             return Err(BatchError::WrongVenue { expected: venue, actual: certificate.venue });
         }
@@ -71,9 +71,12 @@ impl VerifiedBatch {
         signatures.verify(rng).map_err(|_| QuorumError::InvalidSignature)?;
 
         let (mut trades, mut openings) = (Vec::with_capacity(auctions.len()), OpeningBatch::new());
+        let outcomes = select_winners(&Vec::from_iter(auctions));
+        let mut derived_trades =
+            derive_trades(&Vec::from_iter(outcomes.iter().flatten())).into_iter().flatten();
         for (index, (auction, decision)) in auctions.iter().zip(decisions).enumerate() {
-            let derived = (auction.select_winner().ok().zip(cash.get(index)))
-                .and_then(|(matched, cash)| derive_matched_trade(&auction.order, &matched, cash.clone()).ok())
+            let derived = derived_trades
+                .next()
                 .filter(|derived| derived.decision == *decision && has_signed_terms(auction));
             let derived = derived.ok_or(BatchError::WrongAuction(index))?;
             // A decision holds only the commitment of a rival quote, and nothing that binds its plaintext.

@@ -11,10 +11,10 @@ use std::{
 };
 
 use vireo_crypto::{Digest, MerkleTree, Opening};
-use vireo_market::{Auction, messages::CertifiedBatch};
+use vireo_market::{messages::CertifiedBatch, select_winners};
 use vireo_protocol::{Decision, DecisionCertificate, Nullifier, ProvedDecision, Ranking, Side};
 
-use crate::{CertifiedDecision, Defence, RankingWitness, derive_ranking};
+use crate::{CertifiedDecision, Defence, RankingWitness, derive_trades};
 
 /// The bound on a node's stored leaves and openings: about 128 MiB, or 600,000 auctions of three quotes.
 const MAX_STORED_ITEMS: usize = 2_400_000;
@@ -81,12 +81,11 @@ impl DefenceBatch {
 
     /// Derives the witnesses from the auctions of `batch`, which need not be verified.
     pub fn from_certified(batch: &CertifiedBatch) -> Self {
-        let derive_witness = |auction: &Auction| {
-            let matched =
-                auction.order.get_authorization().is_claim_allowed.then(|| auction.select_winner())?;
-            Some(derive_ranking(&auction.order, &matched.ok()?).2)
-        };
-        let leaves = batch.decisions.iter().zip(batch.auctions.iter().map(derive_witness));
+        let outcomes = select_winners(&Vec::from_iter(&batch.auctions));
+        let trades = derive_trades(&Vec::from_iter(outcomes.iter().flatten())).into_iter().flatten();
+        let witnesses =
+            trades.map(|derived| derived.trade.order.body.is_claim_allowed.then_some(derived.witness));
+        let leaves = batch.decisions.iter().zip(witnesses);
         let expiry_ms =
             batch.auctions.iter().map(|auction| auction.order.get_authorization().expiry_ms).max();
         Self::new(Arc::new(batch.certificate.clone()), leaves, expiry_ms.unwrap_or(0))
