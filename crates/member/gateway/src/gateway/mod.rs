@@ -46,6 +46,8 @@ pub struct GatewayCore {
     reads: Reads,
     /// Verified and not yet applied, oldest first.
     ledger_updates: VecDeque<LedgerUpdate>,
+    /// Since when `ledger_updates` has held more than a slice.
+    backlog_start_ms: Option<u64>,
 }
 
 impl GatewayCore {
@@ -93,6 +95,7 @@ impl GatewayCore {
             watcher,
             reads,
             ledger_updates: VecDeque::new(),
+            backlog_start_ms: None,
         })
     }
 

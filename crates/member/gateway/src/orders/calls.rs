@@ -81,7 +81,7 @@ impl Orders {
         context.log.append_change(LogRecord::OrderAccepted(stored.clone()));
         context.log.run_after_sync(SyncAction::ConfirmOrder(nullifier));
         self.insert_order(account, nullifier, stored);
-        self.queue_order(context, nullifier, bounds);
+        self.queue_order(nullifier, bounds);
         report_status(context, caller, self.orders[&nullifier].create_status(nullifier), false)
     }
 

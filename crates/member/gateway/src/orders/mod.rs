@@ -21,7 +21,7 @@ mod time_budget;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use admission::{Admission, TradeLatency};
+use admission::Admission;
 use attempt::Attempt;
 pub(crate) use calls::{compare_with_trade, list_order_ids};
 use funding::compute_needs;
@@ -124,6 +124,8 @@ impl OpenOrder {
 #[derive(Default)]
 pub(crate) struct Orders {
     pub price_requests: prices::PriceRequests,
+    /// Whether the gateway is behind with its receipts, which go before new attempts.
+    pub are_receipts_late: bool,
     orders: BTreeMap<Nullifier, OpenOrder>,
     /// The order of each attempt in progress, by the attempt's digest.
     attempts: HashMap<Digest, Nullifier>,
@@ -212,7 +214,7 @@ impl Orders {
         Some((account, stored))
     }
 
-    /// Runs the due timers, and asks for notes for the queued orders that the window admits.
+    /// Runs the due timers, and asks for notes for the queued orders that may start.
     pub fn advance(&mut self, context: &mut Context) {
         let now_ms = context.now_ms;
         self.expire_orders(context);
@@ -227,27 +229,29 @@ impl Orders {
             }
         }
         let Some(header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else { return };
-        self.admission.record_height(now_ms, header.height);
+        self.admission.advance(now_ms, header.height, context.venues.get_round_trip_ms());
         self.wall_clock.record_header(now_ms, header);
         if !self.has_resumed && header.height > *self.start_height.get_or_insert(header.height) {
             self.resume_orders(context, header);
         }
         self.renew_leases(context);
-        let mut attempt_count = self.count_attempts();
-        while let Some(nullifier) = self.admission.pop_order(now_ms, attempt_count) {
-            attempt_count += 1;
+        let is_blocked = self.are_receipts_late || context.venues.get_idle_time_ms() > now_ms;
+        if is_blocked {
+            self.admission.require_credits(now_ms);
+        }
+        let venues = (0..).take(context.configuration.venues.len());
+        let venues = venues.filter(|venue| !is_blocked && context.configuration.is_venue_active(*venue));
+        for nullifier in self.admission.take_orders(now_ms, venues) {
             self.reserve_notes(context, nullifier);
         }
     }
 
     pub fn get_next_deadline_ms(&self, now_ms: u64) -> Option<u64> {
-        if self.admission.can_start_order(now_ms, self.count_attempts()) {
-            return Some(now_ms);
-        }
         [&self.timers, &self.stop_times, &self.revocations]
             .into_iter()
             .filter_map(BTreeSet::first)
             .map(|(due_ms, _)| *due_ms)
+            .chain(self.admission.get_next_deadline_ms(now_ms))
             .min()
     }
 
@@ -295,7 +299,7 @@ impl Orders {
         let Some(&nullifier) = self.attempts.get(&notice.order_digest).filter(|_| is_first_report) else {
             return;
         };
-        self.admission.record_match();
+        self.admission.add_match(context.now_ms, sender.venue);
         context.venues.record_batch(context.now_ms, notice.decision.path.leaf_count);
         let order = self.orders.get_mut(&nullifier).expect("an attempt belongs to an open order");
         context.accounts.update_allocator(order.account).record_win(Holder::Order(nullifier));
@@ -337,16 +341,11 @@ impl Orders {
             let closed_ms = attempt.sent_ms + context.market.quote_timeout_ms;
             let matched_ms = attempt.matched.map_or(closed_ms, |(matched_ms, _)| matched_ms.min(closed_ms));
             context.metrics.record_trade(attempt.sent_ms, matched_ms.min(context.now_ms), context.now_ms);
-            let (venues, ledger_latency_ms) =
-                (&mut context.venues, context.now_ms.saturating_sub(matched_ms));
-            venues.ledger_latency.add_sample(ledger_latency_ms);
-            let latency = TradeLatency {
-                ledger_ms: ledger_latency_ms,
-                open_ms: venues.open_latency.get_mean_ms(),
-                round_trip_ms: venues.get_round_trip_ms(),
-            };
-            self.admission.record_trade(context.now_ms, latency, self.count_attempts());
+            let latency_ms = context.now_ms.saturating_sub(matched_ms);
+            context.venues.ledger_latency.add_sample(latency_ms);
+            self.admission.record_ledger_latency(trade.venue, latency_ms);
         }
+        self.admission.count_outcome(context.now_ms, trade.venue);
         context.venues.get_venue_health(trade.venue).record_success();
         let (account, StoredOrder { order, .. }) = self.remove_order(context, &trade.nullifier)?;
         // Another disk may have traded the id on other terms.
@@ -372,7 +371,6 @@ impl Orders {
                     if let Some((_, node)) = attempt.matched {
                         context.venues.get_venue_health(node.venue).record_failure(context.now_ms);
                     }
-                    self.admission.record_congestion(context.now_ms);
                     self.retry_order(context, nullifier, 0);
                 }
                 &Phase::Unmatched(failure, no_match_ms) if no_match_ms <= ledger_time_ms => {
@@ -385,10 +383,6 @@ impl Orders {
             }
         }
         self.finish_failed_orders(context, ledger_time_ms);
-    }
-
-    fn count_attempts(&self) -> usize {
-        self.signing_count + self.attempts.len()
     }
 
     fn list_nullifiers(&self, is_listed: impl Fn(&OpenOrder) -> bool) -> Vec<Nullifier> {
@@ -404,19 +398,20 @@ impl Orders {
         );
     }
 
-    fn queue_order(&mut self, context: &Context, nullifier: Nullifier, bounds: AttemptBounds) {
+    fn queue_order(&mut self, nullifier: Nullifier, bounds: AttemptBounds) {
         self.orders
             .entry(nullifier)
             .and_modify(|order| (order.phase, order.bounds) = (Phase::Queued, bounds));
         self.stop_times.insert((bounds.stop_ms, nullifier));
-        self.admission.push_order(context.now_ms, nullifier);
+        self.admission.push_order(nullifier);
     }
 
     fn resume_orders(&mut self, context: &Context, header: &Header) {
         self.has_resumed = true;
         for nullifier in self.list_nullifiers(|order| matches!(order.phase, Phase::Restored)) {
             let bounds = self.orders[&nullifier].stored.lifetime.resume(context.now_ms, header);
-            self.queue_order(context, nullifier, bounds);
+            self.queue_order(nullifier, bounds);
+            self.admission.require_credits(context.now_ms);
         }
     }
 
@@ -461,7 +456,12 @@ impl Orders {
         }
         match std::mem::replace(&mut order.phase, phase) {
             Phase::Signing(_) => self.signing_count -= 1,
-            Phase::Attempting(attempt) => drop(self.attempts.remove(&attempt.digest)),
+            Phase::Attempting(attempt) => {
+                self.attempts.remove(&attempt.digest);
+                if let Some((matched_ms, node)) = attempt.matched {
+                    self.admission.remove_match(matched_ms, node.venue);
+                }
+            }
             _ => {}
         }
         self.timers.extend(order.get_due_ms().map(|due_ms| (due_ms, nullifier)));

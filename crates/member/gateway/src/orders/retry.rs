@@ -177,6 +177,7 @@ impl Orders {
         match outcome {
             AttemptOutcome::Unmatched { no_match_reason, was_disrupted } => {
                 let is_timeout = no_match_reason == Unmatched::Timeout;
+                self.admission.count_outcome(context.now_ms, attempt.order.get_authorization().venues[0]);
                 history.disrupted_count += 1;
                 let may_lack_quotes = if is_timeout {
                     was_disrupted
@@ -202,9 +203,6 @@ impl Orders {
                     context.venues.get_node_health(coordinator).record_failure(context.now_ms);
                 }
                 let delay_ms = context.venues.get_idle_time_ms().saturating_sub(context.now_ms);
-                if delay_ms > 0 {
-                    self.admission.record_congestion(context.now_ms);
-                }
                 return self.schedule_retry(context, nullifier, delay_ms);
             }
             // No other attempt could start, and this one can be revoked only while it holds its notes.
@@ -226,7 +224,7 @@ impl Orders {
     pub(super) fn retry_order(&mut self, context: &mut Context, nullifier: Nullifier, delay_ms: u64) {
         if delay_ms == 0 {
             self.set_phase(context, nullifier, Phase::Queued);
-            self.admission.push_retry(context.now_ms, nullifier);
+            self.admission.push_retry(nullifier);
         } else {
             self.set_phase(context, nullifier, Phase::Delayed(context.now_ms + delay_ms));
         }

@@ -77,6 +77,7 @@ impl Orders {
             Some(list) => context.venues.rotate_venues(context.now_ms, ledger_time_ms, &list),
             None => context.venues.rank_venues(&client),
         };
+        venues.sort_by_key(|venue| self.admission.count_credits(context.now_ms, *venue) == 0);
         let mut min_quote_expiry_ms =
             ledger_time_ms + context.market.quote_timeout_ms + REQUIRED_QUOTE_MARGIN_MS;
         if let Some((venue, offer_expiry_ms)) =
@@ -87,6 +88,7 @@ impl Orders {
             min_quote_expiry_ms = min_quote_expiry_ms.min(offer_expiry_ms);
         }
         let coordinators = context.venues.select_coordinators(context.now_ms, venues, path_count.into());
+        coordinators.iter().for_each(|node| self.admission.count_start(node.venue));
         let lease_end_ms = open.bounds.compute_lease_end_ms(context, &open.stored.order);
         open.inputs = inputs.to_vec();
         let OpenOrder { account, stored, history, phase, limits, .. } = open;

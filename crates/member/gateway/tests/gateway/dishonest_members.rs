@@ -74,7 +74,6 @@ fn start_other_orders_while_one_dealer_sends_expired_quotes() {
     let mut fixture = Fixture::with_instruction_nodes(2);
     fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 100]);
     DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &[MILLION; 200]));
-    // The first trade ends the start-up phase, in which each match widens the admission window.
     check_winner(&mut fixture, "a", MILLION, DEALERS[1]);
     sign_expired_quotes(&mut fixture);
     for index in 0..40 {

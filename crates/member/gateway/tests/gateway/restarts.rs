@@ -33,7 +33,7 @@ fn continue_orders_that_were_queued_for_longer_than_a_lease_before_a_restart() {
     let mut fixture = Fixture::new_funded(2);
     let venues = fixture.network.configuration.venues.clone();
     venues.iter().flat_map(|venue| venue.decision_nodes).for_each(|node| fixture.simulation.crash_node(node));
-    // Each order needs all of the client's cash, and `ORDER_COUNT` exceeds the admission window.
+    // Each order needs all of the client's cash, and `ORDER_COUNT` exceeds the credits after a restart.
     for index in 0..ORDER_COUNT {
         let mut order = create_long_order(&format!("order-{index}"));
         order.lines[0].quantity = 10 * MILLION;

@@ -1,0 +1,204 @@
+//! Runs 40 gateways with Zipf demand against one queue of fixed capacity, on virtual time.
+
+use super::*;
+
+const GATEWAY_COUNT: usize = 40;
+const VENUE_COUNT: VenueId = 12;
+const STEP_MS: u64 = 10;
+const AUCTION_MS: u64 = 100;
+const BLOCK_INTERVAL_MS: u64 = 100;
+const NULLIFIER: Nullifier = Nullifier([0; 32]);
+
+#[derive(Default)]
+struct Gateway {
+    admission: Admission,
+    order_count: usize,
+    arrival_times_ms: VecDeque<u64>,
+    due_order_count: f64,
+    refusal_count: usize,
+}
+
+struct Attempt {
+    gateway_index: usize,
+    venue: VenueId,
+    arrival_ms: u64,
+    matched_ms: u64,
+}
+
+struct Model {
+    now_ms: u64,
+    height: u64,
+    /// 0 halts the ledger.
+    trades_per_second: u64,
+    ledger_latency_ms: u64,
+    gateways: [Gateway; GATEWAY_COUNT],
+    auctions: VecDeque<Attempt>,
+    matches: VecDeque<Attempt>,
+}
+
+#[derive(Debug, Default)]
+struct Totals {
+    trade_count: u64,
+    /// The trades that took over 2 s.
+    late_count: u64,
+    refusal_count: usize,
+    max_latency_ms: u64,
+    max_attempt_ms: u64,
+}
+
+impl Model {
+    fn new(trades_per_second: u64, ledger_latency_ms: u64) -> Self {
+        let gateways = std::array::from_fn(|_| Gateway::default());
+        let (now_ms, auctions, matches) = Default::default();
+        Self { now_ms, height: 1, trades_per_second, ledger_latency_ms, gateways, auctions, matches }
+    }
+
+    fn offer_orders(&mut self, orders_per_second: u64, duration_ms: u64) -> Totals {
+        let mut totals = Totals::default();
+        let total_weight: f64 = (1..=GATEWAY_COUNT).map(|rank| 1.0 / rank as f64).sum();
+        for _ in 0..duration_ms / STEP_MS {
+            self.now_ms += STEP_MS;
+            self.complete_attempts(&mut totals);
+            for index in 0..GATEWAY_COUNT {
+                let order_count =
+                    (orders_per_second * STEP_MS) as f64 / 1e3 / total_weight / (index + 1) as f64;
+                self.advance_gateway(index, order_count, &mut totals);
+            }
+        }
+        totals
+    }
+
+    fn complete_attempts(&mut self, totals: &mut Totals) {
+        let now_ms = self.now_ms;
+        while let Some(attempt) = self.auctions.pop_front_if(|attempt| attempt.matched_ms <= now_ms) {
+            self.gateways[attempt.gateway_index].admission.add_match(now_ms, attempt.venue);
+            self.matches.push_back(attempt);
+        }
+        if self.trades_per_second == 0 || !now_ms.is_multiple_of(BLOCK_INTERVAL_MS) {
+            return;
+        }
+        self.height += 1;
+        for _ in 0..self.trades_per_second * BLOCK_INTERVAL_MS / 1_000 {
+            let is_due = |attempt: &mut Attempt| attempt.matched_ms + self.ledger_latency_ms <= now_ms;
+            let Some(attempt) = self.matches.pop_front_if(is_due) else { break };
+            let gateway = &mut self.gateways[attempt.gateway_index];
+            gateway.admission.remove_match(attempt.matched_ms, attempt.venue);
+            gateway.admission.count_outcome(now_ms, attempt.venue);
+            gateway.admission.record_ledger_latency(attempt.venue, now_ms - attempt.matched_ms);
+            totals.trade_count += 1;
+            totals.late_count += u64::from(now_ms - attempt.arrival_ms > 2_000);
+            totals.max_latency_ms = totals.max_latency_ms.max(now_ms - attempt.arrival_ms);
+            totals.max_attempt_ms = totals.max_attempt_ms.max(now_ms + AUCTION_MS - attempt.matched_ms);
+        }
+    }
+
+    fn advance_gateway(&mut self, gateway_index: usize, order_count: f64, totals: &mut Totals) {
+        let (now_ms, gateway) = (self.now_ms, &mut self.gateways[gateway_index]);
+        gateway.admission.advance(now_ms, self.height, 0);
+        gateway.due_order_count += order_count;
+        while gateway.due_order_count >= 1.0 {
+            gateway.due_order_count -= 1.0;
+            if gateway.admission.check_capacity(now_ms, 0).is_ok() {
+                gateway.admission.push_order(NULLIFIER);
+                gateway.arrival_times_ms.push_back(now_ms);
+            } else {
+                gateway.refusal_count += 1;
+                totals.refusal_count += 1;
+            }
+        }
+        for _ in gateway.admission.take_orders(now_ms, 0..VENUE_COUNT) {
+            gateway.order_count += 1;
+            let mut venues = (0..VENUE_COUNT).cycle().skip(gateway.order_count % usize::from(VENUE_COUNT));
+            let venue = venues.find(|venue| gateway.admission.count_credits(now_ms, *venue) > 0).unwrap();
+            gateway.admission.count_start(venue);
+            let arrival_ms = gateway.arrival_times_ms.pop_front().unwrap();
+            self.auctions.push_back(Attempt {
+                gateway_index,
+                venue,
+                arrival_ms,
+                matched_ms: now_ms + AUCTION_MS,
+            });
+        }
+    }
+}
+
+#[test]
+fn refuse_the_excess_of_twice_the_capacity_and_then_recover() {
+    for capacity in [2_500, 10_000] {
+        let mut model = Model::new(capacity, 300);
+
+        let (onset, overload) =
+            (model.offer_orders(2 * capacity, 5_000), model.offer_orders(2 * capacity, 55_000));
+        model.offer_orders(capacity / 2, 5_000);
+        let recovered = model.offer_orders(capacity / 2, 5_000);
+
+        assert!(onset.max_attempt_ms <= 2_600 && overload.late_count <= overload.trade_count / 100);
+        assert!(overload.trade_count >= 55 * capacity * 99 / 100);
+        assert!(recovered.refusal_count == 0 && recovered.max_latency_ms <= 500);
+        let [busiest, .., quietest] = &model.gateways;
+        assert!(
+            busiest.order_count > 2 * quietest.order_count && quietest.order_count > quietest.refusal_count
+        );
+    }
+}
+
+#[test]
+fn delay_no_order_of_a_step_to_the_capacity() {
+    for ledger_latency_ms in [200, 800] {
+        let totals = Model::new(10_000, ledger_latency_ms).offer_orders(9_800, 10_000);
+
+        assert_eq!(totals.refusal_count, 0);
+        assert!(totals.max_latency_ms <= AUCTION_MS + ledger_latency_ms + BLOCK_INTERVAL_MS, "{totals:?}");
+    }
+}
+
+#[test]
+fn queue_orders_during_a_halt_and_start_them_by_credits() {
+    let mut model = Model::new(6_000, 300);
+    model.offer_orders(2_500, 5_000);
+    model.trades_per_second = 0;
+    model.offer_orders(2_500, MIN_PERIOD_MS);
+    let halted = model.offer_orders(2_500, 9_000);
+    model.trades_per_second = 6_000;
+
+    model.offer_orders(2_500, 1_000);
+    let (draining, recovered) = (model.offer_orders(2_500, 9_000), model.offer_orders(2_500, 5_000));
+
+    assert_eq!(halted.refusal_count, 0);
+    assert!(draining.max_attempt_ms <= 2_000, "{draining:?}");
+    assert!(recovered.refusal_count == 0 && recovered.max_latency_ms <= 500, "{recovered:?}");
+}
+
+#[test]
+fn stop_requiring_credits_soon_after_a_restart() {
+    let mut model = Model::new(10_000, 300);
+    model.offer_orders(0, 1_000);
+    model.gateways.iter_mut().for_each(|gateway| gateway.admission.require_credits(1_000));
+
+    model.offer_orders(2_500, 5_000);
+    let totals = model.offer_orders(2_500, 5_000);
+
+    assert!(totals.refusal_count == 0 && totals.max_latency_ms <= 500, "{totals:?}");
+}
+
+#[test]
+fn take_the_credit_of_only_the_venue_whose_matches_do_not_settle() {
+    let mut admission = Admission::default();
+    admission.advance(0, 1, 0);
+
+    (0..MIN_EXCESS_MATCHES).for_each(|_| admission.add_match(0, 0));
+
+    for (now_ms, expected) in [(MIN_PERIOD_MS - 1, [usize::MAX; 2]), (MIN_PERIOD_MS, [0, BASE_CREDITS])] {
+        admission.advance(now_ms, 1, 0);
+        assert_eq!([0, 1].map(|venue| admission.count_credits(now_ms, venue)), expected);
+    }
+}
+
+#[test]
+fn refuse_orders_with_a_retry_hint_at_the_bound_on_open_orders() {
+    let admission = Admission::default();
+
+    assert_eq!(admission.check_capacity(0, MAX_OPEN_ORDERS - 1), Ok(()));
+    let error = admission.check_capacity(0, MAX_OPEN_ORDERS).unwrap_err();
+    assert!(error.code == ErrorCode::Overloaded && error.retry_after_ms.is_some());
+}

@@ -1,0 +1,39 @@
+# Admission by credits
+
+**Problem.** A window on attempts followed the latency of trades: it shrank above 700 ms whatever the cause, started at 512, and
+tended to the same size on every gateway. At 2,300/s on `full`, 43% of orders were on time while 8 of 32 cores were idle.
+
+**Design.** Nothing limits orders until a stage is full. The stages are the gateway's own receipts (queued for 150 ms), the
+venues' auctions (the coordinators' credits), and each venue's matches that have no receipt yet, which covers the instruction
+quorum and the ledger. The last is full once matches have waited for a period of 1 s plus ten round trips *and* the venue holds
+more than it completes in a period. From then on an order needs a credit, until no order has waited for a period. The queue
+holds an eighth of a period's orders, and the rest is refused.
+
+## Options
+
+The figures are from the model in `orders/admission/tests.rs`: gateways with Zipf demand, one queue of fixed capacity, 100 ms for
+an auction and 300 ms for the ledger, and twice the capacity offered for 60 s. They are the longest latency after the first 5 s, at a
+capacity of 2,500/s. Throughput was the capacity in every row.
+
+| 16 gateways, 4 venues | longest latency |
+| --- | --- |
+| Credits are the peak of the recent periods, as in BBR | 6.0 s: a burst is delivered as a burst, and raises the peak |
+| A moving average, and each venue is full on its own | 14.2 s: a gateway fills one venue after another without any limit |
+| One full venue meters all, and a start holds a credit for a quarter period; average over 1 period | 3.0 s |
+| The same over 2 periods; over 4 (chosen) | 2.5 s; 1.7 s |
+| A quarter more credits | 2.3 s |
+| Credits that fall with the age of the oldest match | 3.2 to 7.9 s: the delayed feedback oscillates |
+| Metering ends whenever no match is late, to probe for capacity | 2.7 s |
+
+With 40 gateways and 12 venues, refusing only within 500 ms of a trade let quiet gateways queue for 17 s. An outage is now
+recognized by the ledger's height. The final design has 0.95% of trades over 2 s at 2,500/s, and 8 of 550,000 at 10,000/s.
+
+A long average would make the rate grow slowly after a restart, so a trade that took under half a period earns a second credit.
+
+## What remains
+
+- **The onset is late.** A queue is visible only once it is a period old, and at twice the capacity it then holds nearly two.
+  In the model, 10 to 14% of the first 5 s of trades take over 2 s, and the slowest 2.5 s. A shorter period would throttle
+  a step to the peak rate on a ledger that needs 800 ms.
+- **A slow stage still looks like a full one** if every trade of a venue takes longer than the period. Other venues then get the
+  orders. If the ledger is the cause, the rate falls. Only the ledger could tell the two apart.
