@@ -16,6 +16,8 @@ case $case_name in
     peak-proven) options=(--start-rate 2500 --proven-fraction 1) ;;
     steady) options=(--rate 2500 --seconds 30 --min-holdings 150000) ;;
     top-dealer) options=(--rate 2500 --seconds 30 --top-dealer-share 0.65 --proven-fraction 0) ;;
+    tight-funding) options=(--rate 2500 --seconds 30 --top-dealer-share 0.65 --proven-fraction 0 --tight-funding) ;;
+    bursts) options=(--rate 3000 --seconds 60 --quotes-per-order 5 --burst-factor 2) ;;
     overload) options=(--rate 6000 --seconds 60 --on-overload drop) ;;
     out-of-bond | kill-five | pause-five | challenge-immediately | challenge-in-bursts | challenge-late | \
         slow-@(cpu|link|disk)-@(one|five|venues))

@@ -29,9 +29,9 @@ fn depend_only_on_the_options() {
     assert!(Workload::load(directory.path()).unwrap() == workload);
 }
 
-#[test]
-fn fund_every_order_and_quote_at_once() {
-    let workload = generate_workload(&create_options()).unwrap();
+/// Debits every order and every quote that `tight_funding` covers, and returns the share of the holdings that remains.
+fn debit_obligations(tight_funding: bool) -> f64 {
+    let workload = generate_workload(&GeneratorOptions { tight_funding, ..create_options() }).unwrap();
     let mut balances: HashMap<_, _> = workload
         .holdings
         .iter()
@@ -51,7 +51,9 @@ fn fund_every_order_and_quote_at_once() {
                 let legs =
                     ((instrument.get_cash_asset(), cash), (instrument.get_traded_asset(), line.quantity));
                 let (client_leg, dealer_leg) = if line.side == Side::Buy { legs } else { (legs.1, legs.0) };
-                debit(quote.get_dealer_index(), dealer_leg.0, dealer_leg.1);
+                if is_best || !tight_funding {
+                    debit(quote.get_dealer_index(), dealer_leg.0, dealer_leg.1);
+                }
                 if is_best {
                     debit(order.client_index, client_leg.0, client_leg.1);
                     let limit = line.limit_price.unwrap_or(price);
@@ -63,6 +65,32 @@ fn fund_every_order_and_quote_at_once() {
             }
         }
     }
+    balances.values().sum::<u64>() as f64
+        / workload.holdings.iter().map(|holding| holding.amount).sum::<u64>() as f64
+}
+
+#[test]
+fn fund_every_obligation_at_once_with_a_margin_of_five_percent() {
+    for remaining_share in [false, true].map(debit_obligations) {
+        assert!((0.047..0.049).contains(&remaining_share), "{remaining_share}");
+    }
+}
+
+#[test]
+fn add_purchases_of_one_currency_pair_during_bursts() {
+    let options =
+        GeneratorOptions { burst_factor: 3.0, burst_seconds: 2, burst_gap_seconds: 1, ..create_options() };
+    let workload = generate_workload(&options).unwrap();
+    let is_purchase = |order: &Order| {
+        let line = &order.lines[0];
+        line.side == Side::Buy && workload.get_instrument(line.instrument_index).id.as_str() == "EURUSD"
+    };
+
+    let counts = [0, 1, 2, 3, 4]
+        .map(|second| count_orders(&workload, |order| order.time_ms / 1_000 == second && is_purchase(order)));
+
+    assert_eq!(workload.orders.len(), 11_000);
+    assert_eq!(counts.map(|count| (count + 250) / 500 * 500), [0, 2_000, 2_000, 0, 2_000]);
 }
 
 #[test]
@@ -119,6 +147,8 @@ fn refuse_options_out_of_range() {
             GeneratorOptions { dealers: 1, top_dealer_share: Some(0.5), ..create_options() },
             "top_dealer_share",
         ),
+        (GeneratorOptions { burst_factor: 2.0, ..create_options() }, "burst_gap_seconds"),
+        (GeneratorOptions { burst_factor: 1e9, burst_gap_seconds: 1, ..create_options() }, "burst_factor"),
         (GeneratorOptions { min_holdings: 1_000_000, ..create_options() }, "min_holdings"),
     ] {
         let error = generate_workload(&options).unwrap_err();

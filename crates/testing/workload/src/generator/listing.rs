@@ -23,6 +23,7 @@ const CURRENCY_PAIRS: [(&str, &str, &str, &str); 10] = [
 ];
 /// Among the busiest instruments, one in this many is a currency pair.
 const CURRENCY_PAIR_STRIDE: usize = 3;
+pub(super) const BUSIEST_PAIR_INDEX: usize = 1;
 /// Bond currencies, each repeated by its weight.
 const BOND_CURRENCIES: [&str; 10] = ["USD", "USD", "USD", "USD", "USD", "EUR", "EUR", "EUR", "GBP", "JPY"];
 /// ISO 3166 leaves this code to private use, so no generated ISIN belongs to a real security.
@@ -45,7 +46,9 @@ impl Listing {
 /// Returns `count` listings, busiest first.
 pub(super) fn create_listings(count: u32, rng: &mut ChaCha8Rng) -> Vec<Listing> {
     let create_listing = |index: usize| match CURRENCY_PAIRS.get(index / CURRENCY_PAIR_STRIDE) {
-        Some(&(base_code, quote_code, mid_price, tick_size)) if index % CURRENCY_PAIR_STRIDE == 1 => {
+        Some(&(base_code, quote_code, mid_price, tick_size))
+            if index % CURRENCY_PAIR_STRIDE == BUSIEST_PAIR_INDEX =>
+        {
             let instrument = Instrument {
                 id: format!("{base_code}{quote_code}").parse().expect("two currency codes form a valid id"),
                 currency: parse_currency(quote_code),

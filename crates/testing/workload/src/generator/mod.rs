@@ -2,7 +2,7 @@
 //!
 //! Arrivals are a Poisson process with a fixed order count. Clients, dealers and instruments follow Zipf's law.
 //! Every order has one best quote, which is within its limit, and the opening holdings fund every order and every
-//! quote at once. So every order of a generated workload is expected to settle.
+//! quote (with `tight_funding`, every best quote) at once. So every order of a generated workload is expected to settle.
 
 mod funding;
 mod listing;

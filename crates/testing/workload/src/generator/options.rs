@@ -2,6 +2,7 @@
 
 use std::{fmt::Display, ops::RangeInclusive};
 
+use super::listing::BUSIEST_PAIR_INDEX;
 use crate::limits::{
     MAX_HOLDINGS, MAX_INSTRUMENTS, MAX_MEMBERS, MAX_ORDERS, MAX_QUOTE_TIMEOUT_MS, MAX_QUOTES_PER_ORDER,
     MAX_TIME_MS,
@@ -43,6 +44,18 @@ pub struct GeneratorOptions {
     /// Share of orders that the busiest dealer wins [default: as Zipf's law gives]
     #[arg(long)]
     pub top_dealer_share: Option<f64>,
+    /// Fund each dealer only for the orders that it wins, instead of for all that it quotes
+    #[arg(long)]
+    pub tight_funding: bool,
+    /// Multiple of the rate during a burst. Each added order buys the busiest currency pair
+    #[arg(long, default_value_t = Self::DEFAULT.burst_factor)]
+    pub burst_factor: f64,
+    /// Duration of each burst
+    #[arg(long, default_value_t = Self::DEFAULT.burst_seconds)]
+    pub burst_seconds: u64,
+    /// Time before the first burst, and between bursts
+    #[arg(long, default_value_t = Self::DEFAULT.burst_gap_seconds)]
+    pub burst_gap_seconds: u64,
     /// Time in which a claim can be challenged
     #[arg(long, default_value_t = Self::DEFAULT.challenge_window_ms)]
     pub challenge_window_ms: u64,
@@ -84,6 +97,10 @@ impl GeneratorOptions {
         dual_path_fraction: 0.01,
         quotes_per_order: 3,
         top_dealer_share: None,
+        tight_funding: false,
+        burst_factor: 1.0,
+        burst_seconds: 10,
+        burst_gap_seconds: 15,
         challenge_window_ms: 20_000,
         response_window_ms: 30_000,
         quote_timeout_ms: 1_000,
@@ -94,6 +111,22 @@ impl GeneratorOptions {
     pub fn validate(&self) -> Result<(), GeneratorError> {
         check_range("seconds", self.seconds, 1..=MAX_TIME_MS / 1000)?;
         check_range("rate", self.rate, 1..=MAX_ORDERS as u64 / self.seconds)?;
+        check_range("burst_seconds", self.burst_seconds, 1..=MAX_TIME_MS / 1000)?;
+        check_range("burst_gap_seconds", self.burst_gap_seconds, 0..=MAX_TIME_MS / 1000)?;
+        if self.burst_factor != 1.0 {
+            check_range("burst_gap_seconds", self.burst_gap_seconds, 0..=self.seconds - 1)?;
+            let max_added_rate = (MAX_ORDERS as u64 - self.rate * self.seconds) / self.sum_burst_seconds();
+            check_range(
+                "burst_factor",
+                self.burst_factor,
+                1.0..=1.0 + max_added_rate as f64 / self.rate as f64,
+            )?;
+            check_range(
+                "instruments",
+                self.instruments,
+                BUSIEST_PAIR_INDEX as u32 + 1..=MAX_INSTRUMENTS as u32,
+            )?;
+        }
         check_range("dealers", self.dealers, 1..=MAX_MEMBERS as u32 - 1)?;
         check_range("clients", self.clients, 1..=MAX_MEMBERS as u32 - self.dealers)?;
         check_range("instruments", self.instruments, 1..=MAX_INSTRUMENTS as u32)?;
@@ -107,6 +140,13 @@ impl GeneratorOptions {
         check_range("response_window_ms", self.response_window_ms, 1..=MAX_TIME_MS)?;
         check_range("quote_timeout_ms", self.quote_timeout_ms, 1..=MAX_QUOTE_TIMEOUT_MS)?;
         check_range("min_holdings", self.min_holdings, 0..=MAX_HOLDINGS as u32)
+    }
+
+    /// Returns the total duration of the bursts within `seconds`.
+    pub(super) fn sum_burst_seconds(&self) -> u64 {
+        let period_seconds = self.burst_gap_seconds + self.burst_seconds;
+        self.seconds / period_seconds * self.burst_seconds
+            + (self.seconds % period_seconds).saturating_sub(self.burst_gap_seconds)
     }
 }
 

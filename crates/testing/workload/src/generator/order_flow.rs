@@ -8,7 +8,11 @@ use rand::{
 };
 use vireo_protocol::{Mode, Side};
 
-use super::{GeneratorOptions, funding::Funding, listing::Listing};
+use super::{
+    GeneratorOptions,
+    funding::Funding,
+    listing::{BUSIEST_PAIR_INDEX, Listing},
+};
 use crate::{Order, OrderLine};
 
 const MAX_PACKAGE_LINES: usize = 6;
@@ -67,18 +71,27 @@ impl<'a, 'b> OrderFlow<'a, 'b> {
     }
 
     pub fn generate_orders(mut self) -> Vec<Order> {
-        let GeneratorOptions { rate, seconds, .. } = *self.options;
-        let mut times_ms: Vec<_> =
-            (0..rate * seconds).map(|_| self.rng.random_range(0..seconds * 1000)).collect();
-        times_ms.sort_unstable();
-        times_ms.into_iter().zip(1..).map(|(time_ms, number)| self.generate_order(number, time_ms)).collect()
+        let GeneratorOptions { rate, seconds, burst_factor, burst_seconds, burst_gap_seconds, .. } =
+            *self.options;
+        let mut arrivals: Vec<_> =
+            (0..rate * seconds).map(|_| (self.rng.random_range(0..seconds * 1000), false)).collect();
+        let total_burst_seconds = self.options.sum_burst_seconds();
+        for _ in 0..((burst_factor - 1.0) * (rate * total_burst_seconds) as f64).round() as u64 {
+            let offset_ms = self.rng.random_range(0..total_burst_seconds * 1000);
+            let gap_count = offset_ms / (burst_seconds * 1000) + 1;
+            arrivals.push((offset_ms + gap_count * burst_gap_seconds * 1000, true));
+        }
+        arrivals.sort_unstable();
+        (arrivals.into_iter().zip(1..))
+            .map(|((time_ms, is_burst), number)| self.generate_order(number, time_ms, is_burst))
+            .collect()
     }
 
-    fn generate_order(&mut self, number: u32, time_ms: u64) -> Order {
+    fn generate_order(&mut self, number: u32, time_ms: u64, is_burst: bool) -> Order {
         let client_index = self.options.dealers + self.clients.distribution.sample(self.rng) as u32;
-        let is_package = self.rng.random_bool(self.options.package_fraction);
+        let is_package = !is_burst && self.rng.random_bool(self.options.package_fraction);
         let line_count = if is_package { self.rng.random_range(2..=MAX_PACKAGE_LINES) } else { 1 };
-        let mut listing_indexes = Vec::new();
+        let mut listing_indexes = Vec::from_iter(is_burst.then_some(BUSIEST_PAIR_INDEX));
         self.instruments.extend_distinct(&mut listing_indexes, line_count, self.rng);
         let mut order = Order {
             id: format!("O{number:08}").into(),
@@ -90,15 +103,18 @@ impl<'a, 'b> OrderFlow<'a, 'b> {
                 Mode::Optimistic
             },
             path_count: if self.rng.random_bool(self.options.dual_path_fraction) { 2 } else { 1 },
-            lines: listing_indexes.iter().map(|&index| self.generate_line(client_index, index)).collect(),
+            lines: listing_indexes
+                .iter()
+                .map(|&index| self.generate_line(client_index, index, is_burst))
+                .collect(),
             line_quotes: Vec::new(),
         };
         self.add_quotes(&mut order);
         order
     }
 
-    fn generate_line(&mut self, client_index: u32, listing_index: usize) -> OrderLine {
-        let can_sell = self.funding.can_hold(client_index, listing_index, MAX_PORTFOLIO_ASSETS);
+    fn generate_line(&mut self, client_index: u32, listing_index: usize, is_burst: bool) -> OrderLine {
+        let can_sell = !is_burst && self.funding.can_hold(client_index, listing_index, MAX_PORTFOLIO_ASSETS);
         let side = if can_sell && self.rng.random() { Side::Sell } else { Side::Buy };
         // Round lots are 1, 2 or 5 times a power of ten, from 10,000 to 50,000,000, and mostly in the middle.
         let lot_digits = 4 + (0..3).filter(|_| self.rng.random_bool(0.45)).count() as u32;
@@ -123,7 +139,9 @@ impl<'a, 'b> OrderFlow<'a, 'b> {
                     Side::Sell => (Side::Buy, *price - step),
                 };
                 *price = worse_price;
-                self.funding.add_obligation(dealer_index as u32, dealer_side, line, *price);
+                if quotes.is_empty() || !self.options.tight_funding {
+                    self.funding.add_obligation(dealer_index as u32, dealer_side, line, *price);
+                }
             }
             quotes.push((dealer_index as u32, prices.clone()));
         }

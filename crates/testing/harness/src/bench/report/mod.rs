@@ -196,10 +196,12 @@ fn render_method(result: &BenchResult, run: &RunResult) -> Markup {
                 (format_count(generator.dealers.into())) " dealers, " (format_count(generator.clients.into())) " clients and "
                 (format_count(generator.instruments.into())) " instruments, each with Zipf skew"
                 @if let Some(share) = generator.top_dealer_share { "; one dealer wins " (format_percent(share)) " of orders" }
+                @if generator.tight_funding { "; dealers are funded only for what they win" }
             }
             dt { "Orders" }
             dd {
                 "Open loop, Poisson arrivals, seed " (generator.seed) "; " (generator.quotes_per_order) " quotes each; "
+                @if generator.burst_factor > 1.0 { "bursts of " (generator.burst_factor) " times the rate for " (generator.burst_seconds) " s; " }
                 (format_percent(generator.proven_fraction)) " proven, " (format_percent(generator.package_fraction))
                 " packages, " (format_percent(generator.dual_path_fraction)) " sent to two venues; an overloaded order is "
                 @match settings.overload_policy { OverloadPolicy::Retry => "retried", OverloadPolicy::Drop => "dropped" }
