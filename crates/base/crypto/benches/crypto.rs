@@ -54,21 +54,30 @@ fn create_trades(trade_count: usize, rng: &mut ChaCha20Rng) -> Relation<Opening>
     relation
 }
 
-fn measure_proofs(scheme: ProofScheme, trade_count: usize, rng: &mut ChaCha20Rng) {
-    let name = format!("{scheme}, {trade_count} trades a proof, per trade:");
+/// Creates the relation of a payment.
+fn create_outputs(output_count: usize, rng: &mut ChaCha20Rng) -> Relation<Opening> {
+    let values = (0..output_count).map(|_| Opening::new(rng.random(), Blinding::generate(rng)));
+    Relation { values: values.collect(), products: Vec::new() }
+}
+
+fn measure_proofs(scheme: ProofScheme, relation: Relation<Opening>, rng: &mut ChaCha20Rng) {
+    let (unit, item_count) = match relation.products.len() {
+        0 => ("output", relation.values.len()),
+        product_count => ("trade", product_count),
+    };
+    let name = format!("{scheme}, {item_count} {unit}s a proof, per {unit}:");
     if !is_selected(&name) {
         return;
     }
     let context = Digest::default();
-    let relation = create_trades(trade_count, rng);
     let values = relation.values.iter().map(Opening::compute_point).collect();
     let points = Relation { values, products: relation.products.clone() };
     let proof = prove(scheme, &context, &relation, rng).expect("the relation holds");
-    measure(&format!("{name} prove ({} B)", proof.0.len() / trade_count), trade_count, || {
+    measure(&format!("{name} prove ({} B)", proof.0.len() / item_count), item_count, || {
         prove(scheme, &context, &relation, rng)
     });
-    for proof_count in [1, 15] {
-        measure(&format!("{name} verify {proof_count}"), trade_count * proof_count, || {
+    for proof_count in [1, 4, 15] {
+        measure(&format!("{name} verify {proof_count}"), item_count * proof_count, || {
             let mut batch = ProofBatch::new(scheme);
             for _ in 0..proof_count {
                 batch.add(&context, &points, &proof).expect("the proof is well formed");
@@ -139,8 +148,12 @@ fn main() {
     measure_signatures(rng);
     measure_commitments(rng);
     for &scheme in ProofScheme::ALL {
-        for trade_count in [1, 3, 10, 20, 45] {
-            measure_proofs(scheme, trade_count, rng);
+        let is_quick = |&item_count: &usize| scheme != ProofScheme::BulletproofsPlus || item_count <= 32;
+        for trade_count in [1, 5, 20, 96, 150].into_iter().filter(is_quick) {
+            measure_proofs(scheme, create_trades(trade_count, rng), rng);
+        }
+        for output_count in [2, 32, 256, 4096].into_iter().filter(is_quick) {
+            measure_proofs(scheme, create_outputs(output_count, rng), rng);
         }
     }
 }

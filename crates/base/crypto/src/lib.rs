@@ -5,7 +5,9 @@ mod bisection;
 #[doc(hidden)]
 pub mod bytes;
 mod commitment;
+mod field;
 mod generators;
+mod group;
 mod hash;
 mod merkle;
 mod proof;

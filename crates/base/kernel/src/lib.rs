@@ -2,4 +2,5 @@
 
 #![forbid(unsafe_code)]
 
+pub mod distance;
 pub mod hash;

@@ -155,6 +155,8 @@ pub struct GenesisSpec {
 pub enum GenesisError {
     #[error("genesis version {0} is not supported, expected 1 to {GENESIS_VERSION}")]
     UnsupportedVersion(u32),
+    #[error("proof_scheme {0} requires genesis version 2 or later")]
+    UnsupportedProofScheme(ProofScheme),
     #[error("{field} must be from {min} to {max}, got {actual}")]
     OutOfRange { field: &'static str, min: u64, max: u64, actual: u64 },
     #[error(
@@ -181,6 +183,9 @@ impl GenesisSpec {
             return Err(GenesisError::UnsupportedVersion(self.version));
         }
         let parameters = &self.parameters;
+        if !self.get_rules().allows_proof_scheme() {
+            return Err(GenesisError::UnsupportedProofScheme(parameters.proof_scheme));
+        }
         let operator_count = self.operators.keys.len() as u64;
         let bond_total = self.opening_bonds.iter().fold(0, |total, bond| bond.amount.saturating_add(total));
         for (field, actual, min, max) in [

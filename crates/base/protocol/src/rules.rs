@@ -18,6 +18,11 @@ pub struct Rules {
 }
 
 impl Rules {
+    /// Release 0.1 must be able to read every network of version 1, and cannot decode [`ProofScheme::Bits`].
+    pub fn allows_proof_scheme(self) -> bool {
+        self.version >= 2 || self.proof_scheme != ProofScheme::Bits
+    }
+
     pub fn allows_redemptions(self) -> bool {
         self.version >= 2
     }

@@ -4,6 +4,7 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 
 use super::{Proof, ProofError};
+use crate::field::FieldElement;
 
 /// Size in bytes of an encoded scalar or point.
 pub(super) const ELEMENT_SIZE: usize = 32;
@@ -34,6 +35,19 @@ impl<'a> ProofReader<'a> {
 
     pub fn read_bytes(&mut self, size: usize) -> Result<&'a [u8], ProofError> {
         self.peek_bytes(size).inspect(|_| self.offset += size)
+    }
+
+    pub fn read_elements(&mut self, count: usize) -> Result<&'a [[u8; ELEMENT_SIZE]], ProofError> {
+        Ok(self.read_bytes(count * ELEMENT_SIZE)?.as_chunks().0)
+    }
+
+    /// Reads `count` field elements in Montgomery form.
+    pub fn read_responses(&mut self, count: usize) -> Result<Vec<FieldElement>, ProofError> {
+        let mut responses = Vec::with_capacity(count);
+        for element in self.read_elements(count)? {
+            responses.push(FieldElement::decode(element).ok_or(ProofError::InvalidEncoding)?);
+        }
+        Ok(responses)
     }
 
     pub fn read_element(&mut self) -> Result<[u8; ELEMENT_SIZE], ProofError> {

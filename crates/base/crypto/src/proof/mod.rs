@@ -1,5 +1,6 @@
 //! Zero-knowledge proofs that committed values are in range and multiply correctly.
 
+mod bits;
 mod bulletproofs_plus;
 mod encoding;
 mod lookup;
@@ -42,16 +43,20 @@ pub enum ProofScheme {
     /// The digit lookup argument of `docs/proofs.md`. It needs a small fraction of the CPU, and is unaudited.
     #[default]
     Lookup,
+    /// The bit argument of `docs/proofs.md`, which is unaudited. For large batches it needs a fraction of `Lookup`'s
+    /// bytes and proving time. It becomes the default once its code has been reviewed; see `journal/bit-proof.md`.
+    Bits,
 }
 
 impl ProofScheme {
     /// Every scheme.
-    pub const ALL: &[Self] = &[Self::BulletproofsPlus, Self::Lookup];
+    pub const ALL: &[Self] = &[Self::BulletproofsPlus, Self::Lookup, Self::Bits];
 
     fn get_name(self) -> &'static str {
         match self {
             Self::BulletproofsPlus => "bulletproofs-plus",
             Self::Lookup => "lookup",
+            Self::Bits => "bits",
         }
     }
 }
@@ -116,7 +121,8 @@ pub enum ProofError {
     VerificationFailed,
 }
 
-/// Proves `relation`, in parallel on the current rayon pool. The result depends only on the arguments.
+/// Proves `relation`. The result depends only on the arguments. [`ProofScheme::Bits`] runs on the calling thread, and
+/// the other schemes on the current rayon pool.
 ///
 /// `context` must be a hash that binds the network and every commitment from which the values derive. Schemes
 /// rely on this and need not hash the commitments again; a context that omits one makes proofs forgeable.
@@ -131,10 +137,15 @@ pub fn prove(
     let statement = (scheme, relation.hash_statement(context), &relation.values);
     let seed = Secret::generate(rng).derive_secret("vireo/proof/masks/v1", &statement);
     let rng = &mut ChaCha20Rng::from_seed(*seed.expose_bytes());
-    match scheme {
+    let result = match scheme {
         ProofScheme::BulletproofsPlus => bulletproofs_plus::prove(context, relation, &remainders, rng),
         ProofScheme::Lookup => Ok(lookup::prove(context, relation, &remainders, rng)),
-    }
+        ProofScheme::Bits => Ok(bits::prove(context, relation, &remainders, rng)),
+    };
+    // The generator's key determines every mask, and the type has no method that erases it.
+    *rng = ChaCha20Rng::from_seed([0; 32]);
+    std::hint::black_box(rng);
+    result
 }
 
 /// Verifies many proofs at once, on the calling thread.
@@ -143,6 +154,7 @@ pub struct ProofBatch(Verifier);
 enum Verifier {
     BulletproofsPlus(bulletproofs_plus::Verifier),
     Lookup(lookup::Verifier),
+    Bits(bits::Verifier),
 }
 
 impl ProofBatch {
@@ -151,6 +163,7 @@ impl ProofBatch {
         Self(match scheme {
             ProofScheme::BulletproofsPlus => Verifier::BulletproofsPlus(Default::default()),
             ProofScheme::Lookup => Verifier::Lookup(Default::default()),
+            ProofScheme::Bits => Verifier::Bits(Default::default()),
         })
     }
 
@@ -168,6 +181,7 @@ impl ProofBatch {
         match &mut self.0 {
             Verifier::BulletproofsPlus(verifier) => verifier.add(context, relation, proof),
             Verifier::Lookup(verifier) => verifier.add(context, relation, proof),
+            Verifier::Bits(verifier) => verifier.add(context, relation, proof),
         }
     }
 
@@ -176,6 +190,7 @@ impl ProofBatch {
         match self.0 {
             Verifier::BulletproofsPlus(verifier) => verifier.verify(rng),
             Verifier::Lookup(verifier) => verifier.verify(rng),
+            Verifier::Bits(verifier) => verifier.verify(rng),
         }
     }
 }

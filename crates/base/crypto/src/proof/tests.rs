@@ -71,7 +71,7 @@ pub fn verify_batch(scheme: ProofScheme, items: &[(&Relation<Opening>, &Proof)])
     batch.verify(&mut create_rng())
 }
 
-fn create_proof(scheme: ProofScheme, relation: &Relation<Opening>) -> Proof {
+pub fn create_proof(scheme: ProofScheme, relation: &Relation<Opening>) -> Proof {
     prove(scheme, &CONTEXT, relation, &mut create_rng()).unwrap()
 }
 
@@ -79,20 +79,21 @@ fn forge_proof(scheme: ProofScheme, relation: &Relation<Opening>, remainders: &[
     match scheme {
         ProofScheme::BulletproofsPlus => bulletproofs_plus::forgery::forge_proof(relation, remainders),
         ProofScheme::Lookup => lookup::forgery::forge_proof(relation, remainders),
+        ProofScheme::Bits => bits::forgery::forge_proof(relation, remainders),
     }
 }
 
 fn list_element_offsets(scheme: ProofScheme, relation: &Relation<Opening>, proof: &Proof) -> Vec<usize> {
     let offsets = match scheme {
         ProofScheme::BulletproofsPlus => bulletproofs_plus::forgery::list_element_offsets(relation),
-        ProofScheme::Lookup => (0..proof.0.len()).step_by(ELEMENT_SIZE).collect(),
+        ProofScheme::Lookup | ProofScheme::Bits => (0..proof.0.len()).step_by(ELEMENT_SIZE).collect(),
     };
     assert_eq!(offsets.last(), Some(&(proof.0.len() - ELEMENT_SIZE)));
     offsets
 }
 
 /// Computes the remainders that satisfy the product equations, whether or not they are in range.
-fn compute_exact_remainders(relation: &Relation<Opening>) -> Vec<i128> {
+pub fn compute_exact_remainders(relation: &Relation<Opening>) -> Vec<i128> {
     let compute = |product: &Product| {
         let [quantity, price, cash, accrued] =
             product.get_indexes().map(|index| relation.values[index].value);

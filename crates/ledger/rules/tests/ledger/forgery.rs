@@ -32,6 +32,7 @@ fn list_specs() -> impl Iterator<Item = GenesisSpec> {
         .iter()
         .map(create_spec)
         .flat_map(|spec| [GenesisSpec { version: 1, ..spec.clone() }, spec])
+        .filter(|spec| spec.get_rules().allows_proof_scheme())
 }
 
 fn list_networks() -> impl Iterator<Item = TestNetwork> {

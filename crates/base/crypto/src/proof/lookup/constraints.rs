@@ -1,7 +1,7 @@
 //! The constraint polynomial `F`, which the prover and the verifier both evaluate.
 
-use super::field::FieldElement;
 use super::layout::Layout;
+use crate::field::FieldElement;
 use crate::proof::{PRICE_SCALE, Product};
 
 /// The degree of `F` in `x`.

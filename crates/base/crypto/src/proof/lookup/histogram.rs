@@ -8,7 +8,7 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use subtle::{Choice, ConditionallySelectable};
 use zeroize::{DefaultIsZeroes, Zeroizing};
 
-use super::field::FieldElement;
+use crate::field::FieldElement;
 
 #[derive(Clone, Copy, Default)]
 struct Entry {

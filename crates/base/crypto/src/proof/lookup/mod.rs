@@ -5,7 +5,6 @@
 //! a polynomial in `x`, whose `x²` coefficient combines the committed values exactly if every constraint holds.
 
 mod constraints;
-mod field;
 #[cfg(test)]
 pub(super) mod forgery;
 mod histogram;
@@ -17,11 +16,11 @@ use std::sync::LazyLock;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 
-use self::field::FieldElement;
 use self::layout::MAX_ROW_LENGTH;
 pub(super) use self::prover::prove;
 pub(super) use self::verifier::Verifier;
 use crate::Digest;
+use crate::field::FieldElement;
 use crate::generators::derive_generator;
 
 /// `g`, under which every row of a vector is committed.

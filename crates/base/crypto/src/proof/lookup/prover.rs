@@ -9,10 +9,10 @@ use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::constraints::{COMMITTED_DEGREES, CONSTRAINT_DEGREE, Constraints, DEGREE};
-use super::field::FieldElement;
 use super::histogram::CumulativeHistogram;
 use super::layout::{Layout, MAX_BASE};
 use super::{ROW_GENERATORS, VECTOR_COUNT, Vector, derive_challenges};
+use crate::field::FieldElement;
 use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR, WindowTable};
 use crate::proof::{Proof, Relation};
 use crate::{Digest, Opening};

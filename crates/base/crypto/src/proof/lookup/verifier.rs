@@ -5,9 +5,9 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::CryptoRng;
 
 use super::constraints::{COMMITTED_DEGREES, CONSTRAINT_DEGREE, Constraints, DEGREE};
-use super::field::FieldElement;
 use super::layout::Layout;
 use super::{ROW_GENERATORS, Vector, derive_challenges};
+use crate::field::FieldElement;
 use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR};
 use crate::proof::encoding::ProofReader;
 use crate::proof::{Proof, ProofError, Relation};

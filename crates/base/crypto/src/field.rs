@@ -2,6 +2,8 @@
 //!
 //! `Scalar` converts to and from Montgomery form inside each multiplication, which triples its cost.
 
+mod wide_sum;
+
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Mul, Neg, Sub};
 
@@ -12,6 +14,8 @@ use fiat_crypto::curve25519_scalar_64::{
 };
 use rand::{CryptoRng, RngExt};
 use zeroize::{DefaultIsZeroes, Zeroizing};
+
+pub use self::wide_sum::WideSum;
 
 /// An integer modulo the group order `ℓ`, held as little-endian limbs of `value·2^256 mod ℓ`.
 #[derive(Clone, Copy, Default)]
@@ -33,10 +37,22 @@ impl FieldElement {
         Self::from_integer([value, 0, 0, 0])
     }
 
-    const fn from_integer(limbs: [u64; 4]) -> Self {
+    /// `limbs` must be below `ℓ`.
+    pub const fn from_integer(limbs: [u64; 4]) -> Self {
         let mut result = Montgomery([0; 4]);
         fiat::fiat_25519_scalar_to_montgomery(&mut result, &Integer(limbs));
         Self(result.0)
+    }
+
+    pub fn to_integer(self) -> [u64; 4] {
+        let mut integer = Integer([0; 4]);
+        fiat::fiat_25519_scalar_from_montgomery(&mut integer, &Montgomery(self.0));
+        integer.0
+    }
+
+    /// Reduces a little-endian integer.
+    pub fn from_wide(bytes: &[u8; 64]) -> Self {
+        Scalar::from_bytes_mod_order_wide(bytes).into()
     }
 
     /// Draws a uniform element by rejection sampling.
@@ -116,9 +132,7 @@ impl From<Scalar> for FieldElement {
 
 impl From<FieldElement> for Scalar {
     fn from(element: FieldElement) -> Self {
-        let mut integer = Integer([0; 4]);
-        fiat::fiat_25519_scalar_from_montgomery(&mut integer, &Montgomery(element.0));
-        Scalar::from_bytes_mod_order(write_limbs(&integer.0))
+        Scalar::from_bytes_mod_order(write_limbs(&element.to_integer()))
     }
 }
 
@@ -164,12 +178,14 @@ impl Sum for FieldElement {
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::ChaCha20Rng;
+
     use super::*;
-    use crate::proof::tests::create_rng;
 
     #[test]
     fn match_the_arithmetic_of_the_curve_library() {
-        let rng = &mut create_rng();
+        let rng = &mut ChaCha20Rng::seed_from_u64(1);
         let mut scalars = vec![Scalar::ONE, -Scalar::ONE, Scalar::from(u64::MAX)];
         scalars.extend((0..20).map(|_| Scalar::random(rng)));
         let mut inverses: Vec<FieldElement> = scalars.iter().map(|&scalar| scalar.into()).collect();
