@@ -28,8 +28,8 @@ const STATE_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_INTERVAL: Duration = Duration::from_secs(2);
 const CLIENT_OPTIONS: ClientOptions = ClientOptions { max_wait_ms: 700, audit_interval_ms: 10_000 };
 const MAX_QUEUED_READS: usize = 16;
-/// The interval between blocks under load, which converts a window into a number of blocks.
-const BUSY_BLOCK_INTERVAL_MS: u64 = 100;
+/// The least interval between blocks, which converts a window into a number of blocks.
+const BUSY_BLOCK_INTERVAL_MS: u64 = 40;
 /// A new session reads at least this many past blocks, so that its charts start with a minute.
 const MIN_BACKFILL_BLOCKS: u64 = 600;
 

@@ -10,7 +10,7 @@ use crate::node_set::{NodeIndex, NodeSet};
 /// How long the certified height may stall below a peer's before catch-up replaces execution.
 const STALL_TIMEOUT_MS: u64 = 250;
 /// The lag behind a correct peer at which catch-up starts without a stall.
-const MAX_LAG_BLOCKS: u64 = 8;
+const MAX_LAG_BLOCKS: u64 = 16;
 const RESPONSE_TIMEOUT_MS: u64 = 1_500;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

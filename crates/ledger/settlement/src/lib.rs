@@ -17,6 +17,7 @@ mod mempool;
 mod message;
 mod node;
 mod node_set;
+mod pacer;
 mod replica;
 mod slowdown;
 #[cfg(test)]

@@ -49,7 +49,7 @@ impl Lane {
         match self {
             Self::Evidence => 16 * MIB,
             Self::Challenges | Self::Operations => 4 * MIB,
-            Self::Instructions => 8 * MIB,
+            Self::Instructions => 32 * MIB,
         }
     }
 

@@ -402,7 +402,8 @@ impl Mempool {
         is_dispute: bool,
         results: Vec<(Digest, Result<VerifiedSubmission, InvalidReason>)>,
     ) -> Vec<SubmissionRecord> {
-        self.queue.finish_round(is_dispute);
+        self.queue
+            .finish_round(now_ms, is_dispute, |digest| results.iter().any(|(other, _)| other == digest));
         let mut records = Vec::new();
         for (digest, result) in results {
             let Some(entry) = self.entries.get_mut(&digest) else { continue };
@@ -484,13 +485,16 @@ impl Mempool {
 
     /// Fills each lane's share of a block in rank order, with the submissions that pass `is_eligible`.
     ///
-    /// A dispute with no new [`DisputeSubject`] comes after all the others of its lane.
+    /// A dispute with no new [`DisputeSubject`] comes after all the others of its lane. An instruction batch waits for
+    /// each earlier payment that its client has seen stored, since it may spend that payment's notes.
     pub fn select_submissions(&self, is_eligible: impl Fn(&Digest) -> bool) -> Vec<Digest> {
         let mut usage = BlockUsage::default();
         let mut selected = Vec::new();
         for lane in Lane::ALL {
-            let ranked =
-                self.proposable.range(Rank::get_lowest(lane)..).take_while(|(rank, _)| rank.lane == lane);
+            let end_sequence = (lane == Lane::Instructions).then(|| self.find_unsynced_operation()).flatten();
+            let ranked = self.proposable.range(Rank::get_lowest(lane)..).take_while(|(rank, _)| {
+                rank.lane == lane && end_sequence.is_none_or(|sequence| rank.sequence < sequence)
+            });
             let mut seen_subjects = HashSet::new();
             let (mut distinct, redundant): (Vec<Digest>, Vec<Digest>) =
                 (ranked.map(|(_, digest)| *digest).filter(&is_eligible)).partition(|digest| {
@@ -508,6 +512,21 @@ impl Mempool {
             );
         }
         selected
+    }
+
+    pub fn count_bytes(&self, digests: &[Digest]) -> usize {
+        digests.iter().map(|digest| self.entries[digest].encoded.0.len()).sum()
+    }
+
+    /// Returns the sequence of the first operation that 11 nodes have stored, and that this node has not synced yet.
+    fn find_unsynced_operation(&self) -> Option<u64> {
+        let entries = self.entries.iter().filter(|(digest, entry)| {
+            entry.rank.lane == Lane::Operations
+                && entry.holders.len() >= SETTLEMENT_QUORUM
+                && !matches!(entry.stage, Stage::Stored { .. })
+                && !self.is_finalized(digest)
+        });
+        entries.map(|(_, entry)| entry.rank.sequence).min()
     }
 
     fn pin_entry(&mut self, digest: &Digest, requirement: Requirement) -> bool {

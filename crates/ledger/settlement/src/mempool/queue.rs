@@ -6,13 +6,17 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{Submission, limits::MAX_SUBMISSION_BYTES};
 
 use super::{Lane, Rank};
+use crate::pacer::{MeanDuration, PacingLimits};
 
-/// The least time between two rounds. A longer interval shares a proof batch's fixed cost among more proofs.
+/// The least time between a round and a small one. A longer interval shares a round's fixed cost among more proofs.
 pub(super) const ROUND_INTERVAL_MS: u64 = 70;
-/// A node with this many workers has cores to spare, and spends them on shorter rounds, which start and end sooner.
-/// See `journal/separate-machines.md`.
-const MIN_WORKERS_FOR_SHORT_ROUNDS: usize = 6;
-const SHORT_ROUND_INTERVAL_MS: u64 = 25;
+pub(super) const ROUND_PACING: PacingLimits = PacingLimits {
+    min_interval_ms: 25,
+    max_interval_ms: 100,
+    small_batch_interval_ms: ROUND_INTERVAL_MS,
+    small_batch_bytes: 32 << 10,
+    full_batch_bytes: MAX_ROUND_BYTES,
+};
 /// The bytes at which a lane's share of a round is closed. It bounds how long one round occupies a worker.
 const MAX_ROUND_BYTES: usize = 1 << 20;
 const MAX_QUEUED_BYTES_PER_SOURCE: usize = MAX_SUBMISSION_BYTES;
@@ -47,23 +51,33 @@ struct Queued {
 /// The workers of either the dispute lanes or the other lanes.
 struct WorkerGroup {
     idle_count: usize,
-    round_interval_ms: u64,
-    next_round_at_ms: u64,
+    /// `None` if the next round need not wait.
+    last_round_at_ms: Option<u64>,
+    round_duration: MeanDuration,
+    /// The first digest and the start of each running round that is not urgent.
+    running_rounds: Vec<(Digest, u64)>,
     queued: BTreeMap<Rank, Queued>,
+    queued_bytes: usize,
     /// Submissions that a block names or a quorum has announced. They skip the queue and the round interval.
     urgent: BTreeMap<Rank, Queued>,
 }
 
 impl WorkerGroup {
     fn new(worker_count: usize) -> Self {
-        let has_spare_cores = worker_count >= MIN_WORKERS_FOR_SHORT_ROUNDS;
         Self {
             idle_count: worker_count,
-            round_interval_ms: if has_spare_cores { SHORT_ROUND_INTERVAL_MS } else { ROUND_INTERVAL_MS },
-            next_round_at_ms: 0,
+            last_round_at_ms: None,
+            round_duration: MeanDuration::default(),
+            running_rounds: Vec::new(),
+            queued_bytes: 0,
             queued: BTreeMap::new(),
             urgent: BTreeMap::new(),
         }
+    }
+
+    fn push_queued(&mut self, rank: Rank, queued: Queued) {
+        self.queued_bytes += queued.charged_bytes;
+        self.queued.insert(rank, queued);
     }
 
     fn get_next_round_at_ms(&self) -> Option<u64> {
@@ -72,7 +86,9 @@ impl WorkerGroup {
         } else if !self.urgent.is_empty() {
             Some(0)
         } else {
-            (!self.queued.is_empty()).then_some(self.next_round_at_ms)
+            let interval_ms = ROUND_PACING.compute_interval_ms(self.round_duration, self.queued_bytes);
+            (!self.queued.is_empty())
+                .then_some(self.last_round_at_ms.map_or(0, |time_ms| time_ms + interval_ms))
         }
     }
 }
@@ -120,7 +136,7 @@ impl Queue {
     pub fn push(&mut self, rank: Rank, item: RoundItem, source: PublicKey, charged_bytes: usize) {
         self.lane_bytes[rank.lane as usize] += charged_bytes;
         *self.source_bytes.entry(source).or_default() += charged_bytes;
-        self.get_group(rank.lane).queued.insert(rank, Queued { item, source, charged_bytes });
+        self.get_group(rank.lane).push_queued(rank, Queued { item, source, charged_bytes });
     }
 
     /// Delays the verification of the queued instruction batch at `rank`.
@@ -147,7 +163,8 @@ impl Queue {
     fn take_queued(&mut self, rank: Rank) -> Option<Queued> {
         let standby = self.standby.remove(&rank).map(|(_, queued)| queued);
         let group = self.get_group(rank.lane);
-        standby.or_else(|| group.queued.remove(&rank)).or_else(|| group.urgent.remove(&rank))
+        let queued = group.queued.remove(&rank).inspect(|queued| group.queued_bytes -= queued.charged_bytes);
+        standby.or(queued).or_else(|| group.urgent.remove(&rank))
     }
 
     fn release_quota(&mut self, lane: Lane, queued: &Queued) {
@@ -168,7 +185,7 @@ impl Queue {
     pub fn take_round(&mut self, now_ms: u64) -> Option<Round> {
         while let Some(first) = self.standby.first_entry().filter(|first| first.get().0 <= now_ms) {
             let (rank, (_, queued)) = first.remove_entry();
-            self.get_group(rank.lane).queued.insert(rank, queued);
+            self.get_group(rank.lane).push_queued(rank, queued);
         }
         let is_due = |group: &WorkerGroup| group.get_next_round_at_ms().is_some_and(|at_ms| at_ms <= now_ms);
         let group_index = self.groups.iter().rposition(is_due)?;
@@ -183,8 +200,9 @@ impl Queue {
                 take_first_entries(&mut group.queued, Rank::get_lowest(lane), &mut taken);
             }
             // A backlog gains nothing from waiting.
-            group.next_round_at_ms =
-                if group.queued.is_empty() { now_ms + group.round_interval_ms } else { now_ms };
+            group.last_round_at_ms = group.queued.is_empty().then_some(now_ms);
+            group.queued_bytes -= taken.iter().map(|(_, queued)| queued.charged_bytes).sum::<usize>();
+            group.running_rounds.push((taken[0].1.item.digest, now_ms));
         }
         group.idle_count -= 1;
         let mut items = Vec::new();
@@ -195,8 +213,12 @@ impl Queue {
         Some(Round { is_dispute: group_index == 1, is_required, items })
     }
 
-    pub fn finish_round(&mut self, is_dispute: bool) {
-        self.groups[usize::from(is_dispute)].idle_count += 1;
+    pub fn finish_round(&mut self, now_ms: u64, is_dispute: bool, is_in_round: impl Fn(&Digest) -> bool) {
+        let group = &mut self.groups[usize::from(is_dispute)];
+        group.idle_count += 1;
+        for (_, started_at_ms) in group.running_rounds.extract_if(.., |(digest, _)| is_in_round(digest)) {
+            group.round_duration.add_sample(now_ms - started_at_ms);
+        }
     }
 }
 

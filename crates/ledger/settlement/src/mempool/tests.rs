@@ -3,7 +3,7 @@ use vireo_protocol::{ChallengeBatch, Nullifier, Signed};
 
 use super::{
     fetcher::{FETCH_DELAY_MS, FETCH_RETRY_MS, FETCH_TIMEOUT_MS, MAX_MISSING_PER_PEER},
-    queue::{PENALTY_MS, ROUND_INTERVAL_MS, STANDBY_DELAY_MS},
+    queue::{PENALTY_MS, ROUND_INTERVAL_MS, ROUND_PACING, STANDBY_DELAY_MS},
     *,
 };
 use crate::test_support::{TestHints, create_candidate, create_digest, create_genesis, create_node_key};
@@ -135,13 +135,38 @@ fn batch_submissions_into_paced_rounds() {
 }
 
 #[test]
-fn start_rounds_sooner_with_many_workers() {
-    let mut mempool = Mempool::new(0, 8, 0);
-    mempool.admit(0, CLIENT, create_candidate(0));
-    assert_eq!(run_rounds(&mut mempool, 0).len(), 1);
-    mempool.admit(1, CLIENT, create_candidate(1));
-    assert!(mempool.take_round(1).is_none());
-    assert!(mempool.take_round(ROUND_INTERVAL_MS / 2).is_some());
+fn space_rounds_by_their_size_and_duration() {
+    let (min_ms, max_ms) = (ROUND_PACING.min_interval_ms, ROUND_PACING.max_interval_ms);
+    for (byte_count, duration_ms, expected_ms) in [
+        (100, 0, ROUND_INTERVAL_MS),
+        (MIB / 8, 0, min_ms),
+        (MIB / 8, 60, 60),
+        (MIB / 8, 900, max_ms),
+        (MIB, 900, 0),
+    ] {
+        let mut mempool = create_mempool();
+        mempool.admit(0, CLIENT, create_candidate(0));
+        let digest = mempool.take_round(0).unwrap().items[0].digest;
+        mempool.admit(0, CLIENT, create_ranked(1, Lane::Instructions, 0, byte_count));
+        mempool.finish_round(duration_ms, false, vec![(digest, Err(InvalidReason::InvalidProof))]);
+        assert_eq!(mempool.get_next_deadline_ms(), Some(expected_ms));
+    }
+}
+
+#[test]
+fn propose_no_instructions_before_an_earlier_payment_that_a_quorum_has_stored() {
+    let (mut mempool, payment) = (create_mempool(), create_candidate(1).digest);
+    let earlier = store_candidate(&mut mempool, create_ranked(0, Lane::Instructions, 0, 1), 10);
+    mempool.admit(ROUND_INTERVAL_MS, CLIENT, create_candidate(1));
+    let verified = run_rounds(&mut mempool, ROUND_INTERVAL_MS);
+    let later = store_candidate(&mut mempool, create_ranked(2, Lane::Instructions, 0, 1), 10);
+    (1..=10).for_each(|peer| mempool.add_holder(200, payment, peer));
+    assert_eq!(mempool.select_submissions(|_| true), [earlier, later]);
+
+    mempool.add_holder(200, payment, 11);
+    assert_eq!(mempool.select_submissions(|_| true), [earlier]);
+    mempool.mark_synced(200, verified);
+    assert_eq!(mempool.select_submissions(|_| true), [payment, earlier, later]);
 }
 
 #[test]

@@ -38,7 +38,8 @@ use vireo_protocol::{Configuration, limits::SETTLEMENT_NODE_COUNT};
 use vireo_transport::AddressBook;
 
 use super::{
-    consensus_clock::{ConsensusClock, MonotonicContext},
+    certificate_relay::{CertificateRelay, RELAY_DELAY},
+    consensus_clock::{ConsensusClock, ConsensusContext},
     driver::{Event, EventSender, Responder},
     vote_registry::VoteRegistry,
 };
@@ -61,7 +62,8 @@ const JOURNAL_CACHE_PAGES: NonZeroUsize = NZUsize!(64);
 ///
 /// An idle leader proposes only after the idle interval, so the timeout must exceed it.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(IDLE_BLOCK_INTERVAL_MS + 250);
-const CERTIFICATION_TIMEOUT: Duration = Duration::from_millis(1_100);
+/// A faulty leader's view lasts at most 1,100 ms, even if it ends with a certificate that only one correct node holds.
+const CERTIFICATION_TIMEOUT: Duration = Duration::from_millis(1_100).saturating_sub(RELAY_DELAY);
 /// A leader that has been silent for this long is skipped at once. Two leader timeouts exceed it, so any number of
 /// adjacent failed leaders cost two of them at most.
 const SKIP_TIMEOUT: Duration = Duration::from_millis(1_200);
@@ -81,11 +83,10 @@ const MESSAGES_PER_SECOND: NonZeroU32 = NZU32!(256);
 const MAILBOX_CAPACITY: NonZeroUsize = NZUsize!(1024);
 /// The network carries only votes and certificates, the largest of which has about 1.1 KiB.
 const MAX_MESSAGE_BYTES: u32 = 4096;
-const RUNTIME_THREAD_COUNT: usize = 2;
 
 pub(super) fn create_runtime_config(storage_directory: &Path) -> commonware_runtime::tokio::Config {
     commonware_runtime::tokio::Config::new()
-        .with_worker_threads(RUNTIME_THREAD_COUNT)
+        .with_worker_threads(1)
         .with_storage_directory(storage_directory)
         .with_connect_timeout(SOCKET_TIMEOUT)
         .with_read_write_timeout(SOCKET_TIMEOUT)
@@ -103,7 +104,7 @@ pub(super) struct Committee {
     base_digest: Digest,
     private_key: ed25519::PrivateKey,
     /// By node index. Simplex numbers its participants in key order.
-    members: Vec<(PublicKey, ed25519::PublicKey)>,
+    pub members: Vec<(PublicKey, ed25519::PublicKey)>,
     pub scheme: Scheme,
 }
 
@@ -163,7 +164,7 @@ fn parse_address(address: &str) -> anyhow::Result<Address> {
     Ok(Address::Asymmetric { ingress, egress: (Ipv4Addr::UNSPECIFIED, 0).into() })
 }
 
-type Channel = (lookup::Sender<ed25519::PublicKey, MonotonicContext>, lookup::Receiver<ed25519::PublicKey>);
+type Channel = (lookup::Sender<ed25519::PublicKey, ConsensusContext>, lookup::Receiver<ed25519::PublicKey>);
 
 /// A running network whose engine has not started. It connects while the node is held back.
 pub(super) struct ConsensusNetwork {
@@ -174,7 +175,7 @@ pub(super) struct ConsensusNetwork {
 
 impl ConsensusNetwork {
     pub fn start(
-        context: Context,
+        context: ConsensusContext,
         committee: &Committee,
         listen_address: SocketAddr,
         addresses: &AddressBook,
@@ -210,8 +211,6 @@ impl ConsensusNetwork {
             block_duration: PEER_BAN_DURATION,
             ..defaults
         };
-        // The rate limiters and timers of the network need a monotonic clock. This one records no view, so it never slows.
-        let context = MonotonicContext { inner: context, clock: Arc::new(ConsensusClock::start()) };
         let (mut network, mut oracle) = lookup::Network::new(context, config);
         oracle.track(0, committee.parse_addresses(addresses, configuration)?);
         let channels =
@@ -222,7 +221,7 @@ impl ConsensusNetwork {
     /// Runs Simplex from the highest finalization in `vote_registry`. Returns only on a failure.
     pub async fn run_engine(
         self,
-        context: Context,
+        context: ConsensusContext,
         committee: &Arc<Committee>,
         vote_registry: VoteRegistry,
         events: EventSender,
@@ -230,7 +229,9 @@ impl ConsensusNetwork {
         let genesis_floor = Floor::Genesis(committee.base_digest.0.into());
         let floor = vote_registry.get_highest_finalization().map_or(genesis_floor, Floor::Finalized);
         let clock = Arc::new(ConsensusClock::start());
-        let context = MonotonicContext { inner: context.child("simplex"), clock: clock.clone() };
+        let context = context.child("simplex").with_clock(clock.clone());
+        let [votes, (certificate_sender, certificate_receiver), resolver] = self.channels;
+        let relay = CertificateRelay::start(certificate_sender, committee, vote_registry.clone());
         let application = Application { committee: committee.clone(), vote_registry, clock, events };
         let config = simplex::Config {
             scheme: committee.scheme.clone(),
@@ -257,8 +258,7 @@ impl ConsensusNetwork {
             fetch_retry_delay: CERTIFICATE_FETCH_RETRY_DELAY,
             forward: ForwardPolicy::Disabled,
         };
-        let [votes, certificates, resolver] = self.channels;
-        let engine = Engine::new(context, config).start(votes, certificates, resolver);
+        let engine = Engine::new(context, config).start(votes, (relay, certificate_receiver), resolver);
         tokio::select! {
             result = engine => bail!("Simplex has stopped: {result:?}"),
             result = self.task => Err(anyhow!("the consensus network has stopped: {result:?}")),

@@ -19,10 +19,16 @@ use commonware_runtime::{
 };
 use parking_lot::Mutex;
 use rand::{TryCryptoRng, TryRng};
-use tokio::time::Instant;
+use tokio::{task::JoinSet, time::Instant};
 
-use super::{consensus::Context, journal_blob::JournalBlob};
+use super::{
+    consensus::Context,
+    journal_storage::{JournalBlob, JournalStorage},
+};
 use crate::{Slowdown, slowdown::ViewDurations};
+
+/// The kernel repeats a lost SYN only after 1 s, and then 2 s, which would prolong every partition.
+const CONNECT_ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
 
 struct State {
     view_durations: ViewDurations,
@@ -74,14 +80,26 @@ impl ConsensusClock {
     }
 }
 
-/// A runtime context whose clock is a [`ConsensusClock`].
-pub(super) struct MonotonicContext {
-    pub inner: Context,
-    pub clock: Arc<ConsensusClock>,
+/// A runtime context whose clock is a [`ConsensusClock`], and whose only partition is the journal.
+pub(super) struct ConsensusContext {
+    inner: Context,
+    clock: Arc<ConsensusClock>,
+    journal: JournalStorage,
+}
+
+impl ConsensusContext {
+    /// The context's clock records no view, so it never slows.
+    pub fn new(inner: Context, journal: JournalStorage) -> Self {
+        Self { inner, clock: Arc::new(ConsensusClock::start()), journal }
+    }
+
+    pub fn with_clock(self, clock: Arc<ConsensusClock>) -> Self {
+        Self { clock, ..self }
+    }
 }
 
 /// A sleep keeps the slowdown that it starts with. That changes only as Simplex leaves a view, and so renews its timer.
-impl Clock for MonotonicContext {
+impl Clock for ConsensusContext {
     fn current(&self) -> SystemTime {
         let state = self.clock.state.lock();
         state.get_reading(Instant::now())
@@ -98,7 +116,7 @@ impl Clock for MonotonicContext {
     }
 }
 
-impl governor::clock::Clock for MonotonicContext {
+impl governor::clock::Clock for ConsensusContext {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -106,15 +124,15 @@ impl governor::clock::Clock for MonotonicContext {
     }
 }
 
-impl governor::clock::ReasonablyRealtime for MonotonicContext {}
+impl governor::clock::ReasonablyRealtime for ConsensusContext {}
 
-impl Supervisor for MonotonicContext {
+impl Supervisor for ConsensusContext {
     fn name(&self) -> Name {
         self.inner.name()
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), clock: self.clock.clone() }
+        Self { inner: self.inner.child(label), clock: self.clock.clone(), journal: self.journal.clone() }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -122,7 +140,7 @@ impl Supervisor for MonotonicContext {
     }
 }
 
-impl Spawner for MonotonicContext {
+impl Spawner for ConsensusContext {
     fn shared(self, blocking: bool) -> Self {
         Self { inner: self.inner.shared(blocking), ..self }
     }
@@ -137,8 +155,8 @@ impl Spawner for MonotonicContext {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, clock } = self;
-        inner.spawn(move |inner| run(Self { inner, clock }))
+        let Self { inner, clock, journal } = self;
+        inner.spawn(move |inner| run(Self { inner, clock, journal }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -150,7 +168,7 @@ impl Spawner for MonotonicContext {
     }
 }
 
-impl Metrics for MonotonicContext {
+impl Metrics for ConsensusContext {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(
         &self,
         name: N,
@@ -165,29 +183,32 @@ impl Metrics for MonotonicContext {
     }
 }
 
-impl Storage for MonotonicContext {
-    type Blob = JournalBlob<<Context as Storage>::Blob>;
+impl Storage for ConsensusContext {
+    type Blob = JournalBlob;
 
     async fn open_versioned(
         &self,
-        partition: &str,
+        _: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let (blob, length, version) = self.inner.open_versioned(partition, name, versions).await?;
-        Ok((JournalBlob(blob), length, version))
+        let (blob, length) = self.journal.open_blob(name);
+        Ok((blob, length, *versions.end()))
     }
 
-    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.inner.remove(partition, name).await
+    async fn remove(&self, _: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        match name {
+            Some(name) => self.journal.remove_blob(name),
+            None => self.journal.list_names().iter().try_for_each(|name| self.journal.remove_blob(name)),
+        }
     }
 
-    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.inner.scan(partition).await
+    async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, Error> {
+        Ok(self.journal.list_names())
     }
 }
 
-impl Network for MonotonicContext {
+impl Network for ConsensusContext {
     type Listener = <Context as Network>::Listener;
 
     async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, Error> {
@@ -195,17 +216,26 @@ impl Network for MonotonicContext {
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        self.inner.dial(address).await
+        let mut attempts = JoinSet::new();
+        loop {
+            let context = self.inner.child("attempt");
+            attempts.spawn(async move { context.dial(address).await });
+            if let Ok(Some(result)) =
+                tokio::time::timeout(CONNECT_ATTEMPT_INTERVAL, attempts.join_next()).await
+            {
+                return result.unwrap_or(Err(Error::ConnectionFailed));
+            }
+        }
     }
 }
 
-impl Resolver for MonotonicContext {
+impl Resolver for ConsensusContext {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
         self.inner.resolve(host).await
     }
 }
 
-impl TryRng for MonotonicContext {
+impl TryRng for ConsensusContext {
     type Error = <Context as TryRng>::Error;
 
     fn try_next_u32(&mut self) -> Result<u32, Self::Error> {
@@ -221,4 +251,4 @@ impl TryRng for MonotonicContext {
     }
 }
 
-impl TryCryptoRng for MonotonicContext {}
+impl TryCryptoRng for ConsensusContext {}

@@ -17,7 +17,10 @@ use vireo_protocol::{
 use vireo_runtime::{Monitor, NodeConfig, WallClock, wait_for_termination};
 use vireo_store::Store;
 
-use super::{Node, changes::stand_by, consensus, snapshot_sync::import_snapshot, store_writer::OpenStore};
+use super::{
+    Node, changes::stand_by, consensus, consensus_clock::ConsensusContext, journal_storage::JournalStorage,
+    snapshot_sync::import_snapshot, store_writer::OpenStore,
+};
 
 const LEDGER_DIRECTORY: &str = "ledger";
 
@@ -121,7 +124,10 @@ impl<'a> Process<'a> {
         let epoch = configuration.get_current_epoch();
         tracing::info!(epoch = epoch.number, base_height = epoch.get_base_height(), "starting an epoch");
         (0..epoch.number).try_for_each(|number| self.delete_journal(number))?;
-        let runner = Runner::new(consensus::create_runtime_config(&self.get_journal_directory(epoch.number)));
+        let journal_directory = self.get_journal_directory(epoch.number);
+        let runner = Runner::new(consensus::create_runtime_config(&journal_directory));
+        let journal =
+            JournalStorage::open(&journal_directory).context("cannot open the consensus journal")?;
         let store = match self.store.take().filter(|store| store.is_reusable) {
             Some(store) => store,
             None => {
@@ -133,10 +139,19 @@ impl<'a> Process<'a> {
         let (stop, monitor) = (&mut self.stop, &self.monitor);
         let (wall_clock, was_serving) = (self.wall_clock.clone(), self.was_serving);
         self.was_serving = thread::scope(|scope| {
+            // Dropping the runtime closes the channels that keep the threads of `scope` running.
+            let replica_runtime = tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(1)
+                .thread_name("replica")
+                .enable_all()
+                .build()?;
+            let replica_runtime = replica_runtime.handle();
             runner.start(|context| async move {
+                journal.import_files(&context).await.context("cannot import the consensus journal")?;
+                let context = ConsensusContext::new(context, journal);
                 tokio::select! {
                     _ = stop.changed() => Ok(false),
-                    result = node.run(context, scope, wall_clock, monitor, was_serving) => result,
+                    result = node.run(context, replica_runtime, scope, wall_clock, monitor, was_serving) => result,
                 }
             })
         })?;

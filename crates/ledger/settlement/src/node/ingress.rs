@@ -1,8 +1,13 @@
-//! The threads that decode and hash submissions, so that invalid input delays neither the replica nor other messages.
+//! Decodes and hashes submissions. Beyond a small share of the replica's thread, that runs on threads of its own, so
+//! that no input delays the replica or other messages.
 
 use std::{
-    sync::{Arc, mpsc as std_mpsc},
-    time::Instant,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+        mpsc as std_mpsc,
+    },
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -29,6 +34,12 @@ const QUEUE_LIMITS: QueueLimits = QueueLimits {
     min_charged_bytes: 8 << 10,
 };
 
+/// A known source's submission up to this size is parsed at once, which saves two wake-ups.
+const MAX_INLINE_BYTES: usize = 256 << 10;
+/// Such parsing takes at most [`MAX_INLINE_DURATION`] of each period.
+const INLINE_PERIOD: Duration = Duration::from_millis(50);
+const MAX_INLINE_DURATION: Duration = Duration::from_millis(5);
+
 impl LedgerHints for StoreReader {
     fn get_ledger_time_ms(&self) -> u64 {
         self.get_ledger_time_ms()
@@ -46,12 +57,16 @@ impl LedgerHints for StoreReader {
 struct Queue {
     submissions: Arc<Mutex<FairQueue<(Source, EncodedSubmission)>>>,
     wake_sender: std_mpsc::SyncSender<()>,
+    /// Includes the submission that is being parsed.
+    pending_count: Arc<AtomicUsize>,
 }
 
 pub(super) struct Ingress {
     shared: Arc<Shared>,
     known_sources: Queue,
     unknown_sources: Queue,
+    period_started_at: Instant,
+    inline_duration: Duration,
 }
 
 fn send_status(shared: &Shared, source: Source, encoded: &EncodedSubmission, status: SubmitStatus) {
@@ -64,18 +79,12 @@ fn send_status(shared: &Shared, source: Source, encoded: &EncodedSubmission, sta
     }
 }
 
-/// Passes `encoded` to the replica, or answers `source` if it fails the cheap checks.
-fn forward_submission(
-    shared: &Shared,
-    inputs: &mpsc::Sender<Input>,
-    source: Source,
-    encoded: &EncodedSubmission,
-) {
+/// Returns `encoded` as an input of the replica, or answers `source` if it fails the cheap checks.
+fn create_input(shared: &Shared, source: Source, encoded: &EncodedSubmission) -> Option<Input> {
     let configuration = shared.latest.get_configuration();
-    let candidate = match parse_submission(&configuration, &shared.store_reader, encoded) {
-        Ok(candidate) => candidate,
-        Err(status) => return send_status(shared, source, encoded, status),
-    };
+    let candidate = parse_submission(&configuration, &shared.store_reader, encoded)
+        .map_err(|status| send_status(shared, source, encoded, status))
+        .ok()?;
     let source = match (source, candidate.lane) {
         // The known clients' share of these lanes belongs to the venues, so no member can fill it.
         (Source::KnownClient(key), Lane::Instructions | Lane::Evidence)
@@ -85,8 +94,7 @@ fn forward_submission(
         }
         _ => source,
     };
-    // The send fails only if the node is stopping.
-    drop(inputs.blocking_send(Input::Submission { source, candidate }));
+    Some(Input::Submission { source, candidate })
 }
 
 impl Ingress {
@@ -97,8 +105,12 @@ impl Ingress {
     ) -> anyhow::Result<Self> {
         let start_queue = |name| {
             let (wake_sender, wake_receiver) = std_mpsc::sync_channel(1);
-            let queue =
-                Queue { submissions: Arc::new(Mutex::new(FairQueue::new(QUEUE_LIMITS))), wake_sender };
+            let queue = Queue {
+                submissions: Arc::new(Mutex::new(FairQueue::new(QUEUE_LIMITS))),
+                wake_sender,
+                pending_count: Arc::default(),
+            };
+            let pending_count = queue.pending_count.clone();
             let (shared, inputs, submissions) = (shared.clone(), inputs.clone(), queue.submissions.clone());
             threads.spawn(name, move || {
                 let pop_submission = || submissions.lock().pop_item();
@@ -106,7 +118,11 @@ impl Ingress {
                     wake_receiver.iter().flat_map(|()| std::iter::from_fn(pop_submission))
                 {
                     let start = Instant::now();
-                    forward_submission(&shared, &inputs, source, &encoded);
+                    if let Some(input) = create_input(&shared, source, &encoded) {
+                        // The send fails only if the node is stopping.
+                        drop(inputs.blocking_send(input));
+                    }
+                    pending_count.fetch_sub(1, Ordering::SeqCst);
                     submissions.lock().add_usage(source.get_key(), start.elapsed());
                 }
                 Ok(())
@@ -117,19 +133,44 @@ impl Ingress {
             known_sources: start_queue("ingress-known")?,
             unknown_sources: start_queue("ingress-unknown")?,
             shared,
+            period_started_at: Instant::now(),
+            inline_duration: Duration::ZERO,
         })
     }
 
+    /// Returns the input for the replica, if `encoded` is valid and has been parsed at once.
+    pub fn submit(&mut self, source: Source, encoded: EncodedSubmission) -> Option<Input> {
+        let start = Instant::now();
+        if start - self.period_started_at >= INLINE_PERIOD {
+            (self.period_started_at, self.inline_duration) = (start, Duration::ZERO);
+        }
+        // A submission must not overtake an earlier one of its source.
+        if matches!(source, Source::Client(_))
+            || !self.shared.is_serving()
+            || encoded.0.len() > MAX_INLINE_BYTES
+            || self.inline_duration >= MAX_INLINE_DURATION
+            || self.known_sources.pending_count.load(Ordering::SeqCst) > 0
+        {
+            self.queue_submission(source, encoded);
+            return None;
+        }
+        let input = create_input(&self.shared, source, &encoded);
+        self.inline_duration += start.elapsed();
+        input
+    }
+
     /// Queues `encoded` for parsing, or answers that the node is busy.
-    pub fn submit(&self, source: Source, encoded: EncodedSubmission) {
+    fn queue_submission(&self, source: Source, encoded: EncodedSubmission) {
         let queue =
             if matches!(source, Source::Client(_)) { &self.unknown_sources } else { &self.known_sources };
+        queue.pending_count.fetch_add(1, Ordering::SeqCst);
         let refused_submissions = if self.shared.is_serving() || matches!(source, Source::Peer(_)) {
             let byte_count = encoded.0.len();
             queue.submissions.lock().push_item(source.get_key(), (source, encoded), byte_count)
         } else {
             vec![(source, encoded)]
         };
+        queue.pending_count.fetch_sub(refused_submissions.len(), Ordering::SeqCst);
         // If the channel is full, the thread is about to wake anyway.
         let _ = queue.wake_sender.try_send(());
         for (source, encoded) in refused_submissions {

@@ -1,10 +1,12 @@
 //! Connects a [`crate::Replica`] to Simplex, the sockets and the disk.
 //!
-//! The replica runs on the calling thread. Everything that can block has a thread of its own: the store, the two
-//! logs, the parsing of submissions, and the reads of clients and of lagging peers.
+//! The replica shares one thread with its sockets, and Simplex another with its own, so a message wakes one thread.
+//! Everything else that can block has a thread of its own: the store, the two logs, the parsing of large submissions,
+//! and the reads of clients and of lagging peers.
 
 mod access;
 mod block_log;
+mod certificate_relay;
 mod changes;
 mod clock_steps;
 mod consensus;
@@ -13,7 +15,7 @@ mod driver;
 mod epochs;
 mod fair_queue;
 mod ingress;
-mod journal_blob;
+mod journal_storage;
 mod metrics;
 mod participation;
 mod reads;
@@ -34,7 +36,7 @@ use std::{
 
 use anyhow::Context as _;
 use commonware_runtime::Supervisor as _;
-use tokio::sync::mpsc;
+use tokio::{runtime::Handle, sync::mpsc};
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::Configuration;
 use vireo_runtime::{Addresses, Monitor, NodeConfig, WallClock};
@@ -50,6 +52,7 @@ use self::{
     changes::LatestConfiguration,
     clock_steps::ClockStepFilter,
     consensus::{Committee, ConsensusNetwork},
+    consensus_clock::ConsensusContext,
     driver::{Driver, Event, EventSender},
     ingress::Ingress,
     participation::Participation,
@@ -190,7 +193,8 @@ impl<'a> Node<'a> {
     /// previous epoch.
     async fn run<'scope>(
         self,
-        context: consensus::Context,
+        context: ConsensusContext,
+        replica_runtime: &Handle,
         scope: &'scope Scope<'scope, '_>,
         wall_clock: Arc<dyn WallClock>,
         monitor: &Monitor,
@@ -209,13 +213,14 @@ impl<'a> Node<'a> {
         )?;
         let mut known_keys = list_known_keys(&self.configuration, &self.addresses);
         known_keys.extend(&self.auditor_keys);
-        let (endpoint, transport_events) = Endpoint::start(EndpointConfig {
-            listen_address: Some(self.listen_address),
-            addresses: self.addresses.rpc,
-            trusted_peers: known_keys.clone(),
-            ..EndpointConfig::new(self.signing_key.clone())
-        })
-        .await?;
+        let (endpoint, transport_events) = replica_runtime
+            .spawn(Endpoint::start(EndpointConfig {
+                listen_address: Some(self.listen_address),
+                addresses: self.addresses.rpc,
+                trusted_peers: known_keys.clone(),
+                ..EndpointConfig::new(self.signing_key.clone())
+            }))
+            .await??;
         endpoint.add_changed_peers(&self.configuration);
         let history_context = HistoryContext::new(
             self.configuration.clone(),
@@ -282,7 +287,9 @@ impl<'a> Node<'a> {
             vote_reports,
             change_responses,
         };
-        let router_task = tokio::spawn(router.run(transport_events));
+        let router_task = replica_runtime.spawn(router.run(transport_events));
+        let driver_task =
+            replica_runtime.spawn(driver.run(event_receiver, network_input_receiver, monitor.open_probes()));
         let run_consensus = async {
             startup::wait_for_permission(&shared, journal, vote_report_receiver).await;
             shared.voting.get_or_init(|| ());
@@ -290,7 +297,7 @@ impl<'a> Node<'a> {
             network.run_engine(context, &self.committee, shared.vote_registry.clone(), events).await
         };
         tokio::select! {
-            result = driver.run(event_receiver, network_input_receiver, monitor.open_probes()) => result,
+            result = driver_task => result.context("the replica failed")?,
             result = run_consensus => result,
             result = router_task => result.context("the router failed")?,
             result = changes::follow_changes(&shared, self.changes_file, change_response_receiver) => result,

@@ -4,6 +4,7 @@ use std::{
     collections::{HashMap, hash_map::Entry},
     sync::{
         Arc,
+        atomic::{AtomicBool, Ordering},
         mpsc::{self, RecvTimeoutError},
     },
     time::{Duration, Instant},
@@ -103,6 +104,7 @@ impl ReadServices {
     pub fn notify_certified(&self) {
         [&self.known_records, &self.known_blocks, &self.holdings, &self.unknown]
             .into_iter()
+            .filter(|service| service.has_parked_reads.load(Ordering::SeqCst))
             .for_each(ReadService::wake_thread);
     }
 }
@@ -149,6 +151,7 @@ struct ReadService {
     shared: Arc<Shared>,
     queue: ReadQueue,
     wake_sender: mpsc::SyncSender<()>,
+    has_parked_reads: Arc<AtomicBool>,
 }
 
 impl ReadService {
@@ -164,8 +167,10 @@ impl ReadService {
             byte_count: 0,
             attestor,
         };
-        threads.spawn(name, move || parked_reads.run(&wake_receiver))?;
-        Ok(Self { shared, queue, wake_sender })
+        let service = Self { shared, queue, wake_sender, has_parked_reads: Arc::default() };
+        let has_parked_reads = service.has_parked_reads.clone();
+        threads.spawn(name, move || parked_reads.run(&wake_receiver, &has_parked_reads))?;
+        Ok(service)
     }
 
     fn submit_job(&self, job: Job) {
@@ -190,9 +195,15 @@ struct ParkedReads {
 }
 
 impl ParkedReads {
-    fn run(mut self, wake_receiver: &mpsc::Receiver<()>) -> anyhow::Result<()> {
+    fn run(
+        mut self,
+        wake_receiver: &mpsc::Receiver<()>,
+        has_parked_reads: &AtomicBool,
+    ) -> anyhow::Result<()> {
         let mut checked_height = 0;
         loop {
+            // This precedes the read of the height, so that a later certificate wakes the thread.
+            has_parked_reads.store(!self.reads.is_empty(), Ordering::SeqCst);
             let certified_height = self.shared.get_certified_height();
             if certified_height > checked_height {
                 checked_height = certified_height;

@@ -35,7 +35,7 @@ pub(super) struct Router {
 
 impl Router {
     /// Returns only on a failure.
-    pub async fn run(self, mut events: mpsc::Receiver<TransportEvent>) -> anyhow::Result<()> {
+    pub async fn run(mut self, mut events: mpsc::Receiver<TransportEvent>) -> anyhow::Result<()> {
         let mut leases = LeaseTable::default();
         while let Some(event) = events.recv().await {
             if let Some(response) = leases.handle_event(&event) {
@@ -60,7 +60,7 @@ impl Router {
     }
 
     /// Handles `envelope`, or returns it as an input for the replica.
-    fn route_message(&self, envelope: &Envelope) -> Result<Option<Input>, DecodeError> {
+    fn route_message(&mut self, envelope: &Envelope) -> Result<Option<Input>, DecodeError> {
         let shared = &self.shared;
         let peer = (shared.configuration.settlement_nodes.iter().position(|key| *key == envelope.peer))
             .filter(|&index| index != shared.own_index);
@@ -77,7 +77,7 @@ impl Router {
                 shared.access.permits_blocks(shared, &envelope.peer),
             )?,
             (Channel::LedgerRequest, _) => {
-                self.route_request(envelope.peer, peer.is_some(), envelope.decode()?)
+                return Ok(self.route_request(envelope.peer, peer.is_some(), envelope.decode()?));
             }
             (Channel::LedgerResponse, Some(peer)) => match envelope.decode()? {
                 LedgerResponse::Read { request_id, result } => {
@@ -92,7 +92,9 @@ impl Router {
             },
             (Channel::SettlementPeer, Some(peer)) => match envelope.decode()? {
                 PeerMessage::Replica(message) => return Ok(Some(Input::Message { peer, message })),
-                PeerMessage::Submission(encoded) => self.ingress.submit(Source::Peer(envelope.peer), encoded),
+                PeerMessage::Submission(encoded) => {
+                    return Ok(self.ingress.submit(Source::Peer(envelope.peer), encoded));
+                }
                 PeerMessage::GetSnapshotPart { index } => self.snapshots.submit(envelope.peer, index),
                 PeerMessage::SnapshotPart { .. } => {}
                 PeerMessage::GetSystemTime => {
@@ -126,11 +128,16 @@ impl Router {
         Ok(None)
     }
 
-    fn route_request(&self, sender: PublicKey, is_committee_member: bool, request: LedgerRequest) {
+    fn route_request(
+        &mut self,
+        sender: PublicKey,
+        is_committee_member: bool,
+        request: LedgerRequest,
+    ) -> Option<Input> {
         let is_known = self.shared.access.is_known(&self.shared, &sender);
         match request {
             LedgerRequest::Submit(encoded) => {
-                self.ingress.submit(
+                return self.ingress.submit(
                     if is_known { Source::KnownClient(sender) } else { Source::Client(sender) },
                     encoded,
                 );
@@ -153,5 +160,6 @@ impl Router {
                 }
             }
         }
+        None
     }
 }

@@ -17,9 +17,10 @@ use vireo_protocol::wire::Envelope;
 use super::{
     Shared,
     consensus::{
-        BlockDigest, Certificate, Committee, Context, JOURNAL_BUFFER_BYTES, JOURNAL_PARTITION, Scheme, Vote,
+        BlockDigest, Certificate, Committee, JOURNAL_BUFFER_BYTES, JOURNAL_PARTITION, Scheme, Vote,
         create_page_cache,
     },
+    consensus_clock::ConsensusContext,
     vote_registry::{VoteRegistry, identify_vote},
 };
 use crate::{
@@ -35,7 +36,7 @@ const REPORT_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// Simplex syncs each vote there before it sends it, so the journal of an intact disk holds every vote that a peer
 /// can show.
 pub(super) async fn read_journal(
-    context: &Context,
+    context: &ConsensusContext,
     committee: &Committee,
     vote_registry: &VoteRegistry,
 ) -> anyhow::Result<JournalSummary> {

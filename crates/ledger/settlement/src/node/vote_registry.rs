@@ -5,7 +5,10 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use commonware_codec::{Decode as _, DecodeExt as _, Encode as _};
 use commonware_consensus::{Epochable as _, Viewable, simplex::types::Attributable as _};
-use commonware_cryptography::certificate::{Scheme as _, Verifier as _};
+use commonware_cryptography::{
+    certificate::{Scheme as _, Verifier as _},
+    ed25519,
+};
 use commonware_parallel::Sequential;
 use commonware_utils::ordered::Quorum as _;
 use parking_lot::Mutex;
@@ -84,6 +87,25 @@ impl VoteRegistry {
             keep_latest(&mut state.finalization, finalization.clone());
         }
         keep_latest(&mut state.certificate, certificate);
+    }
+
+    /// Returns the members whose latest vote does not show that they have left the view of `certificate`.
+    pub fn list_peers_without(&self, certificate: &Certificate) -> Vec<ed25519::PublicKey> {
+        let proposal = match certificate {
+            Certificate::Notarization(notarization) => Some(&notarization.proposal),
+            Certificate::Finalization(finalization) => Some(&finalization.proposal),
+            Certificate::Nullification(_) => None,
+        };
+        let has_left_view = |vote: &Vote| {
+            vote.view() > certificate.view()
+                || matches!(vote, Vote::Finalize(vote) if Some(&vote.proposal) == proposal)
+        };
+        let state = self.state.lock();
+        let members = self.committee.members.iter().zip(&state.votes);
+        members
+            .filter(|(_, vote)| !vote.as_ref().is_some_and(has_left_view))
+            .map(|((_, key), _)| key.clone())
+            .collect()
     }
 
     pub fn get_highest_finalization(&self) -> Option<Finalization> {
@@ -197,6 +219,22 @@ mod tests {
     #[test]
     fn report_the_latest_vote_after_a_restart() {
         assert_eq!(verify_report(0, create_report()), (7, Some((8, VoteKind::Nullify))));
+    }
+
+    #[test]
+    fn relay_a_certificate_to_every_node_without_a_later_vote() {
+        let registry = create_registry(1, EncodedVotes::default());
+        let codec_config = registry.committee.scheme.certificate_codec_config();
+        let certificate =
+            Certificate::decode_cfg(create_report().highest_certificate.unwrap(), &codec_config).unwrap();
+        (0..15).for_each(|signer| {
+            registry.add_vote(Vote::Nullify(sign_nullify(signer, if signer < 14 { 8 } else { 7 })))
+        });
+        let peers = registry.list_peers_without(&certificate);
+        assert_eq!(
+            Vec::from_iter(peers.iter().filter_map(|key| registry.committee.find_index(key))),
+            [14, 15]
+        );
     }
 
     #[test]

@@ -13,10 +13,18 @@ use crate::{
     Block, NodeIndex, ReplicaMessage, Slowdown,
     chain::{Ancestry, MAX_UNCERTIFIED_BLOCKS},
     mempool::{Availability, Requirement},
+    pacer::PacingLimits,
 };
 
-/// The least time between a block and a child that has submissions.
+/// The least time between a block and a child that has few submissions.
 pub const BLOCK_INTERVAL_MS: u64 = 100;
+pub(super) const BLOCK_PACING: PacingLimits = PacingLimits {
+    min_interval_ms: 40,
+    max_interval_ms: 150,
+    small_batch_interval_ms: BLOCK_INTERVAL_MS,
+    small_batch_bytes: 64 << 10,
+    full_batch_bytes: 4 << 20,
+};
 /// The time between a block and an empty child, which keeps ledger time moving.
 pub const IDLE_BLOCK_INTERVAL_MS: u64 = 500;
 /// The most that a block's wall time may lead a voter's clock.
@@ -209,13 +217,9 @@ impl Replica {
         ancestry: &Ancestry,
         deadline_ms: &mut u64,
     ) -> Option<Vec<Digest>> {
-        *deadline_ms = ancestry.parent_added_at_ms + BLOCK_INTERVAL_MS;
+        *deadline_ms = ancestry.parent_added_at_ms + BLOCK_PACING.min_interval_ms;
         if now.monotonic_ms < *deadline_ms {
             return None;
-        }
-        *deadline_ms = ancestry.parent_added_at_ms + IDLE_BLOCK_INTERVAL_MS;
-        if let Some(block_ms) = self.window_schedule.get_next_block_ms(now, ancestry) {
-            *deadline_ms = (*deadline_ms).min(block_ms);
         }
         // A finalized block that this node has yet to fetch may name whatever it admitted before that height.
         let missing_height = self.chain.get_missing_height();
@@ -225,7 +229,15 @@ impl Replica {
                 && self.mempool.get_admission_height(digest) >= Some(missing_height)
                 && !self.mempool.is_stale(digest, now.monotonic_ms, wall_time_ms)
         });
-        (!submissions.is_empty() || now.monotonic_ms >= *deadline_ms).then_some(submissions)
+        let interval_ms = BLOCK_PACING
+            .compute_interval_ms(self.execution_timer.get_mean(), self.mempool.count_bytes(&submissions));
+        *deadline_ms = ancestry.parent_added_at_ms + interval_ms;
+        if submissions.is_empty() {
+            let window_ms = self.window_schedule.get_next_block_ms(now, ancestry).unwrap_or(u64::MAX);
+            *deadline_ms =
+                window_ms.clamp(*deadline_ms, ancestry.parent_added_at_ms + IDLE_BLOCK_INTERVAL_MS);
+        }
+        (now.monotonic_ms >= *deadline_ms).then_some(submissions)
     }
 
     fn resolve_proposal(

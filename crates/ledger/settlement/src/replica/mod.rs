@@ -37,7 +37,11 @@ use crate::{
     certification::Certifier,
     chain::{Chain, RETAINED_BLOCK_COUNT},
     mempool::Mempool,
+    pacer::StageTimer,
 };
+
+/// The number of heights between two prunings of the logs, each of which wakes their threads.
+const PRUNE_INTERVAL_BLOCKS: u64 = 8;
 
 /// [`ReplicaRecovery`] creates one.
 pub struct Replica {
@@ -54,6 +58,7 @@ pub struct Replica {
     certified_height: u64,
     /// The last height that the store has been told to execute or apply.
     scheduled_height: u64,
+    execution_timer: StageTimer,
     barrier: Barrier,
     /// The last heights of the two latest catch-up responses. The next request waits until the older is synced.
     catch_up_heights: [u64; 2],
@@ -110,6 +115,7 @@ impl Replica {
             }
             Input::BlocksSynced(digests) => digests.iter().for_each(|digest| self.chain.mark_synced(digest)),
             Input::StoreSynced { executed, certified } => {
+                executed.iter().for_each(|header| self.execution_timer.finish_block(now_ms, header.height));
                 self.record_certified(now_ms, &certified, effects);
                 let signatures: Vec<_> =
                     executed.into_iter().filter_map(|header| self.certifier.sign_header(header)).collect();
@@ -129,7 +135,7 @@ impl Replica {
         }
         self.advance_consensus_request(now, effects);
         self.apply_chain_changes(now_ms, effects);
-        self.schedule_execution(effects);
+        self.schedule_execution(now_ms, effects);
         while let Some(round) = self.mempool.take_round(now_ms) {
             effects.commands.push(Command::Run(Job::VerifyRound(round)));
         }
@@ -167,12 +173,13 @@ impl Replica {
         }
     }
 
-    fn schedule_execution(&mut self, effects: &mut Effects) {
+    fn schedule_execution(&mut self, now_ms: u64, effects: &mut Effects) {
         while let Some((block_digest, block)) = self.chain.get_finalized_block(self.scheduled_height + 1)
             && let Some(submissions) = self.mempool.list_verified(&block.submissions)
             && self.barrier.admit_block(block.height, &submissions, self.certified_height)
         {
             self.scheduled_height = block.height;
+            self.execution_timer.start_block(now_ms, block.height);
             let command = StoreCommand::Execute {
                 block_digest,
                 wall_time_ms: block.wall_time_ms,
@@ -186,7 +193,7 @@ impl Replica {
     /// Releases what only uncertified heights need.
     fn record_certified(&mut self, now_ms: u64, headers: &[Header], effects: &mut Effects) {
         let Some(last_header) = headers.last() else { return };
-        self.certified_height = last_header.height;
+        let previous_height = std::mem::replace(&mut self.certified_height, last_header.height);
         self.barrier.observe_header(last_header);
         tracing::debug!(
             height = last_header.height,
@@ -207,6 +214,9 @@ impl Replica {
         self.apply_chain_changes(now_ms, effects);
         for block in self.chain.set_certified_height(self.certified_height) {
             self.mempool.remove_finalized(block.height, &block.submissions);
+        }
+        if previous_height / PRUNE_INTERVAL_BLOCKS == self.certified_height / PRUNE_INTERVAL_BLOCKS {
+            return;
         }
         let below_sequence = self.mempool.get_lowest_sequence();
         let below_height = self.certified_height.saturating_sub(RETAINED_BLOCK_COUNT);

@@ -84,6 +84,7 @@ impl ReplicaRecovery {
             consensus_request: None,
             certified_height,
             scheduled_height,
+            execution_timer: Default::default(),
             barrier,
             catch_up_heights: [0; 2],
             block_request_at_ms: None,
