@@ -2,5 +2,9 @@
 
 #![forbid(unsafe_code)]
 
+mod backend;
+pub mod curve;
 pub mod distance;
 pub mod hash;
+
+pub use backend::Backend;

@@ -1,0 +1,79 @@
+//! Inverses and inverse square roots, by exponentiation in constant time.
+
+use super::element::{Element, IMAGINARY_UNIT, ONE};
+use super::simd::Simd;
+
+/// One or two vectors. Squaring one vector repeatedly is bound by latency, so a second one costs little.
+type Bases<S> = (Element<S>, Option<Element<S>>);
+
+/// Computes `bases^(2^squaring_count)·factors`.
+#[inline(never)]
+fn extend_exponent<S: Simd>(bases: &Bases<S>, squaring_count: usize, factors: &Bases<S>) -> Bases<S> {
+    vectorize!(bases.0.simd, {
+        let mut first = bases.0;
+        let (Some(mut second), Some(second_factor)) = (bases.1, &factors.1) else {
+            for _ in 0..squaring_count {
+                first = first.square();
+            }
+            return (first * factors.0, None);
+        };
+        for _ in 0..squaring_count {
+            first = first.square();
+            second = second.square();
+        }
+        (first * factors.0, Some(second * *second_factor))
+    })
+}
+
+/// Raises `bases` to `(p − 5)/8 = 2^252 − 3`, whose bits are 250 ones, a zero and a one.
+fn raise_to_root_exponent<S: Simd>(bases: &Bases<S>) -> Bases<S> {
+    // The exponent is a run of `one_count` ones. Each further bit of 250 doubles the run, and appends a one if set.
+    let (mut power, mut one_count) = (*bases, 1);
+    for shift in (0..7).rev() {
+        power = extend_exponent(&power, one_count, &power);
+        one_count = 250 >> shift;
+        if one_count % 2 == 1 {
+            power = extend_exponent(&power, 1, bases);
+        }
+    }
+    extend_exponent(&power, 2, bases)
+}
+
+/// Computes `element^(p − 2)`, where `p − 2 = 8·(2^252 − 3) + 3`.
+pub(super) fn invert_element<S: Simd>(element: Element<S>) -> Element<S> {
+    let base = &(element, None);
+    extend_exponent(&raise_to_root_exponent(base), 3, &extend_exponent(base, 1, base)).0
+}
+
+pub(super) struct InverseRoot<S: Simd> {
+    /// `±1/√radicand` in the lanes of `square_mask`, and zero where the radicand is zero.
+    pub value: Element<S>,
+    /// The lanes whose radicand is a nonzero square.
+    pub square_mask: S::Vector,
+}
+
+impl<S: Simd> InverseRoot<S> {
+    pub fn compute_pair(radicands: &Bases<S>) -> (Self, Option<Self>) {
+        let (first, second) = raise_to_root_exponent(radicands);
+        let second = radicands.1.as_ref().zip(second.as_ref());
+        (
+            Self::from_power(&radicands.0, &first),
+            second.map(|(radicand, power)| Self::from_power(radicand, power)),
+        )
+    }
+
+    #[inline(never)]
+    fn from_power(radicand: &Element<S>, power: &Element<S>) -> Self {
+        let simd = power.simd;
+        vectorize!(simd, {
+            // This is `radicand^((p − 1)/4)`, which is ±1 exactly for the nonzero squares.
+            let (character, one) = (power.square() * *radicand, Element::splat(simd, &ONE));
+            let (plus_mask, minus_mask) =
+                ((character - one).carry().find_zeros(), (character + one).carry().find_zeros());
+            Self {
+                value: power.replace_masked(minus_mask, *power * Element::splat(simd, &IMAGINARY_UNIT)),
+                square_mask: simd.add(plus_mask, minus_mask),
+            }
+        })
+    }
+}
