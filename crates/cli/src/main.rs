@@ -108,7 +108,15 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Arguments::parse().command {
+    vireo_commands::run_with_backend(|| run_command(Arguments::parse().command))
+}
+
+fn run_command(command: Command) -> ExitCode {
+    // These commands check the nodes' results, so they use a second implementation.
+    if matches!(command, Command::Audit(_) | Command::Check(_)) {
+        vireo_crypto::Backend::Library.select_for_process();
+    }
+    let result = match command {
         Command::Demo => demo::run_demo(),
         Command::Network(command) => network::run_command(command),
         Command::Replay(arguments) => replay::run_replay(arguments).map(|()| ExitCode::SUCCESS),

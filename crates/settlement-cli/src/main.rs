@@ -137,8 +137,10 @@ fn run_command(command: Command) -> Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
-    run_command(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        if error.is::<InvalidArgument>() { INVALID_INPUT_STATUS.into() } else { ExitCode::FAILURE }
+    vireo_commands::run_with_backend(|| {
+        run_command(Command::parse()).unwrap_or_else(|error| {
+            eprintln!("error: {error:#}");
+            if error.is::<InvalidArgument>() { INVALID_INPUT_STATUS.into() } else { ExitCode::FAILURE }
+        })
     })
 }

@@ -1,4 +1,6 @@
 //! Single-threaded cost of each operation. Run `cargo bench -p vireo-crypto [-- FILTER]`.
+//!
+//! With `--cold`, each sample starts with the core's own caches evicted.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -6,12 +8,14 @@ use std::time::{Duration, Instant};
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use vireo_crypto::{
-    Blinding, Digest, MerkleTree, Opening, OpeningBatch, PRICE_SCALE, Product, ProofBatch, ProofScheme,
-    Relation, Secret, SignatureBatch, SigningKey, get_backend_name, hash, prove,
+    Blinding, Digest, MerkleTree, Opening, OpeningBatch, PRICE_SCALE, Point, Product, ProofBatch,
+    ProofScheme, PublicKey, Relation, Secret, Signature, SignatureBatch, SigningKey, commit_all,
+    compress_all, decompress_all, get_backend_name, hash, hash_all, prove, sign_all,
 };
 
-const MIN_DURATION: Duration = Duration::from_millis(400);
+const MIN_DURATION: Duration = Duration::from_millis(100);
 const MIN_SAMPLE_COUNT: usize = 5;
+const BATCH_SIZES: [usize; 4] = [1, 3, 8, 96];
 
 fn is_selected(name: &str) -> bool {
     std::env::args()
@@ -25,8 +29,11 @@ fn measure<T>(name: &str, item_count: usize, mut operation: impl FnMut() -> T) {
     if !is_selected(name) {
         return;
     }
+    let is_cold = std::env::args().any(|argument| argument == "--cold");
+    let mut eviction_buffer = vec![1u8; if is_cold { 4 << 20 } else { 0 }];
     let (start, mut samples) = (Instant::now(), Vec::new());
     while samples.len() < MIN_SAMPLE_COUNT || start.elapsed() < MIN_DURATION {
+        black_box(&mut eviction_buffer).iter_mut().step_by(64).for_each(|byte| *byte ^= 1);
         let sample_start = Instant::now();
         black_box(operation());
         samples.push(sample_start.elapsed().as_secs_f64() * 1e6 / item_count as f64);
@@ -88,34 +95,47 @@ fn measure_proofs(scheme: ProofScheme, relation: Relation<Opening>, rng: &mut Ch
 }
 
 fn measure_signatures(rng: &mut ChaCha20Rng) {
-    let keys: Vec<_> = (0..256).map(|_| SigningKey::generate(rng)).collect();
+    let keys: Vec<_> = (0..1_024).map(|_| SigningKey::generate(rng)).collect();
     let digest = Digest(rng.random());
     let items: Vec<_> = keys.iter().map(|key| (key.get_public_key(), key.sign(&digest))).collect();
-    measure("signature: sign", keys.len(), || keys.iter().map(|key| key.sign(&digest)).collect::<Vec<_>>());
-    measure("signature: verify", items.len(), || {
-        assert!(items.iter().all(|(key, signature)| key.verify(&digest, signature).is_ok()));
-    });
-    for (size, key_count) in [(1, 1), (2, 2), (5, 5), (11, 11), (64, 64), (64, 16), (256, 256)] {
-        measure(&format!("signature: batch of {size} under {key_count} keys, each"), size, || {
-            let mut batch = SignatureBatch::new();
-            for (key, signature) in items[..key_count].iter().cycle().take(size) {
-                batch.add(key, &digest, signature);
-            }
-            batch.verify(rng).expect("the signatures are valid");
+    for size in BATCH_SIZES {
+        let requests: Vec<_> = keys[..size].iter().map(|key| (key, digest)).collect();
+        measure(&format!("signature: sign {size}, each"), size, || sign_all(&requests));
+    }
+    let mut verify_items = |items: &[(PublicKey, Signature)], size| {
+        let mut batch = SignatureBatch::new();
+        for (key, signature) in items.iter().cycle().take(size) {
+            batch.add(key, &digest, signature);
+        }
+        batch.verify(rng).expect("the signatures are valid");
+    };
+    for (size, key_count) in [(1, 1), (2, 2), (5, 5), (11, 11), (25, 25), (64, 64), (64, 16), (256, 256)] {
+        measure(&format!("signature: verify {size} under {key_count} keys, each"), size, || {
+            verify_items(&items[..key_count], size);
+        });
+    }
+    for size in [1, 5, 11] {
+        let mut chunks = items.chunks_exact(size).cycle();
+        measure(&format!("signature: verify {size} under new keys, each"), size, || {
+            verify_items(chunks.next().expect("a cycle does not end"), size);
         });
     }
 }
 
 fn measure_commitments(rng: &mut ChaCha20Rng) {
     let openings: Vec<_> = (0..256).map(|_| Opening::new(rng.random(), Blinding::generate(rng))).collect();
-    let commit_all = || openings.iter().map(Opening::commit).collect::<Vec<_>>();
-    let commitments = commit_all();
-    measure("commitment: commit", openings.len(), commit_all);
-    measure("commitment: decompress", commitments.len(), || {
-        commitments.iter().map(|commitment| commitment.decompress()).collect::<Vec<_>>()
-    });
-    for size in [1, 2, 4, 8, 32, 256] {
-        measure(&format!("commitment: batch of {size} openings, each"), size, || {
+    let commitments = commit_all(&openings);
+    let points = decompress_all(&commitments).expect("the commitments are valid");
+    measure("commitment: add", points.len(), || points.iter().copied().sum::<Point>());
+    for size in BATCH_SIZES {
+        measure(&format!("commitment: commit {size}, each"), size, || commit_all(&openings[..size]));
+        measure(&format!("commitment: decompress {size}, each"), size, || {
+            decompress_all(&commitments[..size])
+        });
+        measure(&format!("commitment: compress {size}, each"), size, || compress_all(&points[..size]));
+    }
+    for size in [1, 4, 8, 12, 16, 24, 32, 256] {
+        measure(&format!("commitment: check {size} openings, each"), size, || {
             let mut batch = OpeningBatch::new();
             for (commitment, opening) in commitments.iter().zip(&openings).take(size) {
                 batch.add(commitment, opening);
@@ -128,6 +148,12 @@ fn measure_commitments(rng: &mut ChaCha20Rng) {
 fn measure_hashes(rng: &mut ChaCha20Rng) {
     let leaves: Vec<_> = (0..1024).map(|_| Digest(rng.random())).collect();
     measure("hash: one digest", leaves.len(), || leaves.iter().map(|leaf| hash("bench", leaf)).max());
+    for (byte_count, size) in [(32, 4), (32, 256), (128, 256), (1_000, 4), (1_000, 256)] {
+        let messages = vec![vec![7u8; byte_count]; size];
+        measure(&format!("hash: {size} messages of {byte_count} B, each"), size, || {
+            hash_all("bench", &messages)
+        });
+    }
     measure("hash: long input, per KiB", leaves.len() / 32, || hash("bench", &leaves));
     measure("hash: Merkle tree, per leaf", leaves.len(), || MerkleTree::new(leaves.clone()));
     let secret = Secret::generate(rng);

@@ -114,11 +114,11 @@ impl FieldElement {
     }
 }
 
-fn read_limbs(bytes: &[u8; 32]) -> [u64; 4] {
+pub fn read_limbs(bytes: &[u8; 32]) -> [u64; 4] {
     std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))
 }
 
-fn write_limbs(limbs: &[u64; 4]) -> [u8; 32] {
+pub fn write_limbs(limbs: &[u64; 4]) -> [u8; 32] {
     let mut bytes = [0; 32];
     fiat::fiat_25519_scalar_to_bytes(&mut bytes, limbs);
     bytes

@@ -12,8 +12,13 @@ pub(crate) const BLINDING_GENERATOR: RistrettoPoint = RISTRETTO_BASEPOINT_POINT;
 /// `G`, which multiplies values.
 pub(crate) static VALUE_GENERATOR: LazyLock<RistrettoPoint> = LazyLock::new(|| derive_generator("value", 0));
 
+/// Computes `g[index]`, which multiplies element `index` of a committed vector.
+pub(crate) fn derive_row_generator(index: usize) -> RistrettoPoint {
+    derive_generator("lookup", index)
+}
+
 /// Hashes `family` and `index` to the group.
-pub(crate) fn derive_generator(family: &str, index: usize) -> RistrettoPoint {
+fn derive_generator(family: &str, index: usize) -> RistrettoPoint {
     let mut bytes = [0; 64];
     blake3::Hasher::new_derive_key("vireo/generator/v1")
         .update(&(index as u64).to_le_bytes())
@@ -52,14 +57,4 @@ impl WindowTable {
     pub fn shift_point(point: RistrettoPoint) -> RistrettoPoint {
         (0..Self::BITS).fold(point, |point, _| point + point)
     }
-}
-
-/// Computes `value·G` in constant time, with one addition for each window.
-pub(crate) fn multiply_value_generator(value: u64) -> RistrettoPoint {
-    static TABLES: LazyLock<Vec<WindowTable>> = LazyLock::new(|| {
-        let bases =
-            std::iter::successors(Some(*VALUE_GENERATOR), |&base| Some(WindowTable::shift_point(base)));
-        bases.take((u64::BITS / WindowTable::BITS) as usize).map(WindowTable::new).collect()
-    });
-    TABLES.iter().zip(0..).map(|(table, window)| table.multiply_digit(value, window)).sum()
 }

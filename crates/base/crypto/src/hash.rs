@@ -3,7 +3,9 @@
 use std::cell::Cell;
 
 use borsh::BorshSerialize;
-use vireo_kernel::hash::{Arch, HashBatch};
+use vireo_kernel::hash::HashBatch;
+
+use crate::backend::get_kernel;
 
 /// Largest encoding buffer, in bytes, that a thread keeps between calls.
 const MAX_RETAINED_BUFFER_SIZE: usize = 1 << 20;
@@ -35,7 +37,8 @@ pub fn hash_all<T: BorshSerialize>(domain: &'static str, values: impl IntoIterat
 /// Returns a batch for `messages`, or `None` if the library should hash them.
 pub(crate) fn create_batch(messages: &impl Iterator) -> Option<HashBatch> {
     let (min_count, max_count) = messages.size_hint();
-    max_count.is_none_or(|count| count >= MIN_BATCH_SIZE).then(|| HashBatch::new(Arch::new(), min_count))
+    let kernel = get_kernel().filter(|_| max_count.is_none_or(|count| count >= MIN_BATCH_SIZE))?;
+    Some(HashBatch::new(kernel.get_hash_arch(), min_count))
 }
 
 /// Computes the keyed BLAKE3 hash of each of `messages`, under a public `key`.

@@ -10,27 +10,27 @@ mod generators;
 mod group;
 mod hash;
 mod merkle;
+mod opening_batch;
+mod point;
 mod proof;
 mod secret;
 mod signature;
 mod small_order;
 
-pub use backend::get_backend_name;
+pub use backend::{BACKEND_VARIABLE, Backend, UnavailableBackend, get_backend_name};
 pub use bisection::verify_each;
 pub use bytes::ParseHexError;
-pub use commitment::{
-    Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, OpeningBatch, Point, commit_all,
-    compress_all, decompress_all,
-};
+pub use commitment::{Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, commit_all};
 pub use hash::{Digest, hash, hash_all};
 pub use merkle::{MerklePath, MerkleTree};
+pub use opening_batch::OpeningBatch;
+pub use point::{Point, compress_all, decompress_all};
 pub use proof::{
     MAX_RELATION_PRODUCTS, MAX_RELATION_VALUES, PRICE_SCALE, Product, Proof, ProofBatch, ProofError,
     ProofScheme, Relation, UnknownProofScheme, prove,
 };
 pub use secret::Secret;
 pub use signature::{
-    InvalidSignature, PublicKey, Signature, SignatureBackend, SignatureBatch, SigningKey,
-    encode_signed_message, sign_all,
+    InvalidSignature, PublicKey, Signature, SignatureBatch, SigningKey, encode_signed_message, sign_all,
 };
 pub use small_order::is_small_order_x25519;

@@ -4,7 +4,10 @@ use curve25519_dalek::Scalar;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
-use vireo_crypto::{Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, OpeningBatch, Point};
+use vireo_crypto::{
+    Backend, Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, OpeningBatch, Point,
+    commit_all, compress_all, decompress_all,
+};
 
 const MAX: i128 = u64::MAX as i128;
 
@@ -16,11 +19,61 @@ fn create_openings() -> Vec<Opening> {
 }
 
 fn verify_openings(items: &[(Commitment, Opening)]) -> Result<(), InvalidOpening> {
-    let mut batch = OpeningBatch::new();
-    for (commitment, opening) in items {
-        batch.add(commitment, opening);
+    let verify = || {
+        let mut batch = OpeningBatch::new();
+        for (commitment, opening) in items {
+            batch.add(commitment, opening);
+        }
+        batch.verify(&mut ChaCha20Rng::seed_from_u64(2))
+    };
+    let results: Vec<_> =
+        Backend::list_available().iter().map(|backend| backend.run_operation(verify)).collect();
+    assert!(results.iter().all(|result| *result == results[0]), "{results:?}");
+    results[0]
+}
+
+#[test]
+fn combine_points_of_any_two_backends() {
+    let openings = create_openings().repeat(3);
+    let commitments = Backend::Library.run_operation(|| commit_all(&openings));
+    for first in Backend::list_available() {
+        assert_eq!(first.run_operation(|| commit_all(&openings)), commitments);
+        let points = first.run_operation(|| decompress_all(&commitments)).unwrap();
+        for second in Backend::list_available() {
+            second.run_operation(|| {
+                assert_eq!(compress_all(&points), commitments);
+                assert_eq!(
+                    points[1] + openings[2].compute_point(),
+                    (openings[1] + openings[2]).compute_point()
+                );
+                assert_eq!(
+                    points[1] - openings[2].compute_point(),
+                    (openings[1] - openings[2]).compute_point()
+                );
+                assert_ne!(points[1], openings[2].compute_point());
+            });
+        }
     }
-    batch.verify(&mut ChaCha20Rng::seed_from_u64(2))
+}
+
+#[test]
+fn match_sums_and_points_to_their_own_openings() {
+    let openings = create_openings();
+    for (claim_count, wrong_index) in
+        [5, 45].into_iter().flat_map(|count| (0..=count).map(move |index| (count, index)))
+    {
+        let mut batch = OpeningBatch::new();
+        for index in 0..claim_count {
+            let terms = &openings[index..][..index % 4];
+            let opening = terms.iter().copied().sum::<Opening>()
+                + Opening::new((index == wrong_index).into(), Blinding::default());
+            match index % 3 {
+                1 => batch.add_point(terms.iter().map(Opening::compute_point).sum(), &opening),
+                _ => batch.add_sum(commit_all(terms), &opening),
+            }
+        }
+        assert_eq!(batch.verify(&mut ChaCha20Rng::seed_from_u64(3)).is_ok(), wrong_index == claim_count);
+    }
 }
 
 #[test]

@@ -7,8 +7,8 @@ use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use sha2::{Digest as _, Sha512};
 use vireo_crypto::{
-    Digest, PublicKey, Secret, Signature, SignatureBackend, SignatureBatch, SigningKey,
-    encode_signed_message, hash,
+    Backend, Digest, PublicKey, Secret, Signature, SignatureBatch, SigningKey, encode_signed_message, hash,
+    sign_all,
 };
 
 type Item = (PublicKey, Digest, Signature);
@@ -19,23 +19,28 @@ fn create_item(index: u8) -> Item {
     (key.get_public_key(), digest, key.sign(&digest))
 }
 
-/// Returns whether `items` are valid as a batch, and asserts that both backends agree.
+/// Returns the result of `operation`, and asserts that every backend agrees.
+fn compare_backends<T: PartialEq + std::fmt::Debug>(operation: impl Fn() -> T) -> T {
+    let expected = Backend::Library.run_operation(&operation);
+    for kernel in vireo_kernel::Backend::list_available() {
+        assert_eq!(Backend::Kernel(kernel).run_operation(&operation), expected, "{kernel:?}");
+    }
+    expected
+}
+
 fn is_batch_valid(items: &[Item]) -> bool {
-    let [commonware_result, zebra_result] =
-        [SignatureBackend::Commonware, SignatureBackend::Zebra].map(|backend| {
-            let mut batch = SignatureBatch::with_backend(backend);
-            for (public_key, digest, signature) in items {
-                batch.add(public_key, digest, signature);
-            }
-            batch.verify(&mut ChaCha20Rng::seed_from_u64(1))
-        });
-    assert_eq!(commonware_result, zebra_result, "{items:?}");
-    zebra_result.is_ok()
+    compare_backends(|| {
+        let mut batch = SignatureBatch::new();
+        for (public_key, digest, signature) in items {
+            batch.add(public_key, digest, signature);
+        }
+        batch.verify(&mut ChaCha20Rng::seed_from_u64(1)).is_ok()
+    })
 }
 
 /// Returns whether `item` is valid, and asserts that batch verification agrees.
 fn is_valid(item: Item) -> bool {
-    let is_valid = item.0.verify(&item.1, &item.2).is_ok();
+    let is_valid = compare_backends(|| item.0.verify(&item.1, &item.2).is_ok());
     assert_eq!(is_batch_valid(&[item]), is_valid);
     let large_batch: Vec<_> = (0..4).map(create_item).chain([item]).chain((4..10).map(create_item)).collect();
     assert_eq!(is_batch_valid(&large_batch), is_valid);
@@ -44,6 +49,43 @@ fn is_valid(item: Item) -> bool {
 
 fn encode_signature(nonce_point: EdwardsPoint, response: Scalar) -> Signature {
     Signature([nonce_point.compress().0, response.to_bytes()].as_flattened().try_into().unwrap())
+}
+
+#[test]
+fn sign_with_the_same_bytes_on_every_backend() {
+    for count in (0..=18).chain([300]) {
+        let items: Vec<Item> = compare_backends(|| {
+            let rng = &mut ChaCha20Rng::seed_from_u64(count);
+            let keys: Vec<_> = (0..count).map(|_| SigningKey::generate(rng)).collect();
+            let requests: Vec<_> = keys.iter().map(|key| (key, Digest(rng.random()))).collect();
+            let signed = requests.iter().zip(sign_all(&requests));
+            signed.map(|((key, digest), signature)| (key.get_public_key(), *digest, signature)).collect()
+        });
+        assert_eq!(items.len() as u64, count);
+        assert!(is_batch_valid(&items));
+    }
+}
+
+#[test]
+fn verify_under_more_keys_than_the_cache_holds() {
+    let (rng, digest) = (&mut ChaCha20Rng::seed_from_u64(4), Digest([1; 32]));
+    let keys = (0..1_200).map(|_| SigningKey::generate(rng));
+    let items: Vec<Item> = keys.map(|key| (key.get_public_key(), digest, key.sign(&digest))).collect();
+    for window in items.windows(12).step_by(7) {
+        assert!(!is_batch_valid(&[window[0], (window[11].0, digest, window[10].2)]));
+        assert!(is_batch_valid(window));
+    }
+}
+
+#[test]
+fn verify_under_the_base_point_as_a_key() {
+    let (public_key, digest) =
+        (PublicKey(EdwardsPoint::mul_base(&Scalar::ONE).compress().0), Digest([2; 32]));
+    let response = Scalar::ONE + compute_challenge(&public_key.0, &public_key, &digest);
+    for (error, expected) in [(Scalar::ZERO, true), (Scalar::ONE, false)] {
+        let signature = encode_signature(EdwardsPoint::mul_base(&Scalar::ONE), response + error);
+        assert_eq!(is_valid((public_key, digest, signature)), expected);
+    }
 }
 
 #[test]
@@ -77,6 +119,7 @@ fn refuse_errors_that_cancel() {
         *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
         item
     });
+    assert!(!is_batch_valid(&items));
     assert!(!is_batch_valid(&(1..10).map(create_item).chain(items).collect::<Vec<_>>()));
 }
 

@@ -8,8 +8,19 @@ pub mod network;
 pub mod node;
 pub mod output;
 
-use std::sync::LazyLock;
+use std::{process::ExitCode, sync::LazyLock};
 
 pub static VERSION: LazyLock<String> = LazyLock::new(|| {
     format!("{} (curve backend: {})", env!("CARGO_PKG_VERSION"), vireo_crypto::get_backend_name())
 });
+
+/// Runs `main`, unless the environment names a cryptographic backend that this CPU lacks.
+pub fn run_with_backend(main: impl FnOnce() -> ExitCode) -> ExitCode {
+    match vireo_crypto::Backend::read_environment() {
+        Ok(_) => main(),
+        Err(error) => {
+            eprintln!("error: {error}");
+            output::INVALID_INPUT_STATUS.into()
+        }
+    }
+}

@@ -134,8 +134,8 @@ pub(super) fn encode_edwards<S: Simd>(simd: S, points: &[Point]) -> Vec<Encoding
     convert_to_affine(simd, points, &mut encodings, |[x, y], encodings| {
         vectorize!(simd, {
             let (y_encodings, negative_masks) = (y.encode(), simd.split_lanes(x.find_negatives()));
+            encodings.copy_from_slice(&y_encodings[..encodings.len()]);
             for lane in 0..encodings.len() {
-                encodings[lane] = y_encodings[lane];
                 encodings[lane][31] |= negative_masks[lane] as u8 & 0x80;
             }
         });

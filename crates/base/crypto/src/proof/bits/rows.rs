@@ -10,6 +10,7 @@ use zeroize::Zeroizing;
 use super::constraints::{ConstraintWeights, Folding};
 use super::lagrange::{INVERSES, iterate_node_weights};
 use super::layout::{Layout, REMAINDER_BITS, TOP_BIT_WEIGHT, VALUE_BITS};
+use crate::backend::get_kernel;
 use crate::field::{FieldElement, WideSum};
 use crate::group::{Integer, commit_bit_rows};
 use crate::proof::{PRICE_SCALE, Relation};
@@ -58,7 +59,8 @@ impl Rows {
     /// the quadratic part of `Q` at `b_j − b_k`, and the square of a difference of bits is their exclusive or.
     pub fn add_quotient(&self, weights: &ConstraintWeights, quotient: &mut [FieldElement]) {
         let factor_count = self.layout.get_factor_count();
-        let mut distance = WeightedDistance::new(Arch::new(), &weights.bits);
+        let arch = get_kernel().map_or(Arch::Scalar, |kernel| kernel.get_hash_arch());
+        let mut distance = WeightedDistance::new(arch, &weights.bits);
         // Reading an integer as a Montgomery form divides it by the radix, which the node weights undo.
         let node_weights: Vec<_> =
             iterate_node_weights(quotient.len()).map(|weight| weight * FieldElement::RADIX).collect();

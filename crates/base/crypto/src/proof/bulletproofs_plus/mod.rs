@@ -34,7 +34,7 @@ use zeroize::Zeroizing;
 
 use super::encoding::{ELEMENT_SIZE, ProofReader};
 use super::{PRICE_SCALE, Proof, ProofError, Relation};
-use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR, multiply_value_generator};
+use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR};
 use crate::{Blinding, Digest, Opening, Point};
 
 const VALUE_BITS: usize = 64;
@@ -130,9 +130,9 @@ fn prove_product(
     let secrets = [quantity_value, quantity.blinding.0, product_blinding - quantity_value * price.blinding.0];
     let nonces = Zeroizing::new(secrets.map(|_| Scalar::random(rng)));
     let points = [
-        remainder.compute_point().0,
+        remainder.compute_point().to_library(),
         *VALUE_GENERATOR * nonces[0] + RistrettoPoint::mul_base(&nonces[1]),
-        price.compute_point().0 * nonces[0] + RistrettoPoint::mul_base(&nonces[2]),
+        price.compute_point().to_library() * nonces[0] + RistrettoPoint::mul_base(&nonces[2]),
     ];
     let mut bytes: Vec<u8> = points.iter().flat_map(|point| point.compress().0).collect();
     let challenge = derive_product_challenge(statement, index, &bytes);
@@ -152,8 +152,9 @@ fn prove_ranges(
     let proofs = jobs.into_par_iter().map(|(chunk, mut rng)| {
         let mut transcript = create_transcript(statement, b"range", chunk.start);
         let openings = &openings[chunk];
-        let statement =
-            create_range_statement(openings.iter().map(|opening| opening.compute_point().0).collect());
+        let statement = create_range_statement(
+            openings.iter().map(|opening| opening.compute_point().to_library()).collect(),
+        );
         let witness =
             openings.iter().map(|item| CommitmentOpening::new(item.value as u64, vec![item.blinding.0]));
         RangeWitness::init(witness.collect())
@@ -203,9 +204,9 @@ impl Verifier {
             product_count * PRODUCT_PROOF_SIZE + chunks.iter().map(get_range_proof_size).sum::<usize>();
         let mut reader = ProofReader::new(proof, size)?;
         let statement = relation.hash_statement(context);
-        let max_remainder = multiply_value_generator(PRICE_SCALE - 1);
+        let max_remainder = *VALUE_GENERATOR * Scalar::from(PRICE_SCALE - 1);
 
-        let mut points: Vec<_> = relation.values.iter().map(|point| point.0).collect();
+        let mut points: Vec<_> = relation.values.iter().map(|point| point.to_library()).collect();
         let mut products = Vec::with_capacity(product_count);
         for (index, product) in relation.products.iter().enumerate() {
             let [quantity, price, cash, accrued] = product.get_indexes().map(|index| points[index]);

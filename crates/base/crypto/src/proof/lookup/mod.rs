@@ -21,11 +21,11 @@ pub(super) use self::prover::prove;
 pub(super) use self::verifier::Verifier;
 use crate::Digest;
 use crate::field::FieldElement;
-use crate::generators::derive_generator;
+use crate::generators::derive_row_generator;
 
 /// `g`, under which every row of a vector is committed.
 static ROW_GENERATORS: LazyLock<Vec<RistrettoPoint>> =
-    LazyLock::new(|| (0..MAX_ROW_LENGTH).map(|index| derive_generator("lookup", index)).collect());
+    LazyLock::new(|| (0..MAX_ROW_LENGTH).map(derive_row_generator).collect());
 
 /// The committed vectors. The discriminant is the power of `x` that multiplies the vector in the response.
 #[derive(Clone, Copy)]

@@ -1,22 +1,20 @@
 //! The verifier, which folds all equations of all proofs into one multiscalar multiplication.
 
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::CryptoRng;
 
 use super::constraints::{COMMITTED_DEGREES, CONSTRAINT_DEGREE, Constraints, DEGREE};
 use super::layout::Layout;
-use super::{ROW_GENERATORS, Vector, derive_challenges};
+use super::{Vector, derive_challenges};
 use crate::field::FieldElement;
-use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR};
+use crate::group::is_zero_combination;
 use crate::proof::encoding::ProofReader;
 use crate::proof::{Proof, ProofError, Relation};
-use crate::{Digest, Point};
+use crate::{Commitment, Digest, Point, decompress_all};
 
 /// States `Σ terms = <row, g> + value·G + blinding·H`.
 #[derive(Default)]
 struct Equation {
-    terms: Vec<(FieldElement, RistrettoPoint)>,
+    terms: Vec<(FieldElement, Point)>,
     row: Vec<FieldElement>,
     value: FieldElement,
     blinding: FieldElement,
@@ -27,8 +25,9 @@ pub struct Verifier {
     equations: Vec<Equation>,
 }
 
-fn read_points(reader: &mut ProofReader, count: usize) -> Result<Vec<RistrettoPoint>, ProofError> {
-    (0..count).map(|_| reader.read_point()).collect()
+fn read_points(reader: &mut ProofReader, count: usize) -> Result<Vec<Point>, ProofError> {
+    let encodings: Vec<_> = reader.read_elements(count)?.iter().copied().map(Commitment).collect();
+    decompress_all(&encodings).map_err(|_| ProofError::InvalidEncoding)
 }
 
 fn read_response(reader: &mut ProofReader) -> Result<FieldElement, ProofError> {
@@ -88,7 +87,7 @@ impl Verifier {
         let value_weights = constraints.iterate_value_weights(powers[CONSTRAINT_DEGREE]);
         let mut terms = Vec::with_capacity(coefficients.len() + relation.values.len());
         terms.extend(COMMITTED_DEGREES.iter().map(|&degree| powers[degree]).zip(coefficients));
-        terms.extend(value_weights.zip(relation.values.iter().map(|point| point.0)));
+        terms.extend(value_weights.zip(relation.values.iter().copied()));
         let blinding = read_response(reader)?;
         equations.push(Equation {
             terms,
@@ -104,7 +103,7 @@ impl Verifier {
         let row_length = self.equations.iter().map(|equation| equation.row.len()).max().unwrap_or(0);
         let mut row = vec![FieldElement::ZERO; row_length];
         let (mut value, mut blinding) = (FieldElement::ZERO, FieldElement::ZERO);
-        let (mut scalars, mut points) = (Vec::<Scalar>::new(), Vec::<&RistrettoPoint>::new());
+        let (mut scalars, mut points) = (Vec::new(), Vec::new());
         for equation in &self.equations {
             let weight = FieldElement::generate(rng);
             for (sum, &element) in row.iter_mut().zip(&equation.row) {
@@ -113,12 +112,12 @@ impl Verifier {
             value += weight * equation.value;
             blinding += weight * equation.blinding;
             let negated_weight = -weight;
-            scalars.extend(equation.terms.iter().map(|&(scalar, _)| Scalar::from(negated_weight * scalar)));
-            points.extend(equation.terms.iter().map(|(_, point)| point));
+            scalars.extend(equation.terms.iter().map(|&(scalar, _)| (negated_weight * scalar).to_integer()));
+            points.extend(equation.terms.iter().map(|&(_, point)| point));
         }
-        scalars.extend(row.into_iter().chain([value, blinding]).map(Scalar::from));
-        points.extend(ROW_GENERATORS[..row_length].iter().chain([&*VALUE_GENERATOR, &BLINDING_GENERATOR]));
-        let is_valid = RistrettoPoint::vartime_multiscalar_mul(scalars, points).is_identity();
+        let row: Vec<_> = row.into_iter().map(FieldElement::to_integer).collect();
+        let is_valid =
+            is_zero_combination(&scalars, &points, &row, &value.to_integer(), &blinding.to_integer());
         is_valid.then_some(()).ok_or(ProofError::VerificationFailed)
     }
 }
