@@ -1,6 +1,7 @@
 //! The outcomes of execution. Events determine the whole state, so a node can rebuild it from them alone.
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
+use smallvec::{SmallVec, smallvec};
 use vireo_crypto::{Commitment, Digest, PublicKey};
 
 use crate::{
@@ -298,6 +299,9 @@ pub enum Stream {
     Changes,
 }
 
+/// The streams of one event. Those of a trade need no allocation.
+pub type Streams = SmallVec<[Stream; 2]>;
+
 impl Event {
     /// Returns the trade that this event starts, advances or refuses.
     pub fn find_trade(&self) -> Option<&TradeReference> {
@@ -317,10 +321,10 @@ impl Event {
     }
 
     /// Returns the distinct streams that contain this event.
-    pub fn list_streams(&self) -> Vec<Stream> {
+    pub fn list_streams(&self) -> Streams {
         let list_parties =
-            |trade: &TradeReference| vec![Stream::Account(trade.client), Stream::Account(trade.dealer)];
-        let mut streams = match self {
+            |trade: &TradeReference| smallvec![Stream::Account(trade.client), Stream::Account(trade.dealer)];
+        let mut streams: Streams = match self {
             Self::TradeSettled(effects) | Self::ClaimAccepted { effects, .. } => {
                 list_parties(&effects.reference)
             }
@@ -329,22 +333,21 @@ impl Event {
             }
             Self::ClaimChallenged { reference, challenger, .. }
             | Self::ClaimDefended { reference, challenger }
-            | Self::ClaimRejected { reference, challenger } => [
-                list_parties(reference),
-                vec![Stream::Account(*challenger), Stream::Disputes(reference.venue)],
-            ]
-            .concat(),
-            Self::BatchExecuted { venue, .. } => vec![Stream::Batches(*venue)],
+            | Self::ClaimRejected { reference, challenger } => {
+                let accounts = [reference.client, reference.dealer, *challenger].map(Stream::Account);
+                accounts.into_iter().chain([Stream::Disputes(reference.venue)]).collect()
+            }
+            Self::BatchExecuted { venue, .. } => smallvec![Stream::Batches(*venue)],
             Self::PaymentApplied(effects) => {
                 let payees = effects.payouts.iter().map(|payout| payout.owner);
                 payees.chain([effects.sender]).map(Stream::Account).collect()
             }
             Self::BondChanged { account, bond_issuer, .. } => {
-                vec![Stream::Account(*account), Stream::Account(*bond_issuer)]
+                smallvec![Stream::Account(*account), Stream::Account(*bond_issuer)]
             }
-            Self::OperationRefused { account, .. } => vec![Stream::Account(*account)],
-            Self::ConfigurationChanged(_) => vec![Stream::Changes],
-            Self::WindowsStarted { .. } => Vec::new(),
+            Self::OperationRefused { account, .. } => smallvec![Stream::Account(*account)],
+            Self::ConfigurationChanged(_) => smallvec![Stream::Changes],
+            Self::WindowsStarted { .. } => Streams::new(),
         };
         streams.sort_unstable();
         streams.dedup();

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{Digest, MerklePath, MerkleTree, PublicKey, Signature, SignatureBatch, hash};
 
-use crate::{Configuration, KeySet, NetworkId, Record, limits::SETTLEMENT_QUORUM};
+use crate::{Configuration, KeySet, NetworkId, Record, compute_record_digests, limits::SETTLEMENT_QUORUM};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct Header {
@@ -223,5 +223,5 @@ impl CertifiedBlock {
 }
 
 pub fn build_record_tree(records: &[Record]) -> MerkleTree {
-    MerkleTree::new(records.iter().map(Record::compute_digest).collect())
+    MerkleTree::new(compute_record_digests(records))
 }

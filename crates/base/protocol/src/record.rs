@@ -2,15 +2,19 @@
 //! so a receipt can omit the counterparty's. See `journal/hidden-sequences.md` and `journal/hidden-effects.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Digest, hash};
+use vireo_crypto::{Digest, hash_all};
 
-use crate::{Event, StateValue, Stream};
+use crate::{Event, StateValue, Stream, event_fields::PrivateFields};
 
 /// Replaces a hidden sequence. No stream gets this long.
 const HIDDEN_SEQUENCE: u64 = 1 << 63;
 
 const SALT_WORD_COUNT: usize = 2;
 const DIGEST_WORD_COUNT: usize = 4;
+/// Records are hashed in groups of this many, which fit in the CPU's cache.
+const RECORDS_PER_GROUP: usize = 128;
+
+type DigestWords = [u64; DIGEST_WORD_COUNT];
 
 /// An event with its position in each of its streams.
 ///
@@ -24,7 +28,7 @@ pub struct Record {
     pub sequences: Vec<u64>,
 }
 
-fn split_digest(digest: Digest) -> [u64; DIGEST_WORD_COUNT] {
+fn split_digest(digest: Digest) -> DigestWords {
     let (chunks, _) = digest.0.as_chunks();
     std::array::from_fn(|index| u64::from_le_bytes(chunks[index]))
 }
@@ -38,13 +42,74 @@ fn count_salted_streams(streams: &[Stream]) -> usize {
     if streams.len() > 1 { accounts.count() } else { 0 }
 }
 
-/// Appends the accounts' salts to the `sequences` of `streams`. `state_salt` is the value of
+/// Appends the accounts' salts to the sequences of each event. `state_salt` is the value of
 /// [`crate::StateKey::Salt`], which no member may read.
-pub fn append_sequence_salts(sequences: &mut Vec<u64>, streams: &[Stream], state_salt: StateValue) {
-    for (index, stream) in streams[..count_salted_streams(streams)].iter().enumerate() {
-        let words = split_digest(hash("vireo/sequence-salt", &(state_salt, stream, sequences[index])));
-        sequences.extend(&words[..SALT_WORD_COUNT]);
+pub fn append_sequence_salts<'a>(
+    records: impl IntoIterator<Item = (&'a Event, &'a mut Vec<u64>)>,
+    state_salt: StateValue,
+) {
+    let mut positions = Vec::new();
+    for group in Vec::from_iter(records).chunks_mut(RECORDS_PER_GROUP) {
+        for (index, (event, sequences)) in group.iter().enumerate() {
+            let streams = event.list_streams();
+            let accounts = streams[..count_salted_streams(&streams)].iter().zip(sequences.iter());
+            positions.extend(accounts.map(|(&stream, &sequence)| (index, (stream, sequence))));
+        }
+        let salts =
+            hash_all("vireo/sequence-salt", positions.iter().map(|(_, position)| (&state_salt, position)));
+        for ((index, _), salt) in positions.drain(..).zip(salts) {
+            group[index].1.extend(&split_digest(salt)[..SALT_WORD_COUNT]);
+        }
     }
+}
+
+/// What a salted record holds for one of its accounts.
+struct AccountEntry<'a> {
+    sequence: u64,
+    /// The account's salt, or its digest if it is hidden.
+    words: &'a [u64],
+    private_fields: PrivateFields<'a>,
+}
+
+fn compute_account_digests(accounts: &[AccountEntry<'_>]) -> Vec<DigestWords> {
+    let values = accounts.iter().filter_map(|account| {
+        let salt: &[u64; SALT_WORD_COUNT] = account.words.as_array()?;
+        Some((salt, account.sequence, &account.private_fields))
+    });
+    let mut digests = hash_all("vireo/record-account", values).into_iter().map(split_digest);
+    accounts
+        .iter()
+        .filter_map(|account| account.words.as_array().copied().or_else(|| digests.next()))
+        .collect()
+}
+
+/// Computes [`Record::compute_digest`] of `records` together.
+pub fn compute_record_digests<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<Digest> {
+    Vec::from_iter(records).chunks(RECORDS_PER_GROUP).flat_map(compute_group_digests).collect()
+}
+
+fn compute_group_digests(records: &[&Record]) -> Vec<Digest> {
+    let (mut accounts, mut are_salted) =
+        (Vec::with_capacity(2 * records.len()), Vec::with_capacity(records.len()));
+    let (mut unsalted_records, mut salted_records) = (Vec::new(), Vec::with_capacity(records.len()));
+    for record in records {
+        let (streams, first_index) = (record.event.list_streams(), accounts.len());
+        if *are_salted.push_mut(record.has_salts(&streams)) {
+            accounts.extend(record.list_accounts(&streams));
+            let other_sequences = &record.sequences[accounts.len() - first_index..streams.len()];
+            salted_records.push((&record.event, first_index..accounts.len(), other_sequences));
+        } else {
+            unsalted_records.push(record);
+        }
+    }
+    let account_digests = compute_account_digests(&accounts);
+    let salted_values = (salted_records.into_iter()).map(|(event, indexes, other_sequences)| {
+        (event.get_shared_fields(), &account_digests[indexes], other_sequences)
+    });
+    let mut digests =
+        [hash_all("vireo/record", unsalted_records), hash_all("vireo/salted-record", salted_values)]
+            .map(Vec::into_iter);
+    are_salted.into_iter().filter_map(|is_salted| digests[usize::from(is_salted)].next()).collect()
 }
 
 impl Record {
@@ -60,36 +125,21 @@ impl Record {
             })
     }
 
-    /// `word_index` is the index in `sequences` of the account's salt or digest.
-    fn compute_account_digest(
-        &self,
-        stream: &Stream,
-        sequence: u64,
-        word_index: usize,
-    ) -> [u64; DIGEST_WORD_COUNT] {
-        let get_word = |index| self.sequences[word_index + index];
-        if sequence == HIDDEN_SEQUENCE {
-            return std::array::from_fn(get_word);
-        }
-        let salt: [u64; SALT_WORD_COUNT] = std::array::from_fn(get_word);
-        split_digest(hash("vireo/record-account", &(salt, sequence, self.event.get_private_fields(stream))))
+    /// Requires [`Self::has_salts`].
+    fn list_accounts<'a>(&'a self, streams: &[Stream]) -> impl Iterator<Item = AccountEntry<'a>> {
+        let mut unread_words = &self.sequences[streams.len()..];
+        streams[..count_salted_streams(streams)].iter().zip(&self.sequences).map(
+            move |(stream, &sequence)| {
+                let words;
+                (words, unread_words) = unread_words.split_at(count_account_words(sequence));
+                AccountEntry { sequence, words, private_fields: self.event.get_private_fields(stream) }
+            },
+        )
     }
 
     /// The result does not depend on which accounts are hidden.
     pub fn compute_digest(&self) -> Digest {
-        let streams = self.event.list_streams();
-        if !self.has_salts(&streams) {
-            return hash("vireo/record", self);
-        }
-        let (account_sequences, other_sequences) =
-            self.sequences[..streams.len()].split_at(count_salted_streams(&streams));
-        let (mut account_digests, mut word_index) =
-            (Vec::with_capacity(account_sequences.len()), streams.len());
-        for (stream, &sequence) in streams.iter().zip(account_sequences) {
-            account_digests.push(self.compute_account_digest(stream, sequence, word_index));
-            word_index += count_account_words(sequence);
-        }
-        hash("vireo/salted-record", &(self.event.get_shared_fields(), account_digests, other_sequences))
+        compute_group_digests(&[self])[0]
     }
 
     pub fn has_hidden_account(&self) -> bool {
@@ -115,7 +165,7 @@ impl Record {
         let mut word_index = streams.len();
         for (index, stream) in streams[..count_salted_streams(&streams)].iter().enumerate() {
             if self.sequences[index] != HIDDEN_SEQUENCE && !is_visible(stream) {
-                let digest = self.compute_account_digest(stream, self.sequences[index], word_index);
+                let digest = compute_account_digests(self.list_accounts(&streams).nth(index).as_slice())[0];
                 self.sequences.splice(word_index..word_index + SALT_WORD_COUNT, digest);
                 self.sequences[index] = HIDDEN_SEQUENCE;
                 self.event.clear_private_fields(stream);
@@ -127,7 +177,7 @@ impl Record {
 
 #[cfg(test)]
 mod tests {
-    use vireo_crypto::{Commitment, PublicKey};
+    use vireo_crypto::{Commitment, PublicKey, hash};
 
     use super::*;
     use crate::{
@@ -174,7 +224,7 @@ mod tests {
         ];
         events.map(|event| {
             let mut sequences = vec![10, 20];
-            append_sequence_salts(&mut sequences, &event.list_streams(), StateValue::Salt(Digest([6; 32])));
+            append_sequence_salts([(&event, &mut sequences)], StateValue::Salt(Digest([6; 32])));
             Record { event, sequences }
         })
     }
@@ -248,7 +298,7 @@ mod tests {
     fn keep_the_digest_when_hiding_a_sequence_and_change_it_with_any_word() {
         let (reference, dealer, challenger) = (REFERENCE, REFERENCE.dealer, PublicKey([3; 32]));
         let (event, mut sequences) = (Event::ClaimDefended { reference, challenger }, vec![10, 20, 30, 40]);
-        append_sequence_salts(&mut sequences, &event.list_streams(), StateValue::Salt(Digest([6; 32])));
+        append_sequence_salts([(&event, &mut sequences)], StateValue::Salt(Digest([6; 32])));
         let record = Record { event, sequences };
 
         let mut hidden = record.clone();

@@ -1,11 +1,11 @@
 //! The keys, values and hashes of the state tree.
 //!
-//! The tree is a binary Merkle trie over the bits of [`StateKey::compute_path`], most significant first. An
-//! empty subtree hashes to zero, a subtree with one entry to [`hash_state_leaf`], and any other to
-//! [`hash_state_branch`]. It has an entry for each stream, bond account and venue, and none for a note.
+//! The tree is a binary Merkle trie over the bits of [`compute_state_paths`], most significant first. An
+//! empty subtree hashes to zero, a subtree with one entry to [`hash_state_leaves`], and any other to
+//! [`hash_state_branches`]. It has an entry for each stream, bond account and venue, and none for a note.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_crypto::{Digest, PublicKey, hash, hash_all};
 
 use crate::{BondBalance, KeySet, Stream, VenueId, VenueStatus};
 
@@ -63,10 +63,8 @@ pub fn derive_state_salt(previous: StateValue, last_record: &crate::Record) -> S
     StateValue::Salt(hash("vireo/state-salt", &(previous, &last_record.event)))
 }
 
-impl StateKey {
-    pub fn compute_path(&self) -> Digest {
-        hash("vireo/state-key", self)
-    }
+pub fn compute_state_paths<'a>(keys: impl IntoIterator<Item = &'a StateKey>) -> Vec<Digest> {
+    hash_all("vireo/state-key", keys)
 }
 
 /// Returns whether `path` descends into the right child of a branch at `depth`, which is below 256.
@@ -74,10 +72,12 @@ pub fn is_right_child(path: &Digest, depth: usize) -> bool {
     path.0[depth / 8] & (0x80 >> (depth % 8)) != 0
 }
 
-pub fn hash_state_leaf(path: &Digest, value: &StateValue) -> Digest {
-    hash("vireo/state-leaf", &(path, value))
+/// Hashes each path with its value.
+pub fn hash_state_leaves<'a>(leaves: impl IntoIterator<Item = (&'a Digest, &'a StateValue)>) -> Vec<Digest> {
+    hash_all("vireo/state-leaf", leaves)
 }
 
-pub fn hash_state_branch(left: &Digest, right: &Digest) -> Digest {
-    hash("vireo/state-branch", &(left, right))
+/// Hashes the roots of each pair of children.
+pub fn hash_state_branches(branches: impl IntoIterator<Item = [Digest; 2]>) -> Vec<Digest> {
+    hash_all("vireo/state-branch", branches)
 }

@@ -157,7 +157,9 @@ fn select_records(
 /// Returns whether `ledger` shows all of `assertion` to be true.
 pub fn check_assertion<L: CertifiedLedger>(ledger: &L, assertion: &Assertion) -> Result<bool, L::Error> {
     let Assertion { height, entries, withheld, page } = assertion;
-    let has_entries = |state: StateTree| entries.iter().all(|(key, value)| state.get_value(key) == *value);
+    let has_entries = |state: StateTree| {
+        state.get_values(entries.iter().map(|(key, _)| key)).iter().eq(entries.iter().map(|(_, value)| value))
+    };
     let has_page = match page {
         Some((query, digest)) => {
             read_public_page(ledger, query)?.is_some_and(|page| page.compute_digest() == *digest)

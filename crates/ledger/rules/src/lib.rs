@@ -12,6 +12,7 @@ mod state_tree;
 mod storage;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod thread_pool;
 mod validation;
 
 pub use claim::{Claim, ClaimStatus, ClaimSummary, Dispute};
@@ -22,7 +23,8 @@ pub use execution::{
 pub use payment_budget::{MAX_OPENED_ACCOUNTS, charge_payment};
 pub use set_hash::{SetElement, SetHash};
 pub use state_tree::StateTree;
-pub use storage::{MemoryStorage, Storage};
+pub use storage::{ClaimUpdate, MemoryStorage, SetUpdates, Storage};
+pub use thread_pool::get_execution_pool;
 pub use validation::{
     ValidationError, VerifiedSubmission, check_shape, derive_submission_unchecked, verify_submissions,
 };

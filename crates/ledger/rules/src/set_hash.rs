@@ -4,28 +4,19 @@
 //! set hashes to the lane-wise sum. An update costs the same at any set size. Multiplicities count modulo
 //! 2^16, so whoever checks a set against a digest must refuse duplicate elements.
 
-use std::{panic::resume_unwind, sync::Arc, thread};
-
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use vireo_crypto::{Digest, hash};
+use vireo_kernel::hash::{Arch, EXPANSION_WORD_COUNT as LANE_COUNT, HashBatch};
 use vireo_protocol::Nullifier;
 
-use crate::Claim;
+use crate::{Claim, SetUpdates, get_execution_pool};
 
-const LANE_COUNT: usize = 1024;
 const EXPANSION_KEY: &[u8; 32] = b"vireo/set-element/v1............";
-/// A thread starts for each this many updates of one block, which take it about 3 ms.
-const MIN_UPDATES_PER_THREAD: usize = 2048;
-const MAX_THREAD_COUNT: usize = 4;
-
-/// A change to the set. The order of a block's changes does not matter.
-pub(crate) enum SetUpdate {
-    InsertNote(Nullifier),
-    RemoveNote(Nullifier),
-    InsertNullifier(Nullifier),
-    InsertClaim(Arc<Claim>),
-    RemoveClaim(Arc<Claim>),
-}
+/// Elements are hashed in groups of this many, which fit in the CPU's cache.
+const ELEMENTS_PER_GROUP: usize = 256;
+/// Another thread takes the elements of a block in jobs of this many, each of about 2 ms.
+const ELEMENTS_PER_JOB: usize = 8192;
 
 #[derive(Clone, Copy, Debug, BorshSerialize)]
 pub enum SetElement<'a> {
@@ -55,56 +46,61 @@ impl SetHash {
         vireo_protocol::StateValue::Salt(vireo_crypto::hash("vireo/first-salt", self))
     }
 
-    pub fn insert(&mut self, element: SetElement<'_>) {
-        self.combine(element, u16::wrapping_add);
+    pub fn from_elements(elements: &[SetElement<'_>]) -> Self {
+        let mut encoding = Vec::new();
+        let hash_group = |group: &[SetElement<'_>]| {
+            let mut batch = HashBatch::new(Arch::new(), group.len());
+            for element in group {
+                encoding.clear();
+                element.serialize(&mut encoding).expect("encoding into memory cannot fail");
+                batch.push_keyed(EXPANSION_KEY, &encoding);
+            }
+            Self(Box::new(batch.sum_expansions()))
+        };
+        elements.chunks(ELEMENTS_PER_GROUP).map(hash_group).fold(Self::default(), Self::merge)
     }
 
-    pub fn remove(&mut self, element: SetElement<'_>) {
-        self.combine(element, u16::wrapping_sub);
+    pub fn insert_all<'a>(&mut self, elements: impl IntoIterator<Item = SetElement<'a>>) {
+        self.combine(&Self::from_elements(&Vec::from_iter(elements)), u16::wrapping_add);
     }
 
     /// Applies `updates`, on other threads if there are many, and meanwhile runs `run_other_work` on this one.
-    pub(crate) fn apply_updates<T>(
-        &mut self,
-        updates: &[SetUpdate],
-        run_other_work: impl FnOnce() -> T,
-    ) -> T {
-        let thread_count = (updates.len() / MIN_UPDATES_PER_THREAD).min(MAX_THREAD_COUNT);
-        if thread_count == 0 {
-            *self = Self::sum_updates(updates).merge(self.clone());
+    pub(crate) fn apply_updates<T>(&mut self, updates: &SetUpdates, run_other_work: impl FnOnce() -> T) -> T {
+        let list_claims = |is_insertion| {
+            let claims = updates.claims.iter().filter(move |update| update.is_insertion == is_insertion);
+            claims.map(|update| SetElement::OpenClaim(&update.claim))
+        };
+        let inserted: Vec<_> = (updates.created_notes.iter().map(SetElement::UnspentNote))
+            .chain(updates.consumed_nullifiers.iter().map(SetElement::ConsumedNullifier))
+            .chain(list_claims(true))
+            .collect();
+        let removed: Vec<_> =
+            updates.spent_notes.iter().map(SetElement::UnspentNote).chain(list_claims(false)).collect();
+        let mut update_hash = |hash_elements: fn(&[SetElement<'_>]) -> Self| {
+            self.combine(&hash_elements(&inserted), u16::wrapping_add);
+            self.combine(&hash_elements(&removed), u16::wrapping_sub);
+        };
+        if inserted.len() + removed.len() < 2 * ELEMENTS_PER_JOB {
+            update_hash(Self::from_elements);
             return run_other_work();
         }
-        thread::scope(|scope| {
-            let chunks = updates.chunks(updates.len().div_ceil(thread_count));
-            let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| Self::sum_updates(chunk))).collect();
-            let result = run_other_work();
-            let sums =
-                threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)));
-            *self = sums.fold(self.clone(), Self::merge);
-            result
+        get_execution_pool().in_place_scope(|scope| {
+            scope.spawn(|_| {
+                update_hash(|elements| {
+                    elements
+                        .par_chunks(ELEMENTS_PER_JOB)
+                        .map(Self::from_elements)
+                        .reduce(Self::default, Self::merge)
+                })
+            });
+            run_other_work()
         })
-    }
-
-    fn sum_updates(updates: &[SetUpdate]) -> Self {
-        let mut sum = Self::default();
-        for update in updates {
-            match update {
-                SetUpdate::InsertNote(id) => sum.insert(SetElement::UnspentNote(id)),
-                SetUpdate::RemoveNote(id) => sum.remove(SetElement::UnspentNote(id)),
-                SetUpdate::InsertNullifier(nullifier) => sum.insert(SetElement::ConsumedNullifier(nullifier)),
-                SetUpdate::InsertClaim(claim) => sum.insert(SetElement::OpenClaim(claim)),
-                SetUpdate::RemoveClaim(claim) => sum.remove(SetElement::OpenClaim(claim)),
-            }
-        }
-        sum
     }
 
     /// Returns the hash of the union of two disjoint sets.
     #[must_use]
     pub fn merge(mut self, other: Self) -> Self {
-        for (lane, other_lane) in self.0.iter_mut().zip(*other.0) {
-            *lane = lane.wrapping_add(other_lane);
-        }
+        self.combine(&other, u16::wrapping_add);
         self
     }
 
@@ -112,13 +108,9 @@ impl SetHash {
         hash("vireo/set", self)
     }
 
-    fn combine(&mut self, element: SetElement<'_>, operation: impl Fn(u16, u16) -> u16) {
-        let mut hasher = blake3::Hasher::new_keyed(EXPANSION_KEY);
-        element.serialize(&mut hasher).expect("writing to a hasher cannot fail");
-        let mut expansion = [[0; 2]; LANE_COUNT];
-        hasher.finalize_xof().fill(expansion.as_flattened_mut());
-        for (lane, bytes) in self.0.iter_mut().zip(&expansion) {
-            *lane = operation(*lane, u16::from_le_bytes(*bytes));
+    fn combine(&mut self, other: &Self, operation: impl Fn(u16, u16) -> u16) {
+        for (lane, &other_lane) in self.0.iter_mut().zip(other.0.iter()) {
+            *lane = operation(*lane, other_lane);
         }
     }
 }
@@ -127,34 +119,41 @@ impl SetHash {
 mod tests {
     use super::{SetElement::*, *};
 
+    /// Expands `element` with the BLAKE3 library.
+    fn hash_element(element: SetElement<'_>) -> SetHash {
+        let mut expansion = [[0; 2]; LANE_COUNT];
+        let mut hasher = blake3::Hasher::new_keyed(EXPANSION_KEY);
+        hasher.update(&borsh::to_vec(&element).unwrap()).finalize_xof().fill(expansion.as_flattened_mut());
+        SetHash(Box::new(expansion.map(u16::from_le_bytes)))
+    }
+
     #[test]
     fn apply_updates_on_any_number_of_threads_like_one_by_one() {
-        for count in [3, MIN_UPDATES_PER_THREAD + 1, 5 * MIN_UPDATES_PER_THREAD + 3] {
+        for count in [3, ELEMENTS_PER_GROUP + 1, 2 * ELEMENTS_PER_JOB + 3] {
             let ids: Vec<_> = (0..count as u64).map(|index| Nullifier(hash("test", &index).0)).collect();
-            let (mut actual, mut expected) = (SetHash::default(), SetHash::default());
-            actual.insert(UnspentNote(&ids[0]));
-            ids[1..].iter().for_each(|id| expected.insert(UnspentNote(id)));
-            let insertions = ids[1..].iter().copied().map(SetUpdate::InsertNote);
-            let updates: Vec<_> = insertions.chain([SetUpdate::RemoveNote(ids[0])]).collect();
+            let mut actual = hash_element(UnspentNote(&ids[0]));
+            let expected = ids[1..].iter().map(UnspentNote).map(hash_element).reduce(SetHash::merge);
+            let updates = SetUpdates {
+                created_notes: ids[1..].to_vec(),
+                spent_notes: vec![ids[0]],
+                ..Default::default()
+            };
             assert_eq!(actual.apply_updates(&updates, || count), count);
-            assert_eq!(actual, expected);
+            assert_eq!(Some(actual), expected);
         }
     }
 
     #[test]
     fn depend_on_content_but_not_on_history() {
         let [first, second, third] = [1, 2, 3].map(|byte| Nullifier([byte; 32]));
-        let (mut direct, mut indirect) = (SetHash::default(), SetHash::default());
-        direct.insert(UnspentNote(&first));
-        direct.insert(UnspentNote(&second));
-        for id in [&third, &second, &first] {
-            indirect.insert(UnspentNote(id));
-        }
+        let direct = SetHash::from_elements(&[&first, &second].map(UnspentNote));
+        let mut indirect = SetHash::from_elements(&[&third, &second, &first].map(UnspentNote));
         assert_ne!(direct, indirect);
-        indirect.remove(UnspentNote(&third));
+        indirect.apply_updates(&SetUpdates { spent_notes: vec![third], ..Default::default() }, || ());
         assert_eq!(direct, indirect);
-        indirect.remove(UnspentNote(&first));
-        indirect.insert(ConsumedNullifier(&first));
+        let updates =
+            SetUpdates { spent_notes: vec![first], consumed_nullifiers: vec![first], ..Default::default() };
+        indirect.apply_updates(&updates, || ());
         assert_ne!(direct, indirect);
     }
 }

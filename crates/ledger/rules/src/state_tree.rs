@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{
-    BondBalance, StateKey, StateValue, Stream, VenueId, VenueStatus, hash_state_branch, hash_state_leaf,
-    is_right_child,
+    BondBalance, StateKey, StateValue, Stream, VenueId, VenueStatus, compute_state_paths,
+    hash_state_branches, hash_state_leaves, is_right_child,
 };
 
 /// One version of the state. Cloning copies a pointer. Entries are never removed.
@@ -34,6 +34,11 @@ struct Entry {
     value: StateValue,
 }
 
+/// A path, and the tree of its entry alone.
+type Leaf = (Digest, StateTree);
+/// A child is `None` if it is a new branch too.
+type UnhashedBranch = [Option<StateTree>; 2];
+
 impl StateTree {
     pub fn get_root(&self) -> Digest {
         self.0.as_ref().map(|node| node.digest).unwrap_or_default()
@@ -44,8 +49,19 @@ impl StateTree {
     }
 
     pub fn get_value(&self, key: &StateKey) -> Option<StateValue> {
-        let leaf = self.descend(&key.compute_path());
-        leaf.filter(|entry| entry.key == *key).map(|entry| entry.value)
+        self.find_value(key, &compute_state_paths([key])[0])
+    }
+
+    /// Computes [`Self::get_value`] of `keys` together.
+    pub fn get_values<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a StateKey> + Clone,
+    ) -> Vec<Option<StateValue>> {
+        compute_state_paths(keys.clone())
+            .iter()
+            .zip(keys)
+            .map(|(path, key)| self.find_value(key, path))
+            .collect()
     }
 
     pub fn get_record_count(&self, stream: Stream) -> u64 {
@@ -64,11 +80,18 @@ impl StateTree {
     /// first value counts.
     #[must_use]
     pub fn update(&self, changes: impl IntoIterator<Item = (StateKey, StateValue)>) -> Self {
-        let create_entry = |(key, value): (StateKey, _)| Entry { path: key.compute_path(), key, value };
-        let mut entries: Vec<Entry> = changes.into_iter().map(create_entry).collect();
-        entries.sort_by_key(|entry| entry.path);
-        entries.dedup_by_key(|entry| entry.path);
-        self.merge(&entries, 0)
+        let changes = Vec::from_iter(changes);
+        let paths = compute_state_paths(changes.iter().map(|(key, _)| key));
+        let digests = hash_state_leaves(paths.iter().zip(changes.iter().map(|(_, value)| value)));
+        let create_leaf = |(((key, value), path), digest)| {
+            (path, Self::create_node(digest, 1, Content::Leaf(Entry { path, key, value })))
+        };
+        let mut leaves: Vec<Leaf> = changes.into_iter().zip(paths).zip(digests).map(create_leaf).collect();
+        leaves.sort_by_key(|(path, _)| *path);
+        leaves.dedup_by_key(|(path, _)| *path);
+        let mut levels = Vec::new();
+        let root = self.merge(&mut leaves, 0, &mut levels);
+        root.unwrap_or_else(|| levels.into_iter().rfold(Vec::new(), Self::create_branches).remove(0))
     }
 
     /// Returns every entry, in path order.
@@ -87,12 +110,12 @@ impl StateTree {
         self.0.as_ref().map(|node| &node.content)
     }
 
-    /// Follows `path` to a leaf or an empty subtree.
-    fn descend(&self, path: &Digest) -> Option<&Entry> {
+    /// Follows `path`, which is that of `key`, to a leaf or an empty subtree.
+    fn find_value(&self, key: &StateKey, path: &Digest) -> Option<StateValue> {
         let (mut tree, mut depth) = (self, 0);
         loop {
             match tree.get_content()? {
-                Content::Leaf(entry) => return Some(entry),
+                Content::Leaf(entry) => return (entry.key == *key).then_some(entry.value),
                 Content::Branch(children) => {
                     let index = usize::from(is_right_child(path, depth));
                     (tree, depth) = (&children[index], depth + 1);
@@ -101,31 +124,57 @@ impl StateTree {
         }
     }
 
-    /// Merges `entries` into this subtree at `depth`. Their paths are sorted, distinct and within the subtree.
-    fn merge(&self, entries: &[Entry], depth: usize) -> Self {
-        let children = match (self.get_content(), entries) {
-            (_, []) => return self.clone(),
-            (None, [entry]) => return Self::create_leaf(*entry),
-            (Some(Content::Leaf(leaf)), [entry]) if leaf.path == entry.path => {
-                return Self::create_leaf(*entry);
+    /// Moves `leaves` into this subtree at `depth`. Their paths are sorted, distinct and within the subtree.
+    ///
+    /// If the result is a new branch, appends it to `levels[depth]` and returns `None`.
+    fn merge(
+        &self,
+        leaves: &mut [Leaf],
+        depth: usize,
+        levels: &mut Vec<Vec<UnhashedBranch>>,
+    ) -> Option<Self> {
+        let children = match (self.get_content(), &mut *leaves) {
+            (_, []) => return Some(self.clone()),
+            (None, [(_, leaf)]) => return Some(std::mem::take(leaf)),
+            (Some(Content::Leaf(entry)), [(path, leaf)]) if entry.path == *path => {
+                return Some(std::mem::take(leaf));
             }
             (Some(Content::Branch(children)), _) => children,
-            (Some(Content::Leaf(leaf)), _) if is_right_child(&leaf.path, depth) => {
+            (Some(Content::Leaf(entry)), _) if is_right_child(&entry.path, depth) => {
                 &[Self(None), self.clone()]
             }
             (Some(Content::Leaf(_)) | None, _) => &[self.clone(), Self(None)],
         };
-        let split_index = entries.partition_point(|entry| !is_right_child(&entry.path, depth));
-        let left = children[0].merge(&entries[..split_index], depth + 1);
-        let right = children[1].merge(&entries[split_index..], depth + 1);
-        let digest = hash_state_branch(&left.get_root(), &right.get_root());
-        let entry_count = left.count_entries() + right.count_entries();
-        Self(Some(Arc::new(Node { digest, entry_count, content: Content::Branch([left, right]) })))
+        levels.resize_with(levels.len().max(depth + 1), Vec::new);
+        let (left, right) =
+            leaves.split_at_mut(leaves.partition_point(|(path, _)| !is_right_child(path, depth)));
+        let branch =
+            [children[0].merge(left, depth + 1, levels), children[1].merge(right, depth + 1, levels)];
+        levels[depth].push(branch);
+        None
     }
 
-    fn create_leaf(entry: Entry) -> Self {
-        let digest = hash_state_leaf(&entry.path, &entry.value);
-        Self(Some(Arc::new(Node { digest, entry_count: 1, content: Content::Leaf(entry) })))
+    /// Hashes the new branches of one `level` together, given those of the level below.
+    fn create_branches(deeper_branches: Vec<Self>, level: Vec<UnhashedBranch>) -> Vec<Self> {
+        let mut deeper_branches = deeper_branches.into_iter();
+        let mut resolve_child = |child: Option<Self>| {
+            child.or_else(|| deeper_branches.next()).expect("each new child is in the level below")
+        };
+        let level: Vec<_> = level.into_iter().map(|children| children.map(&mut resolve_child)).collect();
+        let digests =
+            hash_state_branches(level.iter().map(|children| children.each_ref().map(Self::get_root)));
+        let create_branch = |(children, digest): ([Self; 2], _)| {
+            Self::create_node(
+                digest,
+                children.iter().map(Self::count_entries).sum(),
+                Content::Branch(children),
+            )
+        };
+        level.into_iter().zip(digests).map(create_branch).collect()
+    }
+
+    fn create_node(digest: Digest, entry_count: usize, content: Content) -> Self {
+        Self(Some(Arc::new(Node { digest, entry_count, content })))
     }
 
     fn collect_changes(&self, older: &Self, changes: &mut Vec<(StateKey, StateValue)>) {

@@ -10,35 +10,45 @@ use vireo_protocol::Nullifier;
 
 use crate::Claim;
 
+/// What one block does to the sets.
+#[derive(Debug, Default)]
+pub struct SetUpdates {
+    /// The ledger creates each note at most once, ever.
+    pub created_notes: Vec<Nullifier>,
+    /// These apply after `created_notes`.
+    pub spent_notes: Vec<Nullifier>,
+    pub consumed_nullifiers: Vec<Nullifier>,
+    /// These apply in order. A claim that changes is removed and inserted again.
+    pub claims: Vec<ClaimUpdate>,
+}
+
+#[derive(Debug)]
+pub struct ClaimUpdate {
+    pub claim: Arc<Claim>,
+    pub is_insertion: bool,
+}
+
 /// Holds the unspent notes, the consumed nullifiers and the open claims.
 ///
+/// A block reads them at its start and writes them at its end, in batches, so that their cache misses overlap.
 /// Notes and nullifiers are unbounded, so a lookup may read a disk and fail. Open claims are bounded by the
 /// bonds and stay in memory. Writes are buffered and cannot fail. Applying a block performs no fallible lookup.
 pub trait Storage {
     type Error: std::error::Error + 'static;
 
-    fn has_note(&self, id: &Nullifier) -> Result<bool, Self::Error>;
+    /// Returns whether each of `ids` is an unspent note.
+    fn contains_notes(&self, ids: &[Nullifier]) -> Result<Vec<bool>, Self::Error>;
 
-    /// Adds a note. The ledger inserts each `id` at most once, ever.
-    fn insert_note(&mut self, id: Nullifier);
+    /// Returns whether each of `nullifiers` is consumed.
+    fn contains_nullifiers(&self, nullifiers: &[Nullifier]) -> Result<Vec<bool>, Self::Error>;
 
-    fn remove_note(&mut self, id: &Nullifier);
-
-    fn has_nullifier(&self, nullifier: &Nullifier) -> Result<bool, Self::Error>;
-
-    fn insert_nullifier(&mut self, nullifier: Nullifier);
-
-    fn get_claim(&self, nullifier: &Nullifier) -> Option<Arc<Claim>>;
-
-    fn insert_claim(&mut self, claim: Arc<Claim>);
-
-    /// Replaces the open claim that has the same nullifier as `claim`.
-    fn update_claim(&mut self, claim: Arc<Claim>);
-
-    fn remove_claim(&mut self, nullifier: &Nullifier) -> Option<Arc<Claim>>;
+    /// Returns the open claim of each of `nullifiers`.
+    fn get_claims(&self, nullifiers: &[Nullifier]) -> Vec<Option<Arc<Claim>>>;
 
     /// Returns every open claim, in any order.
     fn list_claims(&self) -> Vec<Arc<Claim>>;
+
+    fn apply_updates(&mut self, updates: SetUpdates);
 }
 
 /// Storage for tests and simulations.
@@ -52,43 +62,34 @@ pub struct MemoryStorage {
 impl Storage for MemoryStorage {
     type Error = Infallible;
 
-    fn has_note(&self, id: &Nullifier) -> Result<bool, Infallible> {
-        Ok(self.notes.contains(id))
+    fn contains_notes(&self, ids: &[Nullifier]) -> Result<Vec<bool>, Infallible> {
+        Ok(ids.iter().map(|id| self.notes.contains(id)).collect())
     }
 
-    fn insert_note(&mut self, id: Nullifier) {
-        self.notes.insert(id);
+    fn contains_nullifiers(&self, nullifiers: &[Nullifier]) -> Result<Vec<bool>, Infallible> {
+        Ok(nullifiers.iter().map(|nullifier| self.nullifiers.contains(nullifier)).collect())
     }
 
-    fn remove_note(&mut self, id: &Nullifier) {
-        self.notes.remove(id);
-    }
-
-    fn has_nullifier(&self, nullifier: &Nullifier) -> Result<bool, Infallible> {
-        Ok(self.nullifiers.contains(nullifier))
-    }
-
-    fn insert_nullifier(&mut self, nullifier: Nullifier) {
-        self.nullifiers.insert(nullifier);
-    }
-
-    fn get_claim(&self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
-        self.claims.get(nullifier).cloned()
-    }
-
-    fn insert_claim(&mut self, claim: Arc<Claim>) {
-        self.claims.insert(claim.reference.nullifier, claim);
-    }
-
-    fn update_claim(&mut self, claim: Arc<Claim>) {
-        self.insert_claim(claim);
-    }
-
-    fn remove_claim(&mut self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
-        self.claims.remove(nullifier)
+    fn get_claims(&self, nullifiers: &[Nullifier]) -> Vec<Option<Arc<Claim>>> {
+        nullifiers.iter().map(|nullifier| self.claims.get(nullifier).cloned()).collect()
     }
 
     fn list_claims(&self) -> Vec<Arc<Claim>> {
         self.claims.values().cloned().collect()
+    }
+
+    fn apply_updates(&mut self, updates: SetUpdates) {
+        self.notes.extend(updates.created_notes);
+        for id in &updates.spent_notes {
+            self.notes.remove(id);
+        }
+        self.nullifiers.extend(updates.consumed_nullifiers);
+        for ClaimUpdate { claim, is_insertion } in updates.claims {
+            if is_insertion {
+                self.claims.insert(claim.reference.nullifier, claim);
+            } else {
+                self.claims.remove(&claim.reference.nullifier);
+            }
+        }
     }
 }

@@ -60,7 +60,7 @@ pub(crate) struct Checkpoint {
     pub format: Format,
     pub summary: CheckpointSummary,
     pub extent: Extent,
-    pub changes: Arc<Changes>,
+    pub changes: Changes,
     pub tree: StateTree,
     /// The height of the previous checkpoint, or zero.
     pub previous_height: u64,

@@ -1,12 +1,13 @@
 //! The recent part of the certified chain, indexed in memory. The tables index everything older.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::VecDeque,
     ops::{Range, RangeInclusive},
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use vireo_crypto::MerkleTree;
 use vireo_ledger_rules::StateTree;
 use vireo_protocol::{CertifiedHeader, Record, StateKey, StateValue, Stream};

@@ -10,13 +10,14 @@ use std::{
 use vireo_ledger_access::{check_assertion, create_block_records, read_public_page};
 use vireo_ledger_rules::StateTree;
 use vireo_protocol::{
-    CertifiedHeader, Nullifier, ProvedRecord, StateKey, Stream,
+    CertifiedHeader, ProvedRecord, StateKey, Stream,
     limits::MAX_CURSORS_PER_READ,
     rpc::{BlockRecords, Cursor, MAX_NOTES_PER_QUERY, Query, ReadResult, StateValues},
 };
 
 use crate::{
     StoreReader,
+    cache::LookupThreads,
     error::{Result, decode},
     history::{BLOCK_OVERHEAD_BYTES, History, RecordPosition, StreamChunk},
     tables::{Table, Tables},
@@ -62,21 +63,11 @@ impl StoreReader {
             Query::Notes(note_ids) if note_ids.len() > MAX_NOTES_PER_QUERY => {
                 Ok(Some(ReadResult::Unavailable))
             }
-            Query::Notes(note_ids) => Ok(Some(ReadResult::Notes(self.read_notes(note_ids)?))),
+            Query::Notes(note_ids) => {
+                Ok(Some(ReadResult::Notes(self.shared.notes.contains_ids(note_ids, LookupThreads::Current)?)))
+            }
             Query::Blocks { first_height } => self.read_blocks(*first_height),
         }
-    }
-
-    fn read_notes(&self, note_ids: &[Nullifier]) -> lsm_tree::Result<Vec<bool>> {
-        let changes = self.shared.changes.read();
-        let presences: Vec<_> = note_ids.iter().map(|id| changes.get_note_presence(id)).collect();
-        drop(changes);
-        let read_table = |id| self.shared.tables.contains_id(Table::Notes, id);
-        presences
-            .into_iter()
-            .zip(note_ids)
-            .map(|(presence, id)| presence.map_or_else(|| read_table(id), Ok))
-            .collect()
     }
 
     fn read_blocks(&self, first_height: u64) -> Result<Option<ReadResult>> {
@@ -160,7 +151,7 @@ impl StateVersion {
     }
 
     fn read_values(&self, keys: &[StateKey]) -> StateValues {
-        let values = keys.iter().map(|key| self.1.get_value(key)).collect();
+        let values = self.1.get_values(keys.iter());
         StateValues { certificate: CertifiedHeader::clone(&self.0), values }
     }
 }

@@ -56,7 +56,7 @@ impl StoreReader {
 
     /// A hint: returns the open claim of the order `nullifier`.
     pub fn get_claim(&self, nullifier: &Nullifier) -> Option<ClaimSummary> {
-        self.shared.claims.get(nullifier).map(|claim| claim.get_summary())
+        self.shared.claims.get_claims(&[*nullifier]).remove(0).map(|claim| claim.get_summary())
     }
 
     /// A hint: returns the bond balance of `account`.

@@ -144,22 +144,18 @@ impl SnapshotImport {
             return Err(self.create_error("a chunk has too many rows"));
         }
         let claim_ids: Vec<_> = chunk.claims.iter().map(|claim| claim.reference.nullifier).collect();
-        let mut id_lists = [&claim_ids, &chunk.notes, &chunk.nullifiers].into_iter().zip(&mut self.last_ids);
+        let id_lists = [&claim_ids, &chunk.notes, &chunk.nullifiers];
+        let mut id_lists = id_lists.iter().zip(&mut self.last_ids);
         if !id_lists.all(|(ids, last_id)| ids.iter().all(|&id| last_id.replace(id) < Some(id))) {
             return Err(self.create_error("an id is repeated or out of order"));
         }
+        self.set_hash.insert_all(chunk.claims.iter().map(SetElement::OpenClaim));
+        self.set_hash.insert_all(chunk.notes.iter().map(SetElement::UnspentNote));
+        self.set_hash.insert_all(chunk.nullifiers.iter().map(SetElement::ConsumedNullifier));
         let mut batch = WriteBatch::default();
-        for claim in &chunk.claims {
-            self.set_hash.insert(SetElement::OpenClaim(claim));
-            batch.set_by_id(Table::Claims, &claim.reference.nullifier, Some(claim));
-        }
-        for id in &chunk.notes {
-            self.set_hash.insert(SetElement::UnspentNote(id));
-            batch.set_by_id(Table::Notes, id, Some(&()));
-        }
-        for nullifier in &chunk.nullifiers {
-            self.set_hash.insert(SetElement::ConsumedNullifier(nullifier));
-            batch.set_by_id(Table::Nullifiers, nullifier, Some(&()));
+        batch.set_sorted_rows(Table::Claims, claim_ids.into_iter().zip(chunk.claims.into_iter().map(Some)));
+        for (table, ids) in [(Table::Notes, chunk.notes), (Table::Nullifiers, chunk.nullifiers)] {
+            batch.set_sorted_rows(table, ids.into_iter().map(|id| (id, Some(()))));
         }
         self.tree = self.tree.update(chunk.state_entries);
         self.tables.write_batch(batch)

@@ -22,7 +22,7 @@ pub(crate) const TABLES_DIRECTORY: &str = "tables";
 /// Local settings, which affect neither the ledger nor what readers see.
 #[derive(Clone, Copy, Debug)]
 pub struct StoreOptions {
-    /// A checkpoint starts once this many rows have changed, which is about 5 s at 5,000 trades/s.
+    /// A checkpoint starts after this many changes to rows, which about 50,000 trades cause.
     pub checkpoint_rows: usize,
     /// A checkpoint also starts after this many blocks.
     pub checkpoint_blocks: u64,
@@ -32,7 +32,7 @@ pub struct StoreOptions {
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { checkpoint_rows: 200_000, checkpoint_blocks: 1_000, segment_bytes: 128 << 20 }
+        Self { checkpoint_rows: 500_000, checkpoint_blocks: 1_000, segment_bytes: 128 << 20 }
     }
 }
 
@@ -140,11 +140,8 @@ impl Store {
 
     /// Executes the next block. The node may sign the returned header only after [`Self::sync`].
     pub fn execute_block(&mut self, input: BlockInput<'_>) -> Result<Header> {
-        let ledger = &mut self.writer.ledger;
-        ledger.get_storage_mut().start_prefetch(input.submissions);
-        let executed = ledger.execute_block(input);
-        ledger.get_storage_mut().finish_prefetch();
-        self.append_block(executed?)?;
+        let executed = self.writer.ledger.execute_block(input)?;
+        self.append_block(executed)?;
         Ok(self.get_executed_header())
     }
 
@@ -200,7 +197,9 @@ impl Store {
     ) -> Result<()> {
         self.writer.finish_checkpoint()?;
         let mut batch = crate::tables::WriteBatch::default();
-        nullifiers.for_each(|id| batch.set_by_id(crate::tables::Table::Nullifiers, &id, Some(&())));
+        let rows = std::collections::BTreeSet::from_iter(nullifiers).into_iter().map(|id| (id, Some(())));
+        batch.set_sorted_rows(crate::tables::Table::Nullifiers, rows);
+        self.writer.ledger.get_storage_mut().reset_filter();
         self.writer.shared.tables.write_batch(batch)
     }
 

@@ -7,7 +7,7 @@
 //! atomic and durable. The permanent tree goes first, so a crash leaves it ahead at worst, and replaying the log
 //! then adds the same rows again. `journal/state-storage.md` has the measurements behind the settings.
 
-use std::{ops::RangeInclusive, path::Path, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, path::Path, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lsm_tree::{
@@ -96,20 +96,51 @@ fn is_permanent(key: &[u8]) -> bool {
 
 type Row = (Slice, Option<Slice>);
 
-/// Rows to write together. Each key may occur once.
+type SortedRows = Box<dyn Iterator<Item = Row> + Send>;
+
+/// Rows to write together. Each key may occur once, and each table takes its rows through one of the two methods.
 #[derive(Default)]
-pub(crate) struct WriteBatch(Vec<Row>);
+pub(crate) struct WriteBatch {
+    /// Both maps have the number of a table as their key.
+    unsorted_rows: BTreeMap<u8, Vec<Row>>,
+    sorted_rows: BTreeMap<u8, SortedRows>,
+}
 
 impl WriteBatch {
     pub fn insert(&mut self, table: Table, key: &impl BorshSerialize, value: &impl BorshSerialize) {
-        self.0.push((table.create_key(key).into(), Some(encode(value).into())));
+        let row = (table.create_key(key).into(), Some(encode(value).into()));
+        self.unsorted_rows.entry(table as u8).or_default().push(row);
     }
 
-    /// Writes the row of `id`, or deletes it if `value` is `None`.
-    pub fn set_by_id(&mut self, table: Table, id: &Nullifier, value: Option<&impl BorshSerialize>) {
-        let encode_value =
-            |value| if size_of_val(value) == 0 { Slice::empty() } else { encode(value).into() };
-        self.0.push((table.create_id_key(id).into(), value.map(encode_value)));
+    /// Writes the row of each id, or deletes it if its value is `None`. The ids must ascend strictly.
+    ///
+    /// Each row is encoded only as it is written.
+    pub fn set_sorted_rows<V: BorshSerialize>(
+        &mut self,
+        table: Table,
+        rows: impl Iterator<Item = (Nullifier, Option<V>)> + Send + 'static,
+    ) {
+        let mut encoding = Vec::new();
+        let rows = rows.map(move |(id, value)| {
+            let encode_value = |value: V| {
+                encoding.clear();
+                value.serialize(&mut encoding).expect("encoding into memory cannot fail");
+                Slice::new(&encoding)
+            };
+            (table.create_id_key(&id).into(), value.map(encode_value))
+        });
+        self.sorted_rows.insert(table as u8, Box::new(rows));
+    }
+
+    /// Returns the sorted rows of the live tree, and those of the permanent tree.
+    fn into_tree_rows(mut self) -> [impl Iterator<Item = Row>; 2] {
+        for (table, mut rows) in self.unsorted_rows {
+            rows.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+            let previous = self.sorted_rows.insert(table, Box::new(rows.into_iter()));
+            assert!(previous.is_none(), "table {table} has both sorted and unsorted rows");
+        }
+        let permanent_rows = self.sorted_rows.split_off(&(Table::Nullifiers as u8));
+        [self.sorted_rows, permanent_rows].map(|rows| rows.into_values().flatten())
     }
 }
 
@@ -145,8 +176,9 @@ impl Tree {
     }
 
     /// Writes `rows`, which are sorted, atomically and durably.
-    fn ingest_rows(&self, rows: Vec<Row>) -> Result<()> {
-        if rows.is_empty() {
+    fn ingest_rows(&self, rows: impl Iterator<Item = Row>) -> Result<()> {
+        let mut rows = rows.peekable();
+        if rows.peek().is_none() {
             return Ok(());
         }
         let mut ingestion = self.tree.ingestion()?;
@@ -235,12 +267,11 @@ impl Tables {
     }
 
     /// Writes `batch` durably, and then merges runs.
-    pub fn write_batch(&self, WriteBatch(mut rows): WriteBatch) -> Result<()> {
-        rows.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-        let permanent_rows = rows.split_off(rows.partition_point(|(key, _)| !is_permanent(key)));
+    pub fn write_batch(&self, batch: WriteBatch) -> Result<()> {
+        let [live_rows, permanent_rows] = batch.into_tree_rows();
         let (_write_guard, ingestion_guard) = (self.write_lock.lock(), self.pause_writes());
         self.permanent.ingest_rows(permanent_rows)?;
-        self.live.ingest_rows(rows)?;
+        self.live.ingest_rows(live_rows)?;
         drop(ingestion_guard);
         self.live.merge_runs()?;
         self.permanent.merge_runs()

@@ -14,12 +14,11 @@ use vireo_runtime::LogPosition;
 
 use crate::{
     StoreOptions,
-    cache::{Cache, Changes, RecentChanges},
+    cache::{Cache, Changes, IdSet, OpenClaims},
     checkpoint::{Checkpoint, CheckpointSummary, Extent, LoadedCheckpoint},
     entry::Format,
     error::{Result, StoreError},
     history::{BLOCK_OVERHEAD_BYTES, Block, BlockLocation, History},
-    open_claims::OpenClaims,
     tables::Tables,
 };
 
@@ -31,7 +30,7 @@ pub(crate) struct SharedState {
     pub tables: Tables,
     pub history: RwLock<History>,
     pub claims: Arc<OpenClaims>,
-    pub changes: Arc<RwLock<RecentChanges>>,
+    pub notes: Arc<IdSet>,
     pub record_counts: parking_lot::Mutex<crate::metrics::RecordCounts>,
     /// The header and the state tree of the latest executed block.
     pub executed: RwLock<(Header, StateTree)>,
@@ -51,9 +50,7 @@ struct PendingBlock {
 
 /// Changes that wait for the certificate of their last block.
 struct FrozenChanges {
-    changes: Arc<Changes>,
-    /// Those of the previous checkpoint, which this one's thread frees.
-    expired_changes: Option<Arc<Changes>>,
+    changes: Changes,
     state: LedgerState,
     /// Set once readers see that block.
     certificate: Option<(Arc<CertifiedHeader>, BlockLocation)>,
@@ -86,26 +83,23 @@ impl Writer {
     ) -> Self {
         let LoadedCheckpoint { summary, state, claims, backfill } = loaded;
         let stored_tree = summary.as_ref().map(|_| state.tree.clone()).unwrap_or_default();
+        let cache = Cache::new(tables.clone(), claims);
         let shared = Arc::new(SharedState {
             record_counts: Default::default(),
-            tables: tables.clone(),
+            tables,
             history: RwLock::new(History::new(
                 summary.map(|summary| summary.certificate),
                 state.tree.clone(),
             )),
-            claims: Arc::new(OpenClaims::new(claims)),
-            changes: Arc::default(),
+            claims: cache.claims.clone(),
+            notes: cache.notes.clone(),
             snapshot_height: backfill.snapshot_height,
             backfilled_height: backfill.indexed_height.into(),
             executed: RwLock::new((state.header, state.tree.clone())),
         });
         Self {
             checkpoint: (state.header.height, stored_tree),
-            ledger: Ledger::restore(
-                configuration,
-                Cache::new(tables, shared.claims.clone(), shared.changes.clone()),
-                state,
-            ),
+            ledger: Ledger::restore(configuration, cache, state),
             shared,
             options,
             uncertified_blocks: VecDeque::new(),
@@ -143,14 +137,10 @@ impl Writer {
         let is_due =
             changed_rows >= self.options.checkpoint_rows || block_count >= self.options.checkpoint_blocks;
         if is_due && matches!(self.stage, CheckpointStage::Idle) {
-            let (changes, expired_changes) = self.ledger.get_storage_mut().freeze_changes();
-            let (expired_changes, state) = (Some(expired_changes), self.ledger.get_state().clone());
-            self.stage = CheckpointStage::Frozen(Box::new(FrozenChanges {
-                changes,
-                expired_changes,
-                state,
-                certificate: None,
-            }));
+            let changes = self.ledger.get_storage_mut().freeze_changes();
+            let state = self.ledger.get_state().clone();
+            self.stage =
+                CheckpointStage::Frozen(Box::new(FrozenChanges { changes, state, certificate: None }));
         }
         Ok(())
     }
@@ -204,15 +194,14 @@ impl Writer {
                 replay_position: location.block,
             },
             extent: Extent { height: header.height, synced_position: location.certificate },
-            changes: frozen.changes.clone(),
+            changes: std::mem::take(&mut frozen.changes),
             tree,
             previous_height,
             previous_tree,
         };
-        let (shared, expired_changes) = (self.shared.clone(), frozen.expired_changes.take());
+        let shared = self.shared.clone();
         self.stage = CheckpointStage::Writing(std::thread::spawn(move || {
             vireo_runtime::lower_thread_priority();
-            drop(expired_changes);
             checkpoint.write(&shared.tables, &shared.history)?;
             // The index of the blocks just written stays in memory, for readers that are slightly behind.
             shared.history.write().prune_index(previous_height);
@@ -225,6 +214,7 @@ impl Writer {
         match std::mem::replace(&mut self.stage, CheckpointStage::Idle) {
             CheckpointStage::Writing(thread) => {
                 thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))?;
+                self.ledger.get_storage_mut().mark_stored();
             }
             stage => self.stage = stage,
         }

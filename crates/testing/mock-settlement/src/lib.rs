@@ -10,9 +10,7 @@ use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 
 use vireo_crypto::{Digest, PublicKey, SigningKey, hash};
 use vireo_ledger_access::{Grant, HoldingAttestor, ReadPolicy};
-use vireo_ledger_rules::{
-    BlockInput, Ledger, MemoryStorage, Storage, VerifiedSubmission, verify_submissions,
-};
+use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, VerifiedSubmission, verify_submissions};
 use vireo_protocol::{
     CertifiedBlock, Configuration, EncodedSubmission, Event, GenesisSpec, Nullifier, Submission,
     rpc::{InvalidReason, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus},
@@ -26,7 +24,7 @@ pub const BLOCK_INTERVAL_MS: u64 = 100;
 
 /// Answers [`Query::Notes`].
 pub fn read_notes(ledger: &Ledger<MemoryStorage>, note_ids: &[Nullifier]) -> ReadResult {
-    ReadResult::Notes(note_ids.iter().map(|id| ledger.get_storage().has_note(id) == Ok(true)).collect())
+    ReadResult::Notes(note_ids.iter().map(|id| ledger.get_storage().notes.contains(id)).collect())
 }
 
 struct Chain {

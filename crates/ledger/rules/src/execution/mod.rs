@@ -1,6 +1,7 @@
 //! Ordered execution. [`rules`] decides which events occur and [`transition`] applies them, so executing a
 //! block and applying its records lead to the same state.
 
+mod block_sets;
 mod deadlines;
 mod rules;
 mod transition;
@@ -164,10 +165,12 @@ impl<S: Storage> Ledger<S> {
             return Err(LedgerError::WrongParent { height, local_height });
         }
         let mut transition = Transition::begin(self, header.block_digest, header.wall_time_ms);
-        for record in records {
-            if transition.apply_event(&record.event)? != record.sequences {
-                return Err(LedgerError::Diverged { height, cause: "the sequences of a record differ" });
-            }
+        let events = || records.iter().map(|record| &record.event);
+        let mut sequences: Vec<_> =
+            events().map(|event| transition.apply_event(event)).collect::<Result<_, _>>()?;
+        transition.append_salts(events().zip(&mut sequences));
+        if !sequences.iter().eq(records.iter().map(|record| &record.sequences)) {
+            return Err(LedgerError::Diverged { height, cause: "the sequences of a record differ" });
         }
         let (actual_header, record_tree) = transition.commit(records)?;
         if actual_header != *header {

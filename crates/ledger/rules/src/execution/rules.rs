@@ -9,7 +9,11 @@ use vireo_protocol::{
     Record, Refusal, SignedChange, VenueId,
 };
 
-use super::{LedgerError, MAX_BOND_TOTAL, MAX_OPEN_STATE_ENTRIES, Transition, deadlines::OpenWindows};
+use super::{
+    LedgerError, MAX_BOND_TOTAL, MAX_OPEN_STATE_ENTRIES, Transition,
+    block_sets::{BlockSets, Lookups},
+    deadlines::OpenWindows,
+};
 use crate::{
     Claim, Dispute, Storage, VerifiedSubmission,
     validation::{Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction},
@@ -41,7 +45,9 @@ impl<'a, S: Storage> Executor<'a, S> {
         Self { transition, now_ms, open_windows, records: Vec::new() }
     }
 
-    pub fn finish(self) -> (Transition<'a, S>, Vec<Record>) {
+    pub fn finish(mut self) -> (Transition<'a, S>, Vec<Record>) {
+        self.transition
+            .append_salts(self.records.iter_mut().map(|record| (&record.event, &mut record.sequences)));
         (self.transition, self.records)
     }
 
@@ -57,6 +63,11 @@ impl<'a, S: Storage> Executor<'a, S> {
     /// can use the bonds released.
     pub fn execute_submissions(&mut self, submissions: &[Arc<VerifiedSubmission>]) -> Result<(), S> {
         let actions = || submissions.iter().map(|submission| &submission.0);
+        let lookups = self.list_lookups(actions());
+        // Each of these nullifiers causes at most one record.
+        let item_count = lookups.nullifiers.len();
+        self.transition.sets =
+            BlockSets::load(&self.transition.ledger.storage, lookups).map_err(LedgerError::Storage)?;
         for action in actions() {
             if let Action::Evidence(items) = action {
                 items.iter().try_for_each(|evidence| self.execute_evidence(evidence))?;
@@ -67,7 +78,7 @@ impl<'a, S: Storage> Executor<'a, S> {
                 self.execute_challenges(batch)?;
             }
         }
-        self.finalize_due_claims()?;
+        self.finalize_due_claims(item_count)?;
         actions().try_for_each(|action| match action {
             Action::Evidence(_) | Action::Challenges(_) => Ok(()),
             Action::Instructions(batch) => self.execute_batch(batch),
@@ -75,6 +86,31 @@ impl<'a, S: Storage> Executor<'a, S> {
             Action::Bond { operation, digest } => self.execute_bond_operation(operation, *digest),
             Action::Change(signed) => self.execute_change(signed),
         })
+    }
+
+    fn list_lookups<'s>(&self, actions: impl Iterator<Item = &'s Action>) -> Lookups {
+        let (mut notes, mut nullifiers) = (Vec::new(), Vec::new());
+        for action in actions {
+            match action {
+                Action::Instructions(batch) => {
+                    nullifiers.push(Nullifier(batch.digest.0));
+                    for VerifiedInstruction { effects, .. } in &batch.instructions {
+                        nullifiers.push(effects.reference.nullifier);
+                        notes.extend(effects.client.spent_notes.iter().chain(&effects.dealer.spent_notes));
+                    }
+                }
+                Action::Payment { effects, .. } => {
+                    nullifiers.extend([effects.nullifier, Nullifier(effects.digest.0)]);
+                    notes.extend(&effects.spent_notes);
+                }
+                Action::Bond { operation, digest } => {
+                    let network_id = self.transition.ledger.configuration.get_network_id();
+                    nullifiers.extend([operation.compute_nullifier(network_id), Nullifier(digest.0)]);
+                }
+                Action::Evidence(_) | Action::Challenges(_) | Action::Change(_) => {}
+            }
+        }
+        Lookups { notes, nullifiers }
     }
 
     /// Validation has checked `signed` against the changes before its number. Nothing follows an epoch's last change.
@@ -129,34 +165,36 @@ impl<'a, S: Storage> Executor<'a, S> {
         Ok(())
     }
 
-    fn finalize_due_claims(&mut self) -> Result<(), S> {
-        let ledger = &*self.transition.ledger;
-        let decide_outcome = |nullifier: Nullifier| {
+    /// Also reserves capacity for `later_record_count` records after those of the claims.
+    fn finalize_due_claims(&mut self, later_record_count: usize) -> Result<(), S> {
+        let nullifiers = Vec::from_iter(self.transition.ledger.deadlines.list_due(self.open_windows));
+        self.transition.sets.load_claims(&self.transition.ledger.storage, &nullifiers);
+        self.records.reserve_exact(nullifiers.len() + later_record_count);
+        for nullifier in nullifiers {
             let claim =
-                ledger.storage.get_claim(&nullifier).expect("the deadline index lists only open claims");
-            let reference = claim.reference;
-            match claim.dispute {
+                self.transition.get_claim(nullifier).expect("the deadline index lists only open claims");
+            let Claim { reference, dispute, .. } = **claim;
+            self.emit_event(match dispute {
                 Dispute::Unchallenged => Event::ClaimSettled { reference, was_challenged: false },
                 Dispute::Defended => Event::ClaimSettled { reference, was_challenged: true },
                 Dispute::Open { challenger, .. } => Event::ClaimRejected { reference, challenger },
-            }
-        };
-        let events: Vec<Event> = ledger.deadlines.list_due(self.open_windows).map(decide_outcome).collect();
-        events.into_iter().try_for_each(|event| self.emit_event(event))
+            })?;
+        }
+        Ok(())
     }
 
     /// A batch under expired keys has no event, so those keys cannot grow the state.
     fn execute_batch(&mut self, batch: &VerifiedBatch) -> Result<(), S> {
         let is_valid = |key_set| self.transition.ledger.venues.is_valid(key_set, self.now_ms);
         if !batch.revisions.list_key_sets(batch.venue).iter().all(is_valid)
-            || self.is_consumed(&Nullifier(batch.digest.0))?
+            || self.transition.sets.is_consumed(&Nullifier(batch.digest.0))
         {
             return Ok(());
         }
         let mut refusals = Vec::new();
         for (index, instruction) in (0..).zip(&batch.instructions) {
             let effects = &instruction.effects;
-            let event = match (self.find_trade_refusal(instruction)?, instruction.claim_weight) {
+            let event = match (self.find_trade_refusal(instruction), instruction.claim_weight) {
                 (None, None) => Event::TradeSettled(effects.clone()),
                 (None, Some(evidence_weight)) => Event::ClaimAccepted {
                     effects: effects.clone(),
@@ -189,9 +227,9 @@ impl<'a, S: Storage> Executor<'a, S> {
     }
 
     /// Throttling is checked last, so that it means that the same trade would have settled as proven.
-    fn find_trade_refusal(&self, instruction: &VerifiedInstruction) -> Result<Option<Refusal>, S> {
+    fn find_trade_refusal(&mut self, instruction: &VerifiedInstruction) -> Option<Refusal> {
         let effects = &instruction.effects;
-        Ok(if self.is_consumed(&effects.reference.nullifier)? {
+        if self.transition.sets.is_consumed(&effects.reference.nullifier) {
             Some(Refusal::DuplicateNullifier)
         } else if self.now_ms >= instruction.order_expiry_ms
             || instruction.date_bound.is_some_and(|bound| bound.is_exceeded(&self.transition.header))
@@ -199,15 +237,15 @@ impl<'a, S: Storage> Executor<'a, S> {
             Some(Refusal::Expired)
         } else if self.now_ms >= instruction.quote_expiry_ms {
             Some(Refusal::QuoteExpired)
-        } else if !self.are_unspent(&effects.client.spent_notes)? {
+        } else if !self.transition.sets.are_unspent(&effects.client.spent_notes) {
             Some(Refusal::InputSpent)
-        } else if !self.are_unspent(&effects.dealer.spent_notes)? {
+        } else if !self.transition.sets.are_unspent(&effects.dealer.spent_notes) {
             Some(Refusal::DealerInputSpent)
         } else {
             instruction
                 .claim_weight
                 .and_then(|weight| self.find_claim_refusal(effects.reference.venue, weight))
-        })
+        }
     }
 
     fn find_claim_refusal(&self, venue: VenueId, evidence_weight: u16) -> Option<Refusal> {
@@ -233,7 +271,7 @@ impl<'a, S: Storage> Executor<'a, S> {
             is_signed_by_issuer: effects.kind != PaymentKind::Transfer,
         };
         let payees = effects.payouts.iter().map(|payout| payout.owner);
-        let refusal = if !self.are_unspent(&effects.spent_notes)? {
+        let refusal = if !self.transition.sets.are_unspent(&effects.spent_notes) {
             Some(Refusal::InputSpent)
         } else if effects.kind != PaymentKind::Deposit && self.exceeds_account_limit(payees) {
             Some(Refusal::AccountLimitReached)
@@ -275,10 +313,10 @@ impl<'a, S: Storage> Executor<'a, S> {
         create_event: impl FnOnce() -> Event,
     ) -> Result<(), S> {
         let Operation { nullifier, digest, account, expiry_ms, is_signed_by_issuer } = operation;
-        if self.is_consumed(&Nullifier(digest.0))? {
+        if self.transition.sets.is_consumed(&Nullifier(digest.0)) {
             return Ok(());
         }
-        let refusal = if self.is_consumed(&nullifier)? {
+        let refusal = if self.transition.sets.is_consumed(&nullifier) {
             Some(Refusal::DuplicateNullifier)
         } else if self.now_ms >= expiry_ms {
             Some(Refusal::Expired)
@@ -302,21 +340,8 @@ impl<'a, S: Storage> Executor<'a, S> {
     }
 
     /// A claim past its deadline takes no move, even while it waits to be finalized.
-    fn get_claim_before_deadline(&self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
-        self.transition.ledger.storage.get_claim(nullifier).filter(|claim| self.open_windows.contains(claim))
-    }
-
-    fn is_consumed(&self, nullifier: &Nullifier) -> Result<bool, S> {
-        self.transition.ledger.storage.has_nullifier(nullifier).map_err(LedgerError::Storage)
-    }
-
-    fn are_unspent(&self, ids: &[Nullifier]) -> Result<bool, S> {
-        for id in ids {
-            if !self.transition.ledger.storage.has_note(id).map_err(LedgerError::Storage)? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+    fn get_claim_before_deadline(&mut self, nullifier: &Nullifier) -> Option<Arc<Claim>> {
+        self.transition.get_claim(*nullifier).filter(|claim| self.open_windows.contains(claim)).cloned()
     }
 
     fn get_parameters(&self) -> &Parameters {

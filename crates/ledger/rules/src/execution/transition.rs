@@ -1,18 +1,18 @@
 //! Applies events. This is the only code that changes the ledger's state, and it decides nothing.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
+use foldhash::HashMap;
 use vireo_crypto::{Digest, MerkleTree, PublicKey};
 use vireo_protocol::{
-    BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, PaymentBudget,
+    BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Nullifier, Party, PaymentBudget,
     PaymentEffects, Record, Refusal, Rules, StateKey, StateValue, Stream, TradeEffects, TradeReference,
     VenueId, VenueStatus, append_sequence_salts, build_record_tree, derive_state_salt, list_leg_notes,
 };
 
-use super::{Ledger, LedgerError, LedgerState};
+use super::{Ledger, LedgerError, LedgerState, block_sets::BlockSets};
 use crate::{
     Claim, Dispute, Storage, charge_payment,
-    set_hash::SetUpdate,
     state_tree::{read_bond, read_record_count, read_venue_status},
 };
 
@@ -28,13 +28,14 @@ pub(super) struct Transition<'a, S> {
     pub header: Header,
     /// Changes to the state tree, which is rehashed once for the whole block.
     changes: HashMap<StateKey, StateValue>,
-    /// Changes to the set hash, which nothing reads before the commit.
-    set_updates: Vec<SetUpdate>,
+    pub sets: BlockSets,
     opening_bond_total: u64,
     /// Execution depends only on their version, which is all that the state holds of them.
     rules: Rules,
     /// The state's salt before this block.
     salt: StateValue,
+    /// The number of events so far whose rules have no salts. They precede all others.
+    unsalted_count: usize,
     has_opened_windows: bool,
 }
 
@@ -66,8 +67,9 @@ impl<'a, S: Storage> Transition<'a, S> {
             opening_bond_total: ledger.bond_total,
             ledger,
             header,
-            changes: HashMap::new(),
-            set_updates: Vec::new(),
+            changes: HashMap::default(),
+            sets: BlockSets::default(),
+            unsalted_count: 0,
             rules,
             salt,
             has_opened_windows: false,
@@ -86,10 +88,12 @@ impl<'a, S: Storage> Transition<'a, S> {
             self.changes.insert(key, value);
         }
         let LedgerState { header, tree, set_hash } = &mut self.ledger.state;
-        let record_tree = set_hash.apply_updates(&self.set_updates, || {
+        let updates = self.sets.into_updates();
+        let record_tree = set_hash.apply_updates(&updates, || {
             *tree = tree.update(self.changes);
             build_record_tree(records)
         });
+        self.ledger.storage.apply_updates(updates);
         let (state_root, record_root) = (tree.get_root(), record_tree.get_root());
         *header = Header { state_root, set_digest: set_hash.compute_digest(), record_root, ..self.header };
         Ok((*header, record_tree))
@@ -148,23 +152,33 @@ impl<'a, S: Storage> Transition<'a, S> {
         })
     }
 
-    /// Applies `event` and returns its sequence in each of its streams.
+    /// Applies `event` and returns its sequence in each of its streams, without salts.
     pub fn apply_event(&mut self, event: &Event) -> Result<Vec<u64>, LedgerError<S::Error>> {
         self.change_state(event)
             .map_err(|cause| LedgerError::Diverged { height: self.header.height, cause })?;
         let streams = event.list_streams();
-        let mut sequences = streams.iter().map(|stream| self.allocate_sequence(*stream)).collect();
-        if self.rules.has_salted_state() {
-            append_sequence_salts(&mut sequences, &streams, self.salt);
-        }
+        // Each salt takes two words.
+        let mut sequences = Vec::with_capacity(3 * streams.len());
+        sequences.extend(streams.iter().map(|stream| self.allocate_sequence(*stream)));
+        self.unsalted_count += usize::from(!self.rules.has_salted_state());
         Ok(sequences)
     }
 
+    /// Completes the results of [`Self::apply_event`] for all events of the block.
+    pub fn append_salts<'r>(&self, records: impl Iterator<Item = (&'r Event, &'r mut Vec<u64>)>) {
+        append_sequence_salts(records.skip(self.unsalted_count), self.salt);
+    }
+
     fn allocate_sequence(&mut self, stream: Stream) -> u64 {
-        let key = StateKey::RecordCount(stream);
-        let sequence = read_record_count(self.get_value(key));
-        self.changes.insert(key, StateValue::RecordCount(sequence + 1));
+        let read_tree = || StateValue::RecordCount(self.ledger.state.tree.get_record_count(stream));
+        let count = self.changes.entry(StateKey::RecordCount(stream)).or_insert_with(read_tree);
+        let sequence = read_record_count(Some(*count));
+        *count = StateValue::RecordCount(sequence + 1);
         sequence
+    }
+
+    pub fn get_claim(&mut self, nullifier: Nullifier) -> Option<&Arc<Claim>> {
+        self.sets.get_claim(&self.ledger.storage, nullifier)
     }
 
     fn change_state(&mut self, event: &Event) -> Result<(), Contradiction> {
@@ -202,7 +216,7 @@ impl<'a, S: Storage> Transition<'a, S> {
             Event::ClaimRejected { reference, challenger } => self.reject_claim(reference, *challenger)?,
             Event::InstructionRefused { .. } => {}
             Event::BatchExecuted { batch_digest: digest, .. } | Event::OperationRefused { digest, .. } => {
-                self.consume_nullifier(Nullifier(digest.0));
+                self.sets.consume_nullifier(Nullifier(digest.0));
             }
             Event::PaymentApplied(effects) => {
                 for (account, budget) in
@@ -210,14 +224,14 @@ impl<'a, S: Storage> Transition<'a, S> {
                 {
                     self.changes.insert(StateKey::PaymentBudget(account), StateValue::PaymentBudget(budget));
                 }
-                self.consume_nullifier(effects.nullifier);
-                self.consume_nullifier(Nullifier(effects.digest.0));
-                self.spend_notes(&effects.spent_notes);
-                self.create_notes(effects.list_payout_notes().flat_map(|(_, notes)| notes));
+                self.sets.consume_nullifier(effects.nullifier);
+                self.sets.consume_nullifier(Nullifier(effects.digest.0));
+                self.sets.spend_notes(&effects.spent_notes);
+                self.sets.create_notes(effects.list_payout_notes().flat_map(|(_, notes)| notes));
             }
             &Event::BondChanged { nullifier, digest, account, change, .. } => {
-                self.consume_nullifier(nullifier);
-                self.consume_nullifier(Nullifier(digest.0));
+                self.sets.consume_nullifier(nullifier);
+                self.sets.consume_nullifier(Nullifier(digest.0));
                 let amount = match change {
                     BondChange::TopUp(amount) => i128::from(amount),
                     BondChange::Withdrawal(amount) => -i128::from(amount),
@@ -248,9 +262,7 @@ impl<'a, S: Storage> Transition<'a, S> {
         let venue = claim.reference.venue;
         self.lock_bond(self.get_bond_account(venue)?, self.ledger.configuration.parameters.claim_bond)?;
         self.adjust_weight(venue, claim.evidence_weight.into())?;
-        let claim = Arc::new(claim);
-        self.index_claim(&claim);
-        self.ledger.storage.insert_claim(claim);
+        self.insert_claim(Arc::new(claim));
         Ok(())
     }
 
@@ -282,10 +294,10 @@ impl<'a, S: Storage> Transition<'a, S> {
 
     /// Consumes the order's nullifier and both parties' inputs, and returns their change.
     fn consume_inputs(&mut self, effects: &TradeEffects) {
-        self.consume_nullifier(effects.reference.nullifier);
+        self.sets.consume_nullifier(effects.reference.nullifier);
         for party in Party::ALL {
-            self.spend_notes(&effects.get_party(party).spent_notes);
-            self.create_notes(effects.list_change_notes(party));
+            self.sets.spend_notes(&effects.get_party(party).spent_notes);
+            self.sets.create_notes(effects.list_change_notes(party));
         }
     }
 
@@ -297,26 +309,7 @@ impl<'a, S: Storage> Transition<'a, S> {
         select_owner: fn(Party) -> Party,
     ) {
         for payer in Party::ALL {
-            self.create_notes(list_leg_notes(reference, lines, payer, select_owner(payer)));
-        }
-    }
-
-    fn consume_nullifier(&mut self, nullifier: Nullifier) {
-        self.set_updates.push(SetUpdate::InsertNullifier(nullifier));
-        self.ledger.storage.insert_nullifier(nullifier);
-    }
-
-    fn spend_notes(&mut self, ids: &[Nullifier]) {
-        for id in ids {
-            self.set_updates.push(SetUpdate::RemoveNote(*id));
-            self.ledger.storage.remove_note(id);
-        }
-    }
-
-    fn create_notes(&mut self, notes: impl Iterator<Item = Note>) {
-        for id in notes.map(|note| note.compute_nullifier()) {
-            self.set_updates.push(SetUpdate::InsertNote(id));
-            self.ledger.storage.insert_note(id);
+            self.sets.create_notes(list_leg_notes(reference, lines, payer, select_owner(payer)));
         }
     }
 
@@ -325,28 +318,20 @@ impl<'a, S: Storage> Transition<'a, S> {
         reference: &TradeReference,
         dispute: Dispute,
     ) -> Result<Arc<Claim>, Contradiction> {
-        let previous = self.ledger.storage.get_claim(&reference.nullifier).ok_or(UNKNOWN_CLAIM)?;
-        let claim = Arc::new(Claim { dispute, ..Claim::clone(&previous) });
-        self.unindex_claim(&previous);
-        self.index_claim(&claim);
-        self.ledger.storage.update_claim(claim.clone());
+        let claim = Arc::new(Claim { dispute, ..Claim::clone(&*self.remove_claim(reference)?) });
+        self.insert_claim(claim.clone());
         Ok(claim)
+    }
+
+    fn insert_claim(&mut self, claim: Arc<Claim>) {
+        self.ledger.deadlines.insert(&claim);
+        self.sets.insert_claim(claim);
     }
 
     fn remove_claim(&mut self, reference: &TradeReference) -> Result<Arc<Claim>, Contradiction> {
-        let claim = self.ledger.storage.remove_claim(&reference.nullifier).ok_or(UNKNOWN_CLAIM)?;
-        self.unindex_claim(&claim);
+        let claim = self.sets.remove_claim(&self.ledger.storage, reference.nullifier).ok_or(UNKNOWN_CLAIM)?;
+        self.ledger.deadlines.remove(&claim);
         Ok(claim)
-    }
-
-    fn index_claim(&mut self, claim: &Arc<Claim>) {
-        self.set_updates.push(SetUpdate::InsertClaim(claim.clone()));
-        self.ledger.deadlines.insert(claim);
-    }
-
-    fn unindex_claim(&mut self, claim: &Arc<Claim>) {
-        self.set_updates.push(SetUpdate::RemoveClaim(claim.clone()));
-        self.ledger.deadlines.remove(claim);
     }
 
     fn get_bond_account(&self, venue: VenueId) -> Result<PublicKey, Contradiction> {

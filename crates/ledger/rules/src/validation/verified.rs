@@ -50,13 +50,6 @@ pub(crate) struct VerifiedEvidence {
 }
 
 impl VerifiedSubmission {
-    /// Returns the effects of each instruction, whose nullifier and input notes execution will look up.
-    pub fn list_trades(&self) -> impl Iterator<Item = &TradeEffects> {
-        let instructions =
-            if let Action::Instructions(batch) = &self.0 { &batch.instructions[..] } else { &[] };
-        instructions.iter().map(|instruction| &instruction.effects)
-    }
-
     /// Returns whether this holds a claim or a challenge.
     pub fn can_open_window(&self) -> bool {
         match &self.0 {

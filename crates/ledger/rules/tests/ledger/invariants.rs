@@ -17,11 +17,11 @@ fn check_derived_state(ledger: &Ledger<MemoryStorage>, expected_bond_total: u64)
     let (storage, tree, configuration) =
         (ledger.get_storage(), &ledger.get_state().tree, ledger.get_configuration());
     let mut set_hash = SetHash::default();
-    storage.notes.iter().for_each(|id| set_hash.insert(SetElement::UnspentNote(id)));
-    storage.nullifiers.iter().for_each(|id| set_hash.insert(SetElement::ConsumedNullifier(id)));
+    set_hash.insert_all(storage.notes.iter().map(SetElement::UnspentNote));
+    set_hash.insert_all(storage.nullifiers.iter().map(SetElement::ConsumedNullifier));
     let (mut locked_bonds, mut weights) = (BTreeMap::new(), [0; 2]);
     for claim in storage.claims.values() {
-        set_hash.insert(SetElement::OpenClaim(claim));
+        set_hash.insert_all([SetElement::OpenClaim(claim)]);
         let max_deadline_ms = claim.get_deadline_ms() + configuration.parameters.get_max_window_delay_ms();
         assert!(max_deadline_ms > ledger.get_header().ledger_time_ms);
         let venue_index = usize::from(claim.reference.venue);

@@ -2,16 +2,17 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
     io::{self, Write},
 };
 
+use foldhash::HashMap;
 use vireo_crypto::{Digest, PublicKey};
-use vireo_protocol::{Event, Header, Nullifier, Record, Stream, TradeReference, wire::encode};
+use vireo_protocol::{Event, Header, Nullifier, Record, Stream, Streams, TradeReference, wire::encode};
 use vireo_runtime::Log;
 
 use super::*;
-use crate::{entry::Entry, error::Result};
+use crate::{entry::Entry, error::Result, sharded_map::ShardedMap};
 
 const COMPRESSION_LEVEL: i32 = 3;
 const MAX_DICTIONARY_SYMBOLS: usize = 16_384;
@@ -51,7 +52,7 @@ pub(crate) struct RecordEncoder {
     dictionary_bytes: usize,
     /// What a dictionary of every tracked symbol would have saved since the current one was written.
     missed_bytes: usize,
-    claims: HashMap<Nullifier, ClaimSource>,
+    claims: ShardedMap<ClaimSource>,
     compressor: zstd::bulk::Compressor<'static>,
 }
 
@@ -85,13 +86,6 @@ impl RecordEncoder {
         for (nullifier, trade_digest, offset) in accepted_claims {
             self.claims.insert(nullifier, ClaimSource { trade_digest, position, offset, entry_bytes });
         }
-        for record in records {
-            if let Event::ClaimSettled { reference, .. } | Event::ClaimRejected { reference, .. } =
-                &record.event
-            {
-                self.claims.remove(&reference.nullifier);
-            }
-        }
         Ok((position, record_bytes))
     }
 
@@ -115,16 +109,21 @@ impl RecordEncoder {
         values
     }
 
-    fn find_claim_source(&self, reference: &TradeReference) -> Option<ClaimSource> {
-        self.claims
-            .get(&reference.nullifier)
-            .copied()
-            .filter(|source| source.trade_digest == reference.trade_digest)
+    /// Returns the source of the claim that `event` concerns, and forgets it if `event` is the claim's last.
+    fn take_claim_source(&mut self, event: &Event) -> Option<ClaimSource> {
+        let source = match event {
+            Event::TradeSettled(_) | Event::ClaimAccepted { .. } => None,
+            Event::ClaimSettled { reference, .. } | Event::ClaimRejected { reference, .. } => {
+                self.claims.remove(&reference.nullifier)
+            }
+            _ => self.claims.get(&event.find_trade()?.nullifier).copied(),
+        }?;
+        (source.trade_digest == event.find_trade()?.trade_digest).then_some(source)
     }
 
     fn compress_records(&mut self, records: &[Record]) -> (CompressedRecords, AcceptedClaims) {
-        let find_source = |record: &Record| self.find_claim_source(record.event.find_trade()?);
-        let claim_sources: Vec<_> = records.iter().map(find_source).collect();
+        let claim_sources: Vec<_> =
+            records.iter().map(|record| self.take_claim_source(&record.event)).collect();
         let mut claim_counts = BTreeMap::<_, usize>::new();
         for source in claim_sources.iter().flatten() {
             *claim_counts.entry((source.position, source.entry_bytes as usize)).or_default() += 1;
@@ -144,10 +143,9 @@ impl RecordEncoder {
                     source.offset,
                 ))
             });
-            splitter.streams = record.event.list_streams();
             splitter.claim = record.event.find_trade().copied().zip(copy);
             let offset = get_offset(&splitter.values);
-            record.serialize(&mut splitter).expect("the splitter does not fail");
+            splitter.add_record(record);
             if let Event::ClaimAccepted { effects, .. } = &record.event
                 && let TradeReference { nullifier, trade_digest, .. } = effects.reference
                 && splitter.values[offset as usize * UNIT_BYTES..]
@@ -193,7 +191,7 @@ fn get_offset(values: &[u8]) -> u32 {
 struct Splitter<'a> {
     encoder: &'a mut RecordEncoder,
     /// Of the current record, sorted.
-    streams: Vec<Stream>,
+    streams: Streams,
     /// The current record's trade, if an earlier block holds it, with that source and the offset there.
     claim: Option<(TradeReference, (u8, u32))>,
     /// The trade digest that follows the nullifier that was just copied.
@@ -269,13 +267,31 @@ impl<'a> Splitter<'a> {
         {
             self.add_copy(source, offset, &value);
             self.next_copy = Some(reference.trade_digest);
-        } else if self.streams.binary_search(&Stream::Account(PublicKey(value))).is_ok() {
+        } else if self.is_account(PublicKey(value)) {
             self.add_symbol(Symbol::Long(value), &value);
         } else {
             self.add_value(&value);
         }
     }
 
+    fn is_account(&self, key: PublicKey) -> bool {
+        let stream = Stream::Account(key);
+        // A payment can have thousands of streams.
+        if self.streams.spilled() {
+            self.streams.binary_search(&stream).is_ok()
+        } else {
+            self.streams.contains(&stream)
+        }
+    }
+
+    /// The caller appends `byte_count` bytes to `blobs`.
+    fn add_blob_tag(&mut self, byte_count: usize) {
+        self.add_tag(TAG_BLOB);
+        self.structure.extend((byte_count as u32).to_le_bytes());
+    }
+
+    /// Inlining resolves the branches, since most fields have a constant length.
+    #[inline(always)]
     fn add_field(&mut self, field: &[u8]) {
         self.byte_count += field.len();
         let next_copy = self.next_copy.take();
@@ -289,17 +305,34 @@ impl<'a> Splitter<'a> {
         } else if let Ok(value) = field.try_into() {
             self.add_long_value(value, next_copy);
         } else {
-            self.add_tag(TAG_BLOB);
-            self.structure.extend((field.len() as u32).to_le_bytes());
+            self.add_blob_tag(field.len());
             self.blobs.extend_from_slice(field);
+        }
+    }
+
+    /// Adds the encoding of `record`. Its salts are random, so they form a blob instead of passing the compressor.
+    fn add_record(&mut self, Record { event, sequences }: &Record) {
+        self.streams = event.list_streams();
+        (event, sequences.len() as u32).serialize(self).expect("the splitter does not fail");
+        let (positions, salts) = sequences.split_at(self.streams.len().min(sequences.len()));
+        positions.iter().for_each(|sequence| self.add_field(&sequence.to_le_bytes()));
+        if !salts.is_empty() {
+            self.byte_count += size_of_val(salts);
+            self.add_blob_tag(size_of_val(salts));
+            salts.iter().for_each(|word| self.blobs.extend(word.to_le_bytes()));
         }
     }
 }
 
 impl Write for Splitter<'_> {
     fn write(&mut self, field: &[u8]) -> io::Result<usize> {
+        self.write_all(field).map(|()| field.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, field: &[u8]) -> io::Result<()> {
         self.add_field(field);
-        Ok(field.len())
+        Ok(())
     }
 
     fn flush(&mut self) -> io::Result<()> {

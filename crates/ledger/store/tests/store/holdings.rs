@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use vireo_ledger_access::HoldingAttestor;
-use vireo_ledger_rules::{Ledger, MemoryStorage, Storage};
+use vireo_ledger_rules::{Ledger, MemoryStorage};
 use vireo_protocol::{
     Event, Note, Nullifier, Party, TradeEffects, list_leg_notes,
     rpc::{HoldingQuery, Query, ReadResult},
@@ -174,7 +174,7 @@ fn report_exactly_the_unspent_notes_after_every_block() {
         store.apply_block(block).and_then(|()| store.sync()).unwrap();
         ledger.apply_block(block).unwrap();
 
-        let expected = note_ids.iter().map(|id| ledger.get_storage().has_note(id).unwrap()).collect();
+        let expected = note_ids.iter().map(|id| ledger.get_storage().notes.contains(id)).collect();
         assert_eq!(
             reader.answer_query(&Query::Notes(note_ids.clone())).unwrap(),
             Some(ReadResult::Notes(expected))

@@ -344,11 +344,11 @@ impl<'a> LedgerModel<'a> {
 
     fn compute_set_hash(&self) -> SetHash {
         fn hash_elements<'a>(elements: impl ParallelIterator<Item = SetElement<'a>>) -> SetHash {
-            let insert_element = |mut set_hash: SetHash, element| {
-                set_hash.insert(element);
-                set_hash
-            };
-            elements.fold(SetHash::default, insert_element).reduce(SetHash::default, SetHash::merge)
+            elements
+                .collect::<Vec<_>>()
+                .par_chunks(4096)
+                .map(SetHash::from_elements)
+                .reduce(SetHash::default, SetHash::merge)
         }
         let notes = self.notes.par_iter().map(|(note, _)| SetElement::UnspentNote(note));
         let nullifiers = self.consumed_nullifiers.par_iter().map(SetElement::ConsumedNullifier);
