@@ -1,7 +1,7 @@
 //! The accounts that a gateway holds: one for each hosted member, and its own bond account.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     ops::{Index, IndexMut, Range},
     sync::Arc,
 };
@@ -16,7 +16,7 @@ use vireo_wallet::{Allocation, Allocator, Funds, GroupId, Wallet};
 use crate::{
     api::{ApiError, Controls, ErrorCode, MembersFile},
     distributions::Entitlements,
-    trades::PendingTrade,
+    trades::PendingTrades,
 };
 
 pub(crate) type AccountIndex = usize;
@@ -28,7 +28,7 @@ pub(crate) const BOND_ACCOUNT: AccountIndex = 0;
 const MAX_HOSTED_MEMBERS: usize = MAX_CURSORS_PER_READ - 2;
 
 /// What notes are reserved for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Holder {
     Order(Nullifier),
     /// By order digest.
@@ -39,19 +39,19 @@ pub(crate) enum Holder {
 pub(crate) struct Account {
     /// `None` for the bond account.
     pub member: Option<MemberId>,
-    pub keys: AccountKeys,
+    pub keys: Arc<AccountKeys>,
     pub api_keys: Vec<PublicKey>,
     /// A change to it goes through [`Accounts::update_funds`].
     funds: Funds<Holder>,
     /// Copied on write while a checkpoint shares it.
-    pub pending_trades: Arc<BTreeMap<Nullifier, PendingTrade>>,
+    pub pending_trades: Arc<PendingTrades>,
     pub controls: Controls,
     pub entitlements: Entitlements,
 }
 
 impl Account {
     fn new(member: Option<MemberId>, seed: &Secret, api_keys: Vec<PublicKey>) -> Self {
-        let keys = AccountKeys::from_seed(seed);
+        let keys = Arc::new(AccountKeys::from_seed(seed));
         let funds = Funds::new(Wallet::new(keys.get_account()));
         Self {
             member,
@@ -72,7 +72,7 @@ impl Account {
         self.funds.get_wallet()
     }
 
-    pub fn update_pending_trades(&mut self) -> &mut BTreeMap<Nullifier, PendingTrade> {
+    pub fn update_pending_trades(&mut self) -> &mut PendingTrades {
         Arc::make_mut(&mut self.pending_trades)
     }
 

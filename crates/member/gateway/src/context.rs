@@ -12,8 +12,8 @@ use vireo_runtime::{Effects, FileError, Priority};
 use crate::{
     accounts::{AccountIndex, Accounts},
     api::{
-        ApiError, ErrorCode, EventKind, FailedOrder, GatewayResponse, LedgerPosition, MAX_ID_BYTES,
-        MemberEvent, Reply,
+        ApiError, EncodedEvent, ErrorCode, EventKind, FailedOrder, GatewayResponse, LedgerPosition,
+        MAX_ID_BYTES, Reply,
     },
     auctions::AuctionRecorder,
     dealers::{SignedQuote, VerifiedQuoteRequests},
@@ -23,7 +23,7 @@ use crate::{
     ledger_clients::LedgerClients,
     orders::{AttemptId, SignedAttempt},
     payments::PaymentIndex,
-    storage::LogWriter,
+    storage::{CheckpointProgress, LogWriter},
     venue_lists::{VenueLists, VenuesFile},
     venues::Venues,
 };
@@ -53,8 +53,7 @@ pub(crate) enum SyncAction {
 
 pub(crate) enum Completed {
     Synced(Vec<SyncAction>),
-    CheckpointEncoded(Vec<u8>),
-    CheckpointPartSynced,
+    Checkpoint(CheckpointProgress),
     Signed(Vec<SignedAttempt>),
     VerifiedQuoteRequests(VerifiedQuoteRequests),
     SignedQuotes(Vec<SignedQuote>),
@@ -151,12 +150,12 @@ impl Context {
         if self.complete.is_some() {
             self.metrics.count_event(&kind);
         }
-        if let Some(member) = self.accounts[account].member.clone() {
+        if let Some(member) = &self.accounts[account].member {
             self.events.push_event(
                 self.now_ms,
                 &self.accounts,
                 account,
-                MemberEvent { member, kind, receipt },
+                EncodedEvent::new(member, &kind, receipt.as_deref()),
             );
         }
     }

@@ -8,8 +8,8 @@ use vireo_crypto::PublicKey;
 
 use crate::{
     accounts::{AccountIndex, Accounts},
-    api::{EventBatch, EventCursor, EventPoll, MAX_CACHED_HEADERS, MemberEvent},
-    context::{Caller, TARGET_MESSAGE_BYTES, count_bytes},
+    api::{EncodedEvent, EventBatch, EventCursor, EventPoll, MAX_CACHED_HEADERS},
+    context::{Caller, TARGET_MESSAGE_BYTES},
 };
 
 const MAX_RETAINED_EVENTS: usize = 1 << 17;
@@ -38,8 +38,8 @@ pub(crate) struct EventBuffer {
     /// The number of events that precede `events`.
     first_index: u64,
     events_by_key: BTreeMap<PublicKey, KeyEvents>,
-    /// Each event with its time and its account. It is boxed, since growing the queue copies every element at once.
-    events: VecDeque<(u64, AccountIndex, Box<MemberEvent>)>,
+    /// Each event with its time and its account.
+    events: VecDeque<(u64, AccountIndex, EncodedEvent)>,
     /// At most one for each API key.
     polls: BTreeMap<PublicKey, WaitingPoll>,
     /// When each API key's latest poll was answered.
@@ -72,7 +72,7 @@ impl EventBuffer {
         now_ms: u64,
         accounts: &Accounts,
         account: AccountIndex,
-        event: MemberEvent,
+        event: EncodedEvent,
     ) {
         while let Some(&(time_ms, oldest_account, _)) = self.events.front()
             && (self.events.len() >= MAX_RETAINED_EVENTS || time_ms + RETENTION_MS < now_ms)
@@ -94,7 +94,7 @@ impl EventBuffer {
                 indexes.push_back(index);
             }
         }
-        self.events.push_back((now_ms, account, Box::new(event)));
+        self.events.push_back((now_ms, account, event));
         self.has_changed = true;
     }
 
@@ -173,8 +173,7 @@ impl EventBuffer {
         for index in retained.indexes.range((start.sequence - retained.first_sequence) as usize..) {
             let (.., event) = &self.events[(index - self.first_index) as usize];
             batch.next_cursor.sequence += 1;
-            batch.push_event(event, poll);
-            byte_count += count_bytes(event);
+            byte_count += batch.push_encoded_event(event, poll);
             if byte_count >= TARGET_MESSAGE_BYTES {
                 break;
             }

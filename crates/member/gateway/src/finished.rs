@@ -3,16 +3,15 @@
 //! An entry points into its account's stream, from which the receipts are read again on demand. The ledger's
 //! nullifiers, not this index, are what limit an id to one trade or payment.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    num::NonZeroU64,
-    sync::Arc,
-};
+mod shared_queue;
+
+use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::hash;
 use vireo_protocol::Nullifier;
 
+use self::shared_queue::{IndexedQueue, Key, SharedQueue};
 use crate::api::Failure;
 
 /// Past this count the oldest entry is dropped. Its id can then be used again if it had no trade, and otherwise
@@ -64,71 +63,55 @@ pub(crate) struct Finished {
     pub outcome: Outcome,
 }
 
-type Key = [u8; 16];
-
 /// The text is the id of an order that traded, which the ledger holds only as a hash.
-type Entry = (Key, Finished, Option<Box<str>>);
+type Entry = (Finished, Option<Box<str>>);
 
-/// Oldest first. They are copied on write while a checkpoint shares them.
-pub(crate) type FinishedEntries = Arc<VecDeque<Entry>>;
+/// Oldest first.
+pub(crate) type FinishedEntries = SharedQueue<Entry>;
 
 /// The sequences of each dropped entry that has any, at 32 bytes of a checkpoint each. They are kept for as long as
 /// the ledger keeps the receipts, because it finds no event by its nullifier.
-pub(crate) type OldTrades = Arc<BTreeMap<Key, (u64, u64)>>;
+pub(crate) type OldTrades = SharedQueue<(u64, u64)>;
 
 fn create_key(nullifier: &Nullifier) -> Key {
     std::array::from_fn(|index| nullifier.0[index])
 }
 
 pub(crate) struct FinishedIndex {
-    /// A hash map would stall the core whenever it grows.
-    positions: BTreeMap<Key, u64>,
-    /// The front has position `dropped_count`.
-    entries: FinishedEntries,
-    dropped_count: u64,
-    pub old_trades: OldTrades,
+    entries: IndexedQueue<Entry>,
+    old_trades: IndexedQueue<(u64, u64)>,
     pub max_entry_count: usize,
 }
 
 impl Default for FinishedIndex {
     fn default() -> Self {
-        Self::from_entries(FinishedEntries::default())
+        Self::from_entries(FinishedEntries::default(), OldTrades::default())
     }
 }
 
 impl FinishedIndex {
-    pub fn from_entries(mut entries: FinishedEntries) -> Self {
-        // Growing the queue would copy it. The reserved pages take no memory until they are used.
-        let spare_count = MAX_FINISHED_ENTRIES.saturating_sub(entries.len());
-        Arc::make_mut(&mut entries).reserve_exact(spare_count);
-        let positions = entries.iter().map(|(key, ..)| *key).zip(0..).collect();
-        Self {
-            positions,
-            entries,
-            dropped_count: 0,
-            old_trades: OldTrades::default(),
-            max_entry_count: MAX_FINISHED_ENTRIES,
-        }
+    pub fn from_entries(entries: FinishedEntries, old_trades: OldTrades) -> Self {
+        let (entries, old_trades) = (IndexedQueue::new(entries), IndexedQueue::new(old_trades));
+        Self { entries, old_trades, max_entry_count: MAX_FINISHED_ENTRIES }
     }
 
-    pub fn share_entries(&self) -> FinishedEntries {
-        self.entries.clone()
+    pub fn share_entries(&self) -> (FinishedEntries, OldTrades) {
+        (self.entries.share_queue(), self.old_trades.share_queue())
     }
 
     pub fn get(&self, nullifier: &Nullifier) -> Option<Finished> {
-        let Some(position) = self.positions.get(&create_key(nullifier)) else {
-            let &(first_sequence, final_sequence) = self.old_trades.get(&create_key(nullifier))?;
-            return Some(Finished {
+        let key = create_key(nullifier);
+        self.entries.get(&key).map(|(finished, _)| *finished).or_else(|| {
+            let &(first_sequence, final_sequence) = self.old_trades.get(&key)?;
+            Some(Finished {
                 fingerprint: None,
                 outcome: Outcome::Recorded { first_sequence, final_sequence },
-            });
-        };
-        Some(self.entries[(position - self.dropped_count) as usize].1)
+            })
+        })
     }
 
     pub fn find_order_id(&self, nullifier: &Nullifier) -> Option<&str> {
-        let position = self.positions.get(&create_key(nullifier))?;
-        self.entries[(position - self.dropped_count) as usize].2.as_deref()
+        self.entries.get(&create_key(nullifier))?.1.as_deref()
     }
 
     /// Adds an entry, or replaces the outcome of an existing one.
@@ -138,25 +121,21 @@ impl FinishedIndex {
 
     /// Like [`Self::insert`], and keeps `order_id`.
     pub fn insert_trade(&mut self, nullifier: &Nullifier, finished: Finished, order_id: Option<Box<str>>) {
-        let (key, entries) = (create_key(nullifier), Arc::make_mut(&mut self.entries));
-        if let Some(position) = self.positions.get(&key) {
-            let (_, entry, known_order_id) = &mut entries[(position - self.dropped_count) as usize];
+        let key = create_key(nullifier);
+        if let Some((entry, known_order_id)) = self.entries.get_mut(&key) {
             // A trade that follows a failure comes from another disk, so its terms may be others.
             let known_fingerprint = entry.fingerprint.filter(|_| entry.outcome.get_sequences().is_some());
             *entry = Finished { fingerprint: finished.fingerprint.or(known_fingerprint), ..finished };
             *known_order_id = order_id.or(known_order_id.take());
             return;
         }
-        while entries.len() >= self.max_entry_count
-            && let Some((oldest_key, oldest, _)) = entries.pop_front()
+        while self.entries.count_entries() >= self.max_entry_count
+            && let Some((oldest_key, (oldest, _))) = self.entries.pop_front()
         {
-            self.positions.remove(&oldest_key);
-            self.dropped_count += 1;
             if let Some(sequences) = oldest.outcome.get_sequences() {
-                Arc::make_mut(&mut self.old_trades).insert(oldest_key, sequences);
+                self.old_trades.push_back(oldest_key, sequences);
             }
         }
-        self.positions.insert(key, self.dropped_count + entries.len() as u64);
-        entries.push_back((key, finished, order_id));
+        self.entries.push_back(key, (finished, order_id));
     }
 }

@@ -327,7 +327,7 @@ impl Reads {
                 Some(status).filter(TradeStatus::is_final)
             }
             None => {
-                let keys = &context.accounts[account].keys;
+                let keys = &*context.accounts[account].keys;
                 let opened = open_events([(keys, receipt.get_event())], &mut context.rng);
                 create_trade_status(&context.market, keys.get_account(), &receipt, &opened[0])
             }

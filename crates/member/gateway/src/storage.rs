@@ -7,34 +7,31 @@
 //! that follow that instant, so no order waits for more than one part. See `journal/member-interfaces.md`.
 
 mod version3;
+mod writer;
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_protocol::{NetworkId, Nullifier, wire::encode};
-use vireo_runtime::{Log, Priority};
+use vireo_runtime::Log;
 use vireo_wallet::{Funds, Wallet};
 
+pub(crate) use self::writer::{CheckpointProgress, LogWriter};
 use crate::{
     api::{Controls, Failure, NewOrder},
-    context::{Completed, Completion, Context, SyncAction},
+    context::Context,
     distributions::Entitlements,
     failures::FailureLog,
     finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
     orders::{AttemptInputs, Lifetime, Orders},
     payments::PaymentIndex,
-    trades::PendingTrade,
+    trades::PendingTrades,
     watcher::{Claim, NoticeLookup, Watcher},
 };
 
 const LOG_VERSION: u32 = 4;
-/// A checkpoint is written after this many changes and events, or after one for each
-/// [`CHECKPOINT_BYTES_PER_CHANGE`] of the previous checkpoint if that is more.
-const MIN_CHECKPOINT_CHANGES: usize = 20_000;
-const CHECKPOINT_BYTES_PER_CHANGE: usize = 200;
-const CHECKPOINT_PART_BYTES: usize = 256 << 10;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredOrder {
@@ -91,17 +88,29 @@ struct EntryHeader {
 struct StoredAccount {
     key: PublicKey,
     wallet: Arc<Wallet>,
-    pending_trades: Arc<BTreeMap<Nullifier, PendingTrade>>,
+    pending_trades: Arc<PendingTrades>,
     controls: Controls,
     entitlements: Entitlements,
 }
 
 /// It shares its large parts with the core, which copies one if it changes it before the checkpoint is dropped.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshDeserialize)]
 struct Checkpoint {
+    funds: CheckpointFunds,
+    history: CheckpointHistory,
+}
+
+/// The part of a checkpoint for whose encoding ledger updates wait, because one of them would copy it.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct CheckpointFunds {
     accounts: Vec<StoredAccount>,
-    finished: FinishedEntries,
     payments: PaymentIndex,
+}
+
+/// The part of a checkpoint that grows with the number of orders. Nothing waits for its encoding.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct CheckpointHistory {
+    finished: FinishedEntries,
     old_trades: OldTrades,
     failures: FailureLog,
     orders: Vec<StoredOrder>,
@@ -110,130 +119,35 @@ struct Checkpoint {
     attempt_inputs: Vec<AttemptInputs>,
 }
 
-/// Collects the changes of one burst of inputs into one entry and one sync.
-#[derive(Default)]
-pub(crate) struct LogWriter {
-    changes: Vec<LogRecord>,
-    actions: Vec<SyncAction>,
-    is_sync_requested: bool,
-    generation: u64,
-    change_count: usize,
-    /// The encoding of the latest checkpoint. The next one reuses its memory.
-    checkpoint: Vec<u8>,
-    is_encoding: bool,
-    /// How many bytes at the end of `checkpoint` the log lacks.
-    unwritten_byte_count: usize,
-    is_part_unsynced: bool,
-}
-
-impl LogWriter {
-    pub fn append_change(&mut self, change: LogRecord) {
-        self.changes.push(change);
-        self.change_count += 1;
-    }
-
-    /// Counts a ledger event, which a restart reads again unless a checkpoint follows it.
-    pub fn count_event(&mut self) {
-        self.change_count += 1;
-    }
-
-    pub fn run_after_sync(&mut self, action: SyncAction) {
-        self.actions.push(action);
-        self.request_sync();
-    }
-
-    pub fn request_sync(&mut self) {
-        self.is_sync_requested = true;
-    }
-
-    /// Returns whether a job shares the state that ledger updates change, so that applying one would copy it.
-    pub fn is_encoding_checkpoint(&self) -> bool {
-        self.is_encoding
-    }
-
-    pub fn handle_encoded_checkpoint(&mut self, checkpoint: Vec<u8>) {
-        (self.is_encoding, self.unwritten_byte_count, self.checkpoint) =
-            (false, checkpoint.len(), checkpoint);
-    }
-
-    pub fn confirm_checkpoint_part(&mut self) {
-        self.is_part_unsynced = false;
-    }
-}
-
-fn create_header(context: &Context, kind: EntryKind) -> EntryHeader {
-    let network_id = *context.configuration.get_network_id();
-    EntryHeader { version: LOG_VERSION, network_id, generation: context.log.generation, kind }
-}
-
-/// Appends the collected changes, and the next part of a checkpoint if one is due.
+/// Appends the collected changes and the next part of a checkpoint, each if it is due.
 pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watcher) {
-    let (changes, actions) =
-        (std::mem::take(&mut context.log.changes), std::mem::take(&mut context.log.actions));
-    let is_sync_requested = std::mem::take(&mut context.log.is_sync_requested);
-    if !changes.is_empty() || is_sync_requested {
-        let entry = encode(&(create_header(context, EntryKind::Changes), changes));
-        let on_synced = is_sync_requested.then_some(Completion(Completed::Synced(actions)));
-        context.effects.append_entry(entry, context.log.generation, on_synced);
-    }
-    if context.log.is_encoding || context.log.is_part_unsynced {
-        return;
-    }
-    let max_change_count =
-        MIN_CHECKPOINT_CHANGES.max(context.log.checkpoint.len() / CHECKPOINT_BYTES_PER_CHANGE);
-    if context.log.unwritten_byte_count > 0 {
-        write_checkpoint_part(context);
-    } else if context.log.change_count >= max_change_count {
-        start_checkpoint(context, orders, watcher);
+    context.log.advance(context.now_ms, &mut context.effects);
+    if context.log.is_checkpoint_due() {
+        let checkpoint = create_checkpoint(context, orders, watcher);
+        context.log.start_checkpoint(checkpoint, &mut context.effects);
     }
 }
 
-fn start_checkpoint(context: &mut Context, orders: &Orders, watcher: &Watcher) {
-    let checkpoint = Checkpoint {
-        accounts: (context.accounts.iter())
-            .map(|account| StoredAccount {
-                key: account.keys.get_account(),
-                wallet: account.get_funds().share_wallet(),
-                entitlements: account.entitlements.clone(),
-                pending_trades: account.pending_trades.clone(),
-                controls: account.controls.clone(),
-            })
-            .collect(),
-        finished: context.finished.share_entries(),
-        payments: context.payments.clone(),
-        old_trades: context.finished.old_trades.clone(),
-        failures: context.failures.clone(),
-        orders: orders.list_stored_orders().into_iter().cloned().collect(),
-        claims: watcher.list_claims(),
-        own_claims: watcher.own_claims.list_lookups(),
-        attempt_inputs: orders.list_attempt_inputs(),
-    };
-    let log = &mut context.log;
-    (log.generation, log.change_count, log.is_encoding) = (log.generation + 1, 0, true);
-    let mut bytes = std::mem::take(&mut log.checkpoint);
-    // Ledger updates wait for this job.
-    context.effects.spawn_job(Priority::Urgent, move || {
-        bytes.clear();
-        checkpoint.serialize(&mut bytes).expect("encoding into memory cannot fail");
-        Completion(Completed::CheckpointEncoded(bytes))
+fn create_checkpoint(context: &Context, orders: &Orders, watcher: &Watcher) -> Checkpoint {
+    let accounts = context.accounts.iter().map(|account| StoredAccount {
+        key: account.keys.get_account(),
+        wallet: account.get_funds().share_wallet(),
+        entitlements: account.entitlements.clone(),
+        pending_trades: account.pending_trades.clone(),
+        controls: account.controls.clone(),
     });
-}
-
-fn write_checkpoint_part(context: &mut Context) {
-    let is_last = context.log.unwritten_byte_count <= CHECKPOINT_PART_BYTES;
-    let kind = if is_last { EntryKind::LastCheckpointPart } else { EntryKind::CheckpointPart };
-    let mut entry = encode(&create_header(context, kind));
-    let log = &mut context.log;
-    let (offset, byte_count) = (
-        log.checkpoint.len() - log.unwritten_byte_count,
-        log.unwritten_byte_count.min(CHECKPOINT_PART_BYTES),
-    );
-    entry.extend_from_slice(&log.checkpoint[offset..][..byte_count]);
-    log.unwritten_byte_count -= byte_count;
-    log.is_part_unsynced = true;
-    context.effects.append_entry(entry, log.generation, Some(Completion(Completed::CheckpointPartSynced)));
-    if is_last {
-        context.effects.prune_log(log.generation);
+    let (finished, old_trades) = context.finished.share_entries();
+    Checkpoint {
+        funds: CheckpointFunds { accounts: accounts.collect(), payments: context.payments.clone() },
+        history: CheckpointHistory {
+            finished,
+            old_trades,
+            failures: context.failures.clone(),
+            orders: orders.list_stored_orders().into_iter().cloned().collect(),
+            claims: watcher.list_claims(),
+            own_claims: watcher.own_claims.list_lookups(),
+            attempt_inputs: orders.list_attempt_inputs(),
+        },
     }
 }
 
@@ -258,7 +172,7 @@ pub(crate) fn recover_state(
     watcher: &mut Watcher,
 ) -> anyhow::Result<()> {
     let (mut change_lists, mut parts, mut checkpoint_generation) = (Vec::new(), Vec::new(), None);
-    let mut checkpoint_version = LOG_VERSION;
+    let (mut checkpoint_version, mut generation) = (LOG_VERSION, 0);
     for entry in entries.iter().rev() {
         let mut body = &entry[..];
         let header = EntryHeader::deserialize(&mut body).context("a log entry has no header")?;
@@ -274,7 +188,7 @@ pub(crate) fn recover_state(
             "the log is of network {}, expected {network_id}",
             header.network_id
         );
-        context.log.generation = context.log.generation.max(header.generation);
+        generation = generation.max(header.generation);
         if checkpoint_generation.is_some_and(|generation| header.generation < generation) {
             break;
         }
@@ -288,18 +202,13 @@ pub(crate) fn recover_state(
             parts.push(body);
         }
     }
+    parts.reverse();
+    let checkpoint = parts.concat();
     if checkpoint_generation.is_some() {
-        parts.reverse();
-        context.log.checkpoint = parts.concat();
-        restore_checkpoint(
-            decode_checkpoint(checkpoint_version, &context.log.checkpoint)?,
-            context,
-            orders,
-            watcher,
-        );
+        restore_checkpoint(decode_checkpoint(checkpoint_version, &checkpoint)?, context, orders, watcher);
     }
+    context.log.resume_log(generation, checkpoint, change_lists.iter().map(Vec::len).sum());
     for change in change_lists.into_iter().rev().flatten() {
-        context.log.change_count += 1;
         match change {
             LogRecord::OrderAccepted(order) => orders.restore_order(context, order),
             LogRecord::AttemptSigned { nullifier, lease_end_ms } => {
@@ -351,24 +260,23 @@ fn decode_body<T: BorshDeserialize>(body: &[u8]) -> anyhow::Result<T> {
 }
 
 fn restore_checkpoint(
-    checkpoint: Checkpoint,
+    Checkpoint { funds, history }: Checkpoint,
     context: &mut Context,
     orders: &mut Orders,
     watcher: &mut Watcher,
 ) {
-    for StoredAccount { key, wallet, pending_trades, controls, entitlements } in checkpoint.accounts {
+    for StoredAccount { key, wallet, pending_trades, controls, entitlements } in funds.accounts {
         let Some(index) = context.accounts.find_account(&key) else { continue };
         *context.accounts.update_funds(index) = Funds::new(wallet);
         context.accounts[index].entitlements = entitlements;
         context.accounts[index].pending_trades = pending_trades;
         context.accounts[index].controls = controls;
     }
-    context.finished = FinishedIndex::from_entries(checkpoint.finished);
-    context.payments = checkpoint.payments;
-    context.finished.old_trades = checkpoint.old_trades;
-    context.failures = checkpoint.failures;
-    checkpoint.orders.into_iter().for_each(|order| orders.restore_order(context, order));
-    checkpoint.attempt_inputs.into_iter().for_each(|attempt| orders.restore_inputs(attempt));
-    checkpoint.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));
-    watcher.own_claims.restore_claims(context, checkpoint.own_claims);
+    context.finished = FinishedIndex::from_entries(history.finished, history.old_trades);
+    context.payments = funds.payments;
+    context.failures = history.failures;
+    history.orders.into_iter().for_each(|order| orders.restore_order(context, order));
+    history.attempt_inputs.into_iter().for_each(|attempt| orders.restore_inputs(attempt));
+    history.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));
+    watcher.own_claims.restore_claims(context, history.own_claims);
 }

@@ -1,6 +1,6 @@
 //! Follows the trades of hosted accounts from their first ledger event to their final one.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
@@ -35,6 +35,9 @@ pub(crate) struct PendingTrade {
     /// The sequence of the trade's first event in the account's stream.
     pub first_sequence: u64,
 }
+
+/// The values are boxed, since an insertion or a removal moves those of a whole node.
+pub(crate) type PendingTrades = BTreeMap<Nullifier, Box<PendingTrade>>;
 
 impl PendingTrade {
     pub fn create_event(&self) -> EventKind {
@@ -129,7 +132,7 @@ pub(crate) fn create_trade_updates(
     let payments =
         receipts.iter().filter_map(|receipt| create_payment_update(context, account, receipt)).collect();
     let account = &context.accounts[account];
-    let events = receipts.iter().map(|receipt| (&account.keys, receipt.get_event()));
+    let events = receipts.iter().map(|receipt| (&*account.keys, receipt.get_event()));
     let opened_events = open_events(events, &mut context.rng);
     let updates = receipts.iter().zip(opened_events).enumerate().filter_map(|(index, (receipt, opened))| {
         let change = match find_claim_stage(receipt) {
@@ -167,7 +170,7 @@ pub(crate) fn create_trade_updates(
 pub(crate) fn record_trade(
     context: &mut Context,
     account: AccountIndex,
-    trade: PendingTrade,
+    trade: Box<PendingTrade>,
     sequence: u64,
     receipt: &Arc<Receipt>,
 ) {

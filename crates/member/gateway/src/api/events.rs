@@ -1,11 +1,11 @@
 //! The event stream of a gateway. It is read by long polls, so a reader sets its own pace and resumes by cursor.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Digest;
 use vireo_market::MemberId;
-use vireo_protocol::{CertifiedHeader, Nullifier, PaymentKind, ProvedRecord, Receipt};
+use vireo_protocol::{CertifiedHeader, Nullifier, PaymentKind, ProvedRecord, Receipt, wire::encode};
 
 use super::{
     CoverPrice, LedgerPosition, OrderAlias, OrderStatus, PaymentUpdate, QuoteRequest, QuoteState, TradeStatus,
@@ -95,6 +95,57 @@ struct PackedEvent {
     record: Option<(u64, ProvedRecord)>,
 }
 
+/// An event as a gateway retains it: encoded once, for any number of readers.
+pub(crate) struct EncodedEvent {
+    /// A [`PackedEvent`].
+    bytes: Box<[u8]>,
+    /// The offset of [`PackedEvent::record`] in `bytes`.
+    record_offset: usize,
+    certificate: Option<Arc<CertifiedHeader>>,
+}
+
+impl EncodedEvent {
+    pub fn new(member: &MemberId, kind: &EventKind, receipt: Option<&Receipt>) -> Self {
+        let record = receipt.map(|receipt| (receipt.get_header().height, &receipt.proved));
+        let (prefix, record) = (encode(&(member, kind)), encode(&record));
+        let certificate = receipt.map(|receipt| receipt.certificate.clone());
+        Self { record_offset: prefix.len(), bytes: [prefix, record].concat().into(), certificate }
+    }
+}
+
+/// A list of [`PackedEvent`], which a gateway builds from encodings and a reader decodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct PackedEvents {
+    decoded: Vec<PackedEvent>,
+    /// These follow `decoded`.
+    encoded: Vec<u8>,
+    encoded_count: u32,
+}
+
+impl PackedEvents {
+    fn decode_events(mut self) -> Vec<PackedEvent> {
+        let mut bytes = &self.encoded[..];
+        let decode_event =
+            |_| PackedEvent::deserialize(&mut bytes).expect("this process has encoded the event");
+        self.decoded.extend((0..self.encoded_count).map(decode_event));
+        self.decoded
+    }
+}
+
+impl BorshSerialize for PackedEvents {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.decoded.len() as u32 + self.encoded_count).serialize(writer)?;
+        self.decoded.iter().try_for_each(|event| event.serialize(writer))?;
+        writer.write_all(&self.encoded)
+    }
+}
+
+impl BorshDeserialize for PackedEvents {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self { decoded: Vec::deserialize_reader(reader)?, ..Self::default() })
+    }
+}
+
 /// The events of the members for which the reader's key may act. It has each certified header at most once.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EventBatch {
@@ -102,27 +153,40 @@ pub struct EventBatch {
     /// Whether events are missing between the poll's cursor and this batch.
     pub is_reset: bool,
     certificates: BTreeMap<u64, Arc<CertifiedHeader>>,
-    events: Vec<PackedEvent>,
+    events: PackedEvents,
 }
 
 impl EventBatch {
     pub fn new(next_cursor: EventCursor, is_reset: bool) -> Self {
-        Self { next_cursor, is_reset, certificates: BTreeMap::new(), events: Vec::new() }
+        Self { next_cursor, is_reset, certificates: BTreeMap::new(), events: PackedEvents::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.events.is_empty()
+        self.events.decoded.is_empty() && self.events.encoded.is_empty()
     }
 
     pub fn push_event(&mut self, event: &MemberEvent, poll: &EventPoll) {
-        let record = event.receipt.as_ref().filter(|_| poll.with_receipts).map(|receipt| {
-            let height = receipt.get_header().height;
-            if !poll.cached_heights.contains(&height) {
-                self.certificates.entry(height).or_insert_with(|| receipt.certificate.clone());
-            }
-            (height, receipt.proved.clone())
-        });
-        self.events.push(PackedEvent { member: event.member.clone(), kind: event.kind.clone(), record });
+        self.push_encoded_event(
+            &EncodedEvent::new(&event.member, &event.kind, event.receipt.as_deref()),
+            poll,
+        );
+    }
+
+    /// Returns the number of bytes that the batch's encoding gains.
+    pub(crate) fn push_encoded_event(&mut self, event: &EncodedEvent, poll: &EventPoll) -> usize {
+        self.events.encoded_count += 1;
+        let Some(certificate) = event.certificate.as_ref().filter(|_| poll.with_receipts) else {
+            self.events.encoded.extend_from_slice(&event.bytes[..event.record_offset]);
+            None::<()>.serialize(&mut self.events.encoded).expect("encoding into memory cannot fail");
+            return event.record_offset + 1;
+        };
+        self.events.encoded.extend_from_slice(&event.bytes);
+        let height = certificate.header.height;
+        if poll.cached_heights.contains(&height) || self.certificates.contains_key(&height) {
+            return event.bytes.len();
+        }
+        self.certificates.insert(height, certificate.clone());
+        event.bytes.len() + crate::context::count_bytes(&(height, certificate))
     }
 
     /// Returns the events with their receipts. `cache` holds the poll's `cached_heights`, and is updated.
@@ -138,7 +202,7 @@ impl EventBatch {
             kind,
             receipt: record.and_then(create_receipt),
         };
-        let events = self.events.into_iter().map(unpack_event).collect();
+        let events = self.events.decode_events().into_iter().map(unpack_event).collect();
         while cache.len() > MAX_CACHED_HEADERS {
             cache.pop_first();
         }

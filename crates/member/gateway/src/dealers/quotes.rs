@@ -24,7 +24,7 @@ pub(super) struct UnsignedQuote {
     digest: Digest,
     dealer: AccountIndex,
     order_alias: OrderAlias,
-    keys: AccountKeys,
+    keys: std::sync::Arc<AccountKeys>,
     prices: Vec<u64>,
     funding: Funding,
     expiry_ms: u64,

@@ -21,8 +21,9 @@ impl MarketCore for GatewayCore {
     }
 
     fn set_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<Completion>) {
-        self.context.market = market;
         self.run_with_effects(now_ms, effects, |Self { context, orders, dealers, .. }| {
+            orders.spawn_signing_jobs(context);
+            context.market = market;
             orders.handle_market_change(context);
             dealers.handle_market_change(context);
         });

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// A slice takes about as long as a sync, and holds a whole block's updates for all but the busiest gateways.
-const MAX_UPDATES_PER_SLICE: usize = 64;
+const MAX_UPDATES_PER_SLICE: usize = 128;
 /// No read of the ledger starts while this many updates are queued, which bounds the queue.
 const MAX_QUEUED_UPDATES: usize = 4_096;
 /// No attempt starts once updates have been queued for this long, so the core catches up with its receipts first.
@@ -77,7 +77,7 @@ impl GatewayCore {
             })
             .collect();
         let events =
-            receipts.iter().map(|(account, receipt)| (&accounts[*account].keys, receipt.get_event()));
+            receipts.iter().map(|(account, receipt)| (&*accounts[*account].keys, receipt.get_event()));
         let mut opened_events = receipts.iter().zip(open_events(events, &mut self.context.rng));
         for update in updates {
             match update {
@@ -138,7 +138,7 @@ impl GatewayCore {
             record_trade(
                 context,
                 account,
-                PendingTrade { status, order, first_sequence: sequence },
+                Box::new(PendingTrade { status, order, first_sequence: sequence }),
                 sequence,
                 receipt,
             );

@@ -30,7 +30,7 @@ use crate::{
     orders::Orders,
     payments::Payments,
     reads::Reads,
-    storage::{flush_log, recover_state},
+    storage::{LogWriter, flush_log, recover_state},
     venue_lists::{VenueLists, finish_saving},
     venues::Venues,
     watcher::Watcher,
@@ -71,7 +71,7 @@ impl GatewayCore {
             finished: Default::default(),
             payments: Default::default(),
             failures: Default::default(),
-            log: Default::default(),
+            log: LogWriter::new(*node.configuration.get_network_id()),
             events: EventBuffer::new(rng.random()),
             metrics: Default::default(),
             responses: BTreeMap::new(),
@@ -240,8 +240,9 @@ impl GatewayCore {
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
             }),
-            Completed::CheckpointEncoded(bytes) => context.log.handle_encoded_checkpoint(bytes),
-            Completed::CheckpointPartSynced => context.log.confirm_checkpoint_part(),
+            Completed::Checkpoint(progress) => {
+                context.log.continue_checkpoint(progress, &mut context.effects)
+            }
             Completed::Signed(attempts) => {
                 attempts.into_iter().for_each(|attempt| orders.handle_signed(context, attempt))
             }
@@ -311,7 +312,9 @@ impl GatewayCore {
         self.orders.price_requests.advance(&mut self.context);
         self.serve_allocations();
         let Self { context, orders, dealers, watcher, .. } = self;
-        orders.spawn_signing_jobs(context);
+        if context.log.is_entry_due(context.now_ms) {
+            orders.spawn_signing_jobs(context);
+        }
         dealers.share_overdue_notes(context);
         dealers.send_timeouts(context);
         dealers.spawn_signing_jobs(context);
@@ -353,6 +356,7 @@ impl Core for GatewayCore {
             self.can_apply_ledger_updates().then_some(0),
             context.accounts.get_next_deadline_ms(),
             context.events.get_next_deadline_ms(),
+            context.log.get_next_deadline_ms(),
             self.orders.get_next_deadline_ms(context.now_ms),
             self.orders.price_requests.get_next_deadline_ms(),
             self.dealers.get_next_deadline_ms(),

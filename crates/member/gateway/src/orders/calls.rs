@@ -168,7 +168,7 @@ pub(crate) fn compare_with_trade(
     receipt: &Arc<Receipt>,
 ) -> CallResult {
     let (keys, nullifier) =
-        (&context.accounts[account].keys, compute_nullifier(context, account, &order.order_id));
+        (&*context.accounts[account].keys, compute_nullifier(context, account, &order.order_id));
     let opened = open_events([(keys, receipt.get_event())], &mut context.rng);
     let trade = create_trade_status(&context.market, keys.get_account(), receipt, &opened[0]);
     let original = open_fingerprint(&keys.viewing_key, receipt);

@@ -1,13 +1,12 @@
-//! Signs attempts on worker threads while their expiries are synced.
-//!
-//! An attempt's commitments and signature are half of what an order costs a gateway, so they would saturate the
-//! core's thread at 2,500 orders a second. See `journal/member-interfaces.md`.
+//! Signs the attempts of each log entry in one batch, while their leases are synced.
+
+use std::sync::Arc;
 
 use rand::RngExt;
 use vireo_crypto::Digest;
 use vireo_market::{Order, messages::REQUIRED_QUOTE_MARGIN_MS};
 use vireo_protocol::{DateBound, InputBinding, Mode, Nullifier};
-use vireo_prover::{AccountKeys, DraftLine, OrderDraft, create_order_with_salt};
+use vireo_prover::{AccountKeys, DraftLine, OrderDraft, UnsignedOrder, create_orders};
 use vireo_wallet::GroupId;
 
 use super::{Attempt, OpenOrder, Orders, Phase, funding::is_funded};
@@ -22,7 +21,7 @@ use crate::{
 };
 
 /// A job of this many attempts takes about as long as the sync beside it.
-const ATTEMPTS_PER_JOB: usize = 8;
+const ATTEMPTS_PER_JOB: usize = 64;
 /// How often an order that requires a date bound checks whether the gateway knows the current date.
 const DATE_POLL_INTERVAL_MS: u64 = 100;
 
@@ -32,7 +31,7 @@ pub(crate) type AttemptId = (Nullifier, u16);
 pub(super) struct UnsignedAttempt {
     nullifier: Nullifier,
     fingerprint: Fingerprint,
-    keys: AccountKeys,
+    keys: Arc<AccountKeys>,
     draft: OrderDraft,
     date_bound: Option<DateBound>,
 }
@@ -140,24 +139,24 @@ impl Orders {
         let (network_id, market) = (*context.configuration.get_network_id(), context.market.clone());
         let is_salted = context.configuration.get_rules().allows_salted_inputs();
         context.spawn_jobs(&mut self.unsigned_attempts, ATTEMPTS_PER_JOB, move |attempts, rng| {
-            let sign_attempt = |UnsignedAttempt { nullifier, fingerprint, keys, draft, date_bound }| {
-                let id = (nullifier, draft.attempt);
-                let salt = seal_fingerprint(&keys.viewing_key, &nullifier, rng.random(), fingerprint);
-                let binding =
-                    if is_salted { InputBinding::Salted(rng.random()) } else { InputBinding::Direct };
-                let (order, digest) = create_order_with_salt(
-                    &keys,
-                    &network_id,
-                    &market,
-                    draft,
-                    salt,
-                    (binding, date_bound),
-                    rng,
-                )
-                .expect("the order is valid");
-                SignedAttempt { id, order, digest }
-            };
-            Completed::Signed(attempts.into_iter().map(sign_attempt).collect())
+            let keys: Vec<_> = attempts.iter().map(|attempt| attempt.keys.clone()).collect();
+            let (ids, orders): (Vec<_>, _) = (attempts.into_iter().zip(&keys))
+                .map(|(UnsignedAttempt { nullifier, fingerprint, draft, date_bound, .. }, keys)| {
+                    let memo_salt =
+                        seal_fingerprint(&keys.viewing_key, &nullifier, rng.random(), fingerprint);
+                    let input_binding =
+                        if is_salted { InputBinding::Salted(rng.random()) } else { InputBinding::Direct };
+                    (
+                        (nullifier, draft.attempt),
+                        UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound },
+                    )
+                })
+                .unzip();
+            let orders = create_orders(&network_id, &market, orders, rng).expect("the orders are valid");
+            let attempts = ids.into_iter().zip(orders);
+            Completed::Signed(
+                attempts.map(|(id, (order, digest))| SignedAttempt { id, order, digest }).collect(),
+            )
         });
     }
 

@@ -15,7 +15,7 @@ use crate::{
     failures::FailureLog,
     finished::{Finished, FinishedEntries},
     orders::Lifetime,
-    trades::PendingTrade,
+    trades::PendingTrades,
     watcher::Claim,
 };
 
@@ -68,7 +68,7 @@ impl From<LogRecord> for super::LogRecord {
 struct StoredAccount {
     key: PublicKey,
     wallet: Arc<Wallet>,
-    pending_trades: Arc<BTreeMap<Nullifier, PendingTrade>>,
+    pending_trades: Arc<PendingTrades>,
     controls: Controls,
 }
 
@@ -102,17 +102,17 @@ impl From<Checkpoint> for super::Checkpoint {
             failures.push_order(client, api::FailedOrder { order_id, nullifier, failure, tag: 0 });
             failures.confirm_failure();
         }
-        Self {
-            accounts: checkpoint.accounts.into_iter().map(Into::into).collect(),
+        let accounts = checkpoint.accounts.into_iter().map(Into::into).collect();
+        let history = super::CheckpointHistory {
             finished: checkpoint.finished,
-            payments: Default::default(),
             old_trades: Default::default(),
             failures,
             orders: checkpoint.orders.into_iter().map(Into::into).collect(),
             claims: checkpoint.claims,
             own_claims: Vec::new(),
             attempt_inputs: Vec::new(),
-        }
+        };
+        Self { funds: super::CheckpointFunds { accounts, payments: Default::default() }, history }
     }
 }
 

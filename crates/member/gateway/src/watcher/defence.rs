@@ -4,7 +4,7 @@
 //!
 //! The notices that an earlier process received are only in the auction archive, which is read once a claim needs one.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::rngs::ChaCha12Rng;
@@ -78,7 +78,7 @@ impl OwnClaim {
 /// The open claims of hosted clients. The ledger's cap on evidence weight bounds their number.
 #[derive(Default)]
 pub(crate) struct OwnClaims {
-    claims: BTreeMap<Nullifier, OwnClaim>,
+    claims: HashMap<Nullifier, OwnClaim>,
     /// (response deadline, claim)
     challenges: BTreeSet<(u64, Nullifier)>,
     /// The ledger time at which the gateway caught up.
@@ -109,7 +109,10 @@ impl OwnClaims {
     }
 
     pub fn list_lookups(&self) -> Vec<(Nullifier, NoticeLookup)> {
-        self.claims.iter().map(|(nullifier, claim)| (*nullifier, claim.lookup.clone())).collect()
+        let mut lookups: Vec<_> =
+            self.claims.iter().map(|(nullifier, claim)| (*nullifier, claim.lookup.clone())).collect();
+        lookups.sort_unstable_by_key(|(nullifier, _)| *nullifier);
+        lookups
     }
 
     /// The accounts' pending trades must be restored first.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::rngs::ChaCha12Rng;
-use vireo_crypto::{Digest, SignatureBatch};
+use vireo_crypto::{Digest, SignatureBatch, verify_each};
 use vireo_market::messages::SealedNotice;
 use vireo_protocol::{Configuration, DecisionCertificate, Nullifier, VenueId, limits::VENUE_COMMITTEE_SIZE};
 
@@ -63,42 +63,27 @@ impl EarlyNotices {
     }
 }
 
-/// Returns the valid ones of `certificates`, which it finds by bisection.
-fn select_valid_certificates<'a>(
-    configuration: &Configuration,
-    certificates: &[&'a DecisionCertificate],
-    rng: &mut ChaCha12Rng,
-) -> Vec<&'a DecisionCertificate> {
-    let mut batch = SignatureBatch::new();
-    let is_well_formed =
-        certificates.iter().all(|certificate| certificate.add_signatures(configuration, &mut batch).is_ok());
-    if is_well_formed && batch.verify(rng).is_ok() {
-        return certificates.to_vec();
-    }
-    if certificates.len() == 1 {
-        return Vec::new();
-    }
-    let (left, right) = certificates.split_at(certificates.len() / 2);
-    [
-        select_valid_certificates(configuration, left, rng),
-        select_valid_certificates(configuration, right, rng),
-    ]
-    .concat()
-}
-
 /// Returns those of `candidates` whose decision is certified.
 pub(super) fn verify_notices(
     configuration: &Configuration,
     mut candidates: Vec<(Nullifier, Notice)>,
     rng: &mut ChaCha12Rng,
 ) -> Vec<(Nullifier, Notice)> {
-    let mut certificates: Vec<_> = candidates.iter().map(|(_, notice)| &*notice.certificate).collect();
+    let mut certificates: Vec<_> = candidates.iter().map(|(_, notice)| &notice.certificate).collect();
     certificates.sort_by_key(|certificate| certificate.root);
     certificates.dedup();
-    let valid_certificates: HashMap<_, _> = (select_valid_certificates(configuration, &certificates, rng)
-        .into_iter())
-    .map(|certificate| ((certificate.venue, Some(certificate.root)), Arc::new(certificate.clone())))
-    .collect();
+    let results = verify_each(&certificates, |group| {
+        let mut batch = SignatureBatch::new();
+        group
+            .iter()
+            .try_for_each(|certificate| certificate.add_signatures(configuration, &mut batch))
+            .map_err(drop)?;
+        batch.verify(rng).map_err(drop)
+    });
+    let valid_certificates: HashMap<_, _> = (certificates.into_iter().zip(results))
+        .filter(|(_, result)| result.is_ok())
+        .map(|(certificate, _)| ((certificate.venue, Some(certificate.root)), certificate.clone()))
+        .collect();
     candidates.retain_mut(|(_, notice)| {
         let valid =
             valid_certificates.get(&(notice.certificate.venue, notice.sealed.decision.compute_root()));
