@@ -9,7 +9,10 @@ use std::{
     path::Path,
 };
 
+use borsh::BorshDeserialize;
 use serde_json::{Value, json};
+use vireo_audit::{HistoryBlock, HistoryReader};
+use vireo_crypto::ProofScheme;
 use vireo_fix::{
     ACCEPTOR_COMP_ID,
     codec::{Body, Header, MessageType, UtcTimestamp, tag},
@@ -18,7 +21,7 @@ use vireo_harness::{
     network::{Layout, Profile},
     sandbox::create_sandbox_spec,
 };
-use vireo_protocol::{Event, Refusal, limits::SETTLEMENT_NODE_COUNT};
+use vireo_protocol::{Event, Refusal, Submission, limits::SETTLEMENT_NODE_COUNT};
 use vireo_prover::AccountKeys;
 use vireo_runtime::{NodeConfig, SystemClock, WallClock, read_key_file, write_json};
 use vireo_store::{Store, StoreOptions};
@@ -301,6 +304,46 @@ fn check_adopted_rules(test: &TestNetwork) {
     assert_eq!(test.read_json(&format!("audit adopted.bin {GENESIS}"), 0)["trade_count"], 7);
 }
 
+/// Returns the submissions in `history_file` whose rules name `scheme`.
+fn list_submissions(test: &TestNetwork, history_file: &str, scheme: ProofScheme) -> Vec<Submission> {
+    let config = NodeConfig::load(test.get_path("net/nodes/settlement-0/config.toml")).unwrap();
+    let (configuration, bytes) =
+        (config.load_configuration().unwrap(), fs::read(test.get_path(history_file)).unwrap());
+    let mut frames = bytes.as_slice();
+    HistoryReader::new(&mut frames, *configuration.get_network_id()).unwrap();
+    std::iter::from_fn(|| Vec::<u8>::deserialize(&mut frames).ok())
+        .flat_map(|frame| HistoryBlock::try_from_slice(&frame).unwrap().submissions)
+        .map(|submission| submission.unwrap().decode().unwrap())
+        .filter(|submission| {
+            configuration.find_rules(submission.get_rules_revision()).unwrap().proof_scheme == scheme
+        })
+        .collect()
+}
+
+/// Switches to the `bits` scheme while a claim is pending, and then uses each kind of proof.
+fn check_adopted_proof_scheme(test: &TestNetwork) {
+    test.run_vireo(&format!("issuer deposit --id before-bits --to {CLIENT} --asset USD --amount 5000"));
+    submit_order(test, "before-bits", "--mode optimistic --no-wait");
+    wait_until(|| read_order(test, "before-bits")["status"] == "pending");
+    apply_change(test, "adopt-rules --proof-scheme bits");
+    let nullifier = read_order(test, "before-bits")["nullifier"].take();
+    test.run_vireo(&format!("trade challenge {}", nullifier.as_str().unwrap()));
+
+    assert_eq!(submit_order(test, "bits", "--mode proven")["status"], "settled");
+    settle_challenged_claim(test, "bits-claim");
+    wait_until(|| read_order(test, "before-bits")["status"] == "settled");
+    test.run_vireo("issuer deposit --id bits --to client-2 --asset USD --amount 50");
+    test.run_vireo("wallet transfer --id bits --to client-2 --asset USD --amount 4");
+    assert_eq!(test.read_json("wallet balances --member client-2", 0)[0]["available"], "177.00");
+
+    test.run_vireo("history export --output bits.bin");
+    assert_eq!(test.read_json(&format!("audit bits.bin {GENESIS}"), 0)["trade_count"], 10);
+    let submissions = list_submissions(test, "bits.bin", ProofScheme::Bits);
+    assert!(submissions.iter().any(|submission| matches!(submission, Submission::Instructions(_))));
+    assert!(submissions.iter().any(|submission| matches!(submission, Submission::Evidence(_))));
+    assert!(submissions.iter().any(|submission| matches!(submission, Submission::Payment(_))));
+}
+
 #[test]
 fn open_the_stored_network_and_continue_trading() {
     let directory = TestDirectory::for_member(CLIENT);
@@ -332,5 +375,6 @@ fn open_the_stored_network_and_continue_trading() {
     test.runtime.block_on(check_spent_nullifiers(&test));
 
     check_adopted_rules(&test);
+    check_adopted_proof_scheme(&test);
     test.network.check_processes().unwrap();
 }
