@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use vireo_crypto::Digest;
+use vireo_crypto::{Digest, ProofScheme};
 use vireo_market::{
     Auction, CommittedUpdate, Date, Instrument, InstrumentKind, MarketChange, MarketError, MarketSpec,
     MarketUpdate, Member, ROLL_OVERLAP_MS, RollSchedule, ScheduledRoll, UpdateError, VerificationError,
     Verifier,
 };
-use vireo_protocol::{GenesisSpec, Side};
+use vireo_protocol::{GenesisSpec, Parameters, Side};
 use vireo_prover::{
     TradeMemo, derive_trade,
     testing::{BOND_ID, TestNetwork, create_genesis_spec, derive_test_keys},
@@ -158,8 +158,8 @@ fn pass_over_the_whole_of_an_invalid_update() {
 #[test]
 fn accept_an_ex_dividend_order_only_under_rules_that_can_settle_it() {
     for (version, expected) in [(1, Err(VerificationError::InvalidAmounts(0))), (2, Ok(()))] {
-        let mut network =
-            TestNetwork::new(GenesisSpec { version, ..create_genesis_spec(Default::default()) });
+        let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Default::default() };
+        let mut network = TestNetwork::new(GenesisSpec { version, ..create_genesis_spec(parameters) });
         let previous = network.market.instruments[0].clone();
         let mut instrument = previous.clone();
         let InstrumentKind::Bond(bond) = &mut instrument.kind else { unreachable!() };

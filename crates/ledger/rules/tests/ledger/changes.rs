@@ -6,15 +6,16 @@ use vireo_crypto::{Digest, ProofScheme, PublicKey};
 use vireo_ledger_rules::{BlockInput, ClaimStatus, Ledger, ValidationError, verify_submissions};
 use vireo_protocol::{
     BondChange, CertifiedBlock, CertifiedHeader, Change, ChangeAction, ChangeError, Configuration,
-    EncodedSubmission, Event, GenesisSpec, Header, Mode, NetworkId, NodeAddress, Operators, Payment,
+    EncodedSubmission, Event, GenesisError, Header, Mode, NetworkId, NodeAddress, Operators, Payment,
     QuorumError, Refusal, Rules, SignedChange, StateKey, Submission, Venue,
 };
 use vireo_prover::{
     create_evidence_batch,
-    testing::{OPENING_BOND, TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys},
+    testing::{OPENING_BOND, TestNetwork, derive_test_key, derive_test_keys},
 };
 
 use crate::chain::{Chain, list_boundary_times, list_refusals};
+use crate::encodings::create_versioned_spec;
 
 const OVERLAP_MS: u64 = 5_000;
 
@@ -387,7 +388,7 @@ fn follow_only_a_gapless_chain_of_certified_and_signed_changes() {
 
 #[test]
 fn verify_each_proof_under_the_rules_that_its_submission_names() {
-    let spec = GenesisSpec { version: 1, ..create_genesis_spec(Default::default()) };
+    let spec = create_versioned_spec(1);
     let network = TestNetwork::new(spec);
     let mut fixture = Fixture { chain: Chain::from_genesis(network.configuration.clone()), network };
     let create_submissions = |network: &mut TestNetwork| {
@@ -432,9 +433,19 @@ fn verify_each_proof_under_the_rules_that_its_submission_names() {
 }
 
 #[test]
+fn refuse_the_bits_scheme_in_a_genesis_file_of_version_1() {
+    for (version, expected) in [(1, Some(GenesisError::UnsupportedProofScheme(ProofScheme::Bits))), (2, None)]
+    {
+        let mut spec = create_versioned_spec(version);
+        spec.parameters.proof_scheme = ProofScheme::Bits;
+        assert_eq!(Configuration::try_from(spec).err(), expected);
+    }
+}
+
+#[test]
 fn derive_the_first_salt_from_state_that_no_member_knows() {
     let [first, second] = [1, 2].map(|note_count| {
-        let network = TestNetwork::new(GenesisSpec { version: 1, ..create_genesis_spec(Default::default()) });
+        let network = TestNetwork::new(create_versioned_spec(1));
         let mut fixture = Fixture { chain: Chain::from_genesis(network.configuration.clone()), network };
         fixture.chain.create_trades(note_count);
         fixture.apply_action(
@@ -448,7 +459,7 @@ fn derive_the_first_salt_from_state_that_no_member_knows() {
 
 #[test]
 fn keep_the_deadline_of_a_claim_that_is_pending_when_rules_are_adopted() {
-    let network = TestNetwork::new(GenesisSpec { version: 1, ..create_genesis_spec(Default::default()) });
+    let network = TestNetwork::new(create_versioned_spec(1));
     let mut fixture = Fixture { chain: Chain::from_genesis(network.configuration.clone()), network };
     let (_, earlier) = fixture.chain.accept_claim();
     fixture.chain.execute_at(100, &[]);

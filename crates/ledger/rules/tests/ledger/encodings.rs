@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use expect_test::expect;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
-use vireo_crypto::{Digest, Signature, hash};
+use vireo_crypto::{Digest, ProofScheme, Signature, hash};
 use vireo_ledger_rules::{
     Ledger, MemoryStorage, derive_submission_unchecked,
     testing::{Traffic, TrafficOptions, create_tight_genesis},
@@ -32,8 +32,10 @@ fn summarize_encoding<T: BorshSerialize + BorshDeserialize + PartialEq + std::fm
     format!("{} {:.16}", bytes.len(), hash("snapshot", &bytes))
 }
 
-fn create_first_version_spec() -> GenesisSpec {
-    GenesisSpec { version: 1, ..create_genesis_spec(Parameters::default()) }
+/// Names the default proof scheme of release 0.1, which every version of the rules allows.
+pub fn create_versioned_spec(version: u32) -> GenesisSpec {
+    let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Parameters::default() };
+    GenesisSpec { version, ..create_genesis_spec(parameters) }
 }
 
 fn create_submissions(chain: &mut Chain) -> [Submission; 6] {
@@ -51,7 +53,7 @@ fn create_submissions(chain: &mut Chain) -> [Submission; 6] {
 #[test]
 fn keep_the_encoding_of_submissions() {
     let submissions =
-        create_submissions(&mut Chain::from_genesis(create_tight_genesis(create_first_version_spec())));
+        create_submissions(&mut Chain::from_genesis(create_tight_genesis(create_versioned_spec(1))));
     expect![[r#"
         1106 9ccb7c9c766e4a87
         1552 ecf8181ee8108710
@@ -65,7 +67,7 @@ fn keep_the_encoding_of_submissions() {
 
 #[test]
 fn keep_the_encoding_of_blocks_and_reads() {
-    let configuration = create_tight_genesis(create_first_version_spec());
+    let configuration = create_tight_genesis(create_versioned_spec(1));
     let mut traffic = Traffic::new(configuration.clone(), 1, TrafficOptions::default());
     let mut ledger = Ledger::new(configuration.clone(), MemoryStorage::default());
     let block = (0..60).fold(None, |_, _| {

@@ -1,8 +1,10 @@
 //! Redemptions and remittances, which rules 2 add to payments.
 
 use vireo_ledger_rules::{ValidationError, verify_submissions};
-use vireo_protocol::{GenesisSpec, Memo, Parameters, Payment, PaymentKind, Submission};
+use vireo_protocol::{Memo, Payment, PaymentKind, Submission};
 use vireo_prover::{PaymentDraft, PayoutDraft, Remittance, create_payment_with_remittance, testing::*};
+
+use crate::encodings::create_versioned_spec;
 
 /// Returns a payment of 100 of the bond as `payouts`, each a payee, an asset and an amount, signed by `countersigner`.
 fn create_signed_payment(
@@ -85,8 +87,7 @@ fn mint_in_a_redemption_only_one_output_that_its_issuer_has_signed() {
 
 #[test]
 fn refuse_a_redemption_under_the_first_rules() {
-    let network =
-        &mut TestNetwork::new(GenesisSpec { version: 1, ..create_genesis_spec(Parameters::default()) });
+    let network = &mut TestNetwork::new(create_versioned_spec(1));
     let redemption = create_signed_payment(network, PaymentKind::Redemption, &PAYOUTS, "issuer");
     assert_eq!(verify_payment(network, redemption), Err(ValidationError::InvalidRedemption));
 }
@@ -94,8 +95,7 @@ fn refuse_a_redemption_under_the_first_rules() {
 #[test]
 fn refuse_a_longer_memo_than_the_rules_allow() {
     for version in [1, 2] {
-        let network =
-            &mut TestNetwork::new(GenesisSpec { version, ..create_genesis_spec(Parameters::default()) });
+        let network = &mut TestNetwork::new(create_versioned_spec(version));
         let payouts = [("issuer", BOND_ID, 60), ("client-0", BOND_ID, 40)];
         let withdrawal = create_signed_payment(network, PaymentKind::Withdrawal, &payouts, "issuer");
         assert_eq!(verify_payment(network, withdrawal.clone()), Ok(()));

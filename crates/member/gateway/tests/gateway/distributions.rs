@@ -2,13 +2,14 @@
 
 use std::{cell::RefCell, rc::Rc};
 
+use vireo_crypto::ProofScheme;
 use vireo_gateway::api::*;
 use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest};
 use vireo_market::{
     BondInstrument, Distribution, Instrument, InstrumentKind, MarketChange, ROLL_OVERLAP_MS, RollSchedule,
 };
 use vireo_protocol::{
-    ChangeAction, DateBound, Event, GenesisSpec, Mode, Refusal, Rules, Submission, wire::Envelope,
+    ChangeAction, DateBound, Event, GenesisSpec, Mode, Parameters, Refusal, Rules, Submission, wire::Envelope,
 };
 use vireo_prover::testing::{BOND_ID, create_genesis_spec, derive_test_key, derive_test_keys};
 
@@ -491,7 +492,8 @@ fn ask_no_dealer_about_an_order_for_the_previous_date_with_the_current_date_boun
 #[test]
 fn record_no_coupon_until_every_bond_trade_under_rules_1_has_expired() {
     for (delay_ms, expected_count) in [(0, 0), (12_000, 1)] {
-        let spec = GenesisSpec { version: 1, ..create_genesis_spec(Default::default()) };
+        let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Default::default() };
+        let spec = GenesisSpec { version: 1, ..create_genesis_spec(parameters) };
         let rules = Rules { version: 2, ..spec.get_rules() };
         let mut fixture = Fixture::from_genesis(1, spec, false);
         fixture.run_for(1_000);
