@@ -49,22 +49,33 @@ impl WeightedDistance {
     /// Unless each string has the fewest words that hold one bit for each weight.
     pub fn compute_distance(&mut self, left: &[u64], right: &[u64]) -> Weight {
         assert_eq!([left.len(), right.len()], [self.differences.len() / 64; 2]);
-        let (limbs, differences) = (&self.limbs, &mut self.differences[..]);
-        let mut sums = [0; LIMB_COUNT];
-        self.arch.dispatch(
-            #[inline(always)]
-            || {
-                for ((bits, left), right) in differences.as_chunks_mut().0.iter_mut().zip(left).zip(right) {
-                    expand_word(left ^ right, bits);
-                }
-                // The optimizer must not learn that these are bits, or it could branch on them.
-                let differences = std::hint::black_box(&*differences);
-                for (sum, limbs) in sums.iter_mut().zip(limbs) {
-                    *sum = compute_dot_product(differences, limbs);
-                }
-            },
-        );
-        join_limbs(sums)
+        let arch = self.arch;
+        join_limbs(arch.dispatch(LimbSums { distance: self, left, right }))
+    }
+}
+
+/// A closure in its place is not inlined into `dispatch`, and is then compiled without the vector instructions.
+struct LimbSums<'a> {
+    distance: &'a mut WeightedDistance,
+    left: &'a [u64],
+    right: &'a [u64],
+}
+
+impl pulp::WithSimd for LimbSums<'_> {
+    type Output = [u32; LIMB_COUNT];
+
+    #[inline(always)]
+    fn with_simd<S: pulp::Simd>(self, _: S) -> Self::Output {
+        let WeightedDistance { limbs, differences, .. } = self.distance;
+        for ((bits, left), right) in differences.as_chunks_mut().0.iter_mut().zip(self.left).zip(self.right) {
+            expand_word(left ^ right, bits);
+        }
+        // The optimizer must not learn that these are bits, or it could branch on them.
+        let (differences, mut sums) = (std::hint::black_box(&differences[..]), [0; LIMB_COUNT]);
+        for (sum, limbs) in sums.iter_mut().zip(limbs) {
+            *sum = compute_dot_product(differences, limbs);
+        }
+        sums
     }
 }
 

@@ -3,13 +3,13 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use rand::{CryptoRng, RngExt};
+use rand::CryptoRng;
 
 use super::constraints::{Folding, evaluate_constraints};
 use super::layout::{EQUATION_COUNT, FIXED_POINT_COUNT, Layout};
 use super::transcript::{Challenger, Transcript};
 use crate::field::{FieldElement, WideSum};
-use crate::group::{Integer, is_zero_combination};
+use crate::group::{Integer, generate_weight, is_zero_combination};
 use crate::proof::encoding::ProofReader;
 use crate::proof::{Product, Proof, ProofError, Relation};
 use crate::{Commitment, Digest, Point, decompress_all};
@@ -19,7 +19,10 @@ pub type EquationWeight = [u64; 2];
 
 /// Draws the weights of one part. 127 bits halve the cost of the terms that have no other factor.
 pub fn generate_equation_weights(rng: &mut impl CryptoRng) -> [EquationWeight; EQUATION_COUNT] {
-    std::array::from_fn(|_| [rng.random(), rng.random::<u64>() >> 1])
+    std::array::from_fn(|_| {
+        let [low, high, ..] = generate_weight(rng);
+        [low, high]
+    })
 }
 
 struct QueuedPart {
