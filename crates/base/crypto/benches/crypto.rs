@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use vireo_crypto::{
     Blinding, Digest, MerkleTree, Opening, OpeningBatch, PRICE_SCALE, Point, Product, ProofBatch,
     ProofScheme, PublicKey, Relation, Secret, Signature, SignatureBatch, SigningKey, commit_all,
-    compress_all, decompress_all, get_backend_name, hash, hash_all, prove, sign_all,
+    compress_all, decompress_all, get_backend_name, hash, hash_all, prove, sign_all, sum_expansions,
 };
 
 const MIN_DURATION: Duration = Duration::from_millis(100);
@@ -154,6 +154,7 @@ fn measure_hashes(rng: &mut ChaCha20Rng) {
             hash_all("bench", &messages)
         });
     }
+    measure("hash: sum of 256 expansions, each", 256, || sum_expansions(&[1; 32], &leaves[..256]));
     measure("hash: long input, per KiB", leaves.len() / 32, || hash("bench", &leaves));
     measure("hash: Merkle tree, per leaf", leaves.len(), || MerkleTree::new(leaves.clone()));
     let secret = Secret::generate(rng);

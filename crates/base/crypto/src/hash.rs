@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use borsh::BorshSerialize;
+pub use vireo_kernel::hash::EXPANSION_WORD_COUNT;
 use vireo_kernel::hash::HashBatch;
 
 use crate::backend::get_kernel;
@@ -32,6 +33,26 @@ pub fn hash_all<T: BorshSerialize>(domain: &'static str, values: impl IntoIterat
     };
     values.for_each(|value| with_encoding(&(domain, value), |bytes| batch.push(bytes)));
     batch.finalize().into_iter().map(Digest).collect()
+}
+
+/// Expands the borsh encoding of each of `values` with BLAKE3 under a public `key`, reads the outputs as little-endian
+/// 16-bit words, and returns their wrapping sums by index.
+pub fn sum_expansions(key: &[u8; 32], values: &[impl BorshSerialize]) -> [u16; EXPANSION_WORD_COUNT] {
+    if let Some(kernel) = get_kernel() {
+        let mut batch = HashBatch::new(kernel.get_hash_arch(), values.len());
+        values.iter().for_each(|value| with_encoding(value, |bytes| batch.push_keyed(key, bytes)));
+        return batch.sum_expansions();
+    }
+    let (mut sums, mut words) = ([0u16; _], [[0; 2]; EXPANSION_WORD_COUNT]);
+    for value in values {
+        let mut output =
+            with_encoding(value, |bytes| blake3::Hasher::new_keyed(key).update(bytes).finalize_xof());
+        output.fill(words.as_flattened_mut());
+        sums.iter_mut()
+            .zip(&words)
+            .for_each(|(sum, &word)| *sum = sum.wrapping_add(u16::from_le_bytes(word)));
+    }
+    sums
 }
 
 /// Returns a batch for `messages`, or `None` if the library should hash them.

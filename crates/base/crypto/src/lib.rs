@@ -21,7 +21,7 @@ pub use backend::{BACKEND_VARIABLE, Backend, UnavailableBackend, get_backend_nam
 pub use bisection::verify_each;
 pub use bytes::ParseHexError;
 pub use commitment::{Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, commit_all};
-pub use hash::{Digest, hash, hash_all};
+pub use hash::{Digest, EXPANSION_WORD_COUNT, hash, hash_all, sum_expansions};
 pub use merkle::{MerklePath, MerkleTree};
 pub use opening_batch::OpeningBatch;
 pub use point::{Point, compress_all, decompress_all};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use vireo_crypto::{Digest, MerklePath, MerkleTree, Secret, hash};
+use vireo_crypto::{Backend, Digest, MerklePath, MerkleTree, Secret, hash, sum_expansions};
 
 fn create_leaves(leaf_count: u32) -> Vec<Digest> {
     (0..leaf_count).map(|index| hash("leaf", &index)).collect()
@@ -89,5 +89,16 @@ fn hash_and_derive_in_batches_like_one_by_one() {
         assert!(derived.eq(Secret::derive_digests("test", list_inputs())));
         let derived = list_inputs().map(|(secret, value)| secret.derive_blinding("test", value));
         assert!(derived.eq(Secret::derive_blindings("test", list_inputs())));
+    }
+}
+
+#[test]
+fn hash_batches_equally_on_every_backend() {
+    let messages: Vec<_> = (0..50u8).map(|index| vec![index; 61 * usize::from(index)]).collect();
+    let hash_messages =
+        || (vireo_crypto::hash_all("message", &messages), sum_expansions(&[1; 32], &messages));
+    let expected = Backend::Library.run_operation(hash_messages);
+    for kernel in vireo_kernel::Backend::list_available() {
+        assert_eq!(Backend::Kernel(kernel).run_operation(hash_messages), expected, "{kernel:?}");
     }
 }

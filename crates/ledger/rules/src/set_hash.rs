@@ -6,8 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use vireo_crypto::{Digest, hash};
-use vireo_kernel::hash::{Arch, EXPANSION_WORD_COUNT as LANE_COUNT, HashBatch};
+use vireo_crypto::{Digest, EXPANSION_WORD_COUNT as LANE_COUNT, hash, sum_expansions};
 use vireo_protocol::Nullifier;
 
 use crate::{Claim, SetUpdates, get_execution_pool};
@@ -47,16 +46,7 @@ impl SetHash {
     }
 
     pub fn from_elements(elements: &[SetElement<'_>]) -> Self {
-        let mut encoding = Vec::new();
-        let hash_group = |group: &[SetElement<'_>]| {
-            let mut batch = HashBatch::new(Arch::new(), group.len());
-            for element in group {
-                encoding.clear();
-                element.serialize(&mut encoding).expect("encoding into memory cannot fail");
-                batch.push_keyed(EXPANSION_KEY, &encoding);
-            }
-            Self(Box::new(batch.sum_expansions()))
-        };
+        let hash_group = |group| Self(Box::new(sum_expansions(EXPANSION_KEY, group)));
         elements.chunks(ELEMENTS_PER_GROUP).map(hash_group).fold(Self::default(), Self::merge)
     }
 

@@ -86,6 +86,20 @@ impl<S: Simd> Element<S> {
         Self::load(simd, &vectors)
     }
 
+    #[inline(always)]
+    pub fn assign_product<const IS_LEFT_TIGHT: bool, const IS_RIGHT_TIGHT: bool>(
+        &mut self,
+        left: &Element<S, IS_LEFT_TIGHT>,
+        right: &Element<S, IS_RIGHT_TIGHT>,
+    ) {
+        S::Radix::assign_product(self.simd, &mut self.limbs, &left.limbs, &right.limbs);
+    }
+
+    #[inline(always)]
+    pub fn square_in_place(&mut self) {
+        S::Radix::square_in_place(self.simd, &mut self.limbs);
+    }
+
     /// Reads the low 255 bits of each of `encodings`. The remaining lanes are zero.
     #[inline(always)]
     pub fn decode(simd: S, encodings: &[Encoding]) -> Self {

@@ -220,10 +220,10 @@ impl<S: Simd> PointVector<S> {
             let cross_term = *t * addend[2].negate_masked(negative_mask);
             let (x_numerator, x_denominator) = (sums - differences, *z + cross_term);
             let (y_numerator, y_denominator) = (sums + differences, *z - cross_term);
-            *t = x_numerator * y_numerator;
-            *x = x_numerator * y_denominator;
-            *y = y_numerator * x_denominator;
-            *z = x_denominator * y_denominator;
+            t.assign_product(&x_numerator, &y_numerator);
+            x.assign_product(&x_numerator, &y_denominator);
+            y.assign_product(&y_numerator, &x_denominator);
+            z.assign_product(&x_denominator, &y_denominator);
         });
     }
 
@@ -250,12 +250,12 @@ impl<S: Simd> PointVector<S> {
                 let (xx, yy, zz) = (x.square(), y.square(), z.square());
                 let (x_numerator, x_denominator) = ((*x + *x) * *y, (yy - xx).carry());
                 let (y_numerator, y_denominator) = (yy + xx, (zz + zz).carry() - x_denominator);
-                *y = y_numerator * x_denominator;
-                *x = x_numerator * y_denominator;
-                *z = x_denominator * y_denominator;
+                y.assign_product(&y_numerator, &x_denominator);
+                x.assign_product(&x_numerator, &y_denominator);
+                z.assign_product(&x_denominator, &y_denominator);
                 // Doubling does not read `T`.
                 if remaining_count == 0 {
-                    *t = x_numerator * y_numerator;
+                    t.assign_product(&x_numerator, &y_numerator);
                 }
             }
         });

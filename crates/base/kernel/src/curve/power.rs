@@ -13,13 +13,13 @@ fn extend_exponent<S: Simd>(bases: &Bases<S>, squaring_count: usize, factors: &B
         let mut first = bases.0;
         let (Some(mut second), Some(second_factor)) = (bases.1, &factors.1) else {
             for _ in 0..squaring_count {
-                first = first.square();
+                first.square_in_place();
             }
             return (first * factors.0, None);
         };
         for _ in 0..squaring_count {
-            first = first.square();
-            second = second.square();
+            first.square_in_place();
+            second.square_in_place();
         }
         (first * factors.0, Some(second * *second_factor))
     })

@@ -1,7 +1,5 @@
 //! Precomputed points that a secret index selects in constant time. A table serves every backend.
 
-use std::iter::successors;
-
 use super::element::{Element, HALF, ZERO};
 use super::point::{AffineAddend, Point, PointVector, create_affine_addends};
 use super::simd::{Simd, TableWords};
@@ -44,9 +42,11 @@ pub struct MultipleTable(Table);
 impl MultipleTable {
     /// Creates the table of each of `bases`.
     pub fn create_all(backend: Backend, bases: &[Point]) -> Vec<Self> {
-        let list_multiples =
-            |&base| successors(Some(base), move |&multiple| Some(multiple + base)).take(ENTRY_COUNT);
-        let entries: Vec<Point> = bases.iter().flat_map(list_multiples).collect();
+        let mut entries = Vec::with_capacity(ENTRY_COUNT * bases.len());
+        for &base in bases {
+            entries.push(base);
+            (1..ENTRY_COUNT).for_each(|_| entries.push(entries[entries.len() - 1] + base));
+        }
         backend.create_tables(&entries).into_iter().map(Self).collect()
     }
 

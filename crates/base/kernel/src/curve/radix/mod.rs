@@ -32,6 +32,18 @@ pub(super) trait Radix<A: Arithmetic> {
     fn multiply(simd: A, left: &Self::Limbs, right: &Self::Limbs) -> Self::Limbs;
     fn square(simd: A, limbs: &Self::Limbs) -> Self::Limbs;
 
+    /// Like `multiply`, but saves a copy of the result where the multiplication is not inlined.
+    #[inline(always)]
+    fn assign_product(simd: A, product: &mut Self::Limbs, left: &Self::Limbs, right: &Self::Limbs) {
+        *product = Self::multiply(simd, left, right);
+    }
+
+    /// Like `square`, with the same saving.
+    #[inline(always)]
+    fn square_in_place(simd: A, limbs: &mut Self::Limbs) {
+        *limbs = Self::square(simd, limbs);
+    }
+
     #[inline(always)]
     fn subtract(simd: A, left: &Self::Limbs, right: &Self::Limbs) -> Self::Limbs {
         Self::add(simd, left, &Self::negate(simd, right))

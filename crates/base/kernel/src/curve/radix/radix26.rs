@@ -23,55 +23,75 @@ const fn get_limb_bits(index: usize) -> usize {
     26 - index % 2
 }
 
-/// Carries along two interleaved chains. Only limbs 1 and 5 can remain above their width.
+/// Carries through the columns in order, so that few are in registers at once. Only limb 1 can remain above its width.
 #[inline(always)]
-fn propagate_carries<A: Multiplier32>(simd: A, mut limbs: Limbs<A>) -> Limbs<A> {
-    unroll!(index, {
-        let (carry, next) = (simd.shift_right(limbs[index], get_limb_bits(index)), (index + 1) % 10);
-        limbs[index] = simd.keep_low_bits(limbs[index], get_limb_bits(index));
-        limbs[next] = simd.add(limbs[next], if next == 0 { simd.multiply_by_19(carry) } else { carry });
-    }, 0 4 1 5 2 6 3 7 4 8 9 0);
+fn reduce_columns<A: Multiplier32>(simd: A, compute_column: impl Fn(usize) -> A::Vector) -> Limbs<A> {
+    let (mut limbs, mut carry) = ([simd.splat(0); 10], simd.splat(0));
+    unroll!(index < 10, {
+        let sum = simd.add(compute_column(index), carry);
+        limbs[index] = simd.keep_low_bits(sum, get_limb_bits(index));
+        carry = simd.shift_right(sum, get_limb_bits(index));
+    });
+    let sum = simd.add(limbs[0], simd.multiply_by_19(carry));
+    limbs[0] = simd.keep_low_bits(sum, get_limb_bits(0));
+    limbs[1] = simd.add(limbs[1], simd.shift_right(sum, get_limb_bits(0)));
     limbs
 }
 
-/// Returns the factors of the products that wrap around `2^255`.
+/// Returns the factors of the products that wrap around `2^255`. Callers must hide the result from the compiler, which
+/// emulates 64-bit multiplications if it sees that only their low halves are used.
 #[inline(always)]
-fn multiply_limbs_by_19<A: Multiplier32>(simd: A, limbs: &Limbs<A>) -> Limbs<A> {
-    // With a visible constant, the compiler emulates a 64-bit multiplication.
-    let (factor, mut products) = (black_box(simd.splat(19)), *limbs);
-    unroll!(index < 10, products[index] = simd.multiply_low_halves(limbs[index], factor));
+fn multiply_limbs_by_19<A: Multiplier32, const COUNT: usize>(
+    simd: A,
+    limbs: &[A::Vector; COUNT],
+) -> [A::Vector; COUNT] {
+    let mut products = *limbs;
+    for index in 0..COUNT {
+        products[index] = simd.multiply_low_halves(limbs[index], simd.splat(19));
+    }
     products
 }
 
 #[inline(always)]
 fn multiply_limbs<A: Multiplier32>(simd: A, left: &Limbs<A>, right: &Limbs<A>) -> Limbs<A> {
-    let (wrapped, mut columns) = (multiply_limbs_by_19(simd, right), *left);
-    unroll!(column < 10, {
-        let mut sums_by_parity = [simd.splat(0); 2];
-        unroll!(i < 10, {
-            let factor = (if i > column { &wrapped } else { right })[(10 + column - i) % 10];
-            sums_by_parity[i % 2] =
-                simd.add(sums_by_parity[i % 2], simd.multiply_low_halves(left[i], factor));
-        });
-        columns[column] = simd.add(sums_by_parity[0], simd.shift_left(sums_by_parity[1], 1 - column % 2));
-    });
-    propagate_carries(simd, columns)
+    let (left, wrapped) = (*left, multiply_limbs_by_19(simd, right));
+    reduce_columns(
+        simd,
+        #[inline(always)]
+        |column| {
+            // `left` stays in registers only if each column reads the other factors from memory.
+            let (right, wrapped) = black_box((right, &wrapped));
+            let mut sums_by_parity = [simd.splat(0); 2];
+            unroll!(i < 10, {
+                let factor = (if i > column { wrapped } else { right })[(10 + column - i) % 10];
+                let product = simd.multiply_low_halves(left[i], factor);
+                sums_by_parity[i % 2] = simd.add(sums_by_parity[i % 2], product);
+            });
+            simd.add(sums_by_parity[0], simd.shift_left(sums_by_parity[1], 1 - column % 2))
+        },
+    )
 }
 
 #[inline(always)]
 fn square_limbs<A: Multiplier32>(simd: A, limbs: &Limbs<A>) -> Limbs<A> {
-    let (wrapped, mut columns) = (multiply_limbs_by_19(simd, limbs), [simd.splat(0); 10]);
-    unroll!(column < 10, {
-        unroll!(i < 10, {
-            let j = (10 + column - i) % 10;
-            if i <= j {
-                let multiple = simd.shift_left(limbs[i], usize::from(i < j) + i * j % 2);
-                let factor = (if i > column { &wrapped } else { limbs })[j];
-                columns[column] = simd.add(columns[column], simd.multiply_low_halves(multiple, factor));
-            }
-        });
-    });
-    propagate_carries(simd, columns)
+    let wrapped = multiply_limbs_by_19::<A, 5>(simd, &limbs.as_chunks().0[1]);
+    let wrapped = black_box(&wrapped);
+    reduce_columns(
+        simd,
+        #[inline(always)]
+        |column| {
+            let mut sum = simd.splat(0);
+            unroll!(i < 10, {
+                let j = (10 + column - i) % 10;
+                if i <= j {
+                    let multiple = simd.shift_left(limbs[i], usize::from(i < j) + i * j % 2);
+                    let factor = if i > column { wrapped[j % 5] } else { limbs[j] };
+                    sum = simd.add(sum, simd.multiply_low_halves(multiple, factor));
+                }
+            });
+            sum
+        },
+    )
 }
 
 impl<A: Multiplier32> Radix<A> for Radix26 {
@@ -116,15 +136,34 @@ impl<A: Multiplier32> Radix<A> for Radix26 {
 
     #[inline(always)]
     fn carry(simd: A, limbs: &Limbs<A>) -> Limbs<A> {
-        propagate_carries(simd, *limbs)
+        reduce_columns(
+            simd,
+            #[inline(always)]
+            |column| limbs[column],
+        )
     }
 
     #[inline(always)]
     fn multiply(simd: A, left: &Limbs<A>, right: &Limbs<A>) -> Limbs<A> {
+        let mut product = [simd.splat(0); 10];
+        Self::assign_product(simd, &mut product, left, right);
+        product
+    }
+
+    #[inline(always)]
+    fn assign_product(simd: A, product: &mut Limbs<A>, left: &Limbs<A>, right: &Limbs<A>) {
         simd.run_out_of_line(
             #[inline(always)]
-            move || multiply_limbs(simd, left, right),
-        )
+            move || *product = multiply_limbs(simd, left, right),
+        );
+    }
+
+    #[inline(always)]
+    fn square_in_place(simd: A, limbs: &mut Limbs<A>) {
+        simd.run_out_of_line(
+            #[inline(always)]
+            move || *limbs = square_limbs(simd, limbs),
+        );
     }
 
     #[inline(always)]
