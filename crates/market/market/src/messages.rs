@@ -3,6 +3,8 @@
 //! An order attempt is named by the digest of its authorization. Everything that a venue reports is provisional:
 //! only the ledger makes an outcome final.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Blinding, Commitment, Digest, PublicKey, Secret, impl_redacted_debug};
 use vireo_protocol::{
@@ -26,11 +28,17 @@ pub const NO_MATCH_DELAY_PERCENT: u64 = MAX_NOTE_WAIT_PERCENT + 20;
 pub const NO_MATCH_MARGIN_MS: u64 = 200;
 /// The longest time beyond the quote timeout for which a venue waits for the response of a dealer's gateway.
 pub const MAX_EXTENSION_MS: u64 = 3_000;
+/// Bounds the orders, requests or responses of one message.
+pub const MAX_ITEMS_PER_MESSAGE: usize = 128;
+/// Bounds the orders of a [`ToVenue::Poll`]. One is enough to expose a leader that withholds outcomes.
+pub const MAX_OVERDUE_ORDERS: usize = 4;
+/// The credit that a member without a backlog grants, and that a gateway starts with.
+pub const MAX_CREDIT: u16 = 512;
 pub const MAX_FETCHED_DECISIONS: usize = 1_024;
 
 /// Returns the decision member to which gateways send a venue's orders unless they suspect it.
 ///
-/// The members that follow it, cyclically, take over in that order.
+/// The members that follow it, cyclically, are preferred in that order.
 pub fn get_coordinator_index(venue: VenueId) -> usize {
     usize::from(venue) % VENUE_COMMITTEE_SIZE
 }
@@ -38,24 +46,16 @@ pub fn get_coordinator_index(venue: VenueId) -> usize {
 /// From a gateway to a decision node.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToVenue {
-    /// Asks the recipient to coordinate the auction, or with `is_escalated`, tells all seven members that it has
-    /// no outcome yet. `age_ms` is how much of the quote timeout the recipient counts as already used.
-    ///
-    /// A gateway repeats an escalation until it has an outcome, and again if the ledger does not show the match.
-    Order {
-        order: Order,
-        age_ms: u32,
-        is_escalated: bool,
-    },
-    Response {
-        order_digest: Digest,
-        response: Response,
-    },
+    /// Asks the gateway's leader to coordinate `orders`. An empty round only checks that the leader is alive.
+    Orders { round: u64, orders: Vec<Arc<Order>> },
+    /// To all seven members. Each repeats the outcomes that it knows of `overdue_orders`, which lack an outcome or a trade
+    /// on the ledger. The member with `backup_index` coordinates the others.
+    Poll { round: u64, backup_index: u8, overdue_orders: Vec<Arc<Order>> },
+    /// By order digest, from the dealers' gateway or relayed by another member.
+    Responses(Vec<(Digest, Response)>),
     /// Asks for the certified decisions behind at most [`MAX_FETCHED_DECISIONS`] claims, as (nullifier, trade
     /// digest). A member that signed one answers with [`ToMember::Matched`] if the gateway hosts a party to it.
-    FetchDecisions {
-        claims: Vec<(Nullifier, Digest)>,
-    },
+    FetchDecisions { claims: Vec<(Nullifier, Digest)> },
     /// From an instruction node, in answer to a [`CertificateRequest`].
     Certificate(DecisionCertificate),
     /// For the node to relay to the gateway of the message's recipient.
@@ -130,16 +130,16 @@ pub enum OrderRefusal {
 /// From a decision node to a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToMember {
-    /// To the client: the coordinator has opened the auction, or still runs an escalated one.
-    Opened { order_digest: Digest },
+    /// Answers a [`ToVenue::Orders`] or [`ToVenue::Poll`]. The member takes `credit` orders after those of `round`.
+    Acknowledgement { round: u64, credit: u16 },
     /// To the client: this node will not run the auction.
     Refused { order_digest: Digest, refusal: OrderRefusal },
-    /// To a dealer, which sends the same response to every node that asks. A salted order's inputs and tag are withheld.
-    Request { dealer: PublicKey, request: Request },
+    /// As (dealer, request). A dealer sends the same response to every node that asks. A salted order's inputs and tag are withheld.
+    Requests(Vec<(PublicKey, Arc<Request>)>),
     /// To the clients and the winning dealers of a certified batch.
     Matched { certificate: DecisionCertificate, notices: Vec<SealedNotice> },
-    /// To the client, from each member that has checked the auction. Five equal no-match results are the outcome.
-    Unmatched { order_digest: Digest, no_match_reason: Unmatched },
+    /// To clients, by order digest, from each member that has checked the auction. Five equal no-match results are the outcome.
+    Unmatched(Vec<(Digest, Unmatched)>),
     /// To dealers, as (order digest, dealer), from each signer of an auction: it has signed no decision in which the
     /// quote wins, and will sign none. After five such reports the venue cannot certify the quote.
     Lost { quotes: Vec<(Digest, PublicKey)> },

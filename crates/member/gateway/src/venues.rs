@@ -1,17 +1,16 @@
-//! Chooses venues and coordinators from what this gateway has observed of them.
+//! Chooses venues from what this gateway has observed of them, and sends them its orders and responses.
 
 use std::collections::{BTreeSet, HashMap};
 
-use vireo_crypto::{PublicKey, hash};
-use vireo_market::messages::get_coordinator_index;
-use vireo_protocol::{Configuration, VenueId, limits::VENUE_COMMITTEE_SIZE};
+use vireo_crypto::{Digest, PublicKey, hash};
+use vireo_market::{Response, messages::ToVenue};
+use vireo_protocol::{Configuration, VenueId, wire::Outbox};
+use vireo_rounds::{LatencyEstimator, RoundQueues, VenueLink};
 
 use crate::rotation::VenueRotation;
 
 const FIRST_PROBE_DELAY_MS: u64 = 2_000;
 const MAX_PROBE_DELAY_MS: u64 = 16_000;
-/// The weight of the history in the moving average of the latency.
-const LATENCY_SMOOTHING: u64 = 16;
 
 /// One member of one decision committee.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,7 +19,7 @@ pub(crate) struct DecisionNode {
     pub index: usize,
 }
 
-/// Whether a venue or a node is suspected. A suspect gets one order as a probe, at growing intervals.
+/// Whether a venue is suspected. A suspect gets one order as a probe, at growing intervals.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Health {
     /// The time of the next probe, and the delay before it.
@@ -48,46 +47,25 @@ impl Health {
     }
 }
 
-/// A moving average of a latency. Timeouts follow it, so that load alone does not multiply the traffic.
-#[derive(Default)]
-pub(crate) struct MeanLatency {
-    /// [`LATENCY_SMOOTHING`] times the mean.
-    scaled_ms: u64,
-}
-
-impl MeanLatency {
-    pub fn add_sample(&mut self, latency_ms: u64) {
-        self.scaled_ms = self.scaled_ms - self.get_mean_ms() + latency_ms;
-    }
-
-    pub fn get_mean_ms(&self) -> u64 {
-        self.scaled_ms / LATENCY_SMOOTHING
-    }
-}
-
-#[derive(Clone, Default)]
-struct VenueHealth {
+struct VenueState {
+    link: VenueLink,
     health: Health,
     busy_until_ms: u64,
-    /// The lowest time from an order to its `Opened`.
-    round_trip_ms: Option<u64>,
-    members: [Health; VENUE_COMMITTEE_SIZE],
+    min_round_trip_ms: Option<u64>,
 }
 
 pub(crate) struct Venues {
     nodes: HashMap<PublicKey, DecisionNode>,
-    venues: Vec<VenueHealth>,
+    venues: Vec<VenueState>,
     /// Never empty.
     active_venues: Vec<VenueId>,
     /// Selects among `active_venues`.
     rotation: VenueRotation,
-    /// From an order to its coordinator's `Opened`.
-    pub open_latency: MeanLatency,
-    /// From `Opened` to the same coordinator's `Matched`.
-    pub match_latency: MeanLatency,
+    /// The hosted dealers' responses, with their order digests.
+    responses: RoundQueues<(Digest, Response)>,
     /// From a match to its trade on the ledger.
-    pub ledger_latency: MeanLatency,
-    /// The median of the venues' round trips. Neither load nor a minority of venues can raise it.
+    pub ledger_latency: LatencyEstimator,
+    /// The median of the venues' lowest round trips. Neither load nor a minority of venues can raise it.
     round_trip_ms: u64,
 }
 
@@ -98,9 +76,8 @@ impl Venues {
             venues: Vec::new(),
             active_venues: Vec::new(),
             rotation: VenueRotation::new(first_index),
-            open_latency: MeanLatency::default(),
-            match_latency: MeanLatency::default(),
-            ledger_latency: MeanLatency::default(),
+            responses: RoundQueues::default(),
+            ledger_latency: LatencyEstimator::default(),
             round_trip_ms: 0,
         };
         venues.set_configuration(configuration, None);
@@ -113,15 +90,21 @@ impl Venues {
     pub fn set_configuration(&mut self, configuration: &Configuration, start_ms: Option<u64>) {
         let previous_nodes = std::mem::take(&mut self.nodes);
         let previous_count = self.venues.len();
-        self.venues.resize(configuration.venues.len(), VenueHealth::default());
+        self.venues.extend((previous_count..configuration.venues.len()).map(|venue| VenueState {
+            link: VenueLink::new(venue as VenueId),
+            health: Health::default(),
+            busy_until_ms: 0,
+            min_round_trip_ms: None,
+        }));
         for ((committee, venue), state) in configuration.venues.iter().zip(0..).zip(&mut self.venues) {
             for (index, key) in committee.decision_nodes.into_iter().enumerate() {
                 self.nodes.insert(key, DecisionNode { venue, index });
                 if let Some(start_ms) = start_ms.filter(|_| !previous_nodes.contains_key(&key)) {
-                    let is_new_venue = usize::from(venue) >= previous_count;
-                    let health = if is_new_venue { &mut state.health } else { &mut state.members[index] };
-                    health.record_success();
-                    health.record_failure(start_ms);
+                    if usize::from(venue) >= previous_count {
+                        state.health.record_failure(start_ms);
+                    } else {
+                        state.link.suspend_member(start_ms, index);
+                    }
                 }
             }
         }
@@ -172,22 +155,24 @@ impl Venues {
         while coordinators.len() < count && !venues.is_empty() {
             let is_available = |venue: &VenueId| {
                 let venue = &mut self.venues[usize::from(*venue)];
-                now_ms >= venue.busy_until_ms && venue.health.admit_order(now_ms)
+                now_ms >= venue.busy_until_ms && venue.link.has_credit() && venue.health.admit_order(now_ms)
             };
             let venue = venues.remove(venues.iter().position(is_available).unwrap_or(0));
-            coordinators.push(self.select_member(now_ms, venue));
+            coordinators.push(DecisionNode { venue, index: self.get_link(venue).get_leader() });
         }
         coordinators
     }
 
-    /// Records that a coordinator of `venue` took `latency_ms` to open an order.
-    pub fn record_opening(&mut self, venue: VenueId, latency_ms: u64) {
-        self.open_latency.add_sample(latency_ms);
-        let lowest_ms = &mut self.venues[usize::from(venue)].round_trip_ms;
+    pub fn handle_acknowledgement(&mut self, now_ms: u64, sender: DecisionNode, round: u64, credit: u16) {
+        let VenueState { link, min_round_trip_ms: lowest_ms, .. } =
+            &mut self.venues[usize::from(sender.venue)];
+        let Some(latency_ms) = link.handle_acknowledgement(now_ms, sender.index, round, credit) else {
+            return;
+        };
         if lowest_ms.is_none_or(|lowest_ms| latency_ms < lowest_ms) {
             *lowest_ms = Some(latency_ms);
             let mut round_trips_ms: Vec<_> =
-                self.venues.iter().filter_map(|venue| venue.round_trip_ms).collect();
+                self.venues.iter().filter_map(|venue| venue.min_round_trip_ms).collect();
             round_trips_ms.sort_unstable();
             self.round_trip_ms = round_trips_ms[round_trips_ms.len() / 2];
         }
@@ -219,19 +204,39 @@ impl Venues {
         &mut self.venues[usize::from(venue)].health
     }
 
-    pub fn get_node_health(&mut self, node: DecisionNode) -> &mut Health {
-        &mut self.venues[usize::from(node.venue)].members[node.index]
+    pub fn get_link(&mut self, venue: VenueId) -> &mut VenueLink {
+        &mut self.venues[usize::from(venue)].link
     }
 
-    /// Returns the first unsuspected member in the order that all gateways share, which keeps batches large.
-    fn select_member(&mut self, now_ms: u64, venue: VenueId) -> DecisionNode {
-        let (first_index, members) =
-            (get_coordinator_index(venue), &mut self.venues[usize::from(venue)].members);
-        let mut indexes =
-            (0..VENUE_COMMITTEE_SIZE).map(|offset| (first_index + offset) % VENUE_COMMITTEE_SIZE);
-        DecisionNode {
-            venue,
-            index: indexes.find(|index| members[*index].admit_order(now_ms)).unwrap_or(first_index),
+    /// Returns `false` while orders wait for credit from the leader of `venue`.
+    pub fn has_credit(&self, venue: VenueId) -> bool {
+        self.venues[usize::from(venue)].link.has_credit()
+    }
+
+    pub fn queue_response(&mut self, node: PublicKey, order_digest: Digest, response: Response) {
+        self.responses.push(node, (order_digest, response));
+    }
+
+    /// Makes the queued responses leave with the current burst of inputs.
+    pub fn flush_responses(&mut self) {
+        self.responses.end_rounds();
+    }
+
+    pub fn send_rounds(
+        &mut self,
+        now_ms: u64,
+        configuration: &Configuration,
+        quote_timeout_ms: u64,
+        outbox: &mut Outbox,
+    ) {
+        self.responses.send_due_rounds(now_ms, outbox, ToVenue::Responses);
+        for (state, venue) in self.venues.iter_mut().zip(&configuration.venues) {
+            state.link.advance(now_ms, &venue.decision_nodes, quote_timeout_ms, outbox);
         }
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        let deadlines_ms = self.venues.iter().filter_map(|venue| venue.link.get_next_deadline_ms());
+        deadlines_ms.chain(self.responses.get_next_deadline_ms()).min()
     }
 }

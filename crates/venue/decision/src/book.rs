@@ -1,23 +1,23 @@
-//! The recent auctions that a member knows of, each with its responses, its local deadline and its next timer.
+//! The auctions that a member runs or watches, and the recent ones that had no trade.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeSet, VecDeque},
     sync::Arc,
 };
 
 use borsh::BorshSerialize;
+use foldhash::HashMap;
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::{Auction, Response, Unmatched, messages::NO_MATCH_DELAY_PERCENT};
+use vireo_market::{Auction, Order, Response, Unmatched};
+use vireo_protocol::Nullifier;
 
 use crate::{
     batch::{BatchEntry, Part},
-    funding::FundingState,
+    committee::MemberSet,
+    peer::DealerMask,
     quotas::MemoryShares,
-    takeover::Watch,
 };
 
-/// How long after the quote timeout an auction is kept. A member that has forgotten one asks its dealers again.
-const RETENTION_MS: u64 = 7_000;
 /// Past this many encoded bytes the oldest auctions are forgotten early, idle ones first.
 const MAX_BOOK_BYTES: usize = 56 << 20;
 
@@ -26,118 +26,131 @@ const MAX_BOOK_BYTES: usize = 56 << 20;
 pub(crate) enum AuctionState {
     /// Nothing, until another message concerns the auction.
     Idle,
-    /// Another member coordinates, and this one takes over if no certificate comes.
+    /// Another member coordinates and lacks responses, for which this one waits too.
     Watching,
-    /// It has asked for existing certificates, and takes over next.
-    QueryingCertificates,
     /// It coordinates, and waits for responses.
     Collecting,
     /// It coordinates, and has closed the auction.
     Proposing,
 }
 
-pub(crate) struct TrackedAuction {
-    /// The order with the responses that arrived before `deadline_ms` or that another member has shown.
-    pub entry: BatchEntry,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FundingState {
+    Unchecked,
+    Checking,
+    /// This member has found the notes, or has signed the match.
+    Confirmed,
+    Missing(Nullifier),
+    /// The order is refused when its auction closes.
+    InvalidOrder,
+}
+
+/// This member's wait for the dealers that it has asked.
+#[derive(Default)]
+pub(crate) struct ResponseWait {
+    pub asked_dealers: DealerMask,
+    /// The dealers that it has told the other members to ask.
+    pub watched_dealers: DealerMask,
+    /// The end of the quote timeout.
+    pub timeout_ms: u64,
+    /// `timeout_ms` with its extensions so far.
     pub deadline_ms: u64,
-    /// The time beyond which no extension moves `deadline_ms`. `None` until the first extension.
-    pub max_deadline_ms: Option<u64>,
-    /// The earliest time at which the auction closes without a winner. No message moves it.
-    no_match_ms: u64,
-    /// Whether every dealer had answered by `no_match_ms`.
-    is_complete_in_time: bool,
-    /// When this member reports the auction's lost and late quotes, as set by its latest proposal.
-    pub report_ms: u64,
-    /// When this member last sent the request to the dealers.
-    pub asked_ms: Option<u64>,
+    /// Whether the deadline has passed without an extension, so that a response is late.
+    pub has_ended: bool,
+    /// The end of the other members' quote timeout for `watched_dealers`.
+    pub peer_timeout_ms: u64,
+}
+
+pub(crate) struct TrackedAuction {
+    /// The order with the responses that arrived in time or that another member has shown.
+    pub entry: BatchEntry,
+    pub wait: ResponseWait,
+    /// The earliest time at which the auction closes without a winner.
+    pub no_match_ms: u64,
+    /// When the last response arrived, if none is missing.
+    pub completed_ms: Option<u64>,
     /// The no-match result that this member has sent to the client.
     pub no_match_reason: Option<Unmatched>,
     pub funding: FundingState,
-    pub watch: Watch,
-    /// Whether this member is or was the coordinator.
-    pub is_coordinated: bool,
+    /// Whether the client's gateway has called the order overdue, so that some members are likely to be faulty.
+    pub is_overdue: bool,
+    /// The coordinators to which this member relays the responses that it watches for.
+    pub relay_recipients: MemberSet,
     /// Dealers whose gateways have sent an invalid response, and get no second try.
-    excluded_dealers: Vec<PublicKey>,
+    excluded_dealers: DealerMask,
     state: AuctionState,
     timer_ms: Option<u64>,
+    expiry_ms: u64,
     byte_count: usize,
     /// What the auction adds to [`Book::get_shares`] until it is idle, by gateway.
     charges: Vec<(PublicKey, usize)>,
 }
 
+/// Returns 0 if `order` does not name `dealer`.
+pub(crate) fn compute_dealer_mask(order: &Order, dealer: &PublicKey) -> DealerMask {
+    order.terms.dealers.binary_search(dealer).map_or(0, |index| 1 << index)
+}
+
 impl TrackedAuction {
+    pub fn get_order(&self) -> &Order {
+        &self.entry.auction.order
+    }
+
     pub fn get_state(&self) -> AuctionState {
         self.state
-    }
-
-    pub fn get_timer_ms(&self) -> Option<u64> {
-        self.timer_ms
-    }
-
-    pub fn get_no_match_ms(&self) -> u64 {
-        self.no_match_ms
-    }
-
-    fn has_funded_winner(&self) -> bool {
-        self.funding == FundingState::Confirmed && self.entry.auction.has_winner()
     }
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
 
+    /// Returns those of `dealers` that may still respond, each with its mask.
+    pub fn list_awaited_dealers(
+        &self,
+        dealers: DealerMask,
+    ) -> impl Iterator<Item = (DealerMask, &PublicKey)> {
+        let dealers = dealers & !self.excluded_dealers;
+        (self.get_order().terms.dealers.iter().enumerate())
+            .map(|(index, dealer)| (1 << index, dealer))
+            .filter(move |(mask, dealer)| dealers & mask != 0 && self.entry.find_response(dealer).is_err())
+    }
+
     pub fn is_awaiting(&self, dealer: &PublicKey) -> bool {
-        self.entry.find_response(dealer).is_err() && !self.excluded_dealers.contains(dealer)
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.entry.auction.is_complete()
-    }
-
-    /// Returns the time from which a response is late. A client can bring `deadline_ms` forward, but must not thereby
-    /// tell a quote that waits for notes from a decline.
-    pub fn get_response_deadline_ms(&self) -> u64 {
-        let is_extended = self.deadline_ms < self.no_match_ms && !self.has_funded_winner();
-        if is_extended { self.no_match_ms } else { self.deadline_ms }
-    }
-
-    pub fn record_response_time(&mut self, now_ms: u64) {
-        self.is_complete_in_time |= self.is_complete() && now_ms <= self.no_match_ms;
-        if self.is_complete() && self.max_deadline_ms.is_some() {
-            self.deadline_ms = self.deadline_ms.min(now_ms);
-        }
-    }
-
-    /// A later match must not close early either, or only an auction without a winner would be escalated.
-    fn can_close_early(&self) -> bool {
-        self.is_complete_in_time && self.is_complete()
+        let mask = compute_dealer_mask(self.get_order(), dealer) & self.wait.asked_dealers;
+        !self.wait.has_ended && self.list_awaited_dealers(mask).next().is_some()
     }
 
     /// Returns when the auction closes, or would have closed, without a winner.
+    ///
+    /// Within the quote timeout this is one of two times, so it does not tell a decline from a quote that waited for notes.
     pub fn get_unmatched_close_ms(&self) -> u64 {
-        if self.can_close_early() { self.no_match_ms } else { self.no_match_ms.max(self.deadline_ms) }
+        match self.completed_ms {
+            Some(completed_ms) if completed_ms <= self.no_match_ms => self.no_match_ms,
+            Some(completed_ms) => completed_ms.max(self.wait.timeout_ms),
+            None => self.no_match_ms.max(self.wait.deadline_ms).max(self.wait.peer_timeout_ms),
+        }
     }
 
-    /// Returns when the auction closes, if that is before its response deadline. Without a winner the time does not
-    /// depend on when the responses arrived.
-    pub fn find_early_close_ms(&self, now_ms: u64) -> Option<u64> {
-        if !self.can_close_early() {
-            None
-        } else if self.has_funded_winner() {
-            Some(now_ms)
-        } else {
-            (now_ms <= self.no_match_ms).then_some(self.no_match_ms)
+    /// Returns when the auction closes, or when its wait for responses is extended or ends.
+    pub fn get_due_ms(&self) -> u64 {
+        match self.completed_ms {
+            None if !self.wait.has_ended => self.wait.deadline_ms,
+            Some(completed_ms)
+                if self.funding == FundingState::Confirmed && self.entry.auction.has_winner() =>
+            {
+                completed_ms
+            }
+            _ => self.get_unmatched_close_ms(),
         }
     }
 }
 
 pub(crate) struct Book {
-    auctions: HashMap<Digest, TrackedAuction>,
-    /// Each auction with the time at which it is forgotten, oldest first.
+    auctions: HashMap<Digest, Box<TrackedAuction>>,
+    /// Each auction with the time at which it is forgotten, oldest first. It also lists removed ones.
     expiries: VecDeque<(u64, Digest)>,
     timers: BTreeSet<(u64, Digest)>,
     retention_ms: u64,
-    no_match_delay_ms: u64,
     byte_count: usize,
     shares: MemoryShares,
 }
@@ -147,20 +160,9 @@ pub(crate) fn count_bytes(value: &impl BorshSerialize) -> usize {
 }
 
 impl Book {
-    pub fn new(quote_timeout_ms: u64) -> Self {
-        Self {
-            auctions: HashMap::new(),
-            expiries: VecDeque::new(),
-            timers: BTreeSet::new(),
-            retention_ms: quote_timeout_ms.saturating_add(RETENTION_MS),
-            byte_count: 0,
-            no_match_delay_ms: quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100,
-            shares: MemoryShares::default(),
-        }
-    }
-
-    pub fn get_retention_ms(&self) -> u64 {
-        self.retention_ms
+    pub fn new(retention_ms: u64) -> Self {
+        let (auctions, expiries, timers, shares) = Default::default();
+        Self { auctions, expiries, timers, retention_ms, byte_count: 0, shares }
     }
 
     pub fn get_auction_count(&self) -> usize {
@@ -168,15 +170,20 @@ impl Book {
     }
 
     pub fn get(&self, order_digest: &Digest) -> Option<&TrackedAuction> {
-        self.auctions.get(order_digest)
+        self.auctions.get(order_digest).map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, order_digest: &Digest) -> Option<&mut TrackedAuction> {
-        self.auctions.get_mut(order_digest)
+        self.auctions.get_mut(order_digest).map(Box::as_mut)
     }
 
     pub fn get_state(&self, order_digest: &Digest) -> AuctionState {
         self.get(order_digest).map_or(AuctionState::Idle, TrackedAuction::get_state)
+    }
+
+    /// Returns the auctions that have a timer, in its order.
+    pub fn list_waiting_auctions(&self) -> impl Iterator<Item = &TrackedAuction> {
+        self.timers.iter().filter_map(|(_, order_digest)| self.get(order_digest))
     }
 
     pub fn get_shares(&self) -> &MemoryShares {
@@ -191,30 +198,30 @@ impl Book {
         }
     }
 
-    /// Adds an auction that is not in the book.
-    pub fn insert(&mut self, now_ms: u64, entry: BatchEntry, deadline_ms: u64) {
-        let (order_digest, byte_count) = (entry.order_digest, count_bytes(&entry.auction));
-        let tracked = TrackedAuction {
-            entry,
-            deadline_ms,
-            max_deadline_ms: None,
-            no_match_ms: now_ms.saturating_add(self.no_match_delay_ms),
-            is_complete_in_time: false,
-            report_ms: 0,
-            charges: Vec::new(),
-            asked_ms: None,
-            no_match_reason: None,
-            funding: FundingState::Unchecked,
-            watch: Watch::default(),
-            is_coordinated: false,
-            excluded_dealers: Vec::new(),
-            state: AuctionState::Idle,
-            timer_ms: None,
-            byte_count,
-        };
-        self.auctions.insert(order_digest, tracked);
-        self.expiries.push_back((now_ms.saturating_add(self.retention_ms), order_digest));
-        self.byte_count += byte_count;
+    /// Adds an auction, unless the book has one for its order.
+    pub fn insert(&mut self, now_ms: u64, entry: BatchEntry) -> &mut TrackedAuction {
+        self.auctions.entry(entry.order_digest).or_insert_with(|| {
+            let (expiry_ms, byte_count) =
+                (now_ms.saturating_add(self.retention_ms), count_bytes(&entry.auction));
+            self.expiries.push_back((expiry_ms, entry.order_digest));
+            self.byte_count += byte_count;
+            Box::new(TrackedAuction {
+                entry,
+                wait: ResponseWait::default(),
+                no_match_ms: 0,
+                completed_ms: None,
+                no_match_reason: None,
+                funding: FundingState::Unchecked,
+                is_overdue: false,
+                relay_recipients: MemberSet::default(),
+                excluded_dealers: 0,
+                state: AuctionState::Idle,
+                timer_ms: None,
+                expiry_ms,
+                byte_count,
+                charges: Vec::new(),
+            })
+        })
     }
 
     /// Stores `response`, unless the auction holds a verified one of the same dealer.
@@ -237,34 +244,23 @@ impl Book {
 
     /// Removes the response of `dealer`, who has sent an invalid one, and ignores any further one from its gateway.
     pub fn exclude_dealer(&mut self, order_digest: &Digest, dealer: PublicKey) {
-        let Some(TrackedAuction { entry, excluded_dealers, .. }) = self.auctions.get_mut(order_digest) else {
-            return;
-        };
+        let Some(TrackedAuction { entry, excluded_dealers, .. }) = self.get_mut(order_digest) else { return };
         if let Ok(index) = entry.find_response(&dealer) {
             Arc::make_mut(&mut entry.auction).responses.remove(index);
             entry.unverified_parts.retain(|part| *part != Part::Response(dealer));
         }
-        excluded_dealers.push(dealer);
+        *excluded_dealers |= compute_dealer_mask(&entry.auction.order, &dealer);
     }
 
     /// Adds a verified auction, or merges it into the tracked one so that no part is verified again.
-    pub fn merge_verified(
-        &mut self,
-        now_ms: u64,
-        order_digest: Digest,
-        auction: &Arc<Auction>,
-        deadline_ms: u64,
-    ) {
+    pub fn merge_verified(&mut self, now_ms: u64, order_digest: Digest, auction: &Arc<Auction>) {
         let verified = BatchEntry { order_digest, auction: auction.clone(), unverified_parts: Vec::new() };
-        let Some(TrackedAuction { entry, funding, .. }) = self.auctions.get_mut(&order_digest) else {
-            return self.insert(now_ms, verified, deadline_ms);
-        };
+        let TrackedAuction { entry, funding, .. } = self.insert(now_ms, verified);
         if *funding == FundingState::InvalidOrder {
             *funding = FundingState::Unchecked;
         }
         if entry.auction == *auction {
-            *entry = verified;
-            return;
+            return entry.unverified_parts.clear();
         }
         if entry.unverified_parts.contains(&Part::Order) {
             entry.unverified_parts.retain(|part| *part != Part::Order);
@@ -285,10 +281,11 @@ impl Book {
                 .drain(..)
                 .for_each(|(gateway, byte_count)| self.shares.remove_bytes(gateway, byte_count));
         }
-        if let Some(previous_ms) = std::mem::replace(&mut tracked.timer_ms, timer_ms) {
-            self.timers.remove(&(previous_ms, *order_digest));
+        let previous_ms = std::mem::replace(&mut tracked.timer_ms, timer_ms);
+        if previous_ms != timer_ms {
+            previous_ms.map(|previous_ms| self.timers.remove(&(previous_ms, *order_digest)));
+            self.timers.extend(timer_ms.map(|timer_ms| (timer_ms, *order_digest)));
         }
-        self.timers.extend(timer_ms.map(|timer_ms| (timer_ms, *order_digest)));
     }
 
     pub fn get_next_timer_ms(&self) -> Option<u64> {
@@ -296,11 +293,15 @@ impl Book {
     }
 
     /// Cancels the first timer that is due, and returns its auction.
-    pub fn pop_due_timer(&mut self, now_ms: u64) -> Option<(Digest, AuctionState)> {
+    pub fn pop_due_timer(&mut self, now_ms: u64) -> Option<&mut TrackedAuction> {
         let &(_, order_digest) = self.timers.first().filter(|(timer_ms, _)| *timer_ms <= now_ms)?;
-        let state = self.get_state(&order_digest);
-        self.set_state(&order_digest, state, None);
-        Some((order_digest, state))
+        self.set_state(&order_digest, self.get_state(&order_digest), None);
+        self.get_mut(&order_digest)
+    }
+
+    pub fn remove(&mut self, order_digest: &Digest) {
+        self.set_state(order_digest, AuctionState::Idle, None);
+        self.byte_count -= self.auctions.remove(order_digest).map_or(0, |tracked| tracked.byte_count);
     }
 
     pub fn remove_expired(&mut self, now_ms: u64) {
@@ -310,15 +311,15 @@ impl Book {
         {
             self.expiries.pop_front();
             unvisited_count = unvisited_count.saturating_sub(1);
-            if expiry_ms > now_ms
-                && unvisited_count > 0
-                && self.get_state(&order_digest) != AuctionState::Idle
-            {
-                self.expiries.push_back((expiry_ms, order_digest));
+            let Some(tracked) = self.get(&order_digest).filter(|tracked| tracked.expiry_ms == expiry_ms)
+            else {
                 continue;
+            };
+            if expiry_ms > now_ms && unvisited_count > 0 && tracked.state != AuctionState::Idle {
+                self.expiries.push_back((expiry_ms, order_digest));
+            } else {
+                self.remove(&order_digest);
             }
-            self.set_state(&order_digest, AuctionState::Idle, None);
-            self.byte_count -= self.auctions.remove(&order_digest).map_or(0, |tracked| tracked.byte_count);
         }
     }
 }

@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use foldhash::{HashMap, HashSet};
 use rand::CryptoRng;
 use vireo_crypto::{Digest, PublicKey, Signature, SignatureBatch, SigningKey};
-use vireo_market::{Market, Order, check_order, messages::get_coordinator_index};
+use vireo_market::{Market, Order, check_order};
 use vireo_protocol::{
     Configuration, DecisionCertificate, Revision, Venue, VenueCommittee, VenueId,
     limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE},
@@ -16,6 +17,8 @@ pub(crate) type MemberIndex = u8;
 
 /// The number of members among which at least one is honest. As many refusals rule out a certificate.
 pub(crate) const HONEST_WITNESS_COUNT: usize = DECISION_WEAK_QUORUM;
+
+const AUCTION_RETENTION_MARGIN_MS: u64 = 7_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StartError {
@@ -37,6 +40,10 @@ impl MemberSet {
         self.0 & (1 << member) != 0
     }
 
+    pub fn iter(self) -> impl Iterator<Item = MemberIndex> {
+        (0..VENUE_COMMITTEE_SIZE as MemberIndex).filter(move |member| self.contains(*member))
+    }
+
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
@@ -54,6 +61,8 @@ pub(crate) struct Committee {
     pub own_index: MemberIndex,
     pub own_key: PublicKey,
     signing_key: SigningKey,
+    gateways_by_account: HashMap<PublicKey, PublicKey>,
+    gateways: HashSet<PublicKey>,
 }
 
 impl Committee {
@@ -66,15 +75,31 @@ impl Committee {
         let slot =
             configuration.find_slot(&own_key).filter(|slot| slot.committee == VenueCommittee::Decision);
         let slot = slot.ok_or(StartError::NotAMember(own_key))?;
-        Ok(Self {
+        let mut committee = Self {
             has_drop_copy: false,
             configuration,
-            market,
+            market: market.clone(),
             venue: slot.venue,
             own_index: slot.index as MemberIndex,
             own_key,
             signing_key,
-        })
+            gateways_by_account: HashMap::default(),
+            gateways: HashSet::default(),
+        };
+        committee.set_market(market);
+        Ok(committee)
+    }
+
+    pub fn set_market(&mut self, market: Arc<Market>) {
+        self.gateways_by_account =
+            market.members.iter().map(|member| (member.address.account, member.gateway)).collect();
+        self.gateways = market.members.iter().map(|member| member.gateway).collect();
+        self.market = market;
+    }
+
+    /// Returns how long an auction stays in memory. A member that has forgotten one asks its dealers again.
+    pub fn get_auction_retention_ms(&self) -> u64 {
+        self.market.quote_timeout_ms + AUCTION_RETENTION_MARGIN_MS
     }
 
     /// Lets the transport key `reader` list this venue's trades at the ledger.
@@ -114,14 +139,16 @@ impl Committee {
         self.list_peers().map(|member| self.get_key(member))
     }
 
-    /// Returns the number of members that take over before `member`.
-    pub fn get_rank(&self, member: MemberIndex) -> u64 {
-        let offset = usize::from(member) + VENUE_COMMITTEE_SIZE - get_coordinator_index(self.venue);
-        (offset % VENUE_COMMITTEE_SIZE) as u64
+    pub fn find_gateway(&self, account: &PublicKey) -> Option<PublicKey> {
+        self.gateways_by_account.get(account).copied()
     }
 
-    pub fn find_gateway(&self, account: &PublicKey) -> Option<PublicKey> {
-        self.market.get_member_by_account(account).map(|member| member.gateway)
+    pub fn find_client_gateway(&self, order: &Order) -> Option<PublicKey> {
+        self.find_gateway(&order.get_authorization().client)
+    }
+
+    pub fn is_gateway(&self, key: &PublicKey) -> bool {
+        self.gateways.contains(key)
     }
 
     /// Returns whether `order` fails under this member's market, and claims a later one.

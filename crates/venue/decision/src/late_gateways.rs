@@ -4,20 +4,20 @@
 //! or its gateway is faulty. A client can send requests that a correct gateway drops, so lateness is counted for each
 //! pair of gateways. See `journal/late-quotes.md`.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use vireo_crypto::PublicKey;
-use vireo_market::Market;
 use vireo_runtime::{Budget, Budgets};
 
-/// An auction is extended in steps of this length. The first is the usual transit of a signed timeout, and is free.
+/// The first extension, which covers the usual transit of a signed timeout.
+pub(crate) const TRANSIT_MS: u64 = 100;
+/// Each further extension. Only one that starts this long after the quote timeout is charged.
 pub(crate) const EXTENSION_STEP_MS: u64 = 250;
 /// A gateway that is overdue and sends nothing for this long is not waited for, until it responds or connects.
 const MAX_SILENCE_MS: u64 = vireo_market::messages::MAX_EXTENSION_MS;
 /// A token is a millisecond in which a dealer's gateway extends any number of one client gateway's auctions.
 const EXTENSION_BUDGET: Budget = Budget { capacity: 60_000, period_ms: 300_000 };
 /// A token is one repeated request, so the repeats do not grow with a gateway's backlog.
-const REPEAT_BUDGET: Budget = Budget { capacity: 256, period_ms: 4_000 };
+const REPEAT_BUDGET: Budget = Budget { capacity: 64, period_ms: 4_000 };
 /// How long after its disconnect a gateway counts as restarting. It includes the time to catch up with the ledger.
 const RESTART_WINDOW_MS: u64 = 10_000;
 
@@ -49,13 +49,28 @@ impl LateGateways {
         self.silent_since_ms.remove(dealer_gateway);
     }
 
-    /// Returns whether an auction that lacks a response waits for another [`EXTENSION_STEP_MS`].
-    pub fn grant_extension(&mut self, now_ms: u64, pair: GatewayPair, is_first_step: bool) -> bool {
+    /// Returns whether the gateway is no longer waited for.
+    pub fn is_silent(&self, now_ms: u64, pair: &GatewayPair) -> bool {
+        self.get_silence_ms(now_ms, pair) >= MAX_SILENCE_MS
+    }
+
+    /// Returns whether a gateway with an overdue response is working through a backlog.
+    pub fn is_responding(&self, now_ms: u64, pair: &GatewayPair) -> bool {
+        self.get_silence_ms(now_ms, pair) < TRANSIT_MS
+    }
+
+    fn get_silence_ms(&self, now_ms: u64, pair: &GatewayPair) -> u64 {
+        let clients = self.silent_since_ms.get(&pair.dealer_gateway);
+        clients.and_then(|clients| clients.get(&pair.client_gateway)).map_or(0, |since_ms| now_ms - since_ms)
+    }
+
+    /// Returns whether an auction whose response is `overdue_ms` late is extended by another step.
+    pub fn grant_extension(&mut self, now_ms: u64, pair: GatewayPair, overdue_ms: u64) -> bool {
         let clients = self.silent_since_ms.entry(pair.dealer_gateway).or_default();
         if now_ms >= *clients.entry(pair.client_gateway).or_insert(now_ms) + MAX_SILENCE_MS {
             return false;
         }
-        if is_first_step {
+        if overdue_ms < EXTENSION_STEP_MS {
             return true;
         }
         let (charged_until_ms, end_ms) =
@@ -77,17 +92,18 @@ impl LateGateways {
         self.outages.get(gateway).is_some_and(|outage| now_ms < outage.start_ms + RESTART_WINDOW_MS)
     }
 
-    pub fn handle_connect(&mut self, peer: PublicKey) {
+    /// Returns whether the connection ends an outage.
+    pub fn handle_connect(&mut self, peer: PublicKey) -> bool {
         self.silent_since_ms.remove(&peer);
-        self.repeat_budgets.refill_bucket(&peer);
-        self.outages.entry(peer).and_modify(|outage| outage.has_reconnected = true);
+        self.outages
+            .get_mut(&peer)
+            .is_some_and(|outage| !std::mem::replace(&mut outage.has_reconnected, true))
     }
 
     /// Each failed dial repeats the disconnect, and starts no new outage.
-    pub fn handle_disconnect(&mut self, now_ms: u64, market: &Market, peer: PublicKey) {
-        let is_gateway = || market.members.iter().any(|member| member.gateway == peer);
-        if self.outages.get(&peer).map_or_else(is_gateway, |outage| outage.has_reconnected) {
-            self.outages.insert(peer, Outage { start_ms: now_ms, has_reconnected: false });
+    pub fn handle_disconnect(&mut self, now_ms: u64, gateway: PublicKey) {
+        if self.outages.get(&gateway).is_none_or(|outage| outage.has_reconnected) {
+            self.outages.insert(gateway, Outage { start_ms: now_ms, has_reconnected: false });
         }
     }
 }
@@ -104,11 +120,11 @@ mod tests {
     fn stop_waiting_for_a_silent_gateway_until_it_responds() {
         let (mut gateways, pair) = (LateGateways::default(), create_pair(1));
 
-        assert!(gateways.grant_extension(0, pair, true));
-        assert!(!gateways.grant_extension(MAX_SILENCE_MS, pair, true));
-        assert!(gateways.grant_extension(MAX_SILENCE_MS, create_pair(2), true));
+        assert!(gateways.grant_extension(0, pair, 0));
+        assert!(!gateways.grant_extension(MAX_SILENCE_MS, pair, 0));
+        assert!(gateways.grant_extension(MAX_SILENCE_MS, create_pair(2), 0));
         gateways.record_response(&pair.dealer_gateway);
-        assert!(gateways.grant_extension(MAX_SILENCE_MS, pair, true));
+        assert!(gateways.grant_extension(MAX_SILENCE_MS, pair, 0));
     }
 
     #[test]
@@ -117,7 +133,7 @@ mod tests {
         let mut count_granted_steps = |steps: std::ops::Range<u64>| {
             let is_granted = |step: &u64| {
                 gateways.record_response(&pair.dealer_gateway);
-                gateways.grant_extension(step * EXTENSION_STEP_MS, pair, false)
+                gateways.grant_extension(step * EXTENSION_STEP_MS, pair, EXTENSION_STEP_MS)
             };
             steps.filter(is_granted).count()
         };

@@ -1,24 +1,29 @@
 //! The decision committee node, which runs auctions and certifies their outcomes.
 //!
 //! Auctions share no state and the ledger decides uniqueness, so the committee produces certificates, not a log.
-//! Every member has three roles:
+//! Any member coordinates the orders that a gateway sends to it, and gateways select a leader among the members.
+//! Each component uses only those that are listed before it:
 //!
-//! - As a **coordinator** it runs the auctions that gateways send to it, and proposes them in batches.
-//! - As a **signer** it verifies a proposal, derives the trades itself, syncs them and signs their Merkle root.
-//! - As a **watcher** it collects the responses of an escalated order, and takes over if nobody certifies it.
+//! - The **auctioneer** asks the dealers, collects their responses and closes auctions.
+//! - The **endorser** syncs an accepted batch, signs its Merkle root and stores its certificate.
+//! - The **signer** verifies another member's proposal, and derives the trades itself.
+//! - The **coordinator** proposes this member's closed auctions in batches.
 //!
-//! A signer accepts an auction only if every named dealer has responded, or if its own timer has run out and the
-//! auction omits no response that it received in time. It asks the dealers itself when that timer starts. Between
-//! proposals it remembers only which quotes it has reported as lost, so no trade depends on what its disk holds.
+//! A signer accepts an auction only if every named dealer has responded, or if it has asked the missing dealers itself
+//! and its own wait has ended without a response. Between proposals it remembers only which quotes it has reported as
+//! lost, so no trade depends on what its disk holds.
 
+mod auctioneer;
 mod batch;
 mod book;
-mod changes;
 mod clock;
 mod committee;
+mod completion;
+mod context;
 mod coordinator;
 mod disputes;
 pub mod drop_copy;
+mod endorser;
 mod funding;
 mod intake;
 mod late_gateways;
@@ -30,11 +35,14 @@ mod node;
 mod note_reads;
 mod notices;
 pub mod peer;
+mod pending_batch;
 mod quotas;
+mod requests;
 mod signer;
+mod signer_selector;
 mod store;
-mod takeover;
 
 pub use committee::StartError;
-pub use machine::{Completion, DecisionCore};
+pub use completion::Completion;
+pub use machine::DecisionCore;
 pub use node::run_decision_node;

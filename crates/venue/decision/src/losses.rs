@@ -7,48 +7,44 @@
 //! Reports wait until an auction without a winner would have been signed too, so that neither their time nor their
 //! grouping into messages shows whether the order matched. See `journal/loss-reports.md`.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, VecDeque};
 
+use foldhash::HashMap;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Response, messages::ToMember};
 use vireo_protocol::wire::Outbox;
 
-use crate::{DecisionCore, batch::VerifiedAuction, machine::Effects};
+use crate::{batch::VerifiedAuction, book::compute_dealer_mask, committee::Committee};
 
 /// Past this many orders no further loss is reported, and the dealers see their quotes expire.
 const MAX_REMEMBERED_ORDERS: usize = 1 << 20;
 /// Report times are rounded up to a multiple of this, which bounds the number of messages.
-const REPORT_INTERVAL_MS: u64 = 50;
+const REPORT_INTERVAL_MS: u64 = 200;
 
-/// (order digest, dealer), by gateway and by whether the quote is late instead of lost.
-type Reports = BTreeMap<(PublicKey, bool), BTreeSet<(Digest, PublicKey)>>;
+/// ((gateway, whether the quote is late instead of lost), (order digest, dealer))
+type Reports = Vec<((PublicKey, bool), (Digest, PublicKey))>;
 
 /// The quotes that this member has reported as lost, until their orders expire.
 #[derive(Default)]
 pub(crate) struct Losses {
     /// By order digest, a bit for each index into the order's dealers.
     dealer_masks: HashMap<Digest, u64>,
-    /// (ledger time, order digest)
-    expiries: BTreeSet<(u64, Digest)>,
+    /// (ledger time, order digest), in order of insertion. A late expiry delays the removal of those behind it.
+    expiries: VecDeque<(u64, Digest)>,
     /// By the time at which they are due.
     unsent_reports: BTreeMap<u64, Reports>,
-}
-
-fn compute_dealer_mask(verified: &VerifiedAuction, dealer: &PublicKey) -> u64 {
-    verified.auction.order.terms.dealers.binary_search(dealer).map_or(0, |index| 1 << index)
 }
 
 impl Losses {
     pub fn has_winner_lost(&self, verified: &VerifiedAuction) -> bool {
         (self.dealer_masks.get(&verified.order_digest).zip(verified.outcome.as_ref().ok()))
-            .is_some_and(|(mask, winner)| mask & compute_dealer_mask(verified, winner) != 0)
+            .is_some_and(|(mask, winner)| mask & compute_dealer_mask(&verified.auction.order, winner) != 0)
     }
 
     pub fn remove_expired(&mut self, ledger_time_ms: u64) {
-        while let Some(&(expiry_ms, order_digest)) = self.expiries.first()
-            && expiry_ms <= ledger_time_ms
+        while let Some((_, order_digest)) =
+            self.expiries.pop_front_if(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms)
         {
-            self.expiries.pop_first();
             self.dealer_masks.remove(&order_digest);
         }
     }
@@ -58,11 +54,17 @@ impl Losses {
     }
 
     pub fn send_due_reports(&mut self, now_ms: u64, outbox: &mut Outbox) {
-        let due_reports = self.unsent_reports.extract_if(..=now_ms, |_, _| true);
-        for ((gateway, is_late), quotes) in due_reports.flat_map(|(_, reports)| reports) {
-            let quotes = quotes.into_iter().collect();
-            outbox
-                .send(gateway, &if is_late { ToMember::Late { quotes } } else { ToMember::Lost { quotes } });
+        for (_, mut reports) in self.unsent_reports.extract_if(..=now_ms, |_, _| true) {
+            reports.sort_unstable();
+            reports.dedup();
+            for reports in reports.chunk_by(|left, right| left.0 == right.0) {
+                let ((gateway, is_late), quotes) =
+                    (reports[0].0, reports.iter().map(|(_, quote)| *quote).collect());
+                outbox.send(
+                    gateway,
+                    &if is_late { ToMember::Late { quotes } } else { ToMember::Lost { quotes } },
+                );
+            }
         }
     }
 
@@ -73,38 +75,36 @@ impl Losses {
         }
         *self.dealer_masks.entry(verified.order_digest).or_insert_with(|| {
             self.expiries
-                .insert((verified.auction.order.get_authorization().expiry_ms, verified.order_digest));
+                .push_back((verified.auction.order.get_authorization().expiry_ms, verified.order_digest));
             0
-        }) |= compute_dealer_mask(verified, dealer);
+        }) |= compute_dealer_mask(&verified.auction.order, dealer);
         true
     }
-}
 
-impl DecisionCore {
-    /// Schedules the reports of the losing and the missing quotes of auctions that this member endorses, and sends
-    /// their cover prices. The store must hold their trades.
-    pub(crate) fn report_losses(&mut self, auctions: &[VerifiedAuction], effects: &mut Effects) {
-        self.report_covers(auctions, effects);
-        for verified @ VerifiedAuction { order_digest, auction, .. } in auctions {
-            let winners = self.store.list_winners(*order_digest);
-            let report_ms = self.book.get(order_digest).map_or(0, |tracked| tracked.report_ms);
-            let due_ms = report_ms.next_multiple_of(REPORT_INTERVAL_MS);
-            let mut responses = auction.responses.iter().peekable();
-            for dealer in &auction.order.terms.dealers {
-                let response = responses.next_if(|response| response.get_dealer() == dealer);
-                let is_reported = !winners.contains(dealer)
-                    && match response {
-                        Some(Response::Quote(_)) => self.losses.record_loss(verified, dealer),
-                        Some(Response::Decline { .. } | Response::Timeout { .. }) => false,
-                        None => true,
-                    };
-                if is_reported && let Some(gateway) = self.committee.find_gateway(dealer) {
-                    let reports = self.losses.unsent_reports.entry(due_ms).or_default();
-                    reports
-                        .entry((gateway, response.is_none()))
-                        .or_default()
-                        .insert((*order_digest, *dealer));
-                }
+    /// Schedules the reports of the losing and the missing quotes of an auction that this member endorses.
+    ///
+    /// `winners` has the winner of each decision that it has signed for the order, this one included.
+    pub fn schedule_reports(
+        &mut self,
+        committee: &Committee,
+        verified: &VerifiedAuction,
+        winners: &[PublicKey],
+        report_ms: u64,
+    ) {
+        let VerifiedAuction { order_digest, auction, .. } = verified;
+        let mut responses = auction.responses.iter().peekable();
+        for dealer in &auction.order.terms.dealers {
+            let response = responses.next_if(|response| response.get_dealer() == dealer);
+            let is_reported = !winners.contains(dealer)
+                && match response {
+                    Some(Response::Quote(_)) => self.record_loss(verified, dealer),
+                    Some(Response::Decline { .. } | Response::Timeout { .. }) => false,
+                    None => true,
+                };
+            if is_reported && let Some(gateway) = committee.find_gateway(dealer) {
+                let reports =
+                    self.unsent_reports.entry(report_ms.next_multiple_of(REPORT_INTERVAL_MS)).or_default();
+                reports.push(((gateway, response.is_none()), (*order_digest, *dealer)));
             }
         }
     }

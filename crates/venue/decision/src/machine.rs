@@ -1,70 +1,52 @@
-//! The state of a member, and the dispatch of its inputs to the roles.
+//! A member's core, which routes each input to its component.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
-use vireo_crypto::{Commitment, Digest, Secret, SigningKey};
-use vireo_market::Market;
+use vireo_crypto::{Digest, PublicKey, Secret, SigningKey};
+use vireo_ledger_client::LedgerUpdate;
+use vireo_market::{
+    Market,
+    messages::{ToMember, ToVenue},
+};
+use vireo_market_sync::MarketCore;
+use vireo_metrics::Report;
 use vireo_protocol::{
-    Configuration,
+    Configuration, Header, Nullifier,
+    rpc::LedgerResponse,
     wire::{Channel, Envelope},
 };
-use vireo_prover::DefenceResult;
-use vireo_runtime::{Core, Input, Priority};
+use vireo_runtime::{Core, Input};
 
 use crate::{
-    StartError,
-    batch::{BatchEntry, VerifiedBatch, verify_batch},
-    book::{AuctionState, Book},
+    auctioneer::Auctioneer,
     clock::Clock,
-    committee::{Committee, MemberIndex},
+    committee::{Committee, MemberIndex, StartError},
+    completion::{Completion, CompletionKind, Effects},
+    context::Context,
     coordinator::Coordinator,
     disputes::Disputes,
-    drop_copy::{Archived, DropCopy},
-    funding::FundingChecks,
-    late_gateways::LateGateways,
-    losses::Losses,
-    metrics::{self, Metrics},
-    note_reads::NoteReads,
-    peer::{MAX_AUCTIONS_PER_BATCH, MissingNotes, PeerMessage},
+    endorser::Endorser,
+    intake::{Assignment, Intake, MAX_BACKLOG_MS},
+    metrics::Metrics,
+    note_reads::MIN_REQUEST_ID,
+    notices::{Notifier, relay_price, send_decisions},
+    peer::PeerMessage,
     quotas::{WorkQuotas, estimate_gateway_cost, estimate_peer_cost},
     signer::Signer,
-    store::Store,
 };
-
-pub(crate) type Effects = vireo_runtime::Effects<Completion>;
-
-/// The result of a job or a log sync of a [`DecisionCore`].
-pub struct Completion(pub(crate) CompletionKind);
-
-pub(crate) enum CompletionKind {
-    Verified { coordinator: MemberIndex, batch_id: u64, batch: VerifiedBatch },
-    OrdersVerified(Vec<BatchEntry>),
-    Synced { root: Digest },
-    Defended(DefenceResult),
-    Archived(Result<Archived, vireo_runtime::LogError>),
-}
 
 /// One member of a decision committee.
 pub struct DecisionCore {
     clock: Clock,
-    pub(crate) committee: Arc<Committee>,
-    pub(crate) rng: ChaCha12Rng,
-    pub(crate) book: Book,
-    pub(crate) store: Store,
-    pub(crate) coordinator: Coordinator,
-    pub(crate) signer: Signer,
-    pub(crate) funding: FundingChecks,
-    pub(crate) losses: Losses,
-    pub(crate) late_gateways: LateGateways,
-    pub(crate) quotas: WorkQuotas,
-    pub(crate) disputes: Disputes,
-    pub(crate) drop_copy: DropCopy,
-    pub(crate) metrics: Metrics,
-    /// No certified batch is sent again before this time.
-    pub(crate) next_resend_ms: u64,
+    context: Context,
+    auctioneer: Auctioneer,
+    coordinator: Coordinator,
+    signer: Signer,
+    endorser: Endorser,
+    notifier: Notifier,
     /// Whether, since its start, the member has read the ledger and held every market update on it.
-    pub(crate) has_caught_up: bool,
+    has_caught_up: bool,
 }
 
 impl DecisionCore {
@@ -77,188 +59,294 @@ impl DecisionCore {
         entries: impl IntoIterator<Item = Vec<u8>>,
     ) -> Result<Self, StartError> {
         let committee = Arc::new(Committee::new(configuration, market, signing_key)?);
-        let mut rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/decision", &()).expose_bytes());
-        let book = Book::new(committee.market.quote_timeout_ms);
-        let mut core = Self {
-            funding: FundingChecks::new(NoteReads::new(book.get_retention_ms(), &mut rng)),
-            book,
-            store: Store::new(committee.configuration.parameters.clone()),
-            coordinator: Coordinator::new(&committee, &mut rng),
-            signer: Signer::default(),
-            losses: Losses::default(),
-            late_gateways: LateGateways::default(),
+        let mut context = Context {
+            now_ms: 0,
+            effects: Effects::default(),
+            rng: ChaCha12Rng::from_seed(*seed.derive_secret("vireo/decision", &()).expose_bytes()),
             quotas: WorkQuotas::default(),
             disputes: Disputes::new(&committee, seed),
-            drop_copy: DropCopy::default(),
             metrics: Metrics::new(),
-            next_resend_ms: 0,
-            has_caught_up: false,
-            clock: Clock::default(),
             committee,
-            rng,
         };
-        core.recover_log(entries)?;
-        Ok(core)
+        Ok(Self {
+            clock: Clock::default(),
+            auctioneer: Auctioneer::new(&context.committee, &mut context.rng),
+            coordinator: Coordinator::new(&context.committee, &mut context.rng),
+            signer: Signer::default(),
+            endorser: Endorser::recover(&mut context, entries)?,
+            notifier: Notifier::default(),
+            has_caught_up: false,
+            context,
+        })
     }
 
-    /// Returns the number of auctions in memory.
+    /// Records trades in `directory` for `reader_keys`. Without a key it records nothing.
+    pub fn with_drop_copy(mut self, directory: PathBuf, reader_keys: Vec<PublicKey>) -> Self {
+        Arc::make_mut(&mut self.context.committee).has_drop_copy = !reader_keys.is_empty();
+        self.endorser.drop_copy.open_archive(directory, reader_keys);
+        self
+    }
+
+    /// Returns the number of auctions in memory that have no certified match.
     pub fn get_auction_count(&self) -> usize {
-        self.book.get_auction_count()
+        self.auctioneer.get_book().get_auction_count()
     }
 
     /// Returns the number of signed trades in memory.
     pub fn get_trade_count(&self) -> usize {
-        self.store.get_trade_count()
+        self.endorser.get_store().get_trade_count()
     }
 
-    pub(crate) fn spawn_verification(
-        &mut self,
-        coordinator: MemberIndex,
-        batch_id: u64,
-        entries: Vec<BatchEntry>,
-        proposed_cash: Vec<Commitment>,
-        missing_notes: MissingNotes,
-        effects: &mut Effects,
-    ) {
-        let (committee, mut rng) = (self.committee.clone(), ChaCha12Rng::from_rng(&mut self.rng));
-        effects.spawn_job(Priority::Normal, move || {
-            let batch = verify_batch(&committee, entries, &proposed_cash, &missing_notes, &mut rng);
-            Completion(CompletionKind::Verified { coordinator, batch_id, batch })
-        });
+    /// Runs `run` with the member's time and the driver's effects in the context.
+    fn run_with_effects(&mut self, now_ms: u64, effects: &mut Effects, run: impl FnOnce(&mut Self)) {
+        self.context.now_ms = self.clock.advance_to(now_ms);
+        std::mem::swap(&mut self.context.effects, effects);
+        run(self);
+        std::mem::swap(&mut self.context.effects, effects);
     }
 
-    fn handle_envelope(&mut self, now_ms: u64, envelope: &Envelope, effects: &mut Effects) {
+    fn is_serving(&self) -> bool {
+        self.has_caught_up && self.context.committee.has_slot()
+    }
+
+    fn handle_envelope(&mut self, envelope: &Envelope) {
+        let (context, peer) = (&mut self.context, envelope.peer);
         match envelope.channel {
             Channel::ToVenue | Channel::DecisionPeer
-                if !self.quotas.admit_message(now_ms, envelope.peer, envelope.payload.len()) => {}
+                if !context.quotas.admit_message(context.now_ms, peer, envelope.payload.len()) => {}
             Channel::ToVenue => {
-                if let Ok(message) = envelope.decode() {
-                    self.quotas.add_cost(now_ms, envelope.peer, estimate_gateway_cost(&message));
-                    self.handle_gateway_message(now_ms, envelope.peer, message, effects);
+                if let Ok(message) = envelope.decode()
+                    && let Some(cost) = estimate_gateway_cost(&message)
+                {
+                    context.quotas.add_cost(context.now_ms, peer, cost);
+                    self.handle_gateway_message(peer, message);
                 }
             }
             Channel::DecisionPeer => {
-                if let Some(sender) = self.committee.find_peer(&envelope.peer)
+                if let Some(sender) = context.committee.find_peer(&peer)
                     && let Ok(message) = envelope.decode()
+                    && let Some(cost) = estimate_peer_cost(&message)
                 {
-                    self.quotas.add_cost(now_ms, envelope.peer, estimate_peer_cost(&message));
-                    self.handle_peer_message(now_ms, sender, message, envelope.payload.len(), effects);
+                    context.quotas.add_cost(context.now_ms, peer, cost);
+                    self.handle_peer_message(sender, message, envelope.payload.len());
                 }
             }
-            Channel::DropCopyRequest => self.drop_copy.handle_request(&self.committee, envelope, effects),
-            Channel::LedgerResponse => self.handle_ledger_message(now_ms, envelope, effects),
+            Channel::DropCopyRequest => self.endorser.drop_copy.handle_request(
+                &context.committee,
+                envelope,
+                &mut context.effects.outbox,
+            ),
+            Channel::LedgerResponse => match envelope.decode() {
+                Ok(LedgerResponse::Read { request_id, result }) if request_id >= MIN_REQUEST_ID => {
+                    self.auctioneer.handle_note_result(context, &peer, request_id, result);
+                }
+                Ok(response) => {
+                    let updates = context.disputes.handle_response(context.now_ms, &peer, response);
+                    self.apply_ledger_updates(updates);
+                }
+                Err(_) => {}
+            },
             _ => {}
         }
     }
 
-    fn handle_peer_message(
-        &mut self,
-        now_ms: u64,
-        sender: MemberIndex,
-        message: PeerMessage,
-        byte_count: usize,
-        effects: &mut Effects,
-    ) {
-        let item_count = match &message {
-            PeerMessage::Proposal { auctions, .. } => auctions.len(),
-            PeerMessage::Refusal { rejections, .. } => rejections.len(),
-            PeerMessage::Certificate { order_digests, .. }
-            | PeerMessage::CertificateQuery { order_digests }
-            | PeerMessage::Pending { order_digests } => order_digests.len(),
-            PeerMessage::SuspectedNotes { notes } => notes.len(),
-            _ => 0,
+    fn handle_gateway_message(&mut self, sender: PublicKey, message: ToVenue) {
+        let takes_orders = self.is_serving() && self.context.committee.is_gateway(&sender);
+        let Self { context, auctioneer, coordinator, endorser, notifier, .. } = self;
+        let (round, orders, assignment) = match message {
+            ToVenue::Orders { round, orders } => (round, orders, Assignment::Leader),
+            ToVenue::Poll { round, backup_index, overdue_orders } => {
+                let is_backup = backup_index == context.committee.own_index;
+                (round, overdue_orders, if is_backup { Assignment::Backup } else { Assignment::Witness })
+            }
+            ToVenue::Responses(responses) => {
+                return match context.committee.find_peer(&sender) {
+                    Some(member) => responses.into_iter().for_each(|(order_digest, response)| {
+                        auctioneer.handle_relayed_response(context, member, order_digest, response);
+                    }),
+                    None => auctioneer.handle_responses(context, sender, responses),
+                };
+            }
+            ToVenue::FetchDecisions { claims } => return self.serve_decisions(sender, claims),
+            ToVenue::Price(message) => return relay_price(context, sender, message),
+            ToVenue::Certificate(certificate) => {
+                if context.committee.get_venue().instruction_nodes.contains(&sender) {
+                    endorser.handle_certificate(context, auctioneer, certificate);
+                }
+                return;
+            }
         };
-        if item_count > MAX_AUCTIONS_PER_BATCH {
-            return;
+        // Without an acknowledgement, the gateway turns to another member.
+        if takes_orders {
+            let (backlog_ms, store) = (coordinator.get_backlog_ms(context.now_ms), endorser.get_store());
+            Intake { context, auctioneer, notifier, store, gateway: sender, backlog_ms }
+                .handle_round(round, orders, assignment);
         }
+    }
+
+    fn serve_decisions(&mut self, gateway: PublicKey, claims: Vec<(Nullifier, Digest)>) {
+        let Self { context, endorser, .. } = self;
+        let (mut unsigned_claims, mut trade_digests, mut roots) =
+            (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        for (claim, trade_digest) in claims {
+            let mut trade_roots = endorser.get_store().list_roots(trade_digest).peekable();
+            unsigned_claims.extend(trade_roots.peek().is_none().then_some(claim));
+            trade_digests.insert(trade_digest);
+            roots.extend(trade_roots);
+        }
+        if !unsigned_claims.is_empty() {
+            context.send(gateway, &ToMember::Unsigned { claims: unsigned_claims });
+        }
+        roots.into_iter().for_each(|root| endorser.request_certificate(context, root));
+        send_decisions(context, endorser.get_store(), gateway, &trade_digests);
+    }
+
+    fn handle_peer_message(&mut self, sender: MemberIndex, message: PeerMessage, byte_count: usize) {
+        let is_serving = self.is_serving();
+        let Self { context, auctioneer, coordinator, signer, endorser, .. } = self;
         match message {
-            _ if !self.committee.has_slot() && !matches!(message, PeerMessage::Certificate { .. }) => {}
+            PeerMessage::Certificate(certificate) => {
+                endorser.handle_certificate(context, auctioneer, certificate)
+            }
+            _ if !context.committee.has_slot() => {}
+            PeerMessage::Proposal(_) | PeerMessage::Watch(_)
+                if !is_serving || !endorser.get_store().has_capacity(sender) => {}
             // One of the two members has yet to read a change. The request is repeated until both have.
             PeerMessage::Endorsement { revision, .. } | PeerMessage::RootSignature { revision, .. }
-                if revision != self.committee.get_revision() => {}
-            PeerMessage::Proposal { batch_id, auctions, cash, missing_notes, report_delays_ms } => {
-                self.handle_proposal(
-                    now_ms,
-                    (sender, batch_id),
-                    auctions,
-                    (cash, missing_notes, report_delays_ms),
-                    byte_count,
-                    effects,
-                );
-            }
+                if revision != context.committee.get_revision() => {}
+            PeerMessage::Proposal(proposal) => signer.handle_proposal(context, sender, proposal, byte_count),
+            PeerMessage::Watch(watches) => signer.handle_watch(context, sender, watches),
             PeerMessage::SuspectedNotes { notes } => {
-                notes.into_iter().for_each(|note| _ = self.funding.reads.start_tally(now_ms, note));
+                auctioneer.get_funding_mut().start_tallies(context.now_ms, notes)
             }
             PeerMessage::Endorsement { batch_id, signature, .. } => {
-                self.handle_endorsement(now_ms, sender, batch_id, signature, effects);
+                coordinator.add_signature(context.now_ms, sender, batch_id, signature)
             }
             PeerMessage::Refusal { batch_id, rejections } => {
-                self.handle_refusal(now_ms, sender, batch_id, rejections, effects);
+                coordinator.handle_refusal(context, auctioneer, sender, batch_id, rejections)
             }
-            PeerMessage::Certificate { certificate, order_digests } => {
-                self.handle_certificate(now_ms, certificate, effects);
-                self.handle_conclusion_hints(now_ms, sender, &order_digests);
+            PeerMessage::FetchCertificate { root } => {
+                endorser.handle_certificate_fetch(context, sender, root)
             }
-            PeerMessage::CertificateQuery { order_digests } => {
-                self.handle_certificate_query(sender, order_digests, effects)
-            }
-            PeerMessage::Pending { order_digests } => {
-                order_digests.iter().for_each(|order_digest| self.postpone_takeover(order_digest));
-            }
-            PeerMessage::FetchCertificate { root } => self.handle_certificate_fetch(sender, root, effects),
             PeerMessage::RootSignature { root, signature, .. } => {
-                self.handle_root_signature(now_ms, sender, root, signature, effects);
+                if let Some(certificate) = endorser.add_root_signature(context, sender, root, signature) {
+                    endorser.store_certificate(context, auctioneer, certificate);
+                }
             }
         }
     }
 
-    fn handle_completion(&mut self, now_ms: u64, completion: CompletionKind, effects: &mut Effects) {
+    fn handle_completion(&mut self, completion: CompletionKind) {
+        let Self { context, auctioneer, coordinator, signer, endorser, .. } = self;
         match completion {
-            CompletionKind::Verified { coordinator, batch_id, batch } => {
-                if coordinator == self.committee.own_index {
-                    self.propose_batch(now_ms, batch_id, batch, effects);
-                } else {
-                    self.handle_verified_proposal(now_ms, coordinator, batch_id, batch, effects);
+            CompletionKind::Verified((member, batch_id), batch) if member == context.committee.own_index => {
+                coordinator.handle_verified_batch(context, auctioneer, endorser, batch_id, batch)
+            }
+            CompletionKind::Verified(id, batch) => {
+                signer.handle_verified_proposal(context, auctioneer, endorser, id, batch)
+            }
+            CompletionKind::OrdersVerified(entries) => {
+                auctioneer.handle_verified_orders(context.now_ms, entries)
+            }
+            CompletionKind::WatchesVerified { coordinator, entries, dealer_masks } => {
+                for (entry, dealers) in entries.into_iter().zip(dealer_masks) {
+                    if entry.unverified_parts.is_empty() && context.check_expiry(&entry.auction.order).is_ok()
+                    {
+                        auctioneer.watch_auction(
+                            context,
+                            coordinator,
+                            entry.order_digest,
+                            &entry.auction,
+                            dealers,
+                        );
+                    }
                 }
             }
-            CompletionKind::OrdersVerified(entries) => self.handle_verified_orders(now_ms, entries),
-            CompletionKind::Synced { root } => self.handle_synced_batch(now_ms, root, effects),
-            CompletionKind::Archived(result) => self.drop_copy.handle_archived(result, effects),
-            CompletionKind::Defended(result) => self.disputes.submit_evidence(now_ms, result, effects),
+            CompletionKind::Synced { root } => endorser.handle_synced_batch(context, root),
+            CompletionKind::Archived(result) => {
+                endorser.drop_copy.handle_archived(result, &mut context.effects)
+            }
+            CompletionKind::Defended(result) => {
+                context.disputes.submit_evidence(context.now_ms, result, &mut context.effects)
+            }
         }
     }
 
-    fn handle_auction_timers(&mut self, now_ms: u64, effects: &mut Effects) {
-        let mut certificate_queries = Vec::new();
-        while let Some((order_digest, state)) = self.book.pop_due_timer(now_ms) {
-            let is_extended = self.extend_deadline(now_ms, &order_digest, effects);
-            match state {
-                AuctionState::Collecting if is_extended => self.collect_responses(now_ms, order_digest),
-                AuctionState::Watching if is_extended => {
-                    self.book.get_mut(&order_digest).expect("the auction was just extended").watch =
-                        Default::default();
-                    self.schedule_certificate_query(now_ms, order_digest);
-                }
-                AuctionState::Collecting => self.close_auction(now_ms, order_digest),
-                AuctionState::Watching => certificate_queries.push(order_digest),
-                AuctionState::QueryingCertificates => {
-                    self.metrics.takeover_count += 1;
-                    self.take_over(now_ms, order_digest);
-                }
-                AuctionState::Idle | AuctionState::Proposing => {}
+    fn handle_disconnect(&mut self, peer: PublicKey) {
+        let context = &mut self.context;
+        match context.committee.find_peer(&peer) {
+            Some(member) => self.coordinator.handle_disconnect(context, member),
+            None if context.committee.is_gateway(&peer) => {
+                self.auctioneer.handle_disconnect(context.now_ms, peer)
+            }
+            None => context.disputes.handle_disconnect(context.now_ms, &peer),
+        }
+    }
+
+    fn apply_ledger_updates(&mut self, updates: Vec<LedgerUpdate>) {
+        for update in updates {
+            let Context { now_ms, effects, committee, disputes, .. } = &mut self.context;
+            disputes.apply_update(*now_ms, &committee.configuration.parameters, &update, effects);
+            match update {
+                LedgerUpdate::Configuration(configuration) => self.set_configuration(configuration),
+                LedgerUpdate::Complete(header) => self.endorser.remove_expired(header.ledger_time_ms),
+                _ => {}
             }
         }
-        self.send_certificate_queries(now_ms, &certificate_queries, effects);
+        self.check_catch_up();
+    }
+
+    /// A signature names the committee's revision, and a member signs only for the latest that it knows. What it has
+    /// on disk stays good: it signs an old root for a new revision on request, and the ledger accepts that certificate
+    /// as evidence for a claim of any age.
+    fn set_configuration(&mut self, configuration: Arc<Configuration>) {
+        let context = &mut self.context;
+        let previous_revision = context.committee.get_revision();
+        Arc::make_mut(&mut context.committee).configuration = configuration;
+        let revision = context.committee.get_revision();
+        if revision == previous_revision {
+            return;
+        }
+        self.endorser.clear_signatures();
+        if context.committee.has_slot() {
+            tracing::info!(revision, "the decision committee has changed");
+            self.coordinator.restart_batches(context, &mut self.auctioneer);
+        } else {
+            tracing::info!(revision, "another node has this slot; only defending claims from now on");
+            self.auctioneer = Auctioneer::new(&context.committee, &mut context.rng);
+            self.coordinator = Coordinator::new(&context.committee, &mut context.rng);
+        }
+    }
+
+    /// A member that has caught up once keeps voting while it fetches a later update, so that trading goes on.
+    fn check_catch_up(&mut self) {
+        let Context { committee, disputes, .. } = &self.context;
+        self.has_caught_up = self.has_caught_up
+            || (disputes.is_complete
+                && !committee.market.is_behind(&committee.configuration)
+                && !committee.market.is_roll_due(disputes.get_header()));
+    }
+
+    fn advance_components(&mut self) {
+        let updates = self.context.disputes.advance(self.context.now_ms, &mut self.context.effects);
+        self.apply_ledger_updates(updates);
+        let Self { context, auctioneer, coordinator, signer, endorser, .. } = self;
+        signer.review_due_batches(context, auctioneer, endorser);
+        coordinator.advance(context, auctioneer, endorser);
+        auctioneer.send_messages(context);
+        endorser.advance(context);
+        endorser
+            .drop_copy
+            .advance(&mut context.effects, |result| Completion(CompletionKind::Archived(result)));
     }
 
     fn find_deadline_ms(&self) -> Option<u64> {
         let deadlines = [
-            self.book.get_next_timer_ms(),
-            self.signer.get_next_deadline_ms(),
+            self.auctioneer.get_next_deadline_ms(),
             self.coordinator.get_next_deadline_ms(),
-            self.funding.get_next_deadline_ms(),
-            self.losses.get_next_deadline_ms(),
-            self.disputes.get_next_deadline_ms(),
+            self.signer.get_next_deadline_ms(),
+            self.endorser.get_next_deadline_ms(),
+            self.context.disputes.get_next_deadline_ms(),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -268,32 +356,16 @@ impl Core for DecisionCore {
     type Completion = Completion;
 
     fn handle_input(&mut self, now_ms: u64, input: Input<Completion>, effects: &mut Effects) {
-        let now_ms = self.clock.advance_to(now_ms);
-        match input {
-            Input::Message(envelope) => self.handle_envelope(now_ms, &envelope, effects),
-            Input::Connected(peer) => self.late_gateways.handle_connect(peer),
-            Input::Disconnected(peer) => match self.committee.find_peer(&peer) {
-                Some(member) => self.coordinator.handle_disconnect(now_ms, member),
-                None => {
-                    self.late_gateways.handle_disconnect(now_ms, &self.committee.market, peer);
-                    self.disputes.handle_disconnect(now_ms, &peer)
-                }
-            },
-            Input::Completed(Completion(completion)) => self.handle_completion(now_ms, completion, effects),
-        }
+        self.run_with_effects(now_ms, effects, |core| match input {
+            Input::Message(envelope) => core.handle_envelope(&envelope),
+            Input::Connected(peer) => core.auctioneer.handle_connect(&core.context, peer),
+            Input::Disconnected(peer) => core.handle_disconnect(peer),
+            Input::Completed(Completion(completion)) => core.handle_completion(completion),
+        });
     }
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects) {
-        let now_ms = self.clock.advance_to(now_ms);
-        self.book.remove_expired(now_ms);
-        self.store.remove_old_auctions(now_ms);
-        self.handle_auction_timers(now_ms, effects);
-        self.advance_signer(now_ms, effects);
-        self.advance_coordinator(now_ms, effects);
-        self.advance_funding_checks(now_ms, effects);
-        self.losses.send_due_reports(now_ms, &mut effects.outbox);
-        self.advance_disputes(now_ms, effects);
-        self.drop_copy.advance(effects);
+        self.run_with_effects(now_ms, effects, Self::advance_components);
         self.clock.set_deadline(self.find_deadline_ms());
     }
 
@@ -301,15 +373,39 @@ impl Core for DecisionCore {
         self.find_deadline_ms().map(|deadline_ms| self.clock.compute_driver_time_ms(deadline_ms))
     }
 
-    fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
-        self.disputes.get_header()
+    fn get_ledger_header(&self) -> Option<&Header> {
+        self.context.disputes.get_header()
     }
 
-    fn report_metrics(&self, now_ms: u64, report: &mut vireo_metrics::Report) {
-        metrics::report_metrics(self, self.clock.get_time_ms(now_ms), report);
+    fn report_metrics(&self, now_ms: u64, report: &mut Report) {
+        let is_overloaded = self.coordinator.get_backlog_ms(self.clock.get_time_ms(now_ms)) >= MAX_BACKLOG_MS;
+        report.add_gauge("vireo_decision_auctions", "Auctions in memory", self.get_auction_count());
+        report.add_gauge(
+            "vireo_decision_queued_auctions",
+            "Closed auctions that wait for a batch",
+            self.coordinator.get_queue_length(),
+        );
+        report.add_gauge(
+            "vireo_decision_overloaded",
+            "1 while the backlog makes the node refuse orders",
+            is_overloaded,
+        );
+        self.context.metrics.report_metrics(report);
+        self.context.disputes.get_defender().report_metrics(report);
     }
 
     fn is_ready(&self) -> bool {
         self.has_caught_up
+    }
+}
+
+impl MarketCore for DecisionCore {
+    fn get_configuration(&self) -> &Arc<Configuration> {
+        &self.context.committee.configuration
+    }
+
+    fn set_market(&mut self, _now_ms: u64, market: Arc<Market>, _effects: &mut Effects) {
+        Arc::make_mut(&mut self.context.committee).set_market(market);
+        self.check_catch_up();
     }
 }

@@ -3,8 +3,6 @@
 use vireo_market::messages::OrderRefusal;
 use vireo_metrics::{Counts, Histogram, Report};
 
-use crate::DecisionCore;
-
 pub(crate) struct Metrics {
     pub takeover_count: u64,
     certified_count: u64,
@@ -34,36 +32,23 @@ impl Metrics {
         self.certification_latency.record_interval(started_ms, certified_ms);
         self.certified_count += auction_count as u64;
     }
-}
 
-pub(crate) fn report_metrics(core: &DecisionCore, now_ms: u64, report: &mut Report) {
-    let DecisionCore { metrics, coordinator, .. } = core;
-    report.add_gauge("vireo_decision_auctions", "Auctions in memory", core.get_auction_count());
-    report.add_gauge(
-        "vireo_decision_queued_auctions",
-        "Closed auctions that wait for a batch",
-        coordinator.get_queue_length(),
-    );
-    report.add_gauge(
-        "vireo_decision_overloaded",
-        "1 while the backlog makes the node refuse orders",
-        coordinator.is_overloaded(now_ms),
-    );
-    report.add_counter(
-        "vireo_decision_certified_auctions",
-        "Auctions that were certified under this coordinator",
-        metrics.certified_count,
-    );
-    report.add_counter(
-        "vireo_decision_takeovers",
-        "Auctions whose coordinator was silent",
-        metrics.takeover_count,
-    );
-    report.add_counters("vireo_decision_refusals", "Refused orders", "reason", metrics.refusals.iter());
-    report.add_histogram(
-        "vireo_decision_certification_seconds",
-        "The time from the start of a batch to its five signatures",
-        &metrics.certification_latency,
-    );
-    core.disputes.get_defender().report_metrics(report);
+    pub fn report_metrics(&self, report: &mut Report) {
+        report.add_counter(
+            "vireo_decision_certified_auctions",
+            "Auctions that were certified under this coordinator",
+            self.certified_count,
+        );
+        report.add_counter(
+            "vireo_decision_takeovers",
+            "Overdue auctions that this node took over",
+            self.takeover_count,
+        );
+        report.add_counters("vireo_decision_refusals", "Refused orders", "reason", self.refusals.iter());
+        report.add_histogram(
+            "vireo_decision_certification_seconds",
+            "The time from the start of a batch to its five signatures",
+            &self.certification_latency,
+        );
+    }
 }

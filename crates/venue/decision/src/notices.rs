@@ -4,23 +4,25 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
-    Auction,
-    messages::{CertifiedBatch, SealedCover, SealedNotice, ToMember},
+    Order, PriceMessage,
+    messages::{CertifiedBatch, OrderRefusal, SealedCover, SealedNotice, ToMember},
 };
-use vireo_protocol::{DecisionCertificate, Memo, ProvedDecision, wire::Outbox};
+use vireo_protocol::{DecisionCertificate, Memo, ProvedDecision, Signed};
 use vireo_prover::{NoticeKey, seal_cover, seal_quotes};
 
 use crate::{
-    DecisionCore,
+    auctioneer::Auctioneer,
     batch::{TradeRecord, VerifiedAuction},
+    book::count_bytes,
     committee::Committee,
-    machine::Effects,
-    store::SignedBatch,
-    takeover::CROSSING_MS,
+    context::Context,
+    store::{SignedBatch, Store},
 };
 
-/// The least time between two batches that one member sends again. Gateways repeat their escalations.
+/// The least time between two batches that one member sends again, and from a batch's certificate to its repeat.
 const RESEND_INTERVAL_MS: u64 = 200;
+/// A request of 128 lines with the longest instrument ids takes about 11 KiB.
+const MAX_PRICE_MESSAGE_BYTES: usize = 16 << 10;
 
 /// Returns the notices of the trades that `is_selected` accepts, by gateway.
 fn create_notices(
@@ -58,135 +60,137 @@ fn create_notices(
     notices
 }
 
-fn send_notices(
-    committee: &Committee,
-    batch: &SignedBatch,
-    certificate: &DecisionCertificate,
-    outbox: &mut Outbox,
-) {
-    for (gateway, notices) in create_notices(committee, batch, |_| true) {
-        outbox.send(gateway, &ToMember::Matched { certificate: certificate.clone(), notices });
+/// Sends a certified batch to the instruction quorum, and its notices to the parties' gateways.
+pub(crate) fn announce_batch(context: &mut Context, batch: &SignedBatch, certificate: &DecisionCertificate) {
+    let certified_batch = CertifiedBatch {
+        certificate: certificate.clone(),
+        decisions: batch.trades.iter().map(|trade| trade.decision.clone()).collect(),
+        auctions: batch.auctions.iter().map(|auction| (**auction).clone()).collect(),
+        cash: batch.trades.iter().map(|trade| trade.cash.clone()).collect(),
+    };
+    context.effects.outbox.broadcast(context.committee.get_venue().instruction_nodes, &certified_batch);
+    for (gateway, notices) in create_notices(&context.committee, batch, |_| true) {
+        context.send(gateway, &ToMember::Matched { certificate: certificate.clone(), notices });
     }
 }
 
-impl DecisionCore {
-    pub(crate) fn send_to_client(&self, order_digest: &Digest, message: &ToMember, effects: &mut Effects) {
-        if let Some(tracked) = self.book.get(order_digest)
-            && let Some(gateway) =
-                self.committee.find_gateway(&tracked.entry.auction.order.get_authorization().client)
+/// Tells the clients of those of `auctions` that have no trade.
+pub(crate) fn report_no_matches(
+    context: &mut Context,
+    auctioneer: &mut Auctioneer,
+    auctions: &[VerifiedAuction],
+) {
+    let mut results = BTreeMap::<_, Vec<_>>::new();
+    for verified @ &VerifiedAuction { order_digest, .. } in auctions {
+        if let Err(reason) = &verified.outcome
+            && let Some(gateway) = context.committee.find_client_gateway(&verified.auction.order)
         {
-            effects.outbox.send(gateway, message);
+            // This report does not depend on the other dealers' responses.
+            if auctioneer.record_no_match(context, verified, reason.clone()) {
+                context.send(
+                    gateway,
+                    &ToMember::Refused { order_digest, refusal: OrderRefusal::DealerDisconnected },
+                );
+            }
+            results.entry(gateway).or_default().push((order_digest, reason.clone()));
         }
     }
+    results.into_iter().for_each(|(gateway, results)| context.send(gateway, &ToMember::Unmatched(results)));
+}
 
-    /// Reports a batch of `auctions` that this member has just certified as its coordinator.
-    pub(crate) fn announce_batch(
-        &self,
-        certificate: &DecisionCertificate,
-        auctions: &[VerifiedAuction],
-        effects: &mut Effects,
-    ) {
-        if let Some(batch) = self.store.get(&certificate.root) {
-            let matched = auctions.iter().filter(|verified| verified.outcome.is_ok());
-            let matched = matched.map(|verified| &*verified.auction);
-            self.send_certified_batch(certificate, &batch.trades, matched, effects);
-            send_notices(&self.committee, batch, certificate, &mut effects.outbox);
+/// Sends each winner the second-best prices of its auction, if the market shows them.
+///
+/// Every signer reports, so that no single member can give a dealer a false price.
+pub(crate) fn report_covers(context: &mut Context, store: &Store, auctions: &[VerifiedAuction]) {
+    if !context.committee.market.history.are_cover_prices_shown {
+        return;
+    }
+    let mut reports = BTreeMap::<_, Vec<_>>::new();
+    for trade in auctions.iter().flat_map(|verified| store.list_trades(verified.order_digest)) {
+        let Some(winner) = trade.get_winner() else { continue };
+        let Some(gateway) = context.committee.find_gateway(&winner) else { continue };
+        let prices = trade.quotes.get(1).map(|quote| &quote.prices[..]);
+        let sealed_prices = seal_cover(&NoticeKey::from_cash(&trade.cash), trade.cash.len(), prices);
+        reports.entry(gateway).or_default().push(SealedCover {
+            order_digest: trade.order_digest,
+            winner,
+            sealed_prices,
+        });
+    }
+    reports.into_iter().for_each(|(gateway, covers)| context.send(gateway, &ToMember::Covers { covers }));
+}
+
+/// Sends `gateway` the certified decisions whose order digest or trade digest is among `keys`, and in which it
+/// hosts the client or the winner.
+pub(crate) fn send_decisions(
+    context: &mut Context,
+    store: &Store,
+    gateway: PublicKey,
+    keys: &BTreeSet<Digest>,
+) {
+    let certified = keys.iter().flat_map(|key| store.list_certified(*key));
+    let batches: BTreeMap<_, _> =
+        certified.map(|(batch, certificate)| (certificate.root, (batch, certificate))).collect();
+    let is_selected = |trade: &TradeRecord| {
+        keys.contains(&trade.order_digest) || keys.contains(&trade.decision.trade_digest)
+    };
+    for (batch, certificate) in batches.into_values() {
+        if let Some(notices) = create_notices(&context.committee, batch, is_selected).remove(&gateway) {
+            context.send(gateway, &ToMember::Matched { certificate: certificate.clone(), notices });
         }
     }
+}
 
-    /// Sends each winner the second-best prices of its auction, if the market shows them.
-    ///
-    /// Every signer reports, so that no single member can give a dealer a false price.
-    pub(crate) fn report_covers(&self, auctions: &[VerifiedAuction], effects: &mut Effects) {
-        if !self.committee.market.history.are_cover_prices_shown {
-            return;
-        }
-        let mut reports = BTreeMap::<_, Vec<_>>::new();
-        for trade in auctions.iter().flat_map(|verified| self.store.list_trades(verified.order_digest)) {
-            let Some(winner) = trade.get_winner() else { continue };
-            let Some(gateway) = self.committee.find_gateway(&winner) else { continue };
-            let prices = trade.quotes.get(1).map(|quote| &quote.prices[..]);
-            let sealed_prices = seal_cover(&NoticeKey::from_cash(&trade.cash), trade.cash.len(), prices);
-            reports.entry(gateway).or_default().push(SealedCover {
-                order_digest: trade.order_digest,
-                winner,
-                sealed_prices,
-            });
-        }
-        for (gateway, covers) in reports {
-            effects.outbox.send(gateway, &ToMember::Covers { covers });
-        }
+pub(crate) fn relay_price(context: &mut Context, sender: PublicKey, message: Signed<PriceMessage>) {
+    if context.committee.find_gateway(&message.body.sender) == Some(sender)
+        && let Some(gateway) = context.committee.find_gateway(&message.body.recipient)
+        && count_bytes(&message) <= MAX_PRICE_MESSAGE_BYTES
+    {
+        context.send(gateway, &ToMember::Price(message));
     }
+}
 
-    /// Answers an order that is already certified, whose gateway lacks the notice or sees nothing on the ledger.
-    ///
-    /// Returns `false` if this member cannot deliver the batch to the instruction quorum, so that the order has to
-    /// be certified again.
-    pub(crate) fn repeat_certified_outcome(
+/// Answers an order that is already certified, whose gateway lacks the notice or sees nothing on the ledger.
+#[derive(Default)]
+pub(crate) struct Notifier {
+    /// No certified batch is sent again before this time.
+    next_resend_ms: u64,
+}
+
+impl Notifier {
+    /// Returns `false` if this member cannot deliver a batch with the order to the instruction quorum, so that the order
+    /// has to be certified.
+    pub fn repeat_outcome(
         &mut self,
-        now_ms: u64,
+        context: &mut Context,
+        store: &Store,
         gateway: PublicKey,
         order_digest: Digest,
-        effects: &mut Effects,
+        order: &Order,
     ) -> bool {
-        let Some(root) = self.store.find_resendable_root(order_digest) else {
-            self.send_decisions(gateway, [order_digest].into(), effects);
+        let Some(trade) = store.list_trades(order_digest).max_by_key(|trade| trade.expiry_ms) else {
             return false;
         };
-        let batch = self.store.get(&root).expect("the root was just found");
-        let certificate = batch.certificate.as_ref().expect("a resendable batch is certified");
-        if now_ms < batch.announced_ms + CROSSING_MS {
-            return true;
+        // Provers and leaders drop a trade whose quote has expired, so the ledger has no refusal that would tell the client.
+        if trade.expiry_ms <= context.estimate_ledger_time_ms()
+            && trade.expiry_ms < order.get_authorization().expiry_ms
+            && let Some(dealer) = trade.get_winner()
+        {
+            context.send(
+                gateway,
+                &ToMember::Refused { order_digest, refusal: OrderRefusal::QuoteExpired { dealer } },
+            );
         }
-        if now_ms < self.next_resend_ms {
-            self.send_decisions(gateway, [order_digest].into(), effects);
-            return true;
-        }
-        self.send_certified_batch(
-            certificate,
-            &batch.trades,
-            batch.auctions.iter().map(|auction| &**auction),
-            effects,
-        );
-        send_notices(&self.committee, batch, certificate, &mut effects.outbox);
-        self.next_resend_ms = now_ms + RESEND_INTERVAL_MS;
-        self.store.get_mut(&root).expect("the root was just found").announced_ms = now_ms;
-        true
-    }
-
-    /// Sends `gateway` the certified decisions whose order digest or trade digest is among `keys`, and in which it
-    /// hosts the client or the winner.
-    pub(crate) fn send_decisions(&self, gateway: PublicKey, keys: BTreeSet<Digest>, effects: &mut Effects) {
-        let certified = keys.iter().flat_map(|key| self.store.list_certified(*key));
-        let batches: BTreeMap<_, _> =
-            certified.map(|(batch, certificate)| (certificate.root, (batch, certificate))).collect();
-        let is_selected = |trade: &TradeRecord| {
-            keys.contains(&trade.order_digest) || keys.contains(&trade.decision.trade_digest)
-        };
-        for (batch, certificate) in batches.into_values() {
-            if let Some(notices) = create_notices(&self.committee, batch, is_selected).remove(&gateway) {
-                effects
-                    .outbox
-                    .send(gateway, &ToMember::Matched { certificate: certificate.clone(), notices });
+        let resendable = store.list_certified(order_digest).find(|(batch, _)| !batch.auctions.is_empty());
+        match resendable {
+            Some((batch, certificate))
+                if context.now_ms >= self.next_resend_ms.max(batch.certified_ms + RESEND_INTERVAL_MS) =>
+            {
+                self.next_resend_ms = context.now_ms + RESEND_INTERVAL_MS;
+                announce_batch(context, batch, certificate);
             }
+            _ => send_decisions(context, store, gateway, &[order_digest].into()),
         }
-    }
-
-    fn send_certified_batch<'a>(
-        &self,
-        certificate: &DecisionCertificate,
-        trades: &[TradeRecord],
-        auctions: impl Iterator<Item = &'a Auction>,
-        effects: &mut Effects,
-    ) {
-        if !trades.is_empty() {
-            let batch = CertifiedBatch {
-                certificate: certificate.clone(),
-                decisions: trades.iter().map(|trade| trade.decision.clone()).collect(),
-                auctions: auctions.cloned().collect(),
-                cash: trades.iter().map(|trade| trade.cash.clone()).collect(),
-            };
-            effects.outbox.broadcast(self.committee.get_venue().instruction_nodes, &batch);
-        }
+        resendable.is_some()
     }
 }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Commitment, Digest, Signature};
-use vireo_market::{Auction, Response};
+use vireo_crypto::{Digest, Signature};
+use vireo_market::{Auction, Order, Response};
 use vireo_protocol::{
     DecisionCertificate, Nullifier, Revision,
     wire::{Channel, Message},
@@ -12,6 +12,13 @@ use vireo_protocol::{
 
 /// Also bounds every list of digests or rejections in a [`PeerMessage`].
 pub const MAX_AUCTIONS_PER_BATCH: usize = 256;
+
+pub const MAX_PIPELINED_BATCHES: usize = 4;
+/// After an invalid part, a coordinator verifies each batch before it proposes it for this long.
+pub const VERIFY_FIRST_MS: u64 = 10_000;
+
+/// A bit for each index into the dealers of an order.
+pub type DealerMask = u64;
 
 /// By order digest, an input note of the client that is spent or does not exist. Such an auction has no winner.
 pub type MissingNotes = BTreeMap<Digest, Nullifier>;
@@ -29,36 +36,49 @@ pub enum RejectReason {
     Invalid,
 }
 
+/// Closed auctions. The decisions of those that match, in order, are the leaves of the root to sign.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub batch_id: u64,
+    /// Whether the sender has finished verifying the auctions, so that a forged part counts against it.
+    pub is_verified: bool,
+    pub auctions: Vec<Arc<Auction>>,
+    pub missing_notes: MissingNotes,
+    /// For each auction, the time from this message until its lost and late quotes are reported.
+    pub report_delays_ms: Vec<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
-    /// Closed auctions. The decisions of those that match, in order, are the leaves of the root to sign.
-    ///
-    /// `cash` lists the cash commitments of their trades, line by line. Checking them costs a quarter of computing
-    /// them, which a member does only if they are wrong.
-    Proposal {
-        batch_id: u64,
-        auctions: Vec<Arc<Auction>>,
-        cash: Vec<Commitment>,
-        missing_notes: MissingNotes,
-        /// For each auction, the time from this message until its lost and late quotes are reported.
-        report_delays_ms: Vec<u64>,
-    },
+    Proposal(Proposal),
+    /// Orders that the sender expects to propose without the responses of some dealers, which each recipient then asks.
+    Watch(Vec<(Order, DealerMask)>),
     /// Notes that the sender expects to propose as missing, by order digest, so that no signer checks them only then.
-    SuspectedNotes { notes: Vec<(Digest, Nullifier)> },
+    SuspectedNotes {
+        notes: Vec<(Digest, Nullifier)>,
+    },
     /// The signature over the root that the sender has derived from a proposal and synced.
-    Endorsement { batch_id: u64, revision: Revision, signature: Signature },
+    Endorsement {
+        batch_id: u64,
+        revision: Revision,
+        signature: Signature,
+    },
     /// Rejections by order digest. The sender would sign the rest of the proposal.
-    Refusal { batch_id: u64, rejections: Vec<(Digest, RejectReason)> },
-    /// `order_digests` are the orders that the batch concludes. Only its signers can check them.
-    Certificate { certificate: DecisionCertificate, order_digests: Vec<Digest> },
-    /// Asks for existing certificates before the sender takes these orders over.
-    CertificateQuery { order_digests: Vec<Digest> },
-    /// Answers a certificate query: the sender is coordinating these orders.
-    Pending { order_digests: Vec<Digest> },
+    Refusal {
+        batch_id: u64,
+        rejections: Vec<(Digest, RejectReason)>,
+    },
+    Certificate(DecisionCertificate),
     /// Asks for the certificate of a root that the sender has signed.
-    FetchCertificate { root: Digest },
+    FetchCertificate {
+        root: Digest,
+    },
     /// Answers [`Self::FetchCertificate`] from a signer that lacks the certificate too.
-    RootSignature { root: Digest, revision: Revision, signature: Signature },
+    RootSignature {
+        root: Digest,
+        revision: Revision,
+        signature: Signature,
+    },
 }
 
 impl Message for PeerMessage {

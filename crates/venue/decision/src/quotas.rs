@@ -1,12 +1,13 @@
 //! Bounds what one gateway or committee member can take of this member's time and memory.
 
-use std::collections::{HashMap, hash_map::Entry};
+use std::collections::hash_map::Entry;
 
+use foldhash::HashMap;
 use vireo_crypto::PublicKey;
-use vireo_market::messages::ToVenue;
+use vireo_market::messages::{MAX_FETCHED_DECISIONS, MAX_ITEMS_PER_MESSAGE, MAX_OVERDUE_ORDERS, ToVenue};
 use vireo_runtime::{Budget, Budgets};
 
-use crate::peer::PeerMessage;
+use crate::peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage};
 
 /// A token is about a microsecond of work, so one peer gets up to about 40% of the core's thread.
 const WORK_BUDGET: Budget = Budget { capacity: 400_000, period_ms: 1_000 };
@@ -52,25 +53,37 @@ impl WorkQuotas {
     }
 }
 
-pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> usize {
+/// Returns `None` if the message has too many items.
+pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> Option<usize> {
+    let sum_costs = |orders: &[std::sync::Arc<vireo_market::Order>]| {
+        orders.iter().map(|order| MESSAGE_COST + order.terms.dealers.len()).sum()
+    };
     match message {
-        ToVenue::Order { order, .. } => order.terms.dealers.len(),
-        ToVenue::Response { .. } => 0,
-        ToVenue::FetchDecisions { claims } => CLAIM_COST * claims.len(),
+        ToVenue::Orders { orders, .. } => (orders.len() <= MAX_ITEMS_PER_MESSAGE).then(|| sum_costs(orders)),
+        ToVenue::Poll { overdue_orders: orders, .. } => {
+            (orders.len() <= MAX_OVERDUE_ORDERS).then(|| sum_costs(orders))
+        }
+        ToVenue::Responses(responses) => {
+            (responses.len() <= MAX_ITEMS_PER_MESSAGE).then_some(MESSAGE_COST * responses.len())
+        }
+        ToVenue::FetchDecisions { claims } => {
+            (claims.len() <= MAX_FETCHED_DECISIONS).then_some(CLAIM_COST * claims.len())
+        }
         // The recipient of a price message verifies it, so this also bounds the work that a relay passes on.
-        ToVenue::Certificate(_) | ToVenue::Price(_) => VERIFICATION_COST,
+        ToVenue::Certificate(_) | ToVenue::Price(_) => Some(VERIFICATION_COST),
     }
 }
 
-pub(crate) fn estimate_peer_cost(message: &PeerMessage) -> usize {
-    match message {
-        PeerMessage::CertificateQuery { order_digests } | PeerMessage::Pending { order_digests } => {
-            order_digests.len()
-        }
-        PeerMessage::Refusal { rejections, .. } => rejections.len(),
-        PeerMessage::SuspectedNotes { notes } => TALLY_COST * notes.len(),
-        _ => VERIFICATION_COST,
-    }
+/// Returns `None` if the message has too many items.
+pub(crate) fn estimate_peer_cost(message: &PeerMessage) -> Option<usize> {
+    let (item_count, cost) = match message {
+        PeerMessage::Proposal(proposal) => (proposal.auctions.len(), VERIFICATION_COST),
+        PeerMessage::Watch(watches) => (watches.len(), watches.len()),
+        PeerMessage::Refusal { rejections, .. } => (rejections.len(), rejections.len()),
+        PeerMessage::SuspectedNotes { notes } => (notes.len(), TALLY_COST * notes.len()),
+        _ => (0, VERIFICATION_COST),
+    };
+    (item_count <= MAX_AUCTIONS_PER_BATCH).then_some(cost)
 }
 
 pub(crate) fn estimate_auction_bytes(order_byte_count: usize, dealer_count: usize) -> usize {

@@ -1,10 +1,11 @@
 //! The batches that a member has signed, in memory and as log entries.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeSet, VecDeque, hash_map::Entry},
     sync::{Arc, OnceLock},
 };
 
+use foldhash::HashMap;
 use vireo_crypto::{Digest, MerkleTree, PublicKey};
 use vireo_market::Auction;
 use vireo_protocol::{DecisionCertificate, Parameters, limits::VENUE_COMMITTEE_SIZE};
@@ -23,13 +24,13 @@ const MAX_RESENDABLE_BYTES: usize = 32 << 20;
 pub(crate) struct SignedBatch {
     pub coordinator: MemberIndex,
     pub trades: Arc<[TradeRecord]>,
-    /// Built at the first notice. Every escalated order of the batch asks for its path.
+    /// Built at the first notice.
     tree: OnceLock<MerkleTree>,
     /// The auction behind each trade. Empty for an old or recovered batch.
     pub auctions: Vec<Arc<Auction>>,
     pub certificate: Option<Arc<DecisionCertificate>>,
-    /// When this member obtained the certificate, or last sent the batch again.
-    pub announced_ms: u64,
+    /// When this member obtained the certificate.
+    pub certified_ms: u64,
     /// When this member last asked for the certificate.
     pub requested_ms: Option<u64>,
     /// The proposals to endorse once the batch is on disk, as (coordinator, batch id). `None` from then on.
@@ -63,8 +64,10 @@ fn list_keys(trades: &[TradeRecord]) -> impl Iterator<Item = (Digest, u16)> {
 pub(crate) struct Store {
     parameters: Parameters,
     batches: HashMap<Digest, SignedBatch>,
-    /// (key, root, index of the trade), where each trade has two keys: its order digest and its trade digest.
-    index: BTreeSet<(Digest, Digest, u16)>,
+    /// The root and index of a trade under each of its two keys: its order digest and its trade digest.
+    positions: HashMap<Digest, (Digest, u16)>,
+    /// (key, root, index) of a trade whose key was already in `positions`.
+    further_positions: BTreeSet<(Digest, Digest, u16)>,
     /// (ledger time after which the batch leaves memory, root)
     expiries: BTreeSet<(u64, Digest)>,
     /// (local time at which the auctions are dropped, root, encoded bytes), oldest first.
@@ -77,8 +80,9 @@ impl Store {
     pub fn new(parameters: Parameters) -> Self {
         Self {
             parameters,
-            batches: HashMap::new(),
-            index: BTreeSet::new(),
+            batches: HashMap::default(),
+            positions: HashMap::default(),
+            further_positions: BTreeSet::new(),
             expiries: BTreeSet::new(),
             resendable: VecDeque::new(),
             resendable_byte_count: 0,
@@ -87,7 +91,7 @@ impl Store {
     }
 
     pub fn get_trade_count(&self) -> usize {
-        self.index.len() / 2
+        (self.positions.len() + self.further_positions.len()) / 2
     }
 
     pub fn get(&self, root: &Digest) -> Option<&SignedBatch> {
@@ -98,13 +102,23 @@ impl Store {
         self.batches.get_mut(root)
     }
 
+    pub fn is_uncertified(&self, root: &Digest) -> bool {
+        self.get(root).is_some_and(|batch| batch.certificate.is_none())
+    }
+
+    /// Returns the auction behind a recent decision that this member has signed for the order.
+    pub fn find_auction(&self, order_digest: Digest) -> Option<&Arc<Auction>> {
+        self.list_positions(order_digest)
+            .find_map(|(root, index)| self.batches[&root].auctions.get(usize::from(index)))
+    }
+
     pub fn has_capacity(&self, coordinator: MemberIndex) -> bool {
         self.uncertified_counts[usize::from(coordinator)] < MAX_UNCERTIFIED_TRADES_PER_COORDINATOR
     }
 
     /// Returns the roots of the batches that hold a trade with the order digest or trade digest `key`.
-    pub fn list_roots(&self, key: Digest) -> impl Iterator<Item = &Digest> {
-        self.list_positions(key).map(|(_, root, _)| root)
+    pub fn list_roots(&self, key: Digest) -> impl Iterator<Item = Digest> {
+        self.list_positions(key).map(|(root, _)| root)
     }
 
     /// Returns the winner of each decision that this member has signed for the order.
@@ -113,17 +127,18 @@ impl Store {
     }
 
     pub fn list_trades(&self, order_digest: Digest) -> impl Iterator<Item = &TradeRecord> {
-        self.list_positions(order_digest)
-            .map(|(_, root, index)| &self.batches[root].trades[usize::from(*index)])
+        self.list_positions(order_digest).map(|(root, index)| &self.batches[&root].trades[usize::from(index)])
     }
 
-    fn list_positions(&self, key: Digest) -> impl Iterator<Item = &(Digest, Digest, u16)> {
-        self.index.range((key, Digest([0; 32]), 0)..=(key, Digest([u8::MAX; 32]), u16::MAX))
+    fn list_positions(&self, key: Digest) -> impl Iterator<Item = (Digest, u16)> {
+        let further =
+            self.further_positions.range((key, Digest([0; 32]), 0)..=(key, Digest([u8::MAX; 32]), u16::MAX));
+        self.positions.get(&key).copied().into_iter().chain(further.map(|&(_, root, index)| (root, index)))
     }
 
     /// Returns the certified batches that hold a trade with the order digest or trade digest `key`, each with its certificate.
     pub fn list_certified(&self, key: Digest) -> impl Iterator<Item = (&SignedBatch, &DecisionCertificate)> {
-        let batches = self.list_roots(key).map(|root| &self.batches[root]);
+        let batches = self.list_roots(key).map(|root| &self.batches[&root]);
         batches.filter_map(|batch| Some((batch, batch.certificate.as_deref()?)))
     }
 
@@ -140,7 +155,12 @@ impl Store {
         coordinator: MemberIndex,
         trades: Arc<[TradeRecord]>,
     ) -> &mut SignedBatch {
-        self.index.extend(list_keys(&trades).map(|(key, index)| (key, root, index)));
+        for (key, index) in list_keys(&trades) {
+            match self.positions.entry(key) {
+                Entry::Vacant(entry) => _ = entry.insert((root, index)),
+                Entry::Occupied(_) => _ = self.further_positions.insert((key, root, index)),
+            }
+        }
         self.uncertified_counts[usize::from(coordinator)] += trades.len();
         let batch = SignedBatch {
             coordinator,
@@ -148,7 +168,7 @@ impl Store {
             tree: OnceLock::new(),
             auctions: Vec::new(),
             certificate: None,
-            announced_ms: 0,
+            certified_ms: 0,
             requested_ms: None,
             sync_waiters: None,
             signatures: Signatures::new(),
@@ -175,7 +195,7 @@ impl Store {
     ) -> Option<&SignedBatch> {
         let root = certificate.root;
         let batch = self.batches.get_mut(&root).filter(|batch| batch.certificate.is_none())?;
-        (batch.certificate, batch.announced_ms) = (Some(certificate), now_ms);
+        (batch.certificate, batch.certified_ms) = (Some(certificate), now_ms);
         batch.signatures.clear();
         self.uncertified_counts[usize::from(batch.coordinator)] -= batch.trades.len();
         // The defender takes the witnesses, so the batch is needed only while a gateway may challenge.
@@ -214,7 +234,9 @@ impl Store {
                 self.uncertified_counts[usize::from(batch.coordinator)] -= batch.trades.len();
             }
             for (key, index) in list_keys(&batch.trades) {
-                self.index.remove(&(key, root, index));
+                if !self.further_positions.remove(&(key, root, index)) {
+                    self.positions.remove(&key);
+                }
             }
         }
     }

@@ -114,6 +114,8 @@ impl Dealers {
         is_on: bool,
     ) -> CallResult {
         if is_on && !context.accounts[dealer].controls.is_kill_switch_on {
+            // No quote may leave after the reply.
+            context.venues.flush_responses();
             for (_, digest) in self.expiries.clone() {
                 let answer = self.find_answer(&digest, dealer);
                 if let Some(answer) =

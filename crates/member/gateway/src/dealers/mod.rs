@@ -28,7 +28,7 @@ pub(crate) use quotes::{QuoteCall, SignedQuote};
 pub(crate) use requests::VerifiedQuoteRequests;
 use timeouts::AnswerTimers;
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::{Request, Response, messages::ToVenue};
+use vireo_market::{Request, Response};
 use vireo_protocol::{Memo, VenueId};
 use vireo_runtime::Budgets;
 use vireo_wallet::{GroupId, LeaseId};
@@ -143,11 +143,10 @@ impl Answer {
     }
 
     fn send_response(&self, context: &mut Context, order_digest: Digest, peers: &[PublicKey]) {
-        if let Some(response) = self.response.clone() {
-            context
-                .effects
-                .outbox
-                .broadcast(peers.iter().copied(), &ToVenue::Response { order_digest, response });
+        if let Some(response) = &self.response {
+            peers
+                .iter()
+                .for_each(|peer| context.venues.queue_response(*peer, order_digest, response.clone()));
         }
     }
 }

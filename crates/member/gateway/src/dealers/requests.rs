@@ -3,8 +3,7 @@
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
-    Market, Request, VerificationError, Verifier, check_request,
-    messages::{NO_MATCH_DELAY_PERCENT, ToVenue},
+    Market, Request, VerificationError, Verifier, check_request, messages::NO_MATCH_DELAY_PERCENT,
 };
 use vireo_protocol::{Configuration, VenueId};
 use vireo_prover::create_decline;
@@ -95,7 +94,7 @@ pub(super) fn has_short_lifetime(context: &Context, expiry_ms: u64) -> bool {
 /// Declines to one decision node, and stores nothing.
 fn send_decline(context: &mut Context, node: PublicKey, order_digest: Digest, dealer: AccountIndex) {
     let response = create_decline(&context.accounts[dealer].keys, &order_digest);
-    context.effects.outbox.send(node, &ToVenue::Response { order_digest, response });
+    context.venues.queue_response(node, order_digest, response);
 }
 
 impl OpenRequest {

@@ -171,16 +171,28 @@ impl GatewayCore {
         let Self { context, orders, dealers, watcher, .. } = self;
         let Some(sender) = context.venues.find_node(&envelope.peer) else { return Ok(()) };
         match envelope.decode()? {
-            ToMember::Opened { order_digest } => orders.handle_opened(context, sender, &order_digest),
+            ToMember::Acknowledgement { round, credit } => {
+                context.venues.handle_acknowledgement(context.now_ms, sender, round, credit)
+            }
             ToMember::Refused { order_digest, refusal } => {
                 orders.handle_refusal(context, sender, &order_digest, &refusal)
             }
-            ToMember::Unmatched { order_digest, no_match_reason } => {
-                orders.handle_no_match(context, sender, &order_digest, no_match_reason)
+            ToMember::Unmatched(results) => {
+                for (order_digest, no_match_reason) in results {
+                    orders.handle_no_match(context, sender, &order_digest, no_match_reason);
+                }
             }
-            ToMember::Request { dealer, request } => {
-                if let Some(dealer) = context.accounts.find_account(&dealer) {
-                    dealers.handle_request(context, envelope.peer, sender.venue, dealer, request);
+            ToMember::Requests(requests) => {
+                for (dealer, request) in requests {
+                    if let Some(dealer) = context.accounts.find_account(&dealer) {
+                        dealers.handle_request(
+                            context,
+                            envelope.peer,
+                            sender.venue,
+                            dealer,
+                            Arc::unwrap_or_clone(request),
+                        );
+                    }
                 }
             }
             ToMember::Matched { certificate, notices } => {
@@ -324,6 +336,8 @@ impl GatewayCore {
         for (caller, batch) in context.events.serve_polls(context.now_ms) {
             context.send_reply(caller, Ok(Reply::Events(batch)));
         }
+        let Context { now_ms, venues, configuration, market, effects, .. } = context;
+        venues.send_rounds(*now_ms, configuration, market.quote_timeout_ms, &mut effects.outbox);
         context.flush_replies();
     }
 }
@@ -338,7 +352,7 @@ impl Core for GatewayCore {
             Input::Disconnected(peer) => {
                 core.context.ledger.handle_disconnect(now_ms, &peer);
                 if let Some(node) = core.context.venues.find_node(&peer) {
-                    core.context.venues.get_node_health(node).record_failure(now_ms);
+                    core.context.venues.get_link(node.venue).handle_disconnect(now_ms, node.index);
                 }
             }
             Input::Completed(Completion(completed)) => core.handle_completion(completed),
@@ -357,6 +371,7 @@ impl Core for GatewayCore {
             context.accounts.get_next_deadline_ms(),
             context.events.get_next_deadline_ms(),
             context.log.get_next_deadline_ms(),
+            context.venues.get_next_deadline_ms(),
             self.orders.get_next_deadline_ms(context.now_ms),
             self.orders.price_requests.get_next_deadline_ms(),
             self.dealers.get_next_deadline_ms(),

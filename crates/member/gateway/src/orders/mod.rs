@@ -240,7 +240,9 @@ impl Orders {
             self.admission.require_credits(now_ms);
         }
         let venues = (0..).take(context.configuration.venues.len());
-        let venues = venues.filter(|venue| !is_blocked && context.configuration.is_venue_active(*venue));
+        let venues = venues.filter(|venue| {
+            !is_blocked && context.configuration.is_venue_active(*venue) && context.venues.has_credit(*venue)
+        });
         for nullifier in self.admission.take_orders(now_ms, venues) {
             self.reserve_notes(context, nullifier);
         }
@@ -261,10 +263,6 @@ impl Orders {
         for nullifier in self.list_nullifiers(|order| matches!(order.phase, Phase::Reserving)) {
             self.retry_order(context, nullifier, 0);
         }
-    }
-
-    pub fn handle_opened(&mut self, context: &mut Context, sender: DecisionNode, digest: &Digest) {
-        self.update_attempt(context, digest, |attempt, context| attempt.handle_opened(context, sender));
     }
 
     pub fn handle_refusal(

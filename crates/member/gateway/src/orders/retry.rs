@@ -200,7 +200,10 @@ impl Orders {
             AttemptOutcome::Busy(coordinator) => {
                 history.busy_count += 1;
                 if history.busy_count >= MAX_BUSY_OUTCOMES {
-                    context.venues.get_node_health(coordinator).record_failure(context.now_ms);
+                    context
+                        .venues
+                        .get_link(coordinator.venue)
+                        .suspend_member(context.now_ms, coordinator.index);
                 }
                 let delay_ms = context.venues.get_idle_time_ms().saturating_sub(context.now_ms);
                 return self.schedule_retry(context, nullifier, delay_ms);

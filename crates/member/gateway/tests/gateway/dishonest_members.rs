@@ -118,12 +118,12 @@ fn execute_no_quote_after_the_ledger_has_refused_its_order() {
         fixture.pass_note_checks();
         let (split, funding) = fixture.create_unsubmitted_split(2 * MILLION);
         let order = fixture.sign_order(MILLION, "110", &DEALERS, &funding);
-        fixture.send_to_coordinator(0, &order, 0);
+        fixture.send_to_coordinator(0, &order);
         fixture.run_for(delay_ms);
         assert_eq!(fixture.count_refusals(), 1);
 
         assert_eq!(fixture.committee.submit(&Submission::Payment(split)), SubmitStatus::Stored);
-        (0..2).for_each(|venue| fixture.send_to_coordinator(venue, &order, 0));
+        (0..2).for_each(|venue| fixture.send_to_coordinator(venue, &order));
         fixture.run_for(11_000);
 
         assert_eq!(fixture.count_trades(), 0, "delay_ms {delay_ms}");
@@ -154,7 +154,7 @@ fn exclude_a_client_whose_input_notes_the_ledger_refuses() {
 
     for _ in 0..8 {
         let order = fixture.sign_order(MILLION, "110", &[DEALERS[1]], &funding);
-        fixture.send_to_coordinator(0, &order, 0);
+        fixture.send_to_coordinator(0, &order);
         fixture.run_for(2_500);
     }
 
@@ -169,7 +169,7 @@ fn keep_the_best_quote_while_an_unfunded_order_matches_the_whole_inventory() {
         fixture.pass_note_checks();
         let (_, funding) = fixture.create_unsubmitted_split(20 * MILLION);
         let order = fixture.sign_order(10 * MILLION, "110", &[DEALERS[1], "dealer-2"], &funding);
-        fixture.send_to_coordinator(0, &order, 0);
+        fixture.send_to_coordinator(0, &order);
         fixture.run_for(delay_ms);
 
         check_winner(&mut fixture, &format!("after-{delay_ms}-ms"), MILLION, DEALERS[1]);
@@ -187,7 +187,7 @@ fn decline_a_client_past_its_limit_of_unfilled_requests() {
 
     for _ in 0..6 {
         let order = fixture.sign_order(MILLION, "90", &[DEALERS[1]], &funding);
-        fixture.send_to_coordinator(0, &order, 0);
+        fixture.send_to_coordinator(0, &order);
         fixture.run_for(1_000);
     }
 
@@ -269,13 +269,13 @@ fn ask_a_restarted_dealer_for_no_request_that_it_has_traded() {
     let (split, funding) = fixture.create_unsubmitted_split(2 * MILLION);
     assert_eq!(fixture.committee.submit(&Submission::Payment(split)), SubmitStatus::Stored);
     let order = fixture.sign_order(MILLION, "110", &[DEALERS[1]], &funding);
-    fixture.send_to_coordinator(0, &order, 0);
+    fixture.send_to_coordinator(0, &order);
     fixture.run_until(|fixture| fixture.count_trades() == 1);
     fixture.simulation.restart_node(get_gateway(DEALERS[1]));
     // The fixture repeats its lost poll within this time.
     fixture.run_for(5_000);
 
-    fixture.send_to_coordinator(1, &order, 0);
+    fixture.send_to_coordinator(1, &order);
     fixture.run_for(12_000);
 
     assert_eq!(list_requests(&fixture, DEALERS[1]).len(), 1);
@@ -335,10 +335,10 @@ fn ask_a_dealer_once_for_an_order_that_outlasts_its_quotes() {
     let (split, funding) = fixture.create_unsubmitted_split(2 * MILLION);
     assert_eq!(fixture.committee.submit(&Submission::Payment(split)), SubmitStatus::Stored);
     let order = fixture.sign_order(MILLION, "110", &[DEALERS[1]], &funding);
-    fixture.send_to_coordinator(0, &order, 0);
+    fixture.send_to_coordinator(0, &order);
     fixture.run_for(15_000);
 
-    fixture.send_to_coordinator(1, &order, 0);
+    fixture.send_to_coordinator(1, &order);
     fixture.run_for(12_000);
 
     assert_eq!((fixture.count_trades(), list_requests(&fixture, DEALERS[1]).len()), (1, 1));

@@ -202,7 +202,7 @@ fn ask_no_dealer_about_an_order_whose_date_bound_outlasts_a_roll() {
         signed.body.date_bound = modify_bound(signed.body.date_bound.unwrap());
         let digest = signed.body.compute_digest(fixture.network.configuration.get_network_id());
         signed.signature = derive_test_keys(FAULTY_CLIENT).signing_key.sign(&digest);
-        fixture.send_to_coordinator(0, &order, 0);
+        fixture.send_to_coordinator(0, &order);
         fixture.run_for(5_000);
 
         let requests = fixture.events.iter().filter(|event| matches!(event.kind, EventKind::Request(_)));
@@ -481,7 +481,7 @@ fn ask_no_dealer_about_an_order_for_the_previous_date_with_the_current_date_boun
         signed.body.date_bound = date_bound;
         let digest = signed.body.compute_digest(fixture.network.configuration.get_network_id());
         signed.signature = derive_test_keys(FAULTY_CLIENT).signing_key.sign(&digest);
-        fixture.send_to_coordinator(0, &order, 0);
+        fixture.send_to_coordinator(0, &order);
         fixture.run_for(5_000);
 
         let requests = fixture.events.iter().filter(|event| matches!(event.kind, EventKind::Request(_)));

@@ -50,11 +50,15 @@ fn record_view(note: Note, dealers: &[&str], is_escalated: bool, holding: u64, p
     let (order, event_count) =
         (fixture.sign_order(MILLION, "110", dealers, &funding), fixture.count_events(|_| true));
 
-    fixture.send_to_coordinator(0, &order, 0);
+    fixture.send_to_coordinator(0, &order);
     let mut messages = Vec::new();
     for time_ms in (0..2_500).step_by(5) {
         for index in (0..7).filter(|_| is_escalated && time_ms % 150 == 50) {
-            let message = ToVenue::Order { order: order.clone(), age_ms: 5_000, is_escalated };
+            let message = ToVenue::Poll {
+                round: 0,
+                backup_index: index as u8,
+                overdue_orders: vec![order.clone().into()],
+            };
             let envelope = Envelope::new(get_decision_node(0, index), &message);
             fixture.simulation.send_message(get_gateway(FAULTY_CLIENT), envelope);
         }
@@ -142,7 +146,7 @@ fn drop_one_clients_requests_from_a_node_that_has_forged_them() {
     let mut count_shown_requests = |node_index, is_forged| {
         let mut request = fixture.sign_order(MILLION, "110", &DEALERS, &funding).request;
         request.authorization.signature.0[32] ^= u8::from(is_forged);
-        let message = ToMember::Request { dealer: derive_test_key(DEALERS[1]), request };
+        let message = ToMember::Requests(vec![(derive_test_key(DEALERS[1]), request.into())]);
         let envelope = Envelope::new(get_gateway(DEALERS[1]), &message);
         fixture.simulation.send_message(get_decision_node(0, node_index), envelope);
         fixture.run_for(100);

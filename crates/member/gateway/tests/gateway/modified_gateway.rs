@@ -45,10 +45,14 @@ impl Fixture {
         let (keys, gateway, mut quotes) = (derive_test_keys(dealer), get_gateway(dealer), BTreeMap::new());
         let mut rng = TestNetwork::default().rng;
         self.simulation.set_message_filter(move |sender, envelope| {
-            if *sender == gateway
-                && let Ok(ToVenue::Response { order_digest, response: Response::Quote(mut quote) }) =
-                    envelope.decode()
-            {
+            let (true, Ok(ToVenue::Responses(mut responses))) = (*sender == gateway, envelope.decode())
+            else {
+                return true;
+            };
+            for (order_digest, response) in &mut responses {
+                let (order_digest, Some(mut quote)) = (*order_digest, response.as_quote().cloned()) else {
+                    continue;
+                };
                 let quote = quotes.entry(order_digest).or_insert_with(|| {
                     change_quote(&mut quote);
                     let (body, mut funding) = (quote.authorization.body, Funding::default());
@@ -63,9 +67,9 @@ impl Fixture {
                         &mut rng,
                     )
                 });
-                let message = ToVenue::Response { order_digest, response: Response::Quote(quote.clone()) };
-                *envelope = Envelope::new(envelope.peer, &message);
+                *response = Response::Quote(quote.clone());
             }
+            *envelope = Envelope::new(envelope.peer, &ToVenue::Responses(responses));
             true
         });
     }
@@ -133,8 +137,8 @@ impl Fixture {
         .0
     }
 
-    pub fn send_to_coordinator(&mut self, venue: VenueId, order: &Order, age_ms: u32) {
-        let message = ToVenue::Order { order: order.clone(), age_ms, is_escalated: false };
+    pub fn send_to_coordinator(&mut self, venue: VenueId, order: &Order) {
+        let message = ToVenue::Orders { round: 0, orders: vec![order.clone().into()] };
         let envelope = Envelope::new(get_decision_node(venue, venue.into()), &message);
         self.simulation.send_message(get_gateway(FAULTY_CLIENT), envelope);
     }

@@ -1,11 +1,14 @@
 //! What a member with a modified gateway can learn of its counterparty's holdings, prices and notes.
 
 use vireo_gateway::api::*;
-use vireo_market::messages::ToMember;
-use vireo_protocol::{Mode, Submission, wire::encode};
+use vireo_market::messages::{ToMember, ToVenue};
+use vireo_protocol::{
+    Mode, Submission,
+    wire::{Envelope, encode},
+};
 use vireo_prover::testing::BOND_ID;
 
-use crate::fixture::*;
+use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
 
 /// Above the jitter of the simulated network, and far below a quote's wait for notes.
 const MAX_TIME_DIFFERENCE_MS: u64 = 30;
@@ -13,7 +16,7 @@ const MAX_TIME_DIFFERENCE_MS: u64 = 30;
 /// Sends two equal orders, of which the second waits for notes if the dealer can fund only one.
 ///
 /// Returns each message to the client, without its order digest, and its time.
-fn record_view(holding: u64, limit: &str, cash: u64, age_ms: u32) -> Vec<(Vec<u8>, u64)> {
+fn record_view(holding: u64, limit: &str, cash: u64, is_polled: bool) -> Vec<(Vec<u8>, u64)> {
     let mut fixture = Fixture::with_instruction_nodes(1);
     fixture.deposit_notes(DEALERS[1], BOND_ID, &[holding]);
     let (split, funding) = fixture.create_unsubmitted_split(cash);
@@ -21,14 +24,24 @@ fn record_view(holding: u64, limit: &str, cash: u64, age_ms: u32) -> Vec<(Vec<u8
     fixture.run_for(200);
     for venue in 0..2 {
         let order = fixture.sign_order(MILLION, limit, &[DEALERS[1]], &funding);
-        fixture.send_to_coordinator(venue, &order, age_ms);
+        fixture.send_to_coordinator(venue, &order);
+        for index in (0..7).filter(|_| is_polled) {
+            let poll =
+                ToVenue::Poll { round: 1, backup_index: 6, overdue_orders: vec![order.clone().into()] };
+            fixture.simulation.send_message(
+                get_gateway(FAULTY_CLIENT),
+                Envelope::new(get_decision_node(venue, index), &poll),
+            );
+        }
     }
     let mut view = Vec::new();
     for time_ms in (0..3_000).step_by(10) {
         fixture.run_for(10);
-        for message in fixture.take_venue_messages() {
-            let bytes = encode(&message);
-            view.push(([&bytes[..1], &bytes[33..]].concat(), time_ms));
+        for mut message in fixture.take_venue_messages() {
+            if let ToMember::Unmatched(results) = &mut message {
+                results.iter_mut().for_each(|(order_digest, _)| *order_digest = Default::default());
+            }
+            view.push((encode(&message), time_ms));
         }
     }
     view
@@ -42,15 +55,15 @@ fn is_same_view(left: &[(Vec<u8>, u64)], right: &[(Vec<u8>, u64)]) -> bool {
 
 #[test]
 fn show_the_same_no_match_reasons_at_the_same_times_whatever_the_dealer_answers() {
-    for age_ms in [0, 5_000] {
-        let declined = record_view(MILLION - 1, "110", 2 * MILLION, age_ms);
+    for is_polled in [false, true] {
+        let declined = record_view(MILLION - 1, "110", 2 * MILLION, is_polled);
 
         assert!(
-            is_same_view(&declined, &record_view(MILLION, "99", 2 * MILLION, age_ms)),
+            is_same_view(&declined, &record_view(MILLION, "99", 2 * MILLION, is_polled)),
             "outside the limit"
         );
-        assert!(is_same_view(&declined, &record_view(MILLION, "110", 1, age_ms)), "beyond the funds");
-        assert!(!is_same_view(&declined, &record_view(MILLION, "110", 2 * MILLION, age_ms)), "matched");
+        assert!(is_same_view(&declined, &record_view(MILLION, "110", 1, is_polled)), "beyond the funds");
+        assert!(!is_same_view(&declined, &record_view(MILLION, "110", 2 * MILLION, is_polled)), "matched");
     }
 }
 
@@ -65,7 +78,7 @@ fn hide_the_quotes_of_an_order_whose_notes_the_ledger_refuses() {
             fixture.prices.insert(DEALERS[0], rival_price);
             let (_, funding) = fixture.create_unsubmitted_split(2 * MILLION);
             let order = fixture.sign_order(MILLION, "110", &DEALERS, &funding);
-            fixture.send_to_coordinator(0, &order, 0);
+            fixture.send_to_coordinator(0, &order);
             fixture.run_for(1_000);
 
             let bytes = encode(&fixture.take_venue_messages());
@@ -110,7 +123,7 @@ fn measure_holding(holding: u64) -> u64 {
     let mut quantity = 0;
     for bit in (14..31).rev() {
         let order = fixture.sign_order(quantity | 1 << bit, "110", &[DEALERS[1]], &funding);
-        fixture.send_to_coordinator(0, &order, 0);
+        fixture.send_to_coordinator(0, &order);
         fixture.run_for(800);
         if fixture.take_venue_messages().iter().any(|message| matches!(message, ToMember::Matched { .. })) {
             quantity |= 1 << bit;

@@ -85,7 +85,7 @@ fn exclude_a_client_that_keeps_signing_the_id_of_a_traded_order() {
         fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
         fixture.run_for(1_000);
         let order = fixture.sign_order(MILLION, "110", &[DEALERS[1]], &funding);
-        fixture.send_to_coordinator(0, &order, 0);
+        fixture.send_to_coordinator(0, &order);
         fixture.run_for(1_500);
     }
 

@@ -4,7 +4,7 @@ use rand::{CryptoRng, RngExt, seq::IteratorRandom};
 use vireo_crypto::{Digest, Opening, PublicKey};
 use vireo_gateway::api::NewOrder;
 use vireo_market::{
-    Order, Response,
+    Order, Request, Response,
     messages::{ToMember, ToVenue, get_coordinator_index},
 };
 use vireo_protocol::{
@@ -173,8 +173,13 @@ impl Adversary {
         self.oracle.borrow().get_header().ledger_time_ms.saturating_add_signed(self.quote_lifetime_ms)
     }
 
-    pub(super) fn answer_request(&mut self, envelope: &Envelope) {
-        let Ok(ToMember::Request { request, .. }) = envelope.decode() else { return };
+    pub(super) fn answer_requests(&mut self, envelope: &Envelope) {
+        if let Ok(ToMember::Requests(requests)) = envelope.decode() {
+            requests.iter().for_each(|(_, request)| self.answer_request(envelope.peer, request));
+        }
+    }
+
+    fn answer_request(&mut self, node: PublicKey, request: &Request) {
         let order_digest =
             request.authorization.body.compute_digest(DIRECTORY.configuration.get_network_id());
         if !self.responses.contains_key(&order_digest) {
@@ -194,8 +199,8 @@ impl Adversary {
             );
             self.responses.insert(order_digest, Response::Quote(quote));
         }
-        let message = ToVenue::Response { order_digest, response: self.responses[&order_digest].clone() };
-        self.outgoing.push((get_member(LYING_DEALER).gateway, Envelope::new(envelope.peer, &message)));
+        let message = ToVenue::Responses(vec![(order_digest, self.responses[&order_digest].clone())]);
+        self.outgoing.push((get_member(LYING_DEALER).gateway, Envelope::new(node, &message)));
     }
 
     /// Sends the lying client's orders to alternate venues, and at times a transfer, all at once.
@@ -211,11 +216,10 @@ impl Adversary {
             let order = sign_order(LYING_CLIENT, order, venues, funding, ledger_time_ms, &mut self.rng);
             let coordinator =
                 configuration.venues[usize::from(venue)].decision_nodes[get_coordinator_index(venue)];
-            let message = ToVenue::Order { order: order.clone(), age_ms: 0, is_escalated: false };
+            let message = ToVenue::Orders { round: 0, orders: vec![order.into()] };
             self.outgoing.push((gateway, Envelope::new(coordinator, &message)));
             for delay_ms in REPETITION_DELAYS_MS.into_iter().filter(|_| has_late_notes) {
                 let nodes = configuration.venues.iter().flat_map(|venue| venue.decision_nodes);
-                let message = ToVenue::Order { order: order.clone(), age_ms: 0, is_escalated: true };
                 self.send_later(delay_ms, nodes.map(|node| (gateway, Envelope::new(node, &message))));
             }
         }

@@ -114,7 +114,7 @@ impl Adversary {
             .iter()
             .flat_map(|block| &block.records)
             .for_each(|record| self.handle_event(now_ms, &record.event));
-        requests.iter().for_each(|envelope| self.answer_request(envelope));
+        requests.iter().for_each(|envelope| self.answer_requests(envelope));
         if self.lying_order_time_ms.take_if(|time_ms| *time_ms <= now_ms).is_some() {
             self.send_lying_orders();
         }

@@ -34,7 +34,7 @@ impl Adversary {
         }
         if let Some(&venue) = self.faulty_venue_nodes.get(&envelope.peer)
             && self.plan.has_venue_behavior(venue, ByzantineBehavior::HiddenBestQuote)
-            && self.is_about_best_quote(envelope)
+            && self.remove_best_quotes(envelope)
         {
             behavior = Some(ByzantineBehavior::HiddenBestQuote);
         }
@@ -49,18 +49,25 @@ impl Adversary {
         }
     }
 
-    /// Returns whether a message to a faulty node holds the best quote, or objects to its omission.
-    fn is_about_best_quote(&mut self, envelope: &Envelope) -> bool {
+    /// Removes the best quotes from a message to a faulty node. Returns whether the message only objects to their omission.
+    fn remove_best_quotes(&mut self, envelope: &mut Envelope) -> bool {
         match (envelope.decode(), envelope.decode()) {
-            (Ok(ToVenue::Order { order, .. }), _) => {
-                let digest =
-                    order.get_authorization().compute_digest(DIRECTORY.configuration.get_network_id());
-                let best_dealer = self.workload.orders[&order.request.terms.reference].find_best_dealer();
-                self.best_dealers.extend(best_dealer.map(|dealer| (digest, get_key(dealer))));
+            (Ok(ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. }), _) => {
+                for order in orders {
+                    let digest =
+                        order.get_authorization().compute_digest(DIRECTORY.configuration.get_network_id());
+                    let best_dealer = self.workload.orders[&order.request.terms.reference].find_best_dealer();
+                    self.best_dealers.extend(best_dealer.map(|dealer| (digest, get_key(dealer))));
+                }
                 false
             }
-            (Ok(ToVenue::Response { order_digest, response }), _) => {
-                self.best_dealers.get(&order_digest) == Some(response.get_dealer())
+            (Ok(ToVenue::Responses(mut responses)), _) => {
+                let best_quotes = responses.extract_if(.., |(digest, response)| {
+                    self.best_dealers.get(digest) == Some(response.get_dealer())
+                });
+                best_quotes.for_each(|_| self.recorder.record_behavior(ByzantineBehavior::HiddenBestQuote));
+                *envelope = Envelope::new(envelope.peer, &ToVenue::Responses(responses));
+                false
             }
             (_, Ok(PeerMessage::Refusal { rejections, .. })) => {
                 rejections.iter().any(|(_, reject_reason)| matches!(reject_reason, RejectReason::Omitted(_)))

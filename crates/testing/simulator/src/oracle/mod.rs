@@ -118,18 +118,22 @@ impl Oracle {
     pub fn record_message(&mut self, envelope: &Envelope) -> CheckResult {
         match envelope.channel {
             Channel::ToVenue => match envelope.decode() {
-                Ok(ToVenue::Order { order, .. }) => {
-                    let order_id = order.request.terms.reference.clone();
-                    if self.notes.record_order(order) {
-                        self.check_new_attempt(&order_id)?;
+                Ok(ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. }) => {
+                    for order in orders.into_iter().map(Arc::unwrap_or_clone) {
+                        let order_id = order.request.terms.reference.clone();
+                        if self.notes.record_order(order) {
+                            self.check_new_attempt(&order_id)?;
+                        }
                     }
                 }
-                Ok(ToVenue::Response { order_digest, response }) => {
-                    let quoting_dealer = response.as_quote().map(|_| get_name(response.get_dealer()));
-                    if self.notes.record_response(order_digest, response)
-                        && let Some(dealer) = quoting_dealer
-                    {
-                        self.check_new_quote(order_digest, dealer)?;
+                Ok(ToVenue::Responses(responses)) => {
+                    for (order_digest, response) in responses {
+                        let quoting_dealer = response.as_quote().map(|_| get_name(response.get_dealer()));
+                        if self.notes.record_response(order_digest, response)
+                            && let Some(dealer) = quoting_dealer
+                        {
+                            self.check_new_quote(order_digest, dealer)?;
+                        }
                     }
                 }
                 _ => {}
@@ -156,7 +160,7 @@ impl Oracle {
     /// Records a message, and scans what goes to settlement nodes for plaintext.
     pub fn check_message(&mut self, sender: &PublicKey, envelope: &Envelope) -> CheckResult {
         self.record_message(envelope)?;
-        if let Ok(ToVenue::Order { .. }) = envelope.decode() {
+        if matches!(envelope.decode(), Ok(ToVenue::Orders { orders, .. }) if !orders.is_empty()) {
             let is_found = self.scanner.find_plaintext(&envelope.payload).is_some();
             require!(P8, is_found, "the scanner finds nothing in an order to a decision node");
             self.recorder.increment_counter(Counter::PlaintextAtVenues);

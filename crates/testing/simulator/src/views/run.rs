@@ -189,7 +189,7 @@ impl Run<'_> {
             rng,
         );
         let coordinator = DIRECTORY.configuration.venues[0].decision_nodes[get_coordinator_index(0)];
-        let message = ToVenue::Order { order, age_ms: 0, is_escalated: false };
+        let message = ToVenue::Orders { round: 0, orders: vec![order.into()] };
         self.simulation.send_message(client.gateway, Envelope::new(coordinator, &message));
     }
 

@@ -9,17 +9,12 @@ mod messages;
 use std::{collections::BTreeMap, path::PathBuf};
 
 use vireo_crypto::PublicKey;
-use vireo_protocol::wire::{Envelope, encode};
-use vireo_runtime::{LogCommand, LogError, Priority};
+use vireo_protocol::wire::{Envelope, Outbox};
+use vireo_runtime::{Effects, LogCommand, LogError, Priority};
 
 use self::archive::Archive;
 pub use self::messages::*;
-use crate::{
-    DecisionCore,
-    committee::Committee,
-    log_entry::LogEntry,
-    machine::{Completion, CompletionKind, Effects},
-};
+use crate::committee::Committee;
 
 /// This many trades are archived without waiting for a read or a prune.
 const MAX_PENDING_TRADES: usize = 16_384;
@@ -47,41 +42,18 @@ pub(crate) struct Archived {
     prune_key: Option<u64>,
 }
 
-impl DecisionCore {
-    /// Records trades in `directory` for `reader_keys`. Without a key it records nothing.
-    pub fn with_drop_copy(mut self, directory: PathBuf, reader_keys: Vec<PublicKey>) -> Self {
-        std::sync::Arc::make_mut(&mut self.committee).has_drop_copy = !reader_keys.is_empty();
-        (self.drop_copy.archive, self.drop_copy.reader_keys) =
-            (Some(Box::new(Archive::new(directory))), reader_keys);
-        self
-    }
-
-    pub(crate) fn log_trade_terms(
-        &mut self,
-        trades: Vec<TradeTerms>,
-        retention_ms: u64,
-        effects: &mut Effects,
-    ) {
-        if !trades.is_empty() {
-            let period = self.disputes.get_header().map_or(0, |header| header.ledger_time_ms / PERIOD_MS);
-            effects.append_entry(
-                encode(&LogEntry::DropCopy { period, trades: (&trades).into() }),
-                retention_ms,
-                None,
-            );
-            self.drop_copy.add_trades(period, trades);
-        }
-    }
-}
-
 impl DropCopy {
+    pub fn open_archive(&mut self, directory: PathBuf, reader_keys: Vec<PublicKey>) {
+        (self.archive, self.reader_keys) = (Some(Box::new(Archive::new(directory))), reader_keys);
+    }
+
     pub fn add_trades(&mut self, period: u64, trades: Vec<TradeTerms>) {
         self.pending_trades.extend(trades.into_iter().map(|trade| (period, trade)));
     }
 
-    pub fn handle_request(&mut self, committee: &Committee, envelope: &Envelope, effects: &mut Effects) {
+    pub fn handle_request(&mut self, committee: &Committee, envelope: &Envelope, outbox: &mut Outbox) {
         if !self.reader_keys.contains(&envelope.peer) {
-            return effects.outbox.send(envelope.peer, &TermsResponse::Unauthorized);
+            return outbox.send(envelope.peer, &TermsResponse::Unauthorized);
         }
         match envelope.decode() {
             Ok(DropCopyRequest::Terms(request)) if request.trade_tags.len() <= MAX_TRADES_PER_REQUEST => {
@@ -89,14 +61,18 @@ impl DropCopy {
             }
             Ok(DropCopyRequest::Capability { reader }) => {
                 let capability = committee.sign_trades_capability(&reader);
-                effects.outbox.send(envelope.peer, &TermsResponse::Capability(capability));
+                outbox.send(envelope.peer, &TermsResponse::Capability(capability));
             }
             _ => {}
         }
     }
 
     /// Must follow everything else that adds to `effects`, since it defers their prunes.
-    pub fn advance(&mut self, effects: &mut Effects) {
+    pub fn advance<C: Send + 'static>(
+        &mut self,
+        effects: &mut Effects<C>,
+        create_completion: fn(Result<Archived, LogError>) -> C,
+    ) {
         if self.reader_keys.is_empty()
             && self.pending_trades.is_empty()
             && self.prune_key.is_none()
@@ -126,12 +102,12 @@ impl DropCopy {
                 archive.append_trades(&trades).and_then(|()| prune_key.map_or(Ok(()), |_| archive.sync()));
             let create_response = |(peer, request)| Envelope::new(peer, &archive.answer_request(&request));
             let responses = requests.into_iter().map(create_response).collect();
-            Completion(CompletionKind::Archived(result.map(|()| Archived { archive, responses, prune_key })))
+            create_completion(result.map(|()| Archived { archive, responses, prune_key }))
         });
     }
 
     /// Like a failure of the member's log, a failed write stops the process. The log still has the trades.
-    pub fn handle_archived(&mut self, result: Result<Archived, LogError>, effects: &mut Effects) {
+    pub fn handle_archived<C>(&mut self, result: Result<Archived, LogError>, effects: &mut Effects<C>) {
         let Archived { archive, responses, prune_key } =
             result.unwrap_or_else(|error| panic!("cannot write the drop copy: {:#}", anyhow::anyhow!(error)));
         (self.archive, self.is_archiving) = (Some(archive), false);
@@ -169,13 +145,11 @@ mod tests {
 
         let mut effects = Effects::default();
         effects.prune_log(7);
-        drop_copy.advance(&mut effects);
+        drop_copy.advance(&mut effects, |result| result);
         assert!(effects.log_commands.is_empty());
-        let Completion(CompletionKind::Archived(result)) = (effects.jobs.remove(0).run)() else {
-            unreachable!()
-        };
+        let result = (effects.jobs.remove(0).run)();
         drop_copy.handle_archived(result, &mut effects);
-        drop_copy.advance(&mut effects);
+        drop_copy.advance(&mut effects, |result| result);
         assert!(matches!(effects.log_commands[..], [LogCommand::Prune { below_retention_key: 7 }]));
 
         let mut archive = create_archive();

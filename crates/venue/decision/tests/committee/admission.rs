@@ -94,11 +94,7 @@ fn never_let_a_quote_with_false_funding_win() {
 fn ignore_orders_and_responses_from_another_gateway() {
     let mut fixture = Fixture::new(3);
     let (auction, other_key) = (fixture.create_auction(), get_gateway_key("client-1"));
-    fixture.send(
-        other_key,
-        0,
-        &ToVenue::Order { order: auction.order.clone(), age_ms: 0, is_escalated: false },
-    );
+    fixture.send(other_key, 0, &ToVenue::Orders { round: 0, orders: vec![auction.order.clone().into()] });
     fixture.run_for(20);
     assert_eq!(fixture.simulation.get_core(fixture.members[0]).get_auction_count(), 0);
 
@@ -110,7 +106,7 @@ fn ignore_orders_and_responses_from_another_gateway() {
         fixture.send(
             sender,
             0,
-            &ToVenue::Response { order_digest, response: Response::Quote(forged_quote.clone()) },
+            &ToVenue::Responses(vec![(order_digest, Response::Quote(forged_quote.clone()))]),
         );
     }
     fixture.wait_for_outcomes(100);
@@ -143,22 +139,19 @@ fn survive_corrupted_messages() {
 }
 
 #[test]
-fn refuse_promptly_under_overload_without_a_takeover() {
+fn withhold_credit_under_overload_without_a_takeover() {
     let mut fixture = Fixture::new(5);
     fixture.simulation.conditions.job_delay_ms = 300..=400;
     for _ in 0..150 {
-        fixture.submit_bond_order(PROMPT_DEALERS);
+        if fixture.link.has_credit() {
+            fixture.submit_bond_order(PROMPT_DEALERS);
+        }
         fixture.run_for(20);
     }
     fixture.wait_for_outcomes(3_000);
 
-    let (refused, admitted): (Vec<_>, Vec<_>) =
-        fixture.orders.iter().partition(|(_, order)| order.refusal.is_some());
-    assert!(!refused.is_empty() && !admitted.is_empty());
-    for (_, order) in refused {
-        assert!(matches!(order.refusal, Some(OrderRefusal::Busy { .. })) && order.latency_ms < Some(10));
-    }
-    admitted.iter().for_each(|(order_digest, _)| fixture.assert_best_quote_won(**order_digest));
+    assert!((1..150).contains(&fixture.orders.len()), "{} orders had credit", fixture.orders.len());
+    fixture.orders.keys().for_each(|order_digest| fixture.assert_best_quote_won(*order_digest));
     let is_takeover = |(sender, _, message): &&(_, _, _)| {
         matches!(message, PeerMessage::Proposal { .. }) && *sender != get_member_key(0)
     };

@@ -25,7 +25,7 @@ fn certify_the_best_quote_and_tell_each_party_only_its_part() {
     let mut fixture = Fixture::new(1);
     let order_digest = fixture.submit_bond_order(PROMPT_DEALERS);
     fixture.wait_for_outcomes(100);
-    fixture.run_for(850);
+    fixture.run_for(1_000);
 
     fixture.assert_best_quote_won(order_digest);
     let order = &fixture.orders[&order_digest];
@@ -98,7 +98,7 @@ fn send_five_no_match_reasons_when_no_quote_is_within_the_limit() {
     let auction = fixture.network.create_auction(draft, &[&["99.5"]]);
     let order_digest = fixture.submit_order(&auction, &[10]);
     fixture.wait_for_outcomes(700);
-    fixture.run_for(250);
+    fixture.run_for(400);
 
     let order = &fixture.orders[&order_digest];
     assert!(order.latency_ms >= Some(600));

@@ -1,7 +1,5 @@
 //! Two members that are paused, killed or lying.
 
-use std::sync::Arc;
-
 use vireo_crypto::{Digest, SigningKey};
 use vireo_decision::peer::{PeerMessage, RejectReason};
 use vireo_market::{Response, messages::ToMember};
@@ -9,7 +7,6 @@ use vireo_protocol::{
     DecisionCertificate,
     wire::{Channel, Envelope},
 };
-use vireo_prover::derive_trade;
 use vireo_prover::testing::{derive_test_key, derive_test_secret};
 
 use crate::fixture::*;
@@ -113,38 +110,10 @@ fn sign_an_early_timeout_only_after_the_own_timer_also_with_an_empty_disk() {
 
     fixture.run_for(250);
     assert_eq!(count_endorsements(&fixture, 1), 0);
-    fixture.run_for(1_000);
+    fixture.run_for(850);
     assert_eq!(count_endorsements(&fixture, 1), 5);
     fixture.run_for(50);
     assert_eq!(count_endorsements(&fixture, 1), 6);
-}
-
-#[test]
-fn sign_the_derived_root_whatever_cash_commitments_are_proposed() {
-    let mut fixture = Fixture::new(11);
-    let auctions: Vec<_> = (0..3).map(|_| Arc::new(fixture.create_auction())).collect();
-    let cash: Vec<_> =
-        auctions.iter().flat_map(|auction| derive_trade(auction).unwrap().trade.cash).collect();
-    let variants = [Vec::new(), cash.clone(), cash.iter().rev().copied().collect(), cash[..2].to_vec()];
-    for (batch_id, cash) in (0..).zip(variants) {
-        let proposal = PeerMessage::Proposal {
-            batch_id,
-            auctions: auctions.clone(),
-            cash,
-            missing_notes: Default::default(),
-            report_delays_ms: Vec::new(),
-        };
-        fixture.send(get_member_key(0), 1, &proposal);
-        fixture.run_for(30);
-    }
-
-    let signatures: Vec<_> = (fixture.list_peer_messages().iter())
-        .filter_map(|(.., message)| match message {
-            PeerMessage::Endorsement { signature, .. } => Some(*signature),
-            _ => None,
-        })
-        .collect();
-    assert_eq!(signatures, [signatures[0]; 4]);
 }
 
 #[test]
@@ -179,28 +148,26 @@ fn include_a_quote_that_only_other_members_received() {
 }
 
 #[test]
-fn certify_other_auctions_while_members_wait_for_an_unescalated_one() {
+fn certify_other_auctions_while_members_wait_for_an_unwatched_one() {
     let mut fixture = Fixture::new(7);
-    // This lifetime allows an extension of one step.
+    // This lifetime allows an extension of one step. The coordinator also waits for its signers' quote timeout.
     fixture.network.expiry_ms = fixture.simulation.get_time_ms() + 4_000;
-    let auction = fixture.network.create_bond_auction("unescalated");
-    let unescalated_digest = fixture.script_dealers(&auction, &[10, DEAD_GATEWAY_MS, 20]);
-    let message = vireo_market::messages::ToVenue::Order {
-        order: auction.order.clone(),
-        age_ms: 0,
-        is_escalated: false,
-    };
+    let auction = fixture.network.create_bond_auction("unwatched");
+    let unwatched_digest = fixture.script_dealers(&auction, &[10, DEAD_GATEWAY_MS, 20]);
+    let message =
+        vireo_market::messages::ToVenue::Orders { round: 0, orders: vec![auction.order.clone().into()] };
+    fixture.set_tamper(|_, envelope| !matches!(envelope.decode(), Ok(PeerMessage::Watch(_))));
     fixture.send(get_gateway_key("client-0"), 0, &message);
-    fixture.run_for(1_190);
+    fixture.run_for(1_940);
     fixture.submit_bond_order(PROMPT_DEALERS);
     fixture.run_for(30);
     let prompt_digest = fixture.submit_bond_order(PROMPT_DEALERS);
-    fixture.wait_for_outcomes(1_550);
+    fixture.wait_for_outcomes(1_300);
 
-    assert!(list_rejections(&fixture).contains(&(unescalated_digest, RejectReason::Early)));
+    assert!(list_rejections(&fixture).contains(&(unwatched_digest, RejectReason::Early)));
     assert!(fixture.orders[&prompt_digest].latency_ms < Some(150));
-    fixture.assert_decided_as(unescalated_digest, &omit_response(&auction, "dealer-1"));
-    assert!(fixture.orders[&unescalated_digest].late_dealers.contains(&derive_test_key("dealer-1")));
+    fixture.assert_decided_as(unwatched_digest, &omit_response(&auction, "dealer-1"));
+    assert!(fixture.orders[&unwatched_digest].late_dealers.contains(&derive_test_key("dealer-1")));
 }
 
 #[test]
@@ -236,20 +203,10 @@ fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) 
     let certificate =
         DecisionCertificate { venue: 0, revision: 0, root: order_digest, signatures: vec![(0, signature)] };
     let mut lies = vec![
-        PeerMessage::Pending { order_digests: vec![order_digest] },
-        PeerMessage::CertificateQuery { order_digests: vec![order_digest] },
-        PeerMessage::Proposal {
-            batch_id: 1,
-            auctions: vec![Arc::new(omit_response(&auction, "dealer-1"))],
-            cash: Vec::new(),
-            missing_notes: Default::default(),
-            report_delays_ms: Vec::new(),
-        },
+        PeerMessage::Watch(vec![(auction.order.clone(), u64::MAX)]),
+        PeerMessage::Proposal(create_proposal(1, &[omit_response(&auction, "dealer-1")])),
     ];
-    lies.extend(
-        is_conclusion_claimed
-            .then_some(PeerMessage::Certificate { certificate, order_digests: vec![order_digest] }),
-    );
+    lies.extend(is_conclusion_claimed.then_some(PeerMessage::Certificate(certificate)));
     for _ in 0..2_000 / interval_ms {
         for (lie, faulty_index, member) in
             lies.iter().flat_map(|lie| (0..10).map(move |index| (lie, index % 2, 2 + index / 2)))
@@ -282,7 +239,9 @@ fn resend_an_outcome_that_the_coordinator_withholds() {
         *sender != coordinator || !is_outcome
     });
     let order_digest = fixture.submit_bond_order(PROMPT_DEALERS);
-    fixture.wait_for_outcomes(550);
+    fixture.run_for(500);
+    fixture.send_poll(order_digest, 1);
+    fixture.wait_for_outcomes(50);
     fixture.run_for(2_000);
 
     fixture.assert_best_quote_won(order_digest);
@@ -322,7 +281,7 @@ fn certify_every_order_despite_message_loss_and_restarts() {
 fn count_a_quote_that_arrived_while_every_member_was_paused() {
     let mut fixture = Fixture::new(20);
     let order_digest = fixture.submit_bond_order(&[10, 400, 20]);
-    fixture.escalate_order(order_digest);
+    fixture.send_poll(order_digest, 1);
     fixture.run_for(50);
 
     (0..7).for_each(|member| fixture.simulation.pause_node(get_member_key(member)));

@@ -1,4 +1,4 @@
-//! A committee of seven with gateways that follow the escalation protocol.
+//! A committee of seven with scripted dealers, and a client gateway that has the production link.
 
 use std::{
     cell::{Ref, RefCell},
@@ -8,9 +8,12 @@ use std::{
 };
 
 use vireo_crypto::{Digest, MerkleTree, PublicKey, SignatureBatch, SigningKey};
-use vireo_decision::{DecisionCore, peer::PeerMessage};
+use vireo_decision::{
+    DecisionCore,
+    peer::{PeerMessage, Proposal},
+};
 use vireo_market::{
-    Auction, Unmatched,
+    Auction, Order, Unmatched,
     messages::{CertifiedBatch, OrderRefusal, SealedNotice, ToMember, ToVenue},
 };
 use vireo_mock_settlement::MemoryCommittee;
@@ -25,14 +28,12 @@ use vireo_prover::{
         DEALER_COUNT, TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys, derive_test_secret,
     },
 };
+use vireo_rounds::VenueLink;
 use vireo_runtime::{
     Core,
     simulation::{NodeHandle, Simulation},
 };
 
-const OPENED_TIMEOUT_MS: u64 = 150;
-const FIRST_ESCALATION_MS: u64 = 500;
-const ESCALATION_INTERVAL_MS: u64 = 300;
 pub const ORDER_LIFETIME_MS: u64 = 5_000;
 pub const CHALLENGE_WINDOW_MS: u64 = 4_000;
 pub const RESPONSE_WINDOW_MS: u64 = 8_000;
@@ -58,6 +59,15 @@ pub fn omit_response(auction: &Auction, dealer: &str) -> Auction {
     auction
 }
 
+pub fn create_proposal(batch_id: u64, auctions: &[Auction]) -> Proposal {
+    Proposal {
+        batch_id,
+        is_verified: true,
+        auctions: auctions.iter().cloned().map(Arc::new).collect(),
+        ..Proposal::default()
+    }
+}
+
 pub fn derive_decision(auction: &Auction) -> Decision {
     derive_trade(auction).expect("the auction matches").decision
 }
@@ -71,8 +81,8 @@ pub struct ScriptedOrder {
     ready_times_ms: BTreeMap<PublicKey, u64>,
     /// (dealer, member) for each request that is not answered yet.
     open_requests: Vec<(PublicKey, PublicKey)>,
-    escalation_ms: Option<u64>,
-    pub escalation_count: usize,
+    /// The link sends it until it has an outcome.
+    open_order: Option<Arc<Order>>,
     pub notice: Option<SealedNotice>,
     pub winner_notice: Option<SealedNotice>,
     pub no_match_reasons: BTreeMap<PublicKey, Unmatched>,
@@ -91,6 +101,7 @@ pub struct Fixture {
     pub network: TestNetwork,
     pub ledger: MemoryCommittee,
     pub members: Vec<NodeHandle<DecisionCore>>,
+    pub link: VenueLink,
     pub orders: BTreeMap<Digest, ScriptedOrder>,
     /// What has reached the first instruction node.
     pub certified_batches: Vec<CertifiedBatch>,
@@ -154,6 +165,7 @@ impl Fixture {
             network,
             ledger,
             members,
+            link: VenueLink::new(0),
             orders: BTreeMap::new(),
             certified_batches: Vec::new(),
             peer_messages,
@@ -208,13 +220,7 @@ impl Fixture {
 
     /// Sends `auctions` from `coordinator` to all the other members.
     pub fn forge_proposal(&mut self, coordinator: usize, batch_id: u64, auctions: &[Auction]) {
-        let proposal = PeerMessage::Proposal {
-            batch_id,
-            auctions: auctions.iter().cloned().map(Arc::new).collect(),
-            cash: Vec::new(),
-            missing_notes: Default::default(),
-            report_delays_ms: Vec::new(),
-        };
+        let proposal = PeerMessage::Proposal(create_proposal(batch_id, auctions));
         for member in (0..7).filter(|member| *member != coordinator) {
             self.send(get_member_key(coordinator), member, &proposal);
         }
@@ -231,8 +237,7 @@ impl Fixture {
             think_times_ms: dealers.zip(think_times_ms.iter().copied()).collect(),
             ready_times_ms: BTreeMap::new(),
             open_requests: Vec::new(),
-            escalation_ms: None,
-            escalation_count: 0,
+            open_order: None,
             notice: None,
             winner_notice: None,
             no_match_reasons: BTreeMap::new(),
@@ -245,13 +250,11 @@ impl Fixture {
         order_digest
     }
 
-    /// Sends the order to member 0, and escalates it until it has an outcome.
     pub fn submit_order(&mut self, auction: &Auction, think_times_ms: &[u64]) -> Digest {
         let order_digest = self.script_dealers(auction, think_times_ms);
         let order = self.orders.get_mut(&order_digest).expect("the order was just added");
-        order.escalation_ms = Some(order.sent_ms + OPENED_TIMEOUT_MS);
-        let message = ToVenue::Order { order: auction.order.clone(), age_ms: 0, is_escalated: false };
-        self.send(self.client_gateway, 0, &message);
+        self.link.submit_order(order_digest, order.open_order.insert(Arc::new(auction.order.clone())));
+        self.advance_link();
         order_digest
     }
 
@@ -260,12 +263,26 @@ impl Fixture {
         self.submit_order(&auction, think_times_ms)
     }
 
-    pub fn escalate_order(&mut self, order_digest: Digest) {
-        let order = self.orders.get_mut(&order_digest).expect("the order is scripted");
-        order.escalation_count += 1;
-        let age_ms = (self.simulation.get_time_ms() - order.sent_ms) as u32;
-        let message = ToVenue::Order { order: order.auction.order.clone(), age_ms, is_escalated: true };
+    /// Sends the order to all members as overdue, earlier than the link would.
+    pub fn send_poll(&mut self, order_digest: Digest, backup_index: u8) {
+        let overdue_orders = vec![Arc::new(self.orders[&order_digest].auction.order.clone())];
+        let message = ToVenue::Poll { round: 0, backup_index, overdue_orders };
         (0..7).for_each(|member| self.send(self.client_gateway, member, &message));
+    }
+
+    fn advance_link(&mut self) {
+        let (members, mut outbox) =
+            (&self.network.configuration.venues[0].decision_nodes, Default::default());
+        self.link.advance(
+            self.simulation.get_time_ms(),
+            members,
+            self.network.market.quote_timeout_ms,
+            &mut outbox,
+        );
+        outbox
+            .envelopes
+            .into_iter()
+            .for_each(|envelope| self.simulation.send_message(self.client_gateway, envelope));
     }
 
     pub fn run_for(&mut self, duration_ms: u64) {
@@ -341,7 +358,7 @@ impl Fixture {
             assert_eq!(batch.auctions.iter().map(derive_decision).collect::<Vec<_>>(), batch.decisions);
             self.certified_batches.push(batch);
         }
-        let (now_ms, mut escalated_digests) = (self.simulation.get_time_ms(), Vec::new());
+        let now_ms = self.simulation.get_time_ms();
         for (&order_digest, order) in &mut self.orders {
             let is_ready = |(dealer, _): &mut (PublicKey, PublicKey)| order.ready_times_ms[dealer] <= now_ms;
             for (dealer, member) in order.open_requests.extract_if(.., is_ready) {
@@ -355,16 +372,12 @@ impl Fixture {
                     });
                 let answer = order.auction.responses.iter().find(|response| *response.get_dealer() == dealer);
                 if let Some(response) = timeout.or(answer.cloned()) {
-                    let message = ToVenue::Response { order_digest, response };
+                    let message = ToVenue::Responses(vec![(order_digest, response)]);
                     self.simulation.send_message(gateway, Envelope::new(member, &message));
                 }
             }
-            if order.latency_ms.is_none() && order.escalation_ms.is_some_and(|due_ms| due_ms <= now_ms) {
-                order.escalation_ms = Some(now_ms + ESCALATION_INTERVAL_MS);
-                escalated_digests.push(order_digest);
-            }
         }
-        escalated_digests.into_iter().for_each(|order_digest| self.escalate_order(order_digest));
+        self.advance_link();
     }
 
     fn get_order_mut(&mut self, order_digest: &Digest) -> &mut ScriptedOrder {
@@ -375,34 +388,38 @@ impl Fixture {
         let now_ms = self.simulation.get_time_ms();
         let order = self.get_order_mut(order_digest);
         order.latency_ms.get_or_insert(now_ms - order.sent_ms);
+        self.link.remove_order(order_digest);
     }
 
     fn handle_member_message(&mut self, gateway: PublicKey, member: PublicKey, message: ToMember) {
         let now_ms = self.simulation.get_time_ms();
+        let index =
+            self.members.iter().position(|handle| handle.key == member).expect("the sender is a member");
         match message {
-            ToMember::Opened { order_digest } => {
-                let order = self.get_order_mut(&order_digest);
-                if order.escalation_count == 0 {
-                    order.escalation_ms = order.escalation_ms.map(|_| order.sent_ms + FIRST_ESCALATION_MS);
-                }
+            ToMember::Acknowledgement { round, credit } => {
+                _ = self.link.handle_acknowledgement(now_ms, index, round, credit)
             }
             ToMember::Refused { order_digest, refusal } => {
                 self.get_order_mut(&order_digest).refusal = Some(refusal);
                 self.conclude_order(&order_digest);
             }
-            ToMember::Request { dealer, request } => {
-                let order_digest =
-                    request.authorization.body.compute_digest(self.network.configuration.get_network_id());
-                let timeout_ms = self.network.market.quote_timeout_ms;
-                let order = self.get_order_mut(&order_digest);
-                let think_time_ms = order.think_times_ms[&dealer];
-                let delay_ms = if think_time_ms == DEAD_GATEWAY_MS {
-                    think_time_ms
-                } else {
-                    think_time_ms.min(timeout_ms)
-                };
-                order.ready_times_ms.entry(dealer).or_insert(now_ms + delay_ms);
-                order.open_requests.push((dealer, member));
+            ToMember::Requests(requests) => {
+                for (dealer, request) in requests {
+                    let order_digest = request
+                        .authorization
+                        .body
+                        .compute_digest(self.network.configuration.get_network_id());
+                    let timeout_ms = self.network.market.quote_timeout_ms;
+                    let order = self.get_order_mut(&order_digest);
+                    let think_time_ms = order.think_times_ms[&dealer];
+                    let delay_ms = if think_time_ms == DEAD_GATEWAY_MS {
+                        think_time_ms
+                    } else {
+                        think_time_ms.min(timeout_ms)
+                    };
+                    order.ready_times_ms.entry(dealer).or_insert(now_ms + delay_ms);
+                    order.open_requests.push((dealer, member));
+                }
             }
             ToMember::Matched { certificate, notices } => {
                 self.verify_certificate(&certificate);
@@ -410,6 +427,13 @@ impl Fixture {
                     assert_eq!(notice.decision.compute_root(), Some(certificate.root));
                     let order_digest = notice.order_digest;
                     if gateway == self.client_gateway {
+                        self.link.record_match(
+                            now_ms,
+                            index,
+                            &order_digest,
+                            notice.decision.decision.trade_digest,
+                            0,
+                        );
                         self.get_order_mut(&order_digest).notice = Some(notice);
                         self.conclude_order(&order_digest);
                     } else {
@@ -417,11 +441,13 @@ impl Fixture {
                     }
                 }
             }
-            ToMember::Unmatched { order_digest, no_match_reason } => {
-                let no_match_reasons = &mut self.get_order_mut(&order_digest).no_match_reasons;
-                no_match_reasons.insert(member, no_match_reason.clone());
-                if no_match_reasons.values().filter(|other| **other == no_match_reason).count() >= 5 {
-                    self.conclude_order(&order_digest);
+            ToMember::Unmatched(results) => {
+                for (order_digest, no_match_reason) in results {
+                    let no_match_reasons = &mut self.get_order_mut(&order_digest).no_match_reasons;
+                    no_match_reasons.insert(member, no_match_reason.clone());
+                    if no_match_reasons.values().filter(|other| **other == no_match_reason).count() >= 5 {
+                        self.conclude_order(&order_digest);
+                    }
                 }
             }
             ToMember::Lost { quotes } => {

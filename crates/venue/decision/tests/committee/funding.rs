@@ -1,8 +1,8 @@
 //! Faulty nodes cannot end a funded order by calling its notes missing.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
-use vireo_decision::peer::PeerMessage;
+use vireo_decision::peer::{PeerMessage, Proposal};
 use vireo_protocol::{
     Nullifier,
     limits::SETTLEMENT_FAULT_BOUND,
@@ -22,14 +22,11 @@ fn ignore_a_coordinators_unconfirmed_report_of_a_missing_note() {
     let order = auction.order.get_authorization();
     let note_ids = list_input_nullifiers(order.client, &order.inputs).chain([Nullifier([1; 32])]);
     for (batch_id, note_id) in (0..).zip(note_ids) {
-        let (auctions, missing_notes) = (vec![Arc::new(auction.clone())], [(order_digest, note_id)].into());
-        let proposal = PeerMessage::Proposal {
-            batch_id,
-            auctions,
-            cash: Vec::new(),
+        let missing_notes = [(order_digest, note_id)].into();
+        let proposal = PeerMessage::Proposal(Proposal {
             missing_notes,
-            report_delays_ms: Vec::new(),
-        };
+            ..create_proposal(batch_id, std::slice::from_ref(&auction))
+        });
         (1..7).for_each(|member| fixture.send(get_member_key(0), member, &proposal));
     }
 

@@ -6,5 +6,6 @@ mod defence;
 mod faults;
 mod fixture;
 mod funding;
+mod leaders;
 mod losses;
 mod quotas;

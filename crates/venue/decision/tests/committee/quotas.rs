@@ -15,13 +15,17 @@ fn certify_other_orders_while_one_gateway_floods_the_book() {
     (body.inputs.iter_mut().zip(0..)).for_each(|(input, index)| input.origin.output_index = index);
     let client = body.client;
     fixture.set_tamper(move |_, envelope| {
-        !matches!(envelope.decode(), Ok(ToMember::Request { request, .. }) if request.authorization.body.client == client)
+        if let Ok(ToMember::Requests(mut requests)) = envelope.decode() {
+            requests.retain(|(_, request)| request.authorization.body.client != client);
+            *envelope = vireo_protocol::wire::Envelope::new(envelope.peer, &ToMember::Requests(requests));
+        }
+        true
     });
     let earlier_digest = fixture.submit_bond_order(&[10, 900, 20]);
 
     for attempt in 0..600 {
         order.request.authorization.body.attempt = attempt;
-        let message = ToVenue::Order { order: order.clone(), age_ms: 0, is_escalated: false };
+        let message = ToVenue::Orders { round: 0, orders: vec![order.clone().into()] };
         fixture.send(get_gateway_key("client-1"), 0, &message);
         fixture.run_for(1);
     }

@@ -1,0 +1,214 @@
+//! Selects the member of a decision committee to which a gateway sends its orders.
+//!
+//! The leader is the first member, in an order that all gateways share, that is neither silent, slow nor suspended.
+//! Gateways therefore converge without a vote, and none can depose another's leader. A member is judged only against
+//! the other members' answers to the same poll, so load that delays all of them, or the gateway, changes nothing.
+
+use vireo_protocol::limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE};
+
+use crate::is_outlier;
+
+/// A poll ends this long after its median answer, or after twice that answer's latency if that is later.
+const MIN_POLL_GRACE_MS: u64 = 100;
+/// The time between two polls while a better leader may exist.
+const POLL_INTERVAL_MS: u64 = 1_000;
+/// A member that was late in this many of the last eight polls is slow.
+const MAX_LATE_COUNT: u32 = 3;
+/// A deposed leader is suspended for this long. The time doubles, so a faulty member leads ever more rarely.
+const MIN_SUSPENSION_MS: u64 = 2_000;
+/// Also the time without a suspension after which a member's next one is the shortest again.
+const MAX_SUSPENSION_MS: u64 = 128_000;
+const MEDIAN_ANSWER_COUNT: usize = VENUE_COMMITTEE_SIZE.div_ceil(2);
+
+#[derive(Clone, Copy, Default)]
+struct Member {
+    /// Whether it has disconnected or missed a poll since it last answered one.
+    is_silent: bool,
+    /// A bit for each of the last polls in which it was late, the latest lowest.
+    late_polls: u8,
+    suspension_ms: u64,
+    suspended_until_ms: u64,
+    acknowledged_ms: Option<u64>,
+}
+
+struct Poll {
+    round: u64,
+    sent_ms: u64,
+    end_ms: u64,
+    latencies_ms: [Option<u64>; VENUE_COMMITTEE_SIZE],
+    median_ms: Option<u64>,
+}
+
+pub(crate) struct LeaderSelector {
+    first_index: usize,
+    leader: usize,
+    members: [Member; VENUE_COMMITTEE_SIZE],
+    poll: Option<Poll>,
+    next_poll_ms: u64,
+}
+
+impl Member {
+    fn is_slow(&self) -> bool {
+        self.late_polls.count_ones() >= MAX_LATE_COUNT
+    }
+
+    fn start_suspension(&mut self, now_ms: u64) {
+        if let Some(elapsed_ms) = now_ms.checked_sub(self.suspended_until_ms) {
+            let doubled_ms = if elapsed_ms < MAX_SUSPENSION_MS { 2 * self.suspension_ms } else { 0 };
+            self.suspension_ms = doubled_ms.clamp(MIN_SUSPENSION_MS, MAX_SUSPENSION_MS);
+            self.suspended_until_ms = now_ms + self.suspension_ms;
+        }
+    }
+}
+
+impl LeaderSelector {
+    pub fn new(first_index: usize) -> Self {
+        Self { first_index, leader: first_index, members: Default::default(), poll: None, next_poll_ms: 0 }
+    }
+
+    pub fn get_leader(&self) -> usize {
+        self.leader
+    }
+
+    pub fn is_silent(&self, member: usize) -> bool {
+        self.members[member].is_silent
+    }
+
+    /// Returns whether enough members for a certificate have answered since `since_ms`.
+    pub fn has_quorum(&self, since_ms: u64) -> bool {
+        self.members.iter().filter(|member| member.acknowledged_ms >= Some(since_ms)).count()
+            >= DECISION_QUORUM
+    }
+
+    pub fn get_poll_end_ms(&self) -> Option<u64> {
+        self.poll.as_ref().map(|poll| poll.end_ms)
+    }
+
+    /// Returns when to look for a better leader, or `None` if there can be none.
+    pub fn get_next_poll_ms(&self, may_be_slow: bool) -> Option<u64> {
+        (may_be_slow || self.leader != self.first_index || self.is_silent(self.leader))
+            .then_some(self.next_poll_ms)
+    }
+
+    /// Unless most members answer within `timeout_ms`, the poll counts against none.
+    pub fn start_poll(&mut self, now_ms: u64, round: u64, timeout_ms: u64) {
+        let (end_ms, latencies_ms) = (now_ms + timeout_ms, Default::default());
+        self.poll = Some(Poll { round, sent_ms: now_ms, end_ms, latencies_ms, median_ms: None });
+    }
+
+    pub fn record_acknowledgement(&mut self, now_ms: u64, member: usize, round: u64) {
+        self.members[member].acknowledged_ms = Some(now_ms);
+        let Some(poll) =
+            self.poll.as_mut().filter(|poll| poll.round == round && poll.latencies_ms[member].is_none())
+        else {
+            return;
+        };
+        let latency_ms = now_ms - poll.sent_ms;
+        (poll.latencies_ms[member], self.members[member].is_silent) = (Some(latency_ms), false);
+        match poll.latencies_ms.iter().flatten().count() {
+            MEDIAN_ANSWER_COUNT => {
+                (poll.median_ms, poll.end_ms) = (Some(latency_ms), now_ms + latency_ms.max(MIN_POLL_GRACE_MS))
+            }
+            VENUE_COMMITTEE_SIZE => poll.end_ms = now_ms,
+            _ => {}
+        }
+    }
+
+    /// Returns whether a poll has ended.
+    pub fn end_due_poll(&mut self, now_ms: u64) -> bool {
+        let Some(poll) = self.poll.take_if(|poll| poll.end_ms <= now_ms) else { return false };
+        if let Some(median_ms) = poll.median_ms {
+            for (member, latency_ms) in self.members.iter_mut().zip(poll.latencies_ms) {
+                let is_late = latency_ms.is_none_or(|latency_ms| is_outlier(latency_ms, median_ms));
+                member.late_polls = member.late_polls << 1 | u8::from(is_late);
+                member.is_silent |= latency_ms.is_none();
+            }
+        }
+        self.select_leader(now_ms);
+        let leader = &self.members[self.leader];
+        let is_in_doubt = leader.is_silent || leader.late_polls & 1 != 0;
+        self.next_poll_ms = now_ms + if is_in_doubt { MIN_POLL_GRACE_MS } else { POLL_INTERVAL_MS };
+        true
+    }
+
+    pub fn record_disconnect(&mut self, now_ms: u64, member: usize) {
+        if !std::mem::replace(&mut self.members[member].is_silent, true) {
+            self.select_leader(now_ms);
+        }
+    }
+
+    pub fn suspend_member(&mut self, now_ms: u64, member: usize) {
+        self.members[member].start_suspension(now_ms);
+        self.select_leader(now_ms);
+    }
+
+    fn select_leader(&mut self, now_ms: u64) {
+        let indexes =
+            (0..VENUE_COMMITTEE_SIZE).map(|offset| (self.first_index + offset) % VENUE_COMMITTEE_SIZE);
+        let get_rank = |index: &usize| {
+            let member = &self.members[*index];
+            (member.is_silent, member.suspended_until_ms.saturating_sub(now_ms), member.is_slow())
+        };
+        let leader = indexes.min_by_key(get_rank).expect("a committee has members");
+        let is_deposed = !self.is_silent(leader) && leader != self.leader;
+        let previous = &mut self.members[std::mem::replace(&mut self.leader, leader)];
+        if is_deposed && (previous.is_silent || previous.is_slow()) {
+            previous.start_suspension(now_ms);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs a poll at `round` seconds, and returns the leader after it.
+    fn run_poll(
+        selector: &mut LeaderSelector,
+        round: u64,
+        latencies_ms: [u64; VENUE_COMMITTEE_SIZE],
+    ) -> usize {
+        selector.start_poll(round * 1_000, round, 900);
+        for elapsed_ms in 0..1_000 {
+            for member in (0..VENUE_COMMITTEE_SIZE).filter(|member| latencies_ms[*member] == elapsed_ms) {
+                selector.record_acknowledgement(round * 1_000 + elapsed_ms, member, round);
+            }
+            selector.end_due_poll(round * 1_000 + elapsed_ms);
+        }
+        selector.get_leader()
+    }
+
+    #[test]
+    fn keep_the_leader_while_load_delays_every_member() {
+        let mut selector = LeaderSelector::new(0);
+        for round in 0..20 {
+            assert_eq!(run_poll(&mut selector, round, [700, 400, 400, 400, 400, 5, 5]), 0);
+        }
+    }
+
+    #[test]
+    fn skip_two_slow_members_and_return_once_they_recover() {
+        for (latency_ms, expected_leaders) in [(300, [2, 2, 2]), (60, [0, 0, 2])] {
+            let (mut selector, latencies_ms) =
+                (LeaderSelector::new(0), [latency_ms, latency_ms, 5, 5, 5, 5, 5]);
+            assert_eq!([0, 1, 2].map(|round| run_poll(&mut selector, round, latencies_ms)), expected_leaders);
+            assert_eq!(
+                [3, 4, 5, 6, 7, 8].map(|round| run_poll(&mut selector, round, [5; 7])),
+                [2, 2, 2, 2, 2, 0]
+            );
+        }
+    }
+
+    #[test]
+    fn give_a_fast_faulty_member_ever_fewer_terms() {
+        let mut selector = LeaderSelector::new(0);
+        let is_term = |round: &u64| {
+            let is_leader = run_poll(&mut selector, *round, [1, 5, 5, 5, 5, 5, 5]) == 0;
+            if is_leader {
+                selector.suspend_member(round * 1_000 + 999, 0);
+            }
+            is_leader
+        };
+        assert_eq!(Vec::from_iter((0..300).filter(is_term)), [0, 3, 8, 17, 34, 67, 132, 261]);
+    }
+}

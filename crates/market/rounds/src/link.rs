@@ -1,0 +1,382 @@
+//! Delivers a gateway's orders to one venue, until each has an outcome.
+//!
+//! Each round goes to the leader, whose acknowledgement grants credit for further orders. If one is late, the gateway
+//! polls all members, and moves the orders of those that stay silent. A leader can also acknowledge orders and then
+//! withhold their outcomes. So a poll carries a few overdue orders for a backup member to coordinate, and a leader
+//! that another member overtakes is suspended.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+};
+
+use foldhash::HashMap;
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{
+    Order,
+    messages::{MAX_CREDIT, MAX_ITEMS_PER_MESSAGE, MAX_OVERDUE_ORDERS, ToVenue, get_coordinator_index},
+};
+use vireo_protocol::{VenueId, limits::VENUE_COMMITTEE_SIZE, wire::Outbox};
+
+use crate::{LatencyEstimator, latency::JITTER_MS, leader::LeaderSelector, queues::ROUND_INTERVAL_MS};
+
+/// Bounds the timeout of an acknowledgement. The minimum is also the interval of empty rounds during an auction.
+const MIN_TIMEOUT_MS: u64 = 100;
+const MAX_TIMEOUT_MS: u64 = 1_000;
+/// The time that a coordinator has to certify a closed auction, beyond one acknowledgement timeout.
+const CERTIFICATION_MS: u64 = 300;
+/// The least time for a match to reach the ledger, and between the later polls with one order.
+const MIN_REPEAT_INTERVAL_MS: u64 = 1_500;
+/// A leader and this many backups include a correct member.
+const BACKUP_COUNT: u32 = 2;
+
+struct OpenOrder {
+    /// The link forgets an order that its owner has dropped.
+    order: Weak<Order>,
+    /// `None` while the order is queued.
+    coordinator: Option<usize>,
+    /// When the order is overdue. `None` until it is first sent.
+    due_ms: Option<u64>,
+    poll_count: u32,
+    /// Set by a credible report of a match.
+    trade_digest: Option<Digest>,
+}
+
+struct SentRound {
+    round: u64,
+    member: usize,
+    sent_ms: u64,
+    order_digests: Vec<Digest>,
+}
+
+pub struct VenueLink {
+    selector: LeaderSelector,
+    round_trip: LatencyEstimator,
+    orders: HashMap<Digest, OpenOrder>,
+    /// The number of `orders` without a `trade_digest`.
+    unmatched_count: usize,
+    queue: VecDeque<Digest>,
+    /// Oldest first.
+    unacknowledged_rounds: Vec<SentRound>,
+    /// The number of further orders that each member takes.
+    credits: [usize; VENUE_COMMITTEE_SIZE],
+    last_round: u64,
+    last_round_ms: Option<u64>,
+    /// No order is overdue, or added to a poll, before this time.
+    next_scan_ms: Option<u64>,
+    last_backup: usize,
+}
+
+impl VenueLink {
+    pub fn new(venue: VenueId) -> Self {
+        Self {
+            selector: LeaderSelector::new(get_coordinator_index(venue)),
+            round_trip: LatencyEstimator::default(),
+            orders: HashMap::default(),
+            unmatched_count: 0,
+            queue: VecDeque::new(),
+            unacknowledged_rounds: Vec::new(),
+            credits: [MAX_CREDIT.into(); VENUE_COMMITTEE_SIZE],
+            last_round: 0,
+            last_round_ms: None,
+            next_scan_ms: None,
+            last_backup: get_coordinator_index(venue),
+        }
+    }
+
+    pub fn get_leader(&self) -> usize {
+        self.selector.get_leader()
+    }
+
+    /// Returns `false` while orders wait for credit.
+    pub fn has_credit(&self) -> bool {
+        self.queue.len() <= self.credits[self.get_leader()]
+    }
+
+    /// Returns whether enough members for a certificate have answered since `since_ms`.
+    pub fn has_quorum(&self, since_ms: u64) -> bool {
+        self.selector.has_quorum(since_ms)
+    }
+
+    pub fn is_unsent(&self, order_digest: &Digest) -> bool {
+        self.orders.get(order_digest).is_some_and(|open| open.due_ms.is_none())
+    }
+
+    pub fn get_coordinator(&self, order_digest: &Digest) -> Option<usize> {
+        self.orders.get(order_digest)?.coordinator
+    }
+
+    pub fn submit_order(&mut self, order_digest: Digest, order: &Arc<Order>) {
+        self.remove_order(&order_digest);
+        let order = Arc::downgrade(order);
+        let open = OpenOrder { order, coordinator: None, due_ms: None, poll_count: 0, trade_digest: None };
+        self.orders.insert(order_digest, open);
+        self.unmatched_count += 1;
+        self.queue.push_back(order_digest);
+    }
+
+    pub fn remove_order(&mut self, order_digest: &Digest) {
+        if self.orders.remove(order_digest).is_some_and(|open| open.trade_digest.is_none()) {
+            self.unmatched_count -= 1;
+        }
+    }
+
+    /// Adds the order to the next poll, so that other members confirm or refute its coordinator's refusal.
+    pub fn mark_overdue(&mut self, now_ms: u64, order_digest: &Digest) {
+        if self.orders.get(order_digest).is_some_and(|open| open.poll_count == 0) {
+            self.set_due_time(order_digest, now_ms);
+        }
+    }
+
+    /// Records the report of a match by `member`. The order is overdue again after `ledger_timeout_ms`.
+    pub fn record_match(
+        &mut self,
+        now_ms: u64,
+        member: usize,
+        order_digest: &Digest,
+        trade_digest: Digest,
+        ledger_timeout_ms: u64,
+    ) {
+        let Some(open) = self.orders.get_mut(order_digest) else { return };
+        if open.coordinator != Some(member) {
+            if open.poll_count == 0 {
+                return;
+            }
+            if let Some(coordinator) = open.coordinator.filter(|_| open.trade_digest != Some(trade_digest)) {
+                self.selector.suspend_member(now_ms, coordinator);
+                // The coordinator may only have lost a race, so its other overdue orders move after a delay.
+                self.next_scan_ms = self.next_scan_ms.map(|scan_ms| scan_ms.min(now_ms + MIN_TIMEOUT_MS));
+            }
+        }
+        if open.trade_digest.is_none() {
+            open.trade_digest = Some(trade_digest);
+            self.unmatched_count -= 1;
+            self.set_due_time(order_digest, now_ms + ledger_timeout_ms.max(MIN_REPEAT_INTERVAL_MS));
+        }
+    }
+
+    pub fn suspend_member(&mut self, now_ms: u64, member: usize) {
+        self.selector.suspend_member(now_ms, member);
+    }
+
+    pub fn handle_disconnect(&mut self, now_ms: u64, member: usize) {
+        if !self.selector.is_silent(member) {
+            self.selector.record_disconnect(now_ms, member);
+            self.requeue_silent_members_orders();
+        }
+    }
+
+    /// Returns the round trip, if `round` was sent to `member` as the leader.
+    pub fn handle_acknowledgement(
+        &mut self,
+        now_ms: u64,
+        member: usize,
+        round: u64,
+        credit: u16,
+    ) -> Option<u64> {
+        if round > self.last_round {
+            return None;
+        }
+        self.selector.record_acknowledgement(now_ms, member, round);
+        let (mut round_trip_ms, mut lost_digests) = (None, Vec::new());
+        // A connection delivers in order, so an earlier round or its acknowledgement is lost.
+        for sent in
+            self.unacknowledged_rounds.extract_if(.., |sent| sent.member == member && sent.round <= round)
+        {
+            if sent.round == round {
+                round_trip_ms = Some(MAX_TIMEOUT_MS.min(now_ms - sent.sent_ms));
+            } else {
+                lost_digests.extend(sent.order_digests);
+            }
+        }
+        lost_digests.retain(|order_digest| self.get_coordinator(order_digest) == Some(member));
+        self.requeue_orders(lost_digests);
+        let rounds = self.unacknowledged_rounds.iter().filter(|sent| sent.member == member);
+        self.credits[member] =
+            usize::from(credit).saturating_sub(rounds.map(|sent| sent.order_digests.len()).sum());
+        round_trip_ms.inspect(|round_trip_ms| self.round_trip.add_sample(*round_trip_ms))
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        let poll_ms = self
+            .selector
+            .get_poll_end_ms()
+            .or_else(|| self.get_next_poll_ms().into_iter().chain(self.next_scan_ms).min());
+        poll_ms.into_iter().chain(self.get_next_round_ms()).min()
+    }
+
+    pub fn advance(
+        &mut self,
+        now_ms: u64,
+        members: &[PublicKey; VENUE_COMMITTEE_SIZE],
+        quote_timeout_ms: u64,
+        outbox: &mut Outbox,
+    ) {
+        let is_due = |due_ms: Option<u64>| due_ms.is_some_and(|due_ms| due_ms <= now_ms);
+        if self.selector.end_due_poll(now_ms) {
+            self.requeue_silent_members_orders();
+        }
+        if self.selector.get_poll_end_ms().is_none() {
+            let overdue_orders =
+                if is_due(self.next_scan_ms) { self.scan_orders(now_ms) } else { Vec::new() };
+            if !overdue_orders.is_empty() || is_due(self.get_next_poll_ms()) {
+                outbox.broadcast(*members, &self.start_poll(now_ms, overdue_orders));
+            }
+        }
+        self.trim_queue();
+        if is_due(self.get_next_round_ms()) {
+            let leader_key = members[self.get_leader()];
+            outbox.send(leader_key, &self.start_round(now_ms, quote_timeout_ms));
+            while self.can_send_orders() {
+                outbox.send(leader_key, &self.start_round(now_ms, quote_timeout_ms));
+            }
+        }
+    }
+
+    fn get_timeout_ms(&self) -> u64 {
+        self.round_trip.get_upper_bound_ms().clamp(MIN_TIMEOUT_MS, MAX_TIMEOUT_MS)
+    }
+
+    /// Returns the time from an auction's close to its outcome at this gateway.
+    fn get_outcome_timeout_ms(&self) -> u64 {
+        CERTIFICATION_MS + self.get_timeout_ms()
+    }
+
+    fn can_send_orders(&self) -> bool {
+        !self.queue.is_empty() && self.credits[self.get_leader()] > 0
+    }
+
+    fn get_next_round_ms(&self) -> Option<u64> {
+        let needs_heartbeat = self.unmatched_count > 0 && self.unacknowledged_rounds.is_empty();
+        let interval_ms = if self.can_send_orders() {
+            ROUND_INTERVAL_MS
+        } else {
+            needs_heartbeat.then_some(MIN_TIMEOUT_MS)?
+        };
+        (!self.selector.is_silent(self.get_leader()))
+            .then(|| self.last_round_ms.map_or(0, |sent_ms| sent_ms + interval_ms))
+    }
+
+    fn get_next_poll_ms(&self) -> Option<u64> {
+        let timeout_ms = self.unacknowledged_rounds.first().map(|sent| sent.sent_ms + self.get_timeout_ms());
+        let review_ms = self.selector.get_next_poll_ms(self.round_trip.get_mean_ms() > JITTER_MS);
+        timeout_ms.into_iter().chain(review_ms).min().filter(|_| self.unmatched_count > 0)
+    }
+
+    /// Removes the orders at the front of the queue that need no round any more, and returns the first that does.
+    fn trim_queue(&mut self) -> Option<(Digest, Arc<Order>)> {
+        loop {
+            let order_digest = *self.queue.front()?;
+            let open = self
+                .orders
+                .get(&order_digest)
+                .filter(|open| open.coordinator.is_none() && open.trade_digest.is_none());
+            match open.map(|open| open.order.upgrade()) {
+                Some(Some(order)) => return Some((order_digest, order)),
+                Some(None) => self.remove_order(&order_digest),
+                None => {}
+            }
+            self.queue.pop_front();
+        }
+    }
+
+    fn start_round(&mut self, now_ms: u64, quote_timeout_ms: u64) -> ToVenue {
+        let (member, mut orders, mut order_digests) = (self.get_leader(), Vec::new(), Vec::new());
+        let outcome_ms = now_ms + self.get_outcome_timeout_ms();
+        while orders.len() < MAX_ITEMS_PER_MESSAGE.min(self.credits[member])
+            && let Some((order_digest, order)) = self.trim_queue()
+        {
+            self.queue.pop_front();
+            let open = self.orders.get_mut(&order_digest).expect("the order is open");
+            open.coordinator = Some(member);
+            let due_ms = open.due_ms.map_or(outcome_ms + quote_timeout_ms, |due_ms| due_ms.max(outcome_ms));
+            self.set_due_time(&order_digest, due_ms);
+            orders.push(order);
+            order_digests.push(order_digest);
+        }
+        self.credits[member] -= orders.len();
+        (self.last_round, self.last_round_ms) = (self.last_round + 1, Some(now_ms));
+        self.unacknowledged_rounds.push(SentRound {
+            round: self.last_round,
+            member,
+            sent_ms: now_ms,
+            order_digests,
+        });
+        ToVenue::Orders { round: self.last_round, orders }
+    }
+
+    fn start_poll(&mut self, now_ms: u64, overdue_orders: Vec<Arc<Order>>) -> ToVenue {
+        self.last_round += 1;
+        self.selector.start_poll(now_ms, self.last_round, self.get_outcome_timeout_ms());
+        if !overdue_orders.is_empty() {
+            let mut members =
+                (1..=VENUE_COMMITTEE_SIZE).map(|offset| (self.last_backup + offset) % VENUE_COMMITTEE_SIZE);
+            let backup =
+                members.find(|member| *member != self.get_leader() && !self.selector.is_silent(*member));
+            self.last_backup = backup.unwrap_or(self.last_backup);
+        }
+        ToVenue::Poll { round: self.last_round, backup_index: self.last_backup as u8, overdue_orders }
+    }
+
+    /// Moves the overdue orders of former leaders to the current one, and returns the oldest of the others.
+    fn scan_orders(&mut self, now_ms: u64) -> Vec<Arc<Order>> {
+        self.orders.retain(|_, open| open.order.strong_count() > 0);
+        self.unmatched_count = self.orders.values().filter(|open| open.trade_digest.is_none()).count();
+        let overdue_digests = self.list_sent_orders(|open| open.due_ms <= Some(now_ms));
+        let (polled_digests, moved_digests): (Vec<_>, Vec<_>) =
+            overdue_digests.into_iter().partition(|order_digest| {
+                let open = &self.orders[order_digest];
+                open.trade_digest.is_some() || open.coordinator == Some(self.get_leader())
+            });
+        self.requeue_orders(moved_digests);
+        let (mut orders, next_poll_ms) = (Vec::new(), now_ms + self.get_outcome_timeout_ms());
+        for order_digest in polled_digests.iter().take(MAX_OVERDUE_ORDERS) {
+            let open = self.orders.get_mut(order_digest).expect("the order is open");
+            open.poll_count += 1;
+            let needs_backup = open.trade_digest.is_none() && open.poll_count < BACKUP_COUNT;
+            open.due_ms = Some(if needs_backup { next_poll_ms } else { now_ms + MIN_REPEAT_INTERVAL_MS });
+            orders.extend(open.order.upgrade());
+        }
+        let min_scan_ms = if orders.is_empty() { now_ms + MIN_TIMEOUT_MS } else { next_poll_ms };
+        let sent_orders =
+            self.orders.values().filter(|open| open.coordinator.is_some() || open.trade_digest.is_some());
+        self.next_scan_ms =
+            sent_orders.filter_map(|open| open.due_ms).min().map(|due_ms| due_ms.max(min_scan_ms));
+        orders
+    }
+
+    /// Returns the orders that are not queued and that `is_listed` accepts, in order of due time.
+    fn list_sent_orders(&self, is_listed: impl Fn(&OpenOrder) -> bool) -> Vec<Digest> {
+        let mut orders: Vec<_> = (self.orders.iter())
+            .filter(|(_, open)| {
+                (open.coordinator.is_some() || open.trade_digest.is_some()) && is_listed(open)
+            })
+            .map(|(order_digest, open)| (open.due_ms, *order_digest))
+            .collect();
+        orders.sort_unstable();
+        orders.into_iter().map(|(_, order_digest)| order_digest).collect()
+    }
+
+    fn requeue_silent_members_orders(&mut self) {
+        self.unacknowledged_rounds.retain(|sent| !self.selector.is_silent(sent.member));
+        let order_digests = self
+            .list_sent_orders(|open| open.coordinator.is_some_and(|member| self.selector.is_silent(member)));
+        self.requeue_orders(order_digests);
+    }
+
+    /// Queues the unmatched ones of `order_digests` ahead of new orders.
+    fn requeue_orders(&mut self, order_digests: Vec<Digest>) {
+        for order_digest in order_digests.into_iter().rev() {
+            if let Some(open) = self.orders.get_mut(&order_digest).filter(|open| open.trade_digest.is_none())
+            {
+                open.coordinator = None;
+                self.queue.push_front(order_digest);
+            }
+        }
+    }
+
+    fn set_due_time(&mut self, order_digest: &Digest, due_ms: u64) {
+        self.orders.entry(*order_digest).and_modify(|open| open.due_ms = Some(due_ms));
+        self.next_scan_ms = Some(self.next_scan_ms.map_or(due_ms, |scan_ms| scan_ms.min(due_ms)));
+    }
+}

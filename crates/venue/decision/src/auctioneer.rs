@@ -1,0 +1,386 @@
+//! Collects the responses of auctions, and closes those that this member coordinates.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{
+    Auction, Order, Response, Unmatched, check_response,
+    messages::{NO_MATCH_DELAY_PERCENT, OrderRefusal, ToMember, ToVenue},
+};
+use vireo_protocol::rpc::ReadResult;
+
+use crate::{
+    batch::{BatchEntry, InvalidPart, Part, VerifiedAuction, is_valid_response},
+    book::{AuctionState, Book, FundingState, TrackedAuction, compute_dealer_mask, count_bytes},
+    committee::{Committee, MemberIndex},
+    context::Context,
+    funding::FundingChecks,
+    peer::{DealerMask, RejectReason},
+    quotas::{MAX_UNCOUNTED_RESPONSE_BYTES, VERIFICATION_COST, estimate_auction_bytes},
+    requests::DealerRequests,
+};
+
+pub(crate) struct Auctioneer {
+    book: Book,
+    requests: DealerRequests,
+    funding: FundingChecks,
+}
+
+impl Auctioneer {
+    pub fn new(committee: &Committee, rng: &mut impl RngExt) -> Self {
+        let retention_ms = committee.get_auction_retention_ms();
+        Self {
+            book: Book::new(retention_ms),
+            requests: DealerRequests::default(),
+            funding: FundingChecks::new(retention_ms, rng),
+        }
+    }
+
+    pub fn get_book(&self) -> &Book {
+        &self.book
+    }
+
+    pub fn is_coordinating(&self, order_digest: &Digest) -> bool {
+        matches!(self.book.get_state(order_digest), AuctionState::Collecting | AuctionState::Proposing)
+    }
+
+    pub fn find_closed_auction(&self, order_digest: &Digest) -> Option<&TrackedAuction> {
+        self.book.get(order_digest).filter(|tracked| tracked.get_state() == AuctionState::Proposing)
+    }
+
+    /// Makes this member a coordinator of an admitted order that it does not coordinate yet.
+    pub fn open_auction(
+        &mut self,
+        context: &Context,
+        gateway: PublicKey,
+        order_digest: Digest,
+        order: Order,
+        is_overdue: bool,
+    ) {
+        let dealer_count = order.terms.dealers.len();
+        let auction = Arc::new(Auction { order, responses: Vec::with_capacity(dealer_count) });
+        let tracked = self.book.insert(context.now_ms, BatchEntry::new(order_digest, auction));
+        tracked.no_match_ms =
+            context.now_ms + context.committee.market.quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100;
+        tracked.is_overdue = is_overdue;
+        let byte_count = estimate_auction_bytes(tracked.get_byte_count(), dealer_count);
+        self.book.charge_gateway(&order_digest, gateway, byte_count);
+        self.book.set_state(&order_digest, AuctionState::Collecting, None);
+        let tracked = self.book.get_mut(&order_digest).expect("the auction was just added");
+        self.requests.ask_dealers(context, tracked, DealerMask::MAX);
+        self.update_timer(context.now_ms, &order_digest);
+    }
+
+    /// Asks those of `dealers` whose responses `coordinator` lacks in its verified `auction`, and relays what they send.
+    pub fn watch_auction(
+        &mut self,
+        context: &Context,
+        coordinator: MemberIndex,
+        order_digest: Digest,
+        auction: &Arc<Auction>,
+        dealers: DealerMask,
+    ) {
+        self.book.merge_verified(context.now_ms, order_digest, auction);
+        let tracked = self.book.get_mut(&order_digest).expect("the auction was just merged");
+        tracked.relay_recipients.insert(coordinator);
+        self.requests.ask_dealers(context, tracked, dealers);
+        if tracked.get_state() == AuctionState::Idle {
+            self.book.set_state(&order_digest, AuctionState::Watching, None);
+        }
+        self.update_timer(context.now_ms, &order_digest);
+    }
+
+    /// Adds the parts of a verified auction to the tracked one, if there is one.
+    pub fn merge_if_tracked(
+        &mut self,
+        now_ms: u64,
+        VerifiedAuction { order_digest, auction, .. }: &VerifiedAuction,
+    ) {
+        if self.book.get(order_digest).is_some() {
+            self.book.merge_verified(now_ms, *order_digest, auction);
+            self.update_timer(now_ms, order_digest);
+        }
+    }
+
+    /// Tracks an auction whose match this member has signed, so that it keeps those responses in a further proposal.
+    pub fn restore_match(&mut self, now_ms: u64, order_digest: Digest, auction: &Arc<Auction>) {
+        self.book.merge_verified(now_ms, order_digest, auction);
+        self.book.get_mut(&order_digest).expect("the auction was just merged").funding =
+            FundingState::Confirmed;
+    }
+
+    /// Remembers the result for a poll, and returns whether the outage of a dealer's gateway may have caused it.
+    pub fn record_no_match(
+        &mut self,
+        context: &Context,
+        verified: &VerifiedAuction,
+        reason: Unmatched,
+    ) -> bool {
+        self.book.merge_verified(context.now_ms, verified.order_digest, &verified.auction);
+        let tracked = self.book.get_mut(&verified.order_digest).expect("the auction was just merged");
+        tracked.no_match_reason = Some(reason);
+        self.requests.has_dealer_outage(context, tracked)
+    }
+
+    /// Stops coordinating the auction, until a gateway asks again.
+    pub fn release_auction(&mut self, order_digest: &Digest) {
+        self.book.set_state(order_digest, AuctionState::Idle, None);
+    }
+
+    /// Forgets an auction whose match is certified.
+    pub fn remove_auction(&mut self, order_digest: &Digest) {
+        self.book.remove(order_digest);
+    }
+
+    /// Stores the responses of the dealers that `gateway` hosts. They are verified with their batches.
+    pub fn handle_responses(
+        &mut self,
+        context: &mut Context,
+        gateway: PublicKey,
+        responses: Vec<(Digest, Response)>,
+    ) {
+        self.requests.record_response(&gateway);
+        for (order_digest, response) in responses {
+            if context.committee.find_gateway(response.get_dealer()) == Some(gateway) {
+                self.handle_response(context, gateway, order_digest, response);
+            }
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        context: &mut Context,
+        gateway: PublicKey,
+        order_digest: Digest,
+        response: Response,
+    ) {
+        let dealer = *response.get_dealer();
+        let Some(tracked) = self.book.get(&order_digest).filter(|tracked| tracked.is_awaiting(&dealer))
+        else {
+            return;
+        };
+        let is_relayed = tracked.get_state() == AuctionState::Watching;
+        let is_valid = if is_relayed {
+            is_valid_response(&context.committee, &tracked.entry, &response, &mut context.rng)
+        } else {
+            check_response(tracked.get_order(), &response).is_ok()
+        };
+        if !is_valid {
+            tracing::debug!(%order_digest, %dealer, "ignoring an invalid response");
+            return self.exclude_dealer(context, &order_digest, dealer);
+        }
+        if is_relayed {
+            let members = tracked.relay_recipients.iter().map(|member| context.committee.get_key(member));
+            context
+                .effects
+                .outbox
+                .broadcast(members, &ToVenue::Responses(vec![(order_digest, response.clone())]));
+        }
+        let byte_count = count_bytes(&response);
+        if byte_count > MAX_UNCOUNTED_RESPONSE_BYTES {
+            if !self.book.get_shares().can_add_response(&gateway) {
+                return tracing::debug!(%gateway, byte_count, "ignoring a response past its gateway's share");
+            }
+            self.book.charge_gateway(&order_digest, gateway, byte_count);
+        }
+        self.book.insert_response(&order_digest, response, is_relayed);
+        self.update_timer(context.now_ms, &order_digest);
+    }
+
+    /// Verifies at once a response that another member supplies, so that a forged one cannot mask the real one.
+    ///
+    /// Returns `false` if it is invalid. It may be late, since that member received it before its own deadline.
+    pub fn handle_relayed_response(
+        &mut self,
+        context: &mut Context,
+        sender: MemberIndex,
+        order_digest: Digest,
+        response: Response,
+    ) -> bool {
+        let tracked = self.book.get(&order_digest);
+        let Some(tracked) =
+            tracked.filter(|tracked| tracked.entry.get_response(response.get_dealer()).is_none())
+        else {
+            return true;
+        };
+        context.quotas.add_cost(context.now_ms, context.committee.get_key(sender), VERIFICATION_COST);
+        let is_valid = is_valid_response(&context.committee, &tracked.entry, &response, &mut context.rng);
+        if is_valid {
+            self.book.insert_response(&order_digest, response, true);
+            self.update_timer(context.now_ms, &order_digest);
+        }
+        is_valid
+    }
+
+    /// Refuses each invalid order, and reopens each auction that had an invalid response without it.
+    pub fn handle_invalid_parts(&mut self, context: &mut Context, invalid_parts: &[InvalidPart]) {
+        for &InvalidPart { order_digest, part, error } in invalid_parts {
+            tracing::debug!(%order_digest, ?part, %error, "an auction failed verification");
+            if let Part::Response(dealer) | Part::Funding(dealer) = part {
+                if self.book.get_state(&order_digest) == AuctionState::Proposing {
+                    self.book.set_state(&order_digest, AuctionState::Collecting, None);
+                }
+                self.exclude_dealer(context, &order_digest, dealer);
+                continue;
+            }
+            self.release_auction(&order_digest);
+            let refusal = OrderRefusal::Invalid { reason: error.to_string() };
+            context.metrics.count_refusal(&refusal);
+            let tracked = self.book.get(&order_digest);
+            if let Some(gateway) =
+                tracked.and_then(|tracked| context.committee.find_client_gateway(tracked.get_order()))
+            {
+                context.send(gateway, &ToMember::Refused { order_digest, refusal });
+            }
+        }
+    }
+
+    fn exclude_dealer(&mut self, context: &Context, order_digest: &Digest, dealer: PublicKey) {
+        self.book.exclude_dealer(order_digest, dealer);
+        if let Some(tracked) = self.book.get_mut(order_digest) {
+            self.requests.request_watch(context, tracked, compute_dealer_mask(tracked.get_order(), &dealer));
+        }
+        self.update_timer(context.now_ms, order_digest);
+    }
+
+    /// Returns the time from which this member may sign another's auction, if nothing changes until then.
+    pub fn review_auction(
+        &mut self,
+        context: &mut Context,
+        verified: &VerifiedAuction,
+    ) -> Result<u64, RejectReason> {
+        let deadline_ms =
+            if verified.auction.is_complete() { 0 } else { self.review_omissions(context, verified)? };
+        Ok(deadline_ms.max(self.funding.review_missing_note(context.now_ms, verified)?))
+    }
+
+    /// Returns this member's deadline of an incomplete auction, unless it holds a valid response that the auction lacks.
+    fn review_omissions(
+        &mut self,
+        context: &mut Context,
+        verified: &VerifiedAuction,
+    ) -> Result<u64, RejectReason> {
+        let VerifiedAuction { order_digest, auction, .. } = verified;
+        let tracked = self.book.get_mut(order_digest).ok_or(RejectReason::Invalid)?;
+        if !tracked.wait.has_ended && tracked.wait.deadline_ms <= context.now_ms {
+            self.requests.extend_wait(context, tracked);
+        }
+        let (entry, deadline_ms, mut omitted_responses) =
+            (tracked.entry.clone(), tracked.wait.deadline_ms, Vec::new());
+        for response in &entry.auction.responses {
+            let dealer = response.get_dealer();
+            if auction.responses.iter().any(|proposed| proposed.get_dealer() == dealer) {
+                continue;
+            }
+            if is_valid_response(&context.committee, &entry, response, &mut context.rng) {
+                self.book.insert_response(order_digest, response.clone(), true);
+                omitted_responses.push(response.clone());
+            } else {
+                self.exclude_dealer(context, order_digest, *dealer);
+            }
+        }
+        if omitted_responses.is_empty() {
+            Ok(deadline_ms)
+        } else {
+            Err(RejectReason::Omitted(omitted_responses))
+        }
+    }
+
+    /// Returns whether a closed auction cannot be proposed yet. It then closes again when the check of its funding ends.
+    pub fn defer_until_checked(&mut self, order_digest: &Digest) -> bool {
+        let is_checking =
+            self.book.get_mut(order_digest).is_some_and(|tracked| self.funding.start_check(tracked));
+        if is_checking {
+            self.book.set_state(order_digest, AuctionState::Collecting, None);
+        }
+        is_checking
+    }
+
+    pub fn handle_verified_orders(&mut self, now_ms: u64, entries: Vec<BatchEntry>) {
+        for order_digest in self.funding.handle_verified_orders(now_ms, &mut self.book, entries) {
+            self.update_timer(now_ms, &order_digest);
+        }
+    }
+
+    pub fn handle_note_result(
+        &mut self,
+        context: &mut Context,
+        sender: &PublicKey,
+        request_id: u64,
+        result: ReadResult,
+    ) {
+        for order_digest in
+            self.funding.handle_note_result(context, &mut self.book, sender, request_id, result)
+        {
+            self.update_timer(context.now_ms, &order_digest);
+        }
+    }
+
+    pub fn get_funding_mut(&mut self) -> &mut FundingChecks {
+        &mut self.funding
+    }
+
+    pub fn handle_connect(&mut self, context: &Context, peer: PublicKey) {
+        self.requests.handle_connect(context, &self.book, peer);
+    }
+
+    pub fn handle_disconnect(&mut self, now_ms: u64, gateway: PublicKey) {
+        self.requests.handle_disconnect(now_ms, gateway);
+    }
+
+    /// Handles the due timers, and returns the auctions that have closed.
+    pub fn close_due_auctions(&mut self, context: &Context) -> Vec<Digest> {
+        let (now_ms, mut closed_digests) = (context.now_ms, Vec::new());
+        self.book.remove_expired(now_ms);
+        while let Some(tracked) = self.book.pop_due_timer(now_ms) {
+            if tracked.completed_ms.is_none() && !tracked.wait.has_ended && tracked.wait.deadline_ms <= now_ms
+            {
+                self.requests.extend_wait(context, tracked);
+            }
+            let order_digest = tracked.entry.order_digest;
+            if tracked.get_state() != AuctionState::Collecting
+                || (tracked.completed_ms.is_none() && tracked.get_due_ms() > now_ms)
+            {
+                self.update_timer(now_ms, &order_digest);
+            } else if !self.funding.start_check(tracked) {
+                self.book.set_state(&order_digest, AuctionState::Proposing, None);
+                closed_digests.push(order_digest);
+            }
+        }
+        closed_digests
+    }
+
+    pub fn send_messages(&mut self, context: &mut Context) {
+        self.requests.send_messages(context);
+        self.funding.advance(context, &self.book);
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        let deadlines = [
+            self.book.get_next_timer_ms(),
+            self.requests.get_next_deadline_ms(),
+            self.funding.get_next_deadline_ms(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Must follow every change of an auction's responses, wait or funding.
+    fn update_timer(&mut self, now_ms: u64, order_digest: &Digest) {
+        let Some(tracked) = self.book.get_mut(order_digest) else { return };
+        tracked.completed_ms =
+            tracked.entry.auction.is_complete().then(|| tracked.completed_ms.unwrap_or(now_ms));
+        let (state, timer_ms) = match tracked.get_state() {
+            AuctionState::Collecting => {
+                self.funding.start_check(tracked);
+                (AuctionState::Collecting, Some(tracked.get_due_ms().max(now_ms)))
+            }
+            AuctionState::Watching if tracked.completed_ms.is_some() || tracked.wait.has_ended => {
+                (AuctionState::Idle, None)
+            }
+            AuctionState::Watching => (AuctionState::Watching, Some(tracked.wait.deadline_ms.max(now_ms))),
+            AuctionState::Idle | AuctionState::Proposing => return,
+        };
+        self.book.set_state(order_digest, state, timer_ms);
+    }
+}

@@ -1,0 +1,28 @@
+//! The results of a member's jobs and log syncs.
+
+use vireo_crypto::Digest;
+use vireo_prover::DefenceResult;
+use vireo_runtime::LogError;
+
+use crate::{
+    batch::{BatchEntry, VerifiedBatch},
+    committee::MemberIndex,
+    drop_copy::Archived,
+    peer::DealerMask,
+};
+
+pub(crate) type Effects = vireo_runtime::Effects<Completion>;
+/// (coordinator, batch id)
+pub(crate) type ProposalId = (MemberIndex, u64);
+
+/// The result of a job or a log sync of a [`crate::DecisionCore`].
+pub struct Completion(pub(crate) CompletionKind);
+
+pub(crate) enum CompletionKind {
+    Verified(ProposalId, VerifiedBatch),
+    OrdersVerified(Vec<BatchEntry>),
+    WatchesVerified { coordinator: MemberIndex, entries: Vec<BatchEntry>, dealer_masks: Vec<DealerMask> },
+    Synced { root: Digest },
+    Defended(DefenceResult),
+    Archived(Result<Archived, LogError>),
+}

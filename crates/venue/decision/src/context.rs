@@ -1,0 +1,78 @@
+//! What the components of a member share.
+
+use std::sync::Arc;
+
+use rand::{SeedableRng, rngs::ChaCha12Rng};
+use vireo_crypto::PublicKey;
+use vireo_market::{Order, messages::MAX_ORDER_LIFETIME_MS};
+use vireo_protocol::wire::Message;
+use vireo_runtime::Priority;
+
+use crate::{
+    committee::{Committee, MemberIndex},
+    completion::{Completion, CompletionKind, Effects},
+    disputes::Disputes,
+    metrics::Metrics,
+    peer::PeerMessage,
+    quotas::WorkQuotas,
+};
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum ExpiryError {
+    #[error("expiry_ms {expiry_ms} is not after ledger_time_ms {ledger_time_ms}")]
+    Expired { expiry_ms: u64, ledger_time_ms: u64 },
+    #[error("expiry_ms {expiry_ms} is after the limit of {max_expiry_ms}")]
+    TooDistant { expiry_ms: u64, max_expiry_ms: u64 },
+}
+
+pub(crate) struct Context {
+    /// The member's time, which leaves out its stalls.
+    pub now_ms: u64,
+    /// The driver's effects, for the duration of one call of the core.
+    pub effects: Effects,
+    pub committee: Arc<Committee>,
+    pub rng: ChaCha12Rng,
+    pub quotas: WorkQuotas,
+    pub disputes: Disputes,
+    pub metrics: Metrics,
+}
+
+impl Context {
+    pub fn send(&mut self, peer: PublicKey, message: &impl Message) {
+        self.effects.outbox.send(peer, message);
+    }
+
+    pub fn send_to_member(&mut self, member: MemberIndex, message: &impl Message) {
+        self.send(self.committee.get_key(member), message);
+    }
+
+    pub fn send_to_peers(&mut self, message: &PeerMessage) {
+        self.effects.outbox.broadcast(self.committee.list_peer_keys(), message);
+    }
+
+    pub fn spawn_job(
+        &mut self,
+        run: impl FnOnce(&Committee, &mut ChaCha12Rng) -> CompletionKind + Send + 'static,
+    ) {
+        let (committee, mut rng) = (self.committee.clone(), ChaCha12Rng::from_rng(&mut self.rng));
+        self.effects.spawn_job(Priority::Normal, move || Completion(run(&committee, &mut rng)));
+    }
+
+    pub fn estimate_ledger_time_ms(&self) -> u64 {
+        self.disputes.estimate_ledger_time_ms(self.now_ms)
+    }
+
+    pub fn check_expiry(&self, order: &Order) -> Result<(), ExpiryError> {
+        let (expiry_ms, ledger_time_ms) =
+            (order.get_authorization().expiry_ms, self.disputes.get_ledger_time_ms());
+        let lifetime_ms = self.committee.market.quote_timeout_ms.saturating_add(MAX_ORDER_LIFETIME_MS);
+        let max_expiry_ms = ledger_time_ms.saturating_add(lifetime_ms);
+        if expiry_ms <= ledger_time_ms {
+            Err(ExpiryError::Expired { expiry_ms, ledger_time_ms })
+        } else if expiry_ms > max_expiry_ms {
+            Err(ExpiryError::TooDistant { expiry_ms, max_expiry_ms })
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! Signs an accepted batch once it is on disk, and obtains its certificate.
+//!
+//! A signer syncs a batch before its certificate exists, and the coordinator may fail before it sends that. So a
+//! signer keeps asking the venue's other nodes for it. Signatures are deterministic, so five signers can also
+//! assemble a certificate that none of them holds, which is why a certificate needs no sync of its own.
+
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
+
+use vireo_crypto::{Digest, Signature};
+use vireo_market::messages::CertificateRequest;
+use vireo_protocol::{DecisionCertificate, limits::VENUE_COMMITTEE_SIZE, wire::encode};
+use vireo_prover::DefenceBatch;
+
+use crate::{
+    auctioneer::Auctioneer,
+    batch::{VerifiedAuction, VerifiedBatch, build_decision_tree},
+    committee::{MemberIndex, StartError},
+    completion::{Completion, CompletionKind, ProposalId},
+    context::Context,
+    drop_copy::{DropCopy, PERIOD_MS},
+    log_entry::LogEntry,
+    losses::Losses,
+    notices::{report_covers, report_no_matches},
+    peer::PeerMessage,
+    store::Store,
+};
+
+const FIRST_FETCH_DELAY_MS: u64 = 500;
+const FETCH_INTERVAL_MS: u64 = 2_000;
+/// A watcher that asks for a decision causes a fetch at once, but at most one for a batch in this time.
+const MIN_FETCH_INTERVAL_MS: u64 = 100;
+
+pub(crate) struct Endorser {
+    store: Store,
+    losses: Losses,
+    pub drop_copy: DropCopy,
+    /// (local time at which to ask for the certificate, root)
+    fetch_timers: BTreeSet<(u64, Digest)>,
+    /// The signatures for this member's own proposals, by batch id.
+    own_endorsements: Vec<(u64, Signature)>,
+}
+
+impl Endorser {
+    /// Recovers the batches in `entries`, which are those of the member's log, oldest first.
+    pub fn recover(
+        context: &mut Context,
+        entries: impl IntoIterator<Item = Vec<u8>>,
+    ) -> Result<Self, StartError> {
+        let parameters = context.committee.configuration.parameters.clone();
+        let (losses, drop_copy, fetch_timers, own_endorsements) = Default::default();
+        let mut endorser =
+            Self { store: Store::new(parameters.clone()), losses, drop_copy, fetch_timers, own_endorsements };
+        let mut dispute_sequence = 0;
+        for (entry_index, entry) in entries.into_iter().enumerate() {
+            match LogEntry::decode(&entry) {
+                Ok(LogEntry::Batch { coordinator, trades })
+                    if usize::from(coordinator) < VENUE_COMMITTEE_SIZE =>
+                {
+                    let root = build_decision_tree(&trades).get_root();
+                    if endorser.store.get(&root).is_none() {
+                        let batch = endorser.store.insert(root, coordinator, trades);
+                        context.disputes.record_retention(batch.get_retention_ms(&parameters));
+                        endorser.fetch_timers.insert((FIRST_FETCH_DELAY_MS, root));
+                    }
+                }
+                Ok(LogEntry::Certificate(certificate)) => {
+                    _ = endorser.attach_certificate(context, Arc::new(certificate.into_owned()))
+                }
+                Ok(LogEntry::DropCopy { period, trades }) => {
+                    endorser.drop_copy.add_trades(period, trades.into_owned())
+                }
+                Ok(LogEntry::DisputeCursor(sequence)) => dispute_sequence = sequence,
+                _ => return Err(StartError::InvalidLogEntry { entry_index }),
+            }
+        }
+        context.disputes.follow_ledger(context.committee.venue, dispute_sequence);
+        Ok(endorser)
+    }
+
+    pub fn get_store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn has_winner_lost(&self, verified: &VerifiedAuction) -> bool {
+        self.losses.has_winner_lost(verified)
+    }
+
+    pub fn take_own_endorsements(&mut self) -> Vec<(u64, Signature)> {
+        std::mem::take(&mut self.own_endorsements)
+    }
+
+    /// Sends the no-match results of an acceptable batch, and signs its root as soon as its trades are on disk.
+    ///
+    /// `report_times_ms` has the time at which each auction's lost and late quotes are reported.
+    pub fn endorse_batch(
+        &mut self,
+        context: &mut Context,
+        auctioneer: &mut Auctioneer,
+        id @ (coordinator, _): ProposalId,
+        batch: VerifiedBatch,
+        report_times_ms: &[u64],
+    ) {
+        let VerifiedBatch { auctions, trades, trade_terms, root, .. } = batch;
+        report_no_matches(context, auctioneer, &auctions);
+        if !trades.is_empty() && self.store.get(&root).is_none() {
+            let trades: Arc<[_]> = trades.into();
+            let entry = encode(&LogEntry::Batch { coordinator, trades: trades.clone() });
+            let signed = self.store.insert(root, coordinator, trades);
+            signed.sync_waiters = Some(BTreeSet::new());
+            let retention_ms = signed.get_retention_ms(&context.committee.configuration.parameters);
+            if !trade_terms.is_empty() {
+                let period = context.disputes.get_ledger_time_ms() / PERIOD_MS;
+                let terms_entry = encode(&LogEntry::DropCopy { period, trades: (&trade_terms).into() });
+                context.effects.append_entry(terms_entry, retention_ms, None);
+                self.drop_copy.add_trades(period, trade_terms);
+            }
+            context.disputes.record_retention(retention_ms);
+            context.effects.append_entry(
+                entry,
+                retention_ms,
+                Some(Completion(CompletionKind::Synced { root })),
+            );
+            self.fetch_timers.insert((context.now_ms + FIRST_FETCH_DELAY_MS, root));
+        }
+        report_covers(context, &self.store, &auctions);
+        for (index, verified) in auctions.iter().enumerate() {
+            let winners = self.store.list_winners(verified.order_digest);
+            let report_ms = report_times_ms.get(index).copied().unwrap_or(0);
+            self.losses.schedule_reports(&context.committee, verified, &winners, report_ms);
+        }
+        let matched_auctions =
+            auctions.into_iter().filter(|verified| verified.outcome.is_ok()).map(|verified| verified.auction);
+        let expiry_ms = context.now_ms + context.committee.get_auction_retention_ms();
+        self.store.keep_auctions(root, matched_auctions.collect(), expiry_ms);
+        match self.store.get_mut(&root).and_then(|signed| signed.sync_waiters.as_mut()) {
+            Some(waiters) => drop(waiters.insert(id)),
+            None => self.send_endorsement(context, id, &root),
+        }
+    }
+
+    pub fn handle_synced_batch(&mut self, context: &mut Context, root: Digest) {
+        for id in self.store.get_mut(&root).and_then(|signed| signed.sync_waiters.take()).unwrap_or_default()
+        {
+            self.send_endorsement(context, id, &root);
+        }
+    }
+
+    fn send_endorsement(
+        &mut self,
+        context: &mut Context,
+        (coordinator, batch_id): ProposalId,
+        root: &Digest,
+    ) {
+        let (signature, revision) = (context.committee.sign_root(root), context.committee.get_revision());
+        if coordinator == context.committee.own_index {
+            self.own_endorsements.push((batch_id, signature));
+        } else {
+            context.send_to_member(coordinator, &PeerMessage::Endorsement { batch_id, revision, signature });
+        }
+    }
+
+    /// Verifies and stores a certificate if this member has signed its batch and lacks it.
+    pub fn handle_certificate(
+        &mut self,
+        context: &mut Context,
+        auctioneer: &mut Auctioneer,
+        certificate: DecisionCertificate,
+    ) {
+        if self.store.is_uncertified(&certificate.root)
+            && context.committee.is_valid_certificate(&certificate, &mut context.rng)
+        {
+            self.store_certificate(context, auctioneer, certificate);
+        }
+    }
+
+    /// Logs a valid certificate, and concludes the auctions of its batch.
+    pub fn store_certificate(
+        &mut self,
+        context: &mut Context,
+        auctioneer: &mut Auctioneer,
+        certificate: DecisionCertificate,
+    ) {
+        let certificate = Arc::new(certificate);
+        if let Some(retention_ms) = self.attach_certificate(context, certificate.clone()) {
+            context.effects.append_entry(
+                encode(&LogEntry::Certificate(Cow::Borrowed(&certificate))),
+                retention_ms,
+                None,
+            );
+        }
+        if let Some(batch) = self.store.get(&certificate.root).filter(|batch| !batch.auctions.is_empty()) {
+            batch.trades.iter().for_each(|trade| auctioneer.remove_auction(&trade.order_digest));
+        }
+    }
+
+    /// Arms the defender. Returns the batch's retention key, unless the batch is unknown or already certified.
+    fn attach_certificate(
+        &mut self,
+        context: &mut Context,
+        certificate: Arc<DecisionCertificate>,
+    ) -> Option<u64> {
+        let batch = self.store.set_certificate(context.now_ms, certificate.clone())?;
+        let leaves = batch.trades.iter().map(|trade| (&trade.decision, trade.witness.as_ref()));
+        context
+            .disputes
+            .insert_batch(context.now_ms, DefenceBatch::new(certificate, leaves, batch.get_expiry_ms()));
+        Some(batch.get_retention_ms(&context.committee.configuration.parameters))
+    }
+
+    /// Asks the venue's other 13 nodes for the certificate of `root`, if this member lacks it.
+    pub fn request_certificate(&mut self, context: &mut Context, root: Digest) {
+        let Some(batch) = self.store.get_mut(&root).filter(|batch| batch.certificate.is_none()) else {
+            return;
+        };
+        if batch
+            .requested_ms
+            .is_none_or(|requested_ms| context.now_ms >= requested_ms + MIN_FETCH_INTERVAL_MS)
+        {
+            batch.requested_ms = Some(context.now_ms);
+            context.send_to_peers(&PeerMessage::FetchCertificate { root });
+            context
+                .effects
+                .outbox
+                .broadcast(context.committee.get_venue().instruction_nodes, &CertificateRequest { root });
+        }
+    }
+
+    pub fn handle_certificate_fetch(&self, context: &mut Context, sender: MemberIndex, root: Digest) {
+        let Some(batch) = self.store.get(&root) else { return };
+        let reply = match batch.certificate.as_deref() {
+            Some(certificate) => PeerMessage::Certificate(certificate.clone()),
+            None if batch.sync_waiters.is_none() => PeerMessage::RootSignature {
+                root,
+                revision: context.committee.get_revision(),
+                signature: context.committee.sign_root(&root),
+            },
+            None => return,
+        };
+        context.send_to_member(sender, &reply);
+    }
+
+    /// Returns the certificate if `signature` completes one.
+    pub fn add_root_signature(
+        &mut self,
+        context: &Context,
+        sender: MemberIndex,
+        root: Digest,
+        signature: Signature,
+    ) -> Option<DecisionCertificate> {
+        let (committee, batch) = (&context.committee, self.store.get_mut(&root)?);
+        if batch.certificate.is_some()
+            || batch.sync_waiters.is_some()
+            || batch.signatures.contains_key(&sender)
+            || !committee.is_valid_signature(sender, &root, &signature)
+        {
+            return None;
+        }
+        batch.signatures.insert(sender, signature);
+        batch.signatures.entry(committee.own_index).or_insert_with(|| committee.sign_root(&root));
+        committee.create_certificate(root, &batch.signatures)
+    }
+
+    /// Forgets the signatures for an earlier revision of the committee.
+    pub fn clear_signatures(&mut self) {
+        self.store.clear_signatures();
+        self.own_endorsements.clear();
+    }
+
+    pub fn remove_expired(&mut self, ledger_time_ms: u64) {
+        self.store.remove_expired(ledger_time_ms);
+        self.losses.remove_expired(ledger_time_ms);
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        self.store.remove_old_auctions(context.now_ms);
+        self.losses.send_due_reports(context.now_ms, &mut context.effects.outbox);
+        while let Some(&(timer_ms, root)) = self.fetch_timers.first() {
+            let is_missing = self.store.is_uncertified(&root);
+            if is_missing && context.now_ms < timer_ms {
+                break;
+            }
+            self.fetch_timers.pop_first();
+            if is_missing {
+                self.request_certificate(context, root);
+                self.fetch_timers.insert((context.now_ms + FETCH_INTERVAL_MS, root));
+            }
+        }
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        let fetch_ms = self.fetch_timers.first().map(|(timer_ms, _)| *timer_ms);
+        fetch_ms.into_iter().chain(self.losses.get_next_deadline_ms()).min()
+    }
+}

@@ -1,0 +1,154 @@
+//! A batch that this member has proposed, with the other members' answers so far.
+
+use std::collections::BTreeMap;
+
+use vireo_crypto::{Digest, Signature};
+use vireo_market::messages::NO_MATCH_MARGIN_MS;
+use vireo_protocol::{DecisionCertificate, limits::VENUE_COMMITTEE_SIZE};
+
+use crate::{
+    batch::BatchEntry,
+    book::{FundingState, TrackedAuction},
+    committee::{MemberIndex, MemberSet, Signatures},
+    context::Context,
+    peer::{MissingNotes, PeerMessage, Proposal, RejectReason},
+};
+
+pub(crate) const MIN_RETRY_MS: u64 = 250;
+
+/// The members that object to one auction.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Objectors {
+    /// They sign once their timers run out.
+    deferring: MemberSet,
+    pub refusing: MemberSet,
+}
+
+#[derive(Default)]
+pub(crate) struct PendingBatch {
+    id: u64,
+    pub entries: Vec<BatchEntry>,
+    pub missing_notes: MissingNotes,
+    /// For each auction, when its lost and late quotes are reported.
+    pub report_times_ms: Vec<u64>,
+    pub has_overdue_order: bool,
+    /// When its oldest auction closed.
+    pub closed_ms: u64,
+    pub started_ms: u64,
+    /// It holds only auctions that members object to, so it does not count as backlog.
+    pub is_contested: bool,
+    /// `None` while this member verifies the batch.
+    pub root: Option<Digest>,
+    /// When to ask the remaining members, or else to retry. It runs only once there is a `root`.
+    pub timer_ms: u64,
+    pub objectors: MemberSet,
+    pub rejections: BTreeMap<Digest, Objectors>,
+    /// The members that have sent an invalid signature or response.
+    pub faulty: MemberSet,
+    asked_ms: [Option<u64>; VENUE_COMMITTEE_SIZE],
+    /// They are verified together, once there are enough.
+    signatures: Signatures,
+    latencies_ms: Vec<(u64, MemberIndex)>,
+}
+
+impl PendingBatch {
+    pub fn new(id: u64, closed_ms: u64, started_ms: u64, is_contested: bool) -> Self {
+        Self { id, closed_ms, started_ms, is_contested, ..Self::default() }
+    }
+
+    pub fn add_auction(&mut self, tracked: &TrackedAuction) {
+        if let FundingState::Missing(note_id) = tracked.funding {
+            self.missing_notes.insert(tracked.entry.order_digest, note_id);
+        }
+        self.entries.push(tracked.entry.clone());
+        self.report_times_ms.push(tracked.get_unmatched_close_ms() + NO_MATCH_MARGIN_MS);
+        self.has_overdue_order |= tracked.is_overdue;
+    }
+
+    pub fn is_asked(&self, member: MemberIndex) -> bool {
+        self.asked_ms[usize::from(member)].is_some()
+    }
+
+    pub fn has_signed(&self, member: MemberIndex) -> bool {
+        self.signatures.contains_key(&member)
+    }
+
+    pub fn send_proposal(&mut self, context: &mut Context, members: Vec<MemberIndex>) {
+        if members.is_empty() {
+            return;
+        }
+        members
+            .iter()
+            .for_each(|member| _ = self.asked_ms[usize::from(*member)].get_or_insert(context.now_ms));
+        let proposal = Proposal {
+            batch_id: self.id,
+            is_verified: self.root.is_some(),
+            auctions: self.entries.iter().map(|entry| entry.auction.clone()).collect(),
+            missing_notes: self.missing_notes.clone(),
+            report_delays_ms: self
+                .report_times_ms
+                .iter()
+                .map(|time_ms| time_ms.saturating_sub(context.now_ms))
+                .collect(),
+        };
+        let keys = members.into_iter().map(|member| context.committee.get_key(member));
+        context.effects.outbox.broadcast(keys, &PeerMessage::Proposal(proposal));
+    }
+
+    /// Sends the proposal to the members that have not been asked, and returns whether there were any.
+    pub fn ask_remaining_members(&mut self, context: &mut Context) -> bool {
+        let members: Vec<_> =
+            context.committee.list_peers().filter(|member| !self.is_asked(*member)).collect();
+        let is_widened = !members.is_empty();
+        if is_widened {
+            self.timer_ms = context.now_ms + MIN_RETRY_MS;
+            self.send_proposal(context, members);
+        }
+        is_widened
+    }
+
+    pub fn add_signature(&mut self, now_ms: u64, member: MemberIndex, signature: Signature) {
+        if !self.has_signed(member) && !self.faulty.contains(member) {
+            self.signatures.insert(member, signature);
+            self.latencies_ms
+                .push((now_ms - self.asked_ms[usize::from(member)].unwrap_or(self.started_ms), member));
+        }
+    }
+
+    /// Returns `false`, and records nothing, if the batch has no such order.
+    pub fn add_rejection(
+        &mut self,
+        member: MemberIndex,
+        order_digest: Digest,
+        reason: &RejectReason,
+    ) -> bool {
+        let is_proposed = self.entries.iter().any(|entry| entry.order_digest == order_digest);
+        if is_proposed {
+            let Objectors { deferring, refusing } = self.rejections.entry(order_digest).or_default();
+            (if *reason == RejectReason::Early { deferring } else { refusing }).insert(member);
+        }
+        is_proposed
+    }
+
+    /// Returns the certificate if the batch has enough valid signatures. It asks all members if one is invalid.
+    pub fn create_certificate(&mut self, context: &mut Context) -> Option<DecisionCertificate> {
+        let root = self.root?;
+        let certificate = context.committee.create_certificate(root, &self.signatures)?;
+        if context.committee.is_valid_certificate(&certificate, &mut context.rng) {
+            return Some(certificate);
+        }
+        for (member, _) in self.signatures.extract_if(.., |member, signature| {
+            !context.committee.is_valid_signature(*member, &root, signature)
+        }) {
+            tracing::warn!(member, "a member sent an invalid endorsement");
+            self.faulty.insert(member);
+        }
+        self.ask_remaining_members(context);
+        context.committee.create_certificate(root, &self.signatures)
+    }
+
+    /// Returns each signer with the time from its proposal to its signature.
+    pub fn list_latencies_ms(&self) -> Vec<(u64, MemberIndex)> {
+        self.latencies_ms.iter().copied().filter(|(_, member)| self.has_signed(*member)).collect()
+    }
+}

@@ -1,0 +1,155 @@
+//! Sends an auction's request to its dealers, and decides how long to wait for their gateways.
+
+use std::sync::Arc;
+
+use vireo_crypto::PublicKey;
+use vireo_market::{
+    Order, Request,
+    messages::{MAX_EXTENSION_MS, MAX_ITEMS_PER_MESSAGE, ToMember},
+};
+use vireo_rounds::RoundQueues;
+
+use crate::{
+    book::{AuctionState, Book, TrackedAuction},
+    context::Context,
+    late_gateways::{EXTENSION_STEP_MS, GatewayPair, LateGateways, TRANSIT_MS},
+    peer::{DealerMask, PeerMessage},
+};
+
+/// Any extension but the first leaves this much of the order's lifetime for settlement.
+const SETTLEMENT_RESERVE_MS: u64 = 3_000;
+
+#[derive(Default)]
+pub(crate) struct DealerRequests {
+    queues: RoundQueues<(PublicKey, Arc<Request>)>,
+    gateways: LateGateways,
+    /// The content of the next [`PeerMessage::Watch`].
+    watches: Vec<(Order, DealerMask)>,
+}
+
+/// Returns the mask and the gateways of each of `dealers` that may still respond.
+fn list_awaited_pairs<'a>(
+    context: &'a Context,
+    tracked: &'a TrackedAuction,
+    dealers: DealerMask,
+) -> impl Iterator<Item = (DealerMask, GatewayPair)> {
+    let client_gateway = context.committee.find_client_gateway(tracked.get_order());
+    tracked.list_awaited_dealers(dealers).filter_map(move |(mask, dealer)| {
+        Some((
+            mask,
+            GatewayPair {
+                dealer_gateway: context.committee.find_gateway(dealer)?,
+                client_gateway: client_gateway?,
+            },
+        ))
+    })
+}
+
+impl DealerRequests {
+    /// Asks those of `dealers` that this member has neither asked nor a response of, and gives them the quote timeout.
+    pub fn ask_dealers(&mut self, context: &Context, tracked: &mut TrackedAuction, dealers: DealerMask) {
+        let timeout_ms = context.now_ms + context.committee.market.quote_timeout_ms;
+        let (mut new_dealers, mut silent_dealers) = (0, 0);
+        for (mask, pair) in list_awaited_pairs(context, tracked, dealers & !tracked.wait.asked_dealers) {
+            new_dealers |= mask;
+            silent_dealers |= if self.gateways.is_silent(timeout_ms, &pair) { mask } else { 0 };
+        }
+        if new_dealers != 0 {
+            let wait = &mut tracked.wait;
+            (wait.timeout_ms, wait.deadline_ms, wait.has_ended) = (timeout_ms, timeout_ms, false);
+            wait.asked_dealers |= new_dealers;
+            self.queue_requests(context, tracked, new_dealers);
+            self.request_watch(context, tracked, silent_dealers);
+        }
+    }
+
+    /// Extends the wait of an auction whose deadline has passed, or ends it.
+    pub fn extend_wait(&mut self, context: &Context, tracked: &mut TrackedAuction) {
+        let (now_ms, wait) = (context.now_ms, &tracked.wait);
+        let is_first_step = wait.deadline_ms == wait.timeout_ms;
+        let spare_ms = (tracked.get_order().get_authorization().expiry_ms)
+            .saturating_sub(context.estimate_ledger_time_ms() + SETTLEMENT_RESERVE_MS)
+            .min((wait.timeout_ms + MAX_EXTENSION_MS).saturating_sub(now_ms));
+        let step_ms = if is_first_step { TRANSIT_MS } else { spare_ms.min(EXTENSION_STEP_MS) };
+        // The signers need a quote timeout of their own before the last extension ends.
+        let is_end_near = spare_ms <= context.committee.market.quote_timeout_ms + EXTENSION_STEP_MS;
+        let (mut is_granted, mut repeated_dealers, mut watched_dealers) = (false, 0, 0);
+        for (mask, pair) in list_awaited_pairs(context, tracked, wait.asked_dealers) {
+            let is_repeated = !is_first_step && self.gateways.admit_repeat(now_ms, pair.dealer_gateway);
+            let is_watched = is_end_near || (is_repeated && !self.gateways.is_responding(now_ms, &pair));
+            repeated_dealers |= if is_repeated { mask } else { 0 };
+            watched_dealers |= if is_watched { mask } else { 0 };
+            is_granted |=
+                step_ms > 0 && self.gateways.grant_extension(now_ms, pair, now_ms - wait.timeout_ms);
+        }
+        self.request_watch(context, tracked, watched_dealers);
+        tracked.wait.has_ended = !is_granted;
+        if is_granted {
+            tracked.wait.deadline_ms = now_ms + step_ms;
+            self.queue_requests(context, tracked, repeated_dealers);
+        }
+    }
+
+    /// Has the other members ask `dealers` now, so that they can sign the auction as soon as it closes without them.
+    pub fn request_watch(&mut self, context: &Context, tracked: &mut TrackedAuction, dealers: DealerMask) {
+        let dealers = dealers & !tracked.wait.watched_dealers;
+        if dealers != 0 && tracked.get_state() == AuctionState::Collecting {
+            tracked.wait.watched_dealers |= dealers;
+            tracked.wait.peer_timeout_ms = context.now_ms + context.committee.market.quote_timeout_ms;
+            self.watches.push((tracked.get_order().clone(), dealers));
+        }
+    }
+
+    pub fn record_response(&mut self, gateway: &PublicKey) {
+        self.gateways.record_response(gateway);
+    }
+
+    /// Returns whether the gateway of a dealer without a response may only be restarting.
+    pub fn has_dealer_outage(&self, context: &Context, tracked: &TrackedAuction) -> bool {
+        list_awaited_pairs(context, tracked, DealerMask::MAX)
+            .any(|(_, pair)| self.gateways.is_restarting(context.now_ms, &pair.dealer_gateway))
+    }
+
+    /// Repeats the open requests to a gateway that was disconnected.
+    pub fn handle_connect(&mut self, context: &Context, book: &Book, peer: PublicKey) {
+        if self.gateways.handle_connect(peer) {
+            for tracked in book.list_waiting_auctions() {
+                let pairs = list_awaited_pairs(context, tracked, tracked.wait.asked_dealers);
+                let dealers =
+                    pairs.filter(|(_, pair)| pair.dealer_gateway == peer).map(|(mask, _)| mask).sum();
+                self.queue_requests(context, tracked, dealers);
+            }
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, now_ms: u64, gateway: PublicKey) {
+        self.gateways.handle_disconnect(now_ms, gateway);
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.queues.get_next_deadline_ms()
+    }
+
+    pub fn send_messages(&mut self, context: &mut Context) {
+        self.queues.send_due_rounds(context.now_ms, &mut context.effects.outbox, ToMember::Requests);
+        let mut watches = self.watches.drain(..);
+        while watches.len() > 0 {
+            context
+                .send_to_peers(&PeerMessage::Watch(watches.by_ref().take(MAX_ITEMS_PER_MESSAGE).collect()));
+        }
+    }
+
+    fn queue_requests(&mut self, context: &Context, tracked: &TrackedAuction, dealers: DealerMask) {
+        if dealers == 0 {
+            return;
+        }
+        let mut request = tracked.get_order().request.clone();
+        request.authorization.body.withhold_inputs();
+        let request = Arc::new(request);
+        for (_, dealer) in tracked.list_awaited_dealers(dealers) {
+            if let Some(gateway) = context.committee.find_gateway(dealer) {
+                self.queues.push(gateway, (*dealer, request.clone()));
+            }
+        }
+    }
+}
