@@ -26,6 +26,8 @@ const MAX_BUFFERED_BYTES: usize = 1 << 20;
 /// `journal/log.md`. Larger flushes amortize that cost, and would only write everything twice.
 const PADDING_BYTES: usize = 256 << 10;
 const MAX_PADDED_FLUSH_BYTES: usize = PADDING_BYTES / 8;
+/// Padding follows only this many consecutive small flushes, since the next large flush would use it up.
+const MIN_SMALL_FLUSH_COUNT: usize = 8;
 const SEGMENT_SUFFIX: &str = ".segment";
 
 pub type RecoveredEntries = std::vec::IntoIter<Vec<u8>>;
@@ -158,6 +160,8 @@ pub struct Log {
     sealed_segments: BTreeMap<u32, u64>,
     active: ActiveSegment,
     buffer: Vec<u8>,
+    /// The number of flushes since the last one above [`MAX_PADDED_FLUSH_BYTES`].
+    small_flush_count: usize,
 }
 
 impl Log {
@@ -224,7 +228,15 @@ impl Log {
         }
         let active = active.map_or_else(|| create_active_segment(&directory, &reader, 0), Ok)?;
         let segment_bytes = options.segment_bytes;
-        Ok(Self { directory, segment_bytes, reader, sealed_segments, active, buffer: Vec::new() })
+        Ok(Self {
+            directory,
+            segment_bytes,
+            reader,
+            sealed_segments,
+            active,
+            buffer: Vec::new(),
+            small_flush_count: MIN_SMALL_FLUSH_COUNT,
+        })
     }
 
     pub fn get_reader(&self) -> LogReader {
@@ -253,7 +265,9 @@ impl Log {
     pub fn flush(&mut self) -> Result<(), LogError> {
         let ActiveSegment { segment, written_length, file_length, .. } = &mut self.active;
         let end_offset = *written_length + self.buffer.len() as u64;
-        if end_offset > *file_length && self.buffer.len() <= MAX_PADDED_FLUSH_BYTES {
+        self.small_flush_count =
+            if self.buffer.len() > MAX_PADDED_FLUSH_BYTES { 0 } else { self.small_flush_count + 1 };
+        if end_offset > *file_length && self.small_flush_count >= MIN_SMALL_FLUSH_COUNT {
             self.buffer.resize(self.buffer.len() + PADDING_BYTES, 0);
         }
         segment.file.write_all_at(&self.buffer, *written_length).map_err(LogError::from_io(&segment.path))?;
