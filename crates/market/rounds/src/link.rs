@@ -35,6 +35,8 @@ struct OpenOrder {
     order: Weak<Order>,
     /// `None` while the order is queued.
     coordinator: Option<usize>,
+    /// The member to which it was last sent.
+    last_coordinator: Option<usize>,
     /// When the order is overdue. `None` until it is first sent.
     due_ms: Option<u64>,
     poll_count: u32,
@@ -109,7 +111,14 @@ impl VenueLink {
     pub fn submit_order(&mut self, order_digest: Digest, order: &Arc<Order>) {
         self.remove_order(&order_digest);
         let order = Arc::downgrade(order);
-        let open = OpenOrder { order, coordinator: None, due_ms: None, poll_count: 0, trade_digest: None };
+        let open = OpenOrder {
+            order,
+            coordinator: None,
+            last_coordinator: None,
+            due_ms: None,
+            poll_count: 0,
+            trade_digest: None,
+        };
         self.orders.insert(order_digest, open);
         self.unmatched_count += 1;
         self.queue.push_back(order_digest);
@@ -242,8 +251,11 @@ impl VenueLink {
         CERTIFICATION_MS + self.get_timeout_ms()
     }
 
+    /// An order that has been sent before needs no credit, so no leader can keep it from becoming overdue.
     fn can_send_orders(&self) -> bool {
-        !self.queue.is_empty() && self.credits[self.get_leader()] > 0
+        self.queue
+            .front()
+            .is_some_and(|digest| self.credits[self.get_leader()] > 0 || !self.is_unsent(digest))
     }
 
     fn get_next_round_ms(&self) -> Option<u64> {
@@ -283,18 +295,24 @@ impl VenueLink {
     fn start_round(&mut self, now_ms: u64, quote_timeout_ms: u64) -> ToVenue {
         let (member, mut orders, mut order_digests) = (self.get_leader(), Vec::new(), Vec::new());
         let outcome_ms = now_ms + self.get_outcome_timeout_ms();
-        while orders.len() < MAX_ITEMS_PER_MESSAGE.min(self.credits[member])
+        while orders.len() < MAX_ITEMS_PER_MESSAGE
             && let Some((order_digest, order)) = self.trim_queue()
+            && self.can_send_orders()
         {
             self.queue.pop_front();
             let open = self.orders.get_mut(&order_digest).expect("the order is open");
             open.coordinator = Some(member);
-            let due_ms = open.due_ms.map_or(outcome_ms + quote_timeout_ms, |due_ms| due_ms.max(outcome_ms));
+            let is_moved = open.last_coordinator.replace(member) != Some(member);
+            let due_ms = match open.due_ms {
+                None => outcome_ms + quote_timeout_ms,
+                Some(due_ms) if is_moved => due_ms.max(outcome_ms),
+                Some(due_ms) => due_ms,
+            };
             self.set_due_time(&order_digest, due_ms);
+            self.credits[member] = self.credits[member].saturating_sub(1);
             orders.push(order);
             order_digests.push(order_digest);
         }
-        self.credits[member] -= orders.len();
         (self.last_round, self.last_round_ms) = (self.last_round + 1, Some(now_ms));
         self.unacknowledged_rounds.push(SentRound {
             round: self.last_round,

@@ -3,6 +3,7 @@
 use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use vireo_market::messages::{ToMember, ToVenue};
+use vireo_protocol::wire::Envelope;
 
 use crate::fixture::*;
 
@@ -27,6 +28,26 @@ fn replace_two_leaders_that_acknowledge_orders_and_withhold_their_outcomes() {
 
     fixture.orders.keys().for_each(|order_digest| fixture.assert_best_quote_won(*order_digest));
     assert!(measure_latency_ms(&mut fixture) < 150);
+}
+
+#[test]
+fn replace_a_leader_that_answers_only_polls() {
+    for credit in [0, 1] {
+        let (mut fixture, mut poll_round) = (Fixture::new(4), 0);
+        fixture.set_tamper(move |sender, envelope| match (envelope.decode(), envelope.decode()) {
+            (Ok(ToVenue::Poll { round, .. }), _) => {
+                poll_round = round;
+                true
+            }
+            (_, Ok(ToMember::Acknowledgement { round, .. })) if *sender == get_member_key(0) => {
+                *envelope = Envelope::new(envelope.peer, &ToMember::Acknowledgement { round, credit });
+                round == poll_round
+            }
+            _ => *sender != get_member_key(0),
+        });
+
+        assert!(measure_latency_ms(&mut fixture) < 1_600, "credit {credit}");
+    }
 }
 
 #[test]

@@ -1,0 +1,44 @@
+# Rounds and leaders
+
+## Problem
+
+Each order had its own messages and its own recovery: an `Opened`, a probe, an escalation to seven members, and at each member a timer for a certificate query and a takeover.
+A slow dealer or a queue triggered all of it, so load made more load. At 2,300 trades/s the decision nodes used 1.9 ms of CPU a trade, 0.67 ms of it on their cores' threads.
+`DecisionCore` had 63 methods in 8 files that imported each other.
+
+## Who selects the leader
+
+The rejected options were reasoned through, not built.
+
+| Option | Result |
+| --- | --- |
+| One term for the committee, which members change by a vote | Members see only the orders that a gateway complains about. One modified gateway could depose every leader with orders that it never sent there, unless members relay each one. A gateway that is cut off from the leader alone needs a second mechanism, and detecting a dead successor needs heartbeats on an idle network. |
+| Each gateway keeps its leader until that fails | Gateways scatter over the members, which multiplies the batches by up to seven. |
+| Each gateway takes the first good member in a shared order | Chosen. Safety never depended on who coordinates, so gateways that disagree only make smaller batches. Members keep no state about leaders. |
+
+A timeout alone would depose leaders whenever the machine or the gateway stalls. So a timeout only starts a poll, and a member is judged against the median answer to that poll.
+
+A gateway cannot tell a withheld outcome from a slow dealer before the quote timeout. It then gives four overdue orders to a backup, whatever its backlog: one that the backup concludes
+first exposes the leader. With 30 and with 300 stuck orders a test counts the same number of repeats. The first draft took 32, which on 192 links would have repeated the entire load.
+
+| On virtual time, order to notice | Before | Now |
+| --- | --- | --- |
+| Leader and one signer send 300 ms late | Not measured | 403, 254 and 203 ms for the first three orders, then under 80 ms |
+| Two members acknowledge orders and withhold outcomes | Up to 1.2 s | Under 1.9 s for the orders that expose them, then under 150 ms |
+
+The second row is the price of not asking seven members about every slow auction.
+
+## A dealer without a response
+
+Signers used to learn an auction's age from the escalation. With [signed timeouts](late-quotes.md) an auction is incomplete only if a gateway is faulty, and the coordinator then tells the
+signers early to ask that one dealer. It does not do so for a gateway that is working through a backlog, since six more requests for each overdue one would deepen that.
+
+## Other changes
+
+None of these was measured alone.
+
+- Loss reports were the most numerous message: five signers sent one to each dealer's gateway every 50 ms. They now go every 200 ms.
+- Signers verify while the coordinator does. A forged quote would then count against a correct coordinator, so such a proposal says that it is unverified, and after a forgery the coordinator verifies first for 10 s.
+- The batch interval was 100 ms. It is now twice the median time to a signature, from 50 to 100 ms. Starting a batch whenever the last one ends had [doubled the CPU](decision-certificates.md).
+- Ranking signers by smoothed latency was rejected. The senders of a dealer's loss reports would change with other members' batches. The order changes only when a signer is an outlier.
+- A signer no longer tracks a complete auction that matches, and a coordinator forgets it at its certificate.
