@@ -1,6 +1,6 @@
 //! Fixed-size byte strings that are raw bytes in borsh and hexadecimal in text.
 
-use std::fmt;
+use std::{cmp::Ordering, fmt, hash::Hasher};
 
 pub use {borsh, serde};
 
@@ -23,6 +23,21 @@ pub fn format_hex(bytes: &[u8], formatter: &mut fmt::Formatter<'_>) -> fmt::Resu
     formatter.pad(&hex::encode(bytes))
 }
 
+/// Equals `left.cmp(right)`, which calls `memcmp` even if the first bytes differ.
+#[inline]
+pub fn compare_bytes<const N: usize>(left: &[u8; N], right: &[u8; N]) -> Ordering {
+    let read_prefix = |bytes: &[u8; N]| bytes.first_chunk().copied().map(u64::from_be_bytes);
+    read_prefix(left).cmp(&read_prefix(right)).then_with(|| left.cmp(right))
+}
+
+/// Writes `bytes` as integers, for which a hasher needs no loop and no length.
+#[inline]
+pub fn hash_bytes<const N: usize>(bytes: &[u8; N], hasher: &mut impl Hasher) {
+    let (words, remainder) = bytes.as_chunks();
+    words.iter().for_each(|word| hasher.write_u128(u128::from_le_bytes(*word)));
+    remainder.iter().for_each(|byte| hasher.write_u8(*byte));
+}
+
 /// Defines a byte-array newtype with the public field `.0`.
 ///
 /// The type is `Copy`, `Ord` and `Hash`, is raw bytes in borsh, and is hexadecimal in `Debug`, `Display`,
@@ -39,12 +54,33 @@ pub fn format_hex(bytes: &[u8], formatter: &mut fmt::Formatter<'_>) -> fmt::Resu
 macro_rules! define_bytes {
     ($(#[$attribute:meta])* $visibility:vis struct $name:ident($(pub)? [u8; $length:expr]) $(;)?) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq)]
         $visibility struct $name(pub [u8; $length]);
 
         const _: () = {
-            use ::core::{fmt, result::Result};
+            use ::core::{cmp::Ordering, fmt, hash, result::Result};
             use $crate::bytes::{borsh, serde};
+
+            impl Ord for $name {
+                #[inline]
+                fn cmp(&self, other: &Self) -> Ordering {
+                    $crate::bytes::compare_bytes(&self.0, &other.0)
+                }
+            }
+
+            impl PartialOrd for $name {
+                #[inline]
+                fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                    Some(self.cmp(other))
+                }
+            }
+
+            impl hash::Hash for $name {
+                #[inline]
+                fn hash<H: hash::Hasher>(&self, hasher: &mut H) {
+                    $crate::bytes::hash_bytes(&self.0, hasher)
+                }
+            }
 
             impl fmt::Display for $name {
                 fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

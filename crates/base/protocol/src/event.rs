@@ -1,5 +1,7 @@
 //! The outcomes of execution. Events determine the whole state, so a node can rebuild it from them alone.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use smallvec::{SmallVec, smallvec};
 use vireo_crypto::{Commitment, Digest, PublicKey};
@@ -198,10 +200,10 @@ impl Refusal {
 #[strum(serialize_all = "snake_case")]
 pub enum Event {
     /// Final: a proven trade moved all its legs.
-    TradeSettled(TradeEffects),
+    TradeSettled(Arc<TradeEffects>),
     /// The inputs are spent, the change is returned, and the legs are in escrow.
     ClaimAccepted {
-        effects: TradeEffects,
+        effects: Arc<TradeEffects>,
         ranking: Ranking,
         evidence_weight: u16,
         /// The earliest deadline: see [`Self::WindowsStarted`].

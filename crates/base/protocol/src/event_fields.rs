@@ -3,6 +3,8 @@
 //! A record's digest covers each field through exactly one of the two. The patterns name every field, so a new one
 //! does not compile until it is assigned.
 
+use std::sync::Arc;
+
 use borsh::BorshSerialize;
 use vireo_crypto::{Digest, PublicKey};
 
@@ -95,6 +97,7 @@ impl Event {
     pub(crate) fn clear_private_fields(&mut self, stream: &Stream) {
         match self {
             Self::TradeSettled(effects) | Self::ClaimAccepted { effects, .. } => {
+                let effects = Arc::make_mut(effects);
                 match effects.find_party(stream) {
                     Some(Party::Client) => {
                         effects.client = PartyEffects::new_hidden(effects.client.get_change_count())

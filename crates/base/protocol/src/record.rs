@@ -216,7 +216,7 @@ mod tests {
             spent_notes: vec![Nullifier([9; 32]); note_count],
             payouts: vec![Payout { owner: REFERENCE.client, outputs: vec![OUTPUT], memo: Memo(vec![10; 8]) }],
         };
-        let effects = create_trade(note_count);
+        let effects = std::sync::Arc::new(create_trade(note_count));
         let events = [
             Event::TradeSettled(effects.clone()),
             Event::ClaimAccepted { effects, ranking, evidence_weight: 4, challenge_deadline_ms: 1 },
@@ -283,7 +283,7 @@ mod tests {
 
     #[test]
     fn keep_the_bytes_and_digest_of_a_record_without_salts() {
-        let record = Record { event: Event::TradeSettled(create_trade(1)), sequences: vec![10, 20] };
+        let record = Record { event: Event::TradeSettled(create_trade(1).into()), sequences: vec![10, 20] };
         let TradeEffects { reference, attempt, lines, client, dealer } = create_trade(1);
         let parties = [client, dealer].map(|party| (party.spent_notes, party.change, party.memo));
         let expected_fields = (0u8, reference, attempt, lines, parties, vec![10u64, 20]);

@@ -23,7 +23,7 @@ struct Node {
 
 #[derive(Debug)]
 enum Content {
-    Leaf(Entry),
+    Leaf(Box<Entry>),
     Branch([StateTree; 2]),
 }
 
@@ -84,7 +84,7 @@ impl StateTree {
         let paths = compute_state_paths(changes.iter().map(|(key, _)| key));
         let digests = hash_state_leaves(paths.iter().zip(changes.iter().map(|(_, value)| value)));
         let create_leaf = |(((key, value), path), digest)| {
-            (path, Self::create_node(digest, 1, Content::Leaf(Entry { path, key, value })))
+            (path, Self::create_node(digest, 1, Content::Leaf(Box::new(Entry { path, key, value }))))
         };
         let mut leaves: Vec<Leaf> = changes.into_iter().zip(paths).zip(digests).map(create_leaf).collect();
         leaves.sort_by_key(|(path, _)| *path);

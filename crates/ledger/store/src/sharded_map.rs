@@ -21,14 +21,17 @@ impl<V> Default for ShardedMap<V> {
 }
 
 impl<V> ShardedMap<V> {
+    #[inline]
     pub fn get(&self, id: &Nullifier) -> Option<&V> {
         self.shards[get_shard_index(id)].get(id)
     }
 
+    #[inline]
     pub fn insert(&mut self, id: Nullifier, value: V) {
         self.shards[get_shard_index(&id)].insert(id, value);
     }
 
+    #[inline]
     pub fn remove(&mut self, id: &Nullifier) -> Option<V> {
         self.shards[get_shard_index(id)].remove(id)
     }

@@ -414,11 +414,11 @@ pub(crate) fn audit_submissions(
     for event in records.iter().map(|record| &record.event) {
         let (event_count, is_retained) = match event {
             Event::TradeSettled(effects) => {
-                batch_events.push((effects, None));
+                batch_events.push((&**effects, None));
                 continue;
             }
             Event::ClaimAccepted { effects, ranking, evidence_weight, .. } => {
-                batch_events.push((effects, Some((*ranking, *evidence_weight))));
+                batch_events.push((&**effects, Some((*ranking, *evidence_weight))));
                 continue;
             }
             Event::ConfigurationChanged(_) => {

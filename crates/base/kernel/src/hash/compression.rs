@@ -62,30 +62,66 @@ impl WithSimd for &mut Compressor {
     fn with_simd<S: Simd>(self, _: S) {
         let Compressor { input, output } = self;
         for lane in 0..LANE_COUNT {
-            let (mut state, mut block) = ([0; 16], [0; 16]);
+            let (counter, byte_count, flags) = (input.counter[lane], input.byte_count[lane], input.flags[lane]);
+            let mut lane_input = Input { chaining_value: [0; 8], block: [0; 16], counter, byte_count, flags };
             for index in 0..8 {
-                state[index] = input.chaining_value[index][lane];
+                lane_input.chaining_value[index] = input.chaining_value[index][lane];
             }
-            [state[8], state[9], state[10], state[11], ..] = IV;
-            (state[12], state[14], state[15]) =
-                (input.counter[lane], input.byte_count[lane], input.flags[lane]);
             for index in 0..16 {
-                block[index] = input.block[index][lane];
+                lane_input.block[index] = input.block[index][lane];
             }
-            // The compiler vectorizes only an innermost loop, so the rounds cannot be one.
-            apply_round(&mut state, &mut block);
-            apply_round(&mut state, &mut block);
-            apply_round(&mut state, &mut block);
-            apply_round(&mut state, &mut block);
-            apply_round(&mut state, &mut block);
-            apply_round(&mut state, &mut block);
-            apply_round(&mut state, &mut block);
-            for index in 0..8 {
-                output[index][lane] = state[index] ^ state[index + 8];
-                output[index + 8][lane] = state[index + 8] ^ input.chaining_value[index][lane];
+            let words = compress_input(lane_input);
+            for index in 0..16 {
+                output[index][lane] = words[index];
             }
         }
     }
+}
+
+/// Sums [`LANE_COUNT`] consecutive output blocks of each of `roots`, one block in each lane.
+pub(super) struct ExpansionSum<'a> {
+    pub roots: &'a [Input],
+    pub first_counter: u32,
+}
+
+impl WithSimd for ExpansionSum<'_> {
+    /// For each word of a block, the sums of the words and the sums of their high halves.
+    type Output = [[Lanes; 16]; 2];
+
+    #[inline(always)]
+    #[expect(clippy::needless_range_loop, reason = "closures would not inherit the target features")]
+    fn with_simd<S: Simd>(self, _: S) -> Self::Output {
+        let mut sums = [[Lanes::default(); 16]; 2];
+        for root in self.roots {
+            for lane in 0..LANE_COUNT {
+                let words = compress_input(Input { counter: self.first_counter.wrapping_add(lane as u32), ..*root });
+                for index in 0..16 {
+                    sums[0][index][lane] = sums[0][index][lane].wrapping_add(words[index]);
+                    sums[1][index][lane] = sums[1][index][lane].wrapping_add(words[index] >> 16);
+                }
+            }
+        }
+        sums
+    }
+}
+
+#[inline(always)]
+fn compress_input(Input { chaining_value, mut block, counter, byte_count, flags }: Input) -> [u32; 16] {
+    let [h0, h1, h2, h3, h4, h5, h6, h7] = chaining_value;
+    let mut state = [h0, h1, h2, h3, h4, h5, h6, h7, IV[0], IV[1], IV[2], IV[3], counter, 0, byte_count, flags];
+    // The compiler vectorizes only an innermost loop, so the rounds cannot be one.
+    apply_round(&mut state, &mut block);
+    apply_round(&mut state, &mut block);
+    apply_round(&mut state, &mut block);
+    apply_round(&mut state, &mut block);
+    apply_round(&mut state, &mut block);
+    apply_round(&mut state, &mut block);
+    apply_round(&mut state, &mut block);
+    for index in 0..8 {
+        state[index] ^= state[index + 8];
+        state[index + 8] ^= chaining_value[index];
+    }
+    state
 }
 
 /// Mixes the columns and the diagonals, and permutes `block` for the next round.

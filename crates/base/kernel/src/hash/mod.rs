@@ -9,7 +9,7 @@ use std::ops::Range;
 pub use pulp::Arch;
 use zeroize::Zeroize;
 
-use self::compression::{Compressor, IV, Input, LANE_COUNT, Lanes};
+use self::compression::{Compressor, ExpansionSum, IV, Input, LANE_COUNT};
 
 const BLOCK_BYTES: usize = 64;
 const CHUNK_BYTES: usize = 1024;
@@ -89,31 +89,11 @@ impl HashBatch {
     /// Reads each message's extended output as little-endian 16-bit words, and returns their wrapping sums by index.
     pub fn sum_expansions(mut self) -> [u16; EXPANSION_WORD_COUNT] {
         self.reduce_to_roots();
+        let roots: Vec<_> = self.messages.iter().map(|message| self.nodes[message.start]).collect();
         let mut sums = [0; EXPANSION_WORD_COUNT];
         for (group, sums) in sums.chunks_mut(EXPANSION_WORD_COUNT / EXPANSION_GROUP_COUNT).enumerate() {
-            // Each lane computes another output block. Only the low 16 bits of these sums are used.
-            let [mut low_sums, mut high_sums] = [[Lanes::default(); 16]; 2];
-            for message in &self.messages {
-                let (root, compressor) = (&self.nodes[message.start], &mut self.compressor);
-                let broadcast = |word| [word; LANE_COUNT];
-                compressor.input = Input {
-                    chaining_value: root.chaining_value.map(broadcast),
-                    block: root.block.map(broadcast),
-                    counter: std::array::from_fn(|lane| (group * LANE_COUNT + lane) as u32),
-                    byte_count: broadcast(root.byte_count),
-                    flags: broadcast(root.flags),
-                };
-                compressor.compress(self.arch);
-                let sums = low_sums.as_flattened_mut().iter_mut().zip(high_sums.as_flattened_mut());
-                self.arch.dispatch(
-                    #[inline(always)]
-                    || {
-                        for ((low, high), &word) in sums.zip(compressor.output.as_flattened()) {
-                            (*low, *high) = (low.wrapping_add(word), high.wrapping_add(word >> 16));
-                        }
-                    },
-                );
-            }
+            let first_counter = (group * LANE_COUNT) as u32;
+            let [low_sums, high_sums] = self.arch.dispatch(ExpansionSum { roots: &roots, first_counter });
             for (index, pair) in sums.as_chunks_mut().0.iter_mut().enumerate() {
                 *pair = [&low_sums, &high_sums].map(|sums| sums[index % 16][index / 16] as u16);
             }

@@ -111,7 +111,7 @@ pub(super) fn derive_instructions(
             venue: batch.venue,
         };
         instructions.push(VerifiedInstruction {
-            effects: derive_trade_effects(reference, trade, &mut input_ids, &mut change),
+            effects: derive_trade_effects(reference, trade, &mut input_ids, &mut change).into(),
             ranking,
             claim_weight: summary.claim_weight,
             order_expiry_ms: trade.order.body.expiry_ms,

@@ -1,5 +1,7 @@
 //! What remains of a submission after validation: exactly what execution needs.
 
+use std::sync::Arc;
+
 use vireo_crypto::Digest;
 use vireo_protocol::{
     BondOperation, ChallengeBatch, ChangeAction, KeySet, Nullifier, PaymentEffects, Ranking, SignedChange,
@@ -30,7 +32,7 @@ pub(crate) struct VerifiedBatch {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct VerifiedInstruction {
-    pub effects: TradeEffects,
+    pub effects: Arc<TradeEffects>,
     pub ranking: Ranking,
     /// The evidence weight of a claim, or `None` for a proven instruction.
     pub claim_weight: Option<u16>,

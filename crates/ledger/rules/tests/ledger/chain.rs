@@ -103,7 +103,7 @@ impl Chain {
     pub fn accept_claim(&mut self) -> (Trade, TradeEffects) {
         let trade = self.create_trade();
         match self.execute_now(&[self.create_batch(&trade, Mode::Optimistic)]).remove(0) {
-            Event::ClaimAccepted { effects, .. } => (trade, effects),
+            Event::ClaimAccepted { effects, .. } => (trade, Arc::unwrap_or_clone(effects)),
             event => panic!("expected ClaimAccepted, got {event:?}"),
         }
     }

@@ -36,11 +36,8 @@ impl<V: BorshSerialize> TableChanges<V> {
 
 /// A row that is inserted and removed again has no net change, and so never reaches the disk.
 fn compute_net_changes<V>(mut changes: Vec<RowChange<V>>) -> Vec<RowChange<V>> {
-    // Integers compare without a call to `memcmp`. The sort is stable.
-    changes.sort_by_key(|(id, _)| {
-        let (halves, _) = id.0.as_chunks();
-        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
-    });
+    // The sort is stable.
+    changes.sort_by(|(left, _), (right, _)| Ord::cmp(left, right));
     let combine_changes = |row_changes: &mut [RowChange<V>]| {
         let did_exist = row_changes[0].1.is_none();
         let (id, value) = row_changes.last_mut()?;

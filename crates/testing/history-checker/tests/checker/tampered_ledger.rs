@@ -14,7 +14,7 @@ fn check_tampered_run(alter_run: impl FnOnce(&mut Run)) -> Report {
 
 fn get_proven_effects(run: &mut Run) -> &mut TradeEffects {
     let Event::TradeSettled(effects) = &mut run.get_block(TRADE_HEIGHT).events[0] else { unreachable!() };
-    effects
+    std::sync::Arc::make_mut(effects)
 }
 
 fn get_proven_batch(run: &mut Run) -> &mut InstructionBatch {
@@ -56,7 +56,7 @@ fn catch_a_certified_state_that_the_events_do_not_explain() {
 #[test]
 fn catch_an_order_that_settles_twice() {
     let report = check_tampered_run(|run| {
-        let event = Event::TradeSettled(get_proven_effects(run).clone());
+        let event = Event::TradeSettled(get_proven_effects(run).clone().into());
         run.get_block(REJECTION_HEIGHT).events.push(event);
     });
     assert_violation(&report, P3, "is consumed again at height 7");
