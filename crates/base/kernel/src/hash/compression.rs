@@ -62,7 +62,8 @@ impl WithSimd for &mut Compressor {
     fn with_simd<S: Simd>(self, _: S) {
         let Compressor { input, output } = self;
         for lane in 0..LANE_COUNT {
-            let (counter, byte_count, flags) = (input.counter[lane], input.byte_count[lane], input.flags[lane]);
+            let (counter, byte_count, flags) =
+                (input.counter[lane], input.byte_count[lane], input.flags[lane]);
             let mut lane_input = Input { chaining_value: [0; 8], block: [0; 16], counter, byte_count, flags };
             for index in 0..8 {
                 lane_input.chaining_value[index] = input.chaining_value[index][lane];
@@ -94,7 +95,8 @@ impl WithSimd for ExpansionSum<'_> {
         let mut sums = [[Lanes::default(); 16]; 2];
         for root in self.roots {
             for lane in 0..LANE_COUNT {
-                let words = compress_input(Input { counter: self.first_counter.wrapping_add(lane as u32), ..*root });
+                let words =
+                    compress_input(Input { counter: self.first_counter.wrapping_add(lane as u32), ..*root });
                 for index in 0..16 {
                     sums[0][index][lane] = sums[0][index][lane].wrapping_add(words[index]);
                     sums[1][index][lane] = sums[1][index][lane].wrapping_add(words[index] >> 16);
@@ -108,7 +110,8 @@ impl WithSimd for ExpansionSum<'_> {
 #[inline(always)]
 fn compress_input(Input { chaining_value, mut block, counter, byte_count, flags }: Input) -> [u32; 16] {
     let [h0, h1, h2, h3, h4, h5, h6, h7] = chaining_value;
-    let mut state = [h0, h1, h2, h3, h4, h5, h6, h7, IV[0], IV[1], IV[2], IV[3], counter, 0, byte_count, flags];
+    let mut state =
+        [h0, h1, h2, h3, h4, h5, h6, h7, IV[0], IV[1], IV[2], IV[3], counter, 0, byte_count, flags];
     // The compiler vectorizes only an innermost loop, so the rounds cannot be one.
     apply_round(&mut state, &mut block);
     apply_round(&mut state, &mut block);
