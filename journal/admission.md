@@ -4,7 +4,7 @@
 tended to the same size on every gateway. At 2,300/s on `full`, 43% of orders were on time while 8 of 32 cores were idle.
 
 **Design.** Nothing limits orders until a stage is full. The stages are the gateway's own receipts (queued for 150 ms), the
-venues' auctions (the coordinators' credits), and each venue's matches that have no receipt yet, which covers the instruction
+notes of an account (256 orders have waited for a period), the venues' auctions (the coordinators' credits), and each venue's matches that have no receipt yet, which covers the instruction
 quorum and the ledger. The last is full once matches have waited for a period of 1 s plus ten round trips *and* the venue holds
 more than it completes in a period. From then on an order needs a credit, until no order has waited for a period. The queue
 holds an eighth of a period's orders, and the rest is refused.
@@ -26,7 +26,11 @@ capacity of 2,500/s. Throughput was the capacity in every row.
 | Metering ends whenever no match is late, to probe for capacity | 2.7 s |
 
 With 40 gateways and 12 venues, refusing only within 500 ms of a trade let quiet gateways queue for 17 s. An outage is now
-recognized by the ledger's height. The final design has 0.95% of trades over 2 s at 2,500/s, and 8 of 550,000 at 10,000/s.
+recognized by the ledger's height.
+
+**Wrong at first: credits for each venue.** An order went to any venue with a credit, which moved clients between venues whenever
+the ledger was full, and so [showed their notes](venue-choice.md) to more of them. The longest latency was 2.4 s. The credits are now pooled,
+and an order leaves its venue only if that venue is late while other trades are prompt. The longest latency is 1.6 s at 2,500/s and 1.4 s at 10,000/s.
 
 A long average would make the rate grow slowly after a restart, so a trade that took under half a period earns a second credit.
 

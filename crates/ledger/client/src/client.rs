@@ -39,15 +39,17 @@ pub struct ClientOptions {
     pub max_wait_ms: u32,
     /// The interval between audits, which are reads of record counts from a random node.
     pub audit_interval_ms: u64,
+    /// The least time between two polls. Several blocks then share one response.
+    pub poll_interval_ms: u64,
 }
 
 impl ClientOptions {
     pub fn for_gateway() -> Self {
-        Self { max_wait_ms: 400, audit_interval_ms: 700 }
+        Self { max_wait_ms: 400, audit_interval_ms: 700, poll_interval_ms: 0 }
     }
 
     pub fn for_venue() -> Self {
-        Self { max_wait_ms: 700, audit_interval_ms: 2_000 }
+        Self { max_wait_ms: 700, audit_interval_ms: 2_000, poll_interval_ms: 100 }
     }
 }
 
@@ -292,6 +294,9 @@ impl LedgerClient {
 
     /// Sends due requests and reports timeouts. The embedding core calls it from its own `advance`.
     pub fn advance(&mut self, now_ms: u64, outbox: &mut Outbox) -> Vec<LedgerUpdate> {
+        if self.get_next_deadline_ms().is_none_or(|due_ms| now_ms < due_ms) {
+            return Vec::new();
+        }
         if std::mem::take(&mut self.is_configuration_new) {
             outbox.configuration = Some(self.verifier.configuration.clone());
         }
@@ -563,7 +568,7 @@ impl LedgerClient {
             task.outstanding_request_id = None;
             task.due_ms = match sent.purpose {
                 Purpose::Audit if is_valid => now_ms + self.options.audit_interval_ms,
-                Purpose::Poll if is_valid && has_new_records => now_ms,
+                Purpose::Poll if is_valid && has_new_records => sent.sent_ms + self.options.poll_interval_ms,
                 _ => sent.sent_ms + RETRY_DELAY_MS,
             };
             if !is_valid || sent.purpose != Purpose::Poll {

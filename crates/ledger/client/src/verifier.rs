@@ -8,7 +8,7 @@ use std::{
 use rand::rngs::ChaCha12Rng;
 use vireo_protocol::{
     CertifiedBlock, CertifiedHeader, ChangeError, Configuration, Header, QuorumError, Receipt, ReceiptError,
-    Stream,
+    Stream, compute_record_digests,
     limits::MAX_CHANGES_PER_RESPONSE,
     rpc::{BlockRecords, Cursor, Query, ReadResult, StateValues},
 };
@@ -63,11 +63,15 @@ impl Verifier {
         blocks: Vec<BlockRecords>,
     ) -> Result<(Vec<Arc<Receipt>>, BTreeSet<Cursor>), ResponseError> {
         let (mut receipts, mut withheld) = (Vec::new(), BTreeSet::new());
+        let records = blocks.iter().flat_map(|block| &block.records).map(|proved| &proved.record);
+        let mut digests = compute_record_digests(records).into_iter();
         for block in blocks {
             withheld.extend(block.withheld);
             let certificate = self.verify_certificate(now_ms, block.certificate)?;
-            for proved in block.records {
-                proved.check_inclusion(&certificate.header)?;
+            for (proved, digest) in block.records.into_iter().zip(&mut digests) {
+                if proved.path.compute_root(&digest) != Some(certificate.header.record_root) {
+                    return Err(ReceiptError::WrongRecords { height: certificate.header.height }.into());
+                }
                 receipts.push(Arc::new(Receipt { certificate: certificate.clone(), proved }));
             }
         }

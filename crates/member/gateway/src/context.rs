@@ -1,6 +1,6 @@
 //! The state and the outputs that all components of a gateway share.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey};
@@ -11,10 +11,7 @@ use vireo_runtime::{Effects, FileError, Priority};
 
 use crate::{
     accounts::{AccountIndex, Accounts},
-    api::{
-        ApiError, EncodedEvent, ErrorCode, EventKind, FailedOrder, GatewayResponse, LedgerPosition,
-        MAX_ID_BYTES, Reply,
-    },
+    api::{ApiError, EncodedEvent, ErrorCode, EventKind, FailedOrder, LedgerPosition, MAX_ID_BYTES, Reply},
     auctions::AuctionRecorder,
     dealers::{SignedQuote, VerifiedQuoteRequests},
     event_buffer::EventBuffer,
@@ -23,6 +20,7 @@ use crate::{
     ledger_clients::LedgerClients,
     orders::{AttemptId, SignedAttempt},
     payments::PaymentIndex,
+    replies::Replies,
     storage::{CheckpointProgress, LogWriter},
     venue_lists::{VenueLists, VenuesFile},
     venues::Venues,
@@ -100,7 +98,7 @@ pub(crate) struct Context {
     pub log: LogWriter,
     pub events: EventBuffer,
     pub metrics: crate::metrics::Metrics,
-    pub responses: BTreeMap<PublicKey, GatewayResponse>,
+    pub replies: Replies,
 }
 
 impl Context {
@@ -164,25 +162,7 @@ impl Context {
         if let Err(error) = &result {
             self.metrics.errors.increment(error.code);
         }
-        let response = self.responses.entry(caller.key).or_insert_with(|| GatewayResponse(Vec::new()));
-        response.0.push((caller.call_id, result));
-    }
-
-    /// Sends the accumulated replies, in as few messages as their size allows.
-    pub fn flush_replies(&mut self) {
-        for (key, GatewayResponse(replies)) in std::mem::take(&mut self.responses) {
-            let (mut replies, mut byte_count) = (replies.into_iter().peekable(), 0);
-            let mut response = GatewayResponse(Vec::new());
-            while let Some(reply) = replies.next() {
-                byte_count += count_bytes(&reply);
-                response.0.push(reply);
-                if byte_count >= TARGET_MESSAGE_BYTES || replies.peek().is_none() {
-                    self.effects.outbox.send(key, &response);
-                    response.0.clear();
-                    byte_count = 0;
-                }
-            }
-        }
+        self.replies.add_reply(caller, &result);
     }
 }
 

@@ -14,7 +14,8 @@ use vireo_protocol::{
 };
 
 /// Only a bond withdrawal waits for the bond account's stream, and it brings the audits forward.
-const BOND_OPTIONS: ClientOptions = ClientOptions { max_wait_ms: 700, audit_interval_ms: 10_000 };
+const BOND_OPTIONS: ClientOptions =
+    ClientOptions { max_wait_ms: 700, audit_interval_ms: 10_000, poll_interval_ms: 0 };
 
 pub(crate) struct LedgerClients {
     members: LedgerClient,

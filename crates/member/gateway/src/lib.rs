@@ -22,6 +22,7 @@ mod orders;
 mod payments;
 mod reads;
 mod refusals;
+mod replies;
 mod rotation;
 mod storage;
 mod trades;

@@ -4,11 +4,7 @@ mod calls;
 mod changes;
 mod ledger_updates;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    path::Path,
-    sync::Arc,
-};
+use std::{collections::VecDeque, path::Path, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_issuer::api::{IssuerReply, IssuerResponse};
@@ -74,7 +70,7 @@ impl GatewayCore {
             log: LogWriter::new(*node.configuration.get_network_id()),
             events: EventBuffer::new(rng.random()),
             metrics: Default::default(),
-            responses: BTreeMap::new(),
+            replies: Default::default(),
             configuration: node.configuration,
             market,
             rng,
@@ -338,7 +334,7 @@ impl GatewayCore {
         }
         let Context { now_ms, venues, configuration, market, effects, .. } = context;
         venues.send_rounds(*now_ms, configuration, market.quote_timeout_ms, &mut effects.outbox);
-        context.flush_replies();
+        context.replies.send_replies(&mut context.effects.outbox);
     }
 }
 

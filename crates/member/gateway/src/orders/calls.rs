@@ -137,7 +137,7 @@ impl Orders {
             return Err(ApiError::new(ErrorCode::Refused, "the member's kill switch is on"));
         }
         validate_hosted_order(context, account, order)?;
-        self.admission.check_capacity(context.now_ms, self.orders.len())
+        self.admission.check_capacity(context.now_ms, account, self.orders.len())
     }
 
     pub fn get_order(

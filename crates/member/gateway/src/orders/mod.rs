@@ -61,8 +61,8 @@ enum Phase {
     Queued,
     /// Joins the queue at this time.
     Delayed(u64),
-    /// Waits for notes.
-    Reserving,
+    /// Has waited for notes since this time.
+    Reserving(u64),
     /// Waits for a worker's signature, and for the sync of the attempt's expiry.
     Signing(Box<Signing>),
     Attempting(Box<Attempt>),
@@ -112,7 +112,7 @@ impl OpenOrder {
             Phase::Delayed(due_ms) => Some(*due_ms),
             Phase::Attempting(attempt) => attempt.due_ms,
             Phase::Queued
-            | Phase::Reserving
+            | Phase::Reserving(_)
             | Phase::Signing(_)
             | Phase::Unmatched(..)
             | Phase::Failed
@@ -129,9 +129,7 @@ pub(crate) struct Orders {
     orders: BTreeMap<Nullifier, OpenOrder>,
     /// The order of each attempt in progress, by the attempt's digest.
     attempts: HashMap<Digest, Nullifier>,
-    /// The number of orders in [`Phase::Signing`].
-    signing_count: usize,
-    /// The attempts of the current burst of inputs, which no job has yet.
+    /// The attempts of the next log entry, which no job has yet.
     unsigned_attempts: Vec<UnsignedAttempt>,
     /// Exactly the [`OpenOrder::get_due_ms`] of each order.
     timers: BTreeSet<(u64, Nullifier)>,
@@ -260,7 +258,7 @@ impl Orders {
     /// Queues again each order that waits for notes, so that no attempt is signed without a check under the
     /// current market.
     pub fn handle_market_change(&mut self, context: &mut Context) {
-        for nullifier in self.list_nullifiers(|order| matches!(order.phase, Phase::Reserving)) {
+        for nullifier in self.list_nullifiers(|order| matches!(order.phase, Phase::Reserving(_))) {
             self.retry_order(context, nullifier, 0);
         }
     }
@@ -341,7 +339,7 @@ impl Orders {
             context.metrics.record_trade(attempt.sent_ms, matched_ms.min(context.now_ms), context.now_ms);
             let latency_ms = context.now_ms.saturating_sub(matched_ms);
             context.venues.ledger_latency.add_sample(latency_ms);
-            self.admission.record_ledger_latency(trade.venue, latency_ms);
+            self.admission.record_ledger_latency(context.now_ms, trade.venue, latency_ms);
         }
         self.admission.count_outcome(context.now_ms, trade.venue);
         context.venues.get_venue_health(trade.venue).record_success();
@@ -432,7 +430,8 @@ impl Orders {
             return self.start_attempt(context, nullifier, &inputs);
         }
         let needs = compute_needs(&context.market, &order.stored.order, &limits);
-        (order.phase, order.limits) = (Phase::Reserving, limits);
+        (order.phase, order.limits) = (Phase::Reserving(context.now_ms), limits);
+        self.admission.add_note_waiter(context.now_ms, order.account, nullifier);
         let allocator = context.accounts.update_allocator(order.account);
         if allocator.request(context.now_ms, Holder::Order(nullifier), &needs).is_err() {
             self.fail_order(context, nullifier, Failure::Unfunded);
@@ -453,7 +452,9 @@ impl Orders {
             self.timers.remove(&(due_ms, nullifier));
         }
         match std::mem::replace(&mut order.phase, phase) {
-            Phase::Signing(_) => self.signing_count -= 1,
+            Phase::Reserving(requested_ms) => {
+                self.admission.remove_note_waiter(requested_ms, order.account, nullifier)
+            }
             Phase::Attempting(attempt) => {
                 self.attempts.remove(&attempt.digest);
                 if let Some((matched_ms, node)) = attempt.matched {

@@ -76,7 +76,7 @@ impl Orders {
             Some(list) => context.venues.rotate_venues(context.now_ms, ledger_time_ms, &list),
             None => context.venues.rank_venues(&client),
         };
-        venues.sort_by_key(|venue| self.admission.count_credits(context.now_ms, *venue) == 0);
+        venues.sort_by_key(|venue| self.admission.is_venue_late(context.now_ms, *venue));
         let mut min_quote_expiry_ms =
             ledger_time_ms + context.market.quote_timeout_ms + REQUIRED_QUOTE_MARGIN_MS;
         if let Some((venue, offer_expiry_ms)) =
@@ -90,7 +90,7 @@ impl Orders {
         coordinators.iter().for_each(|node| self.admission.count_start(node.venue));
         let lease_end_ms = open.bounds.compute_lease_end_ms(context, &open.stored.order);
         open.inputs = inputs.to_vec();
-        let OpenOrder { account, stored, history, phase, limits, .. } = open;
+        let OpenOrder { account, stored, history, limits, .. } = open;
         let (account, order, number) = (&context.accounts[*account], &stored.order, stored.attempt_count);
         let create_line = |(line, &limit): (&NewOrderLine, _)| DraftLine {
             instrument: line.instrument.clone(),
@@ -120,14 +120,14 @@ impl Orders {
             draft,
             date_bound,
         });
-        *phase = Phase::Signing(Box::new(Signing {
+        let phase = Phase::Signing(Box::new(Signing {
             expiry_ms,
             number,
             coordinators,
             is_synced: false,
             signed: None,
         }));
-        self.signing_count += 1;
+        self.replace_phase(nullifier, phase);
         self.expiries.insert((expiry_ms, nullifier));
         self.restore_attempt(&nullifier, lease_end_ms);
         context.log.append_change(LogRecord::AttemptSigned { nullifier, lease_end_ms });
@@ -186,7 +186,6 @@ impl Orders {
         context.auctions.expect_notices(digest, &order.get_authorization().venues);
         let coordinators = std::mem::take(&mut signing.coordinators);
         *phase = Phase::Attempting(Box::new(Attempt::new(digest, order, coordinators, context.now_ms)));
-        self.signing_count -= 1;
         self.attempts.insert(digest, nullifier);
         self.update_attempt(context, &digest, Attempt::send_order);
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 /// The credits of a venue that has completed nothing. Under overload they move the gateways to max-min fair shares.
-pub(super) const BASE_CREDITS: usize = 2;
+pub(super) const BASE_CREDITS: f64 = 2.0;
 /// A new attempt holds its credit for this share of a period, and again from its match on. Holding it throughout
 /// would charge a gateway for its dealers' think time.
 const AUCTION_SHARE: f64 = 0.25;
@@ -49,23 +49,41 @@ impl Backlog {
         self.outcome_count as usize
     }
 
-    pub fn apply_decay(&mut self, period_count: f64) {
-        self.start_count *= (-period_count / AUCTION_SHARE).exp();
-        self.prompt_count *= (-period_count).exp();
-        self.outcome_count *= (-period_count / AVERAGED_PERIOD_COUNT).exp();
+    pub fn apply_decay(&mut self, decay: &Decay) {
+        self.start_count *= decay.start_factor;
+        self.prompt_count *= decay.prompt_factor;
+        self.outcome_count *= decay.outcome_factor;
     }
 
-    /// Returns how many attempts may start before the venue holds more than it completes in a period.
-    pub fn count_credits(&self) -> usize {
-        let credit_count = BASE_CREDITS as f64 + self.outcome_count + self.prompt_count;
-        (credit_count - self.start_count - self.match_times_ms.len() as f64).round() as usize
+    /// Returns what the venue completes in a period, less what it holds. The result can be negative.
+    pub fn count_credits(&self) -> f64 {
+        BASE_CREDITS + self.outcome_count + self.prompt_count
+            - self.start_count
+            - self.match_times_ms.len() as f64
     }
 
     /// Returns the matches that have waited for a period at a venue without credit.
     ///
     /// A venue that merely gets more orders than before has no credit either, but none of its matches waits long.
     pub fn count_excess_matches(&self, now_ms: u64, period_ms: u64) -> usize {
-        let late_count = self.match_times_ms.partition_point(|matched_ms| matched_ms + period_ms <= now_ms);
-        if self.count_credits() == 0 { late_count } else { 0 }
+        match self.count_credits() < 1.0 {
+            true => self.match_times_ms.partition_point(|matched_ms| matched_ms + period_ms <= now_ms),
+            false => 0,
+        }
+    }
+}
+
+/// The factors by which the moving sums fall in some interval.
+pub(super) struct Decay {
+    start_factor: f64,
+    prompt_factor: f64,
+    outcome_factor: f64,
+}
+
+impl Decay {
+    pub fn new(period_count: f64) -> Self {
+        let [start_factor, prompt_factor, outcome_factor] = [AUCTION_SHARE, 1.0, AVERAGED_PERIOD_COUNT]
+            .map(|time_constant| (-period_count / time_constant).exp());
+        Self { start_factor, prompt_factor, outcome_factor }
     }
 }

@@ -7,12 +7,15 @@ mod backlog;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use backlog::{BASE_CREDITS, Backlog};
+use backlog::{BASE_CREDITS, Backlog, Decay};
 use vireo_protocol::{Nullifier, VenueId};
 
-use crate::api::{ApiError, ErrorCode};
+use crate::{
+    accounts::AccountIndex,
+    api::{ApiError, ErrorCode},
+};
 
 /// The bound on orders that have neither a trade nor a final failure.
 const MAX_OPEN_ORDERS: usize = 1 << 17;
@@ -25,6 +28,8 @@ const QUEUE_DIVISOR: usize = 8;
 const MIN_QUEUE_LENGTH: usize = 4;
 /// Fewer late matches than this do not show a full stage: they may be lost, or a faulty node's false reports.
 const MIN_EXCESS_MATCHES: usize = 8;
+/// With this many orders that have waited a period for notes, an account's notes are a full stage.
+const MAX_LATE_NOTE_WAITERS: usize = 256;
 /// Without a new block for this long, no attempt starts: it would hold dealers' notes without settling.
 const STALL_TIMEOUT_MS: u64 = 3_000;
 /// Credits also return with time alone.
@@ -38,6 +43,10 @@ pub(super) struct Admission {
     backlogs: BTreeMap<VenueId, Backlog>,
     /// The time of the latest trade or no-match result.
     outcome_ms: Option<u64>,
+    /// Until this time, a recent trade shows that the ledger has no queue.
+    prompt_until_ms: u64,
+    /// The orders that wait for notes, each with its account and the time at which it asked.
+    note_waiters: BTreeSet<(AccountIndex, u64, Nullifier)>,
     period_ms: u64,
     advanced_ms: u64,
     /// Until this time every order needs a credit. It is a period after a stage was last full.
@@ -49,19 +58,22 @@ pub(super) struct Admission {
 
 impl Admission {
     /// During an outage orders are not refused: they wait for its end, up to their deadlines.
-    pub fn check_capacity(&self, now_ms: u64, open_order_count: usize) -> Result<(), ApiError> {
-        let credit_count: usize = self.backlogs.values().map(Backlog::count_credits).sum();
-        let spare_count = if self.has_waiting_order { 0 } else { credit_count };
-        let max_queue_length = self.compute_max_queue_length() + spare_count;
-        let is_overloaded = self.is_metered(now_ms)
-            && self.outcome_ms.is_some_and(|outcome_ms| now_ms < outcome_ms + STALL_TIMEOUT_MS)
-            && self.block_ms.is_some_and(|block_ms| now_ms < block_ms + self.period_ms);
+    pub fn check_capacity(
+        &self,
+        now_ms: u64,
+        account: AccountIndex,
+        open_order_count: usize,
+    ) -> Result<(), ApiError> {
         let message = if open_order_count >= MAX_OPEN_ORDERS {
             format!("the gateway has {MAX_OPEN_ORDERS} open orders")
-        } else if is_overloaded && self.queue.len() >= max_queue_length {
+        } else if self.is_in_outage(now_ms) {
+            return Ok(());
+        } else if self.is_metered(now_ms) && self.queue.len() >= self.compute_max_queue_length(now_ms) {
+            format!("{} orders are waiting for the network, which is the current limit", self.queue.len())
+        } else if self.is_short_of_notes(now_ms, account) {
             format!(
-                "{} orders are waiting for the network, and the limit is {max_queue_length}",
-                self.queue.len()
+                "{MAX_LATE_NOTE_WAITERS} orders of the member have waited {} ms for notes",
+                self.period_ms
             )
         } else {
             return Ok(());
@@ -79,10 +91,11 @@ impl Admission {
     }
 
     /// Removes the orders that may start at any of `venues`.
-    pub fn take_orders(&mut self, now_ms: u64, venues: impl Iterator<Item = VenueId>) -> Vec<Nullifier> {
-        let credit_count = match self.queue.is_empty() || self.is_stalled(now_ms) {
-            true => 0,
-            false => venues.map(|venue| self.count_credits(now_ms, venue)).fold(0, usize::saturating_add),
+    pub fn take_orders(&mut self, now_ms: u64, mut venues: impl Iterator<Item = VenueId>) -> Vec<Nullifier> {
+        let credit_count = match self.is_metered(now_ms) {
+            _ if self.queue.is_empty() || self.is_stalled(now_ms) => 0,
+            true => self.count_credits(now_ms, venues),
+            false => venues.next().map_or(0, |_| usize::MAX),
         };
         self.has_waiting_order = credit_count < self.queue.len();
         if self.has_waiting_order {
@@ -96,11 +109,12 @@ impl Admission {
         (!self.queue.is_empty() && !self.is_stalled(now_ms)).then_some(now_ms + delay_ms)
     }
 
-    pub fn count_credits(&self, now_ms: u64, venue: VenueId) -> usize {
-        match self.is_metered(now_ms) {
-            true => self.backlogs.get(&venue).map_or(BASE_CREDITS, Backlog::count_credits),
-            false => usize::MAX,
-        }
+    /// Returns whether the matches of `venue` are late although the ledger is prompt. Only then may a client's orders
+    /// leave it, since a venue that sees an account's notes before and after a trade elsewhere learns the amounts.
+    pub fn is_venue_late(&self, now_ms: u64, venue: VenueId) -> bool {
+        let is_late =
+            |backlog: &Backlog| backlog.count_excess_matches(now_ms, self.period_ms) >= MIN_EXCESS_MATCHES;
+        now_ms < self.prompt_until_ms && self.backlogs.get(&venue).is_some_and(is_late)
     }
 
     /// Makes the queued orders start by credits, and not all at once.
@@ -115,9 +129,11 @@ impl Admission {
     /// `height` is the ledger's, and `round_trip_ms` is the network's without any queue.
     pub fn advance(&mut self, now_ms: u64, height: u64, round_trip_ms: u64) {
         self.period_ms = MIN_PERIOD_MS + PERIOD_ROUND_TRIP_COUNT * round_trip_ms;
-        let period_count =
-            (now_ms - std::mem::replace(&mut self.advanced_ms, now_ms)) as f64 / self.period_ms as f64;
-        self.backlogs.values_mut().for_each(|backlog| backlog.apply_decay(period_count));
+        let elapsed_ms = now_ms - std::mem::replace(&mut self.advanced_ms, now_ms);
+        if elapsed_ms > 0 {
+            let decay = Decay::new(elapsed_ms as f64 / self.period_ms as f64);
+            self.backlogs.values_mut().for_each(|backlog| backlog.apply_decay(&decay));
+        }
         let excess_counts =
             self.backlogs.values().map(|backlog| backlog.count_excess_matches(now_ms, self.period_ms));
         if excess_counts.sum::<usize>() >= MIN_EXCESS_MATCHES
@@ -128,6 +144,14 @@ impl Admission {
         if height > self.height {
             (self.height, self.block_ms) = (height, Some(now_ms));
         }
+    }
+
+    pub fn add_note_waiter(&mut self, now_ms: u64, account: AccountIndex, nullifier: Nullifier) {
+        self.note_waiters.insert((account, now_ms, nullifier));
+    }
+
+    pub fn remove_note_waiter(&mut self, requested_ms: u64, account: AccountIndex, nullifier: Nullifier) {
+        self.note_waiters.remove(&(account, requested_ms, nullifier));
     }
 
     pub fn count_start(&mut self, venue: VenueId) {
@@ -143,9 +167,10 @@ impl Admission {
     }
 
     /// Records that a trade took `latency_ms` from its match to its receipt.
-    pub fn record_ledger_latency(&mut self, venue: VenueId, latency_ms: u64) {
+    pub fn record_ledger_latency(&mut self, now_ms: u64, venue: VenueId, latency_ms: u64) {
         if latency_ms < self.period_ms / 2 {
             self.backlogs.entry(venue).or_default().count_prompt_trade();
+            self.prompt_until_ms = now_ms + self.period_ms / 2;
         }
     }
 
@@ -155,9 +180,29 @@ impl Admission {
         self.outcome_ms = Some(now_ms);
     }
 
-    fn compute_max_queue_length(&self) -> usize {
-        MIN_QUEUE_LENGTH
-            + self.backlogs.values().map(Backlog::get_outcome_count).sum::<usize>() / QUEUE_DIVISOR
+    /// The venues' credits are pooled, so that each client's orders can stay at its own venue.
+    fn count_credits(&self, now_ms: u64, venues: impl Iterator<Item = VenueId>) -> usize {
+        let venues = venues.filter(|venue| !self.is_venue_late(now_ms, *venue));
+        venues
+            .map(|venue| self.backlogs.get(&venue).map_or(BASE_CREDITS, Backlog::count_credits))
+            .sum::<f64>() as usize
+    }
+
+    fn compute_max_queue_length(&self, now_ms: u64) -> usize {
+        let outcome_count: usize = self.backlogs.values().map(Backlog::get_outcome_count).sum();
+        let venues = self.backlogs.keys().copied().filter(|_| !self.has_waiting_order);
+        MIN_QUEUE_LENGTH + outcome_count / QUEUE_DIVISOR + self.count_credits(now_ms, venues)
+    }
+
+    fn is_short_of_notes(&self, now_ms: u64, account: AccountIndex) -> bool {
+        let [start, end] =
+            [0, now_ms.saturating_sub(self.period_ms)].map(|time_ms| (account, time_ms, Nullifier([0; 32])));
+        self.note_waiters.range(start..end).nth(MAX_LATE_NOTE_WAITERS - 1).is_some()
+    }
+
+    fn is_in_outage(&self, now_ms: u64) -> bool {
+        self.outcome_ms.is_none_or(|outcome_ms| now_ms >= outcome_ms + STALL_TIMEOUT_MS)
+            || self.block_ms.is_none_or(|block_ms| now_ms >= block_ms + self.period_ms)
     }
 
     fn is_metered(&self, now_ms: u64) -> bool {

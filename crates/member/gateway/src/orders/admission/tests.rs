@@ -84,7 +84,7 @@ impl Model {
             let gateway = &mut self.gateways[attempt.gateway_index];
             gateway.admission.remove_match(attempt.matched_ms, attempt.venue);
             gateway.admission.count_outcome(now_ms, attempt.venue);
-            gateway.admission.record_ledger_latency(attempt.venue, now_ms - attempt.matched_ms);
+            gateway.admission.record_ledger_latency(now_ms, attempt.venue, now_ms - attempt.matched_ms);
             totals.trade_count += 1;
             totals.late_count += u64::from(now_ms - attempt.arrival_ms > 2_000);
             totals.max_latency_ms = totals.max_latency_ms.max(now_ms - attempt.arrival_ms);
@@ -98,7 +98,7 @@ impl Model {
         gateway.due_order_count += order_count;
         while gateway.due_order_count >= 1.0 {
             gateway.due_order_count -= 1.0;
-            if gateway.admission.check_capacity(now_ms, 0).is_ok() {
+            if gateway.admission.check_capacity(now_ms, 0, 0).is_ok() {
                 gateway.admission.push_order(NULLIFIER);
                 gateway.arrival_times_ms.push_back(now_ms);
             } else {
@@ -108,8 +108,7 @@ impl Model {
         }
         for _ in gateway.admission.take_orders(now_ms, 0..VENUE_COUNT) {
             gateway.order_count += 1;
-            let mut venues = (0..VENUE_COUNT).cycle().skip(gateway.order_count % usize::from(VENUE_COUNT));
-            let venue = venues.find(|venue| gateway.admission.count_credits(now_ms, *venue) > 0).unwrap();
+            let venue = (gateway.order_count % usize::from(VENUE_COUNT)) as VenueId;
             gateway.admission.count_start(venue);
             let arrival_ms = gateway.arrival_times_ms.pop_front().unwrap();
             self.auctions.push_back(Attempt {
@@ -132,7 +131,7 @@ fn refuse_the_excess_of_twice_the_capacity_and_then_recover() {
         model.offer_orders(capacity / 2, 5_000);
         let recovered = model.offer_orders(capacity / 2, 5_000);
 
-        assert!(onset.max_attempt_ms <= 2_600 && overload.late_count <= overload.trade_count / 100);
+        assert!(onset.max_attempt_ms <= 2_600 && overload.late_count == 0);
         assert!(overload.trade_count >= 55 * capacity * 99 / 100);
         assert!(recovered.refusal_count == 0 && recovered.max_latency_ms <= 500);
         let [busiest, .., quietest] = &model.gateways;
@@ -182,23 +181,39 @@ fn stop_requiring_credits_soon_after_a_restart() {
 }
 
 #[test]
-fn take_the_credit_of_only_the_venue_whose_matches_do_not_settle() {
+fn avoid_a_venue_with_late_matches_only_while_other_trades_are_prompt() {
     let mut admission = Admission::default();
-    admission.advance(0, 1, 0);
-
     (0..MIN_EXCESS_MATCHES).for_each(|_| admission.add_match(0, 0));
+    admission.advance(MIN_PERIOD_MS, 1, 0);
+    assert!(!admission.is_venue_late(MIN_PERIOD_MS, 0));
 
-    for (now_ms, expected) in [(MIN_PERIOD_MS - 1, [usize::MAX; 2]), (MIN_PERIOD_MS, [0, BASE_CREDITS])] {
-        admission.advance(now_ms, 1, 0);
-        assert_eq!([0, 1].map(|venue| admission.count_credits(now_ms, venue)), expected);
-    }
+    admission.record_ledger_latency(MIN_PERIOD_MS, 1, 200);
+
+    assert_eq!([0, 1].map(|venue| admission.is_venue_late(MIN_PERIOD_MS, venue)), [true, false]);
+}
+
+#[test]
+fn refuse_only_the_account_whose_orders_keep_waiting_for_notes() {
+    let mut admission = Admission::default();
+    (0..MAX_LATE_NOTE_WAITERS)
+        .for_each(|index| admission.add_note_waiter(0, 1, Nullifier([index as u8; 32])));
+    admission.advance(MIN_PERIOD_MS, 1, 0);
+    admission.count_outcome(MIN_PERIOD_MS, 0);
+
+    assert_eq!(admission.check_capacity(MIN_PERIOD_MS, 1, 0), Ok(()));
+    assert_eq!(
+        [1, 2].map(|account| admission.check_capacity(MIN_PERIOD_MS + 1, account, 0).is_ok()),
+        [false, true]
+    );
+    admission.remove_note_waiter(0, 1, NULLIFIER);
+    assert_eq!(admission.check_capacity(MIN_PERIOD_MS + 1, 1, 0), Ok(()));
 }
 
 #[test]
 fn refuse_orders_with_a_retry_hint_at_the_bound_on_open_orders() {
     let admission = Admission::default();
 
-    assert_eq!(admission.check_capacity(0, MAX_OPEN_ORDERS - 1), Ok(()));
-    let error = admission.check_capacity(0, MAX_OPEN_ORDERS).unwrap_err();
+    assert_eq!(admission.check_capacity(0, 0, MAX_OPEN_ORDERS - 1), Ok(()));
+    let error = admission.check_capacity(0, 0, MAX_OPEN_ORDERS).unwrap_err();
     assert!(error.code == ErrorCode::Overloaded && error.retry_after_ms.is_some());
 }
