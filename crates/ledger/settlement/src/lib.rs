@@ -18,6 +18,7 @@ mod message;
 mod node;
 mod node_set;
 mod pacer;
+mod peer_monitor;
 mod replica;
 mod slowdown;
 #[cfg(test)]

@@ -174,8 +174,8 @@ pub(crate) struct Mempool {
     next_sequence: u64,
     entries: HashMap<Digest, Entry>,
     digests_by_sequence: BTreeMap<u64, Digest>,
-    /// The stored submissions with a quorum of holders that no finalized block names.
-    proposable: BTreeMap<Rank, Digest>,
+    /// The stored submissions with a quorum of holders that no finalized block names, and since when they are.
+    proposable: BTreeMap<Rank, (Digest, u64)>,
     /// The height of the finalized block that names each submission, for the blocks that the chain retains.
     finalized_heights: HashMap<Digest, u64>,
     lane_bytes: [usize; Lane::ALL.len()],
@@ -469,7 +469,7 @@ impl Mempool {
             return;
         }
         if entry.holders.contains(self.own_index) {
-            self.proposable.insert(entry.rank, digest);
+            self.proposable.entry(entry.rank).or_insert((digest, now_ms));
         } else {
             self.queue.promote(entry.rank, true);
         }
@@ -497,7 +497,7 @@ impl Mempool {
             });
             let mut seen_subjects = HashSet::new();
             let (mut distinct, redundant): (Vec<Digest>, Vec<Digest>) =
-                (ranked.map(|(_, digest)| *digest).filter(&is_eligible)).partition(|digest| {
+                (ranked.map(|(_, (digest, _))| *digest).filter(&is_eligible)).partition(|digest| {
                     let seen_count = seen_subjects.len();
                     seen_subjects.extend(self.entries[digest].subjects.iter().copied());
                     seen_subjects.len() > seen_count
@@ -512,6 +512,19 @@ impl Mempool {
             );
         }
         selected
+    }
+
+    /// Returns since when a submission has been proposable in the first lanes, which pass `is_included`.
+    pub fn find_oldest_proposable_ms(&self, is_included: impl Fn(Lane) -> bool) -> Option<u64> {
+        self.proposable
+            .iter()
+            .take_while(|(rank, _)| is_included(rank.lane))
+            .map(|(_, &(_, time_ms))| time_ms)
+            .min()
+    }
+
+    pub fn set_slow_peers(&mut self, slow_peers: NodeSet) {
+        self.verifier_selector.slow_peers = slow_peers;
     }
 
     pub fn count_bytes(&self, digests: &[Digest]) -> usize {

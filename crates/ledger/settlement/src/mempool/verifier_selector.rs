@@ -17,11 +17,13 @@ const RESPONSIVE_MS: u64 = 400;
 pub(super) struct VerifierSelector {
     own_index: NodeIndex,
     responsive_until_ms: [u64; SETTLEMENT_NODE_COUNT],
+    /// They never count as responsive.
+    pub slow_peers: NodeSet,
 }
 
 impl VerifierSelector {
     pub fn new(own_index: NodeIndex) -> Self {
-        Self { own_index, responsive_until_ms: Default::default() }
+        Self { own_index, responsive_until_ms: Default::default(), slow_peers: NodeSet::default() }
     }
 
     pub fn record_announcement(&mut self, now_ms: u64, peer: NodeIndex) {
@@ -32,7 +34,9 @@ impl VerifierSelector {
     pub fn is_standby(&self, now_ms: u64, digest: &Digest) -> bool {
         let order = NodeSet::ALL.iter_after(usize::from(digest.0[0]) % SETTLEMENT_NODE_COUNT);
         let predecessors = order.take_while(|&index| index != self.own_index);
-        predecessors.filter(|&index| now_ms < self.responsive_until_ms[index]).count() >= VERIFIER_COUNT
+        let is_responsive =
+            |&index: &NodeIndex| now_ms < self.responsive_until_ms[index] && !self.slow_peers.contains(index);
+        predecessors.filter(is_responsive).count() >= VERIFIER_COUNT
     }
 }
 

@@ -15,12 +15,12 @@ use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable as _,
     simplex::{
         self, Engine, Floor, ForwardPolicy, Plan, SkipBudget, SkipPolicy,
-        elector::RoundRobin,
+        elector::{self, Elector as _, RoundRobin, RoundRobinElector},
         types::{self, Activity},
     },
-    types::{Epoch, ViewDelta},
+    types::{Epoch, Round, View, ViewDelta},
 };
-use commonware_cryptography::{ChaCha20Poly1305, Sha256, ed25519};
+use commonware_cryptography::{ChaCha20Poly1305, Sha256, certificate::Scheme as _, ed25519};
 use commonware_p2p::{Address, AddressableManager as _, Ingress, authenticated::lookup};
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Quota, Supervisor as _, buffer::paged::CacheRef};
@@ -30,7 +30,7 @@ use commonware_stream::{
 };
 use commonware_utils::{
     Hostname, NZDuration, NZU16, NZU32, NZUsize,
-    ordered::{Map, Set},
+    ordered::{Map, Quorum as _, Set},
 };
 use tokio::sync::oneshot;
 use vireo_crypto::{Digest, PublicKey, SigningKey};
@@ -41,6 +41,7 @@ use super::{
     certificate_relay::{CertificateRelay, RELAY_DELAY},
     consensus_clock::{ConsensusClock, ConsensusContext},
     driver::{Event, EventSender, Responder},
+    view_timer::ViewTimer,
     vote_registry::VoteRegistry,
 };
 use crate::{IDLE_BLOCK_INTERVAL_MS, Input, NodeIndex, chain::ChainBase};
@@ -103,6 +104,7 @@ pub(super) struct Committee {
     /// The block from which the epoch starts.
     base_digest: Digest,
     private_key: ed25519::PrivateKey,
+    pub own_key: PublicKey,
     /// By node index. Simplex numbers its participants in key order.
     pub members: Vec<(PublicKey, ed25519::PublicKey)>,
     pub scheme: Scheme,
@@ -128,7 +130,15 @@ impl Committee {
             .context("the node's key is not among the settlement nodes")?;
         let (epoch, base_digest) =
             (Epoch::new(epoch_number.into()), ChainBase::from_configuration(configuration).digest);
-        Ok(Self { namespace, epoch, base_digest, private_key, members, scheme })
+        Ok(Self {
+            namespace,
+            epoch,
+            base_digest,
+            private_key,
+            own_key: signing_key.get_public_key(),
+            members,
+            scheme,
+        })
     }
 
     pub fn find_index(&self, key: &ed25519::PublicKey) -> Option<NodeIndex> {
@@ -224,18 +234,21 @@ impl ConsensusNetwork {
         context: ConsensusContext,
         committee: &Arc<Committee>,
         vote_registry: VoteRegistry,
+        view_timer: Arc<ViewTimer>,
         events: EventSender,
     ) -> anyhow::Result<()> {
         let genesis_floor = Floor::Genesis(committee.base_digest.0.into());
         let floor = vote_registry.get_highest_finalization().map_or(genesis_floor, Floor::Finalized);
-        let clock = Arc::new(ConsensusClock::start());
+        let clock = Arc::new(ConsensusClock::start(view_timer));
         let context = context.child("simplex").with_clock(clock.clone());
         let [votes, (certificate_sender, certificate_receiver), resolver] = self.channels;
         let relay = CertificateRelay::start(certificate_sender, committee, vote_registry.clone());
-        let application = Application { committee: committee.clone(), vote_registry, clock, events };
+        let rotation = RoundRobin::<Sha256>::default();
+        let elector = elector::Config::<Scheme>::build(rotation.clone(), committee.scheme.participants());
+        let application = Application { committee: committee.clone(), elector, vote_registry, clock, events };
         let config = simplex::Config {
             scheme: committee.scheme.clone(),
-            elector: RoundRobin::<Sha256>::default(),
+            elector: rotation,
             blocker: self.oracle,
             automaton: application.clone(),
             relay: application.clone(),
@@ -270,6 +283,7 @@ impl ConsensusNetwork {
 #[derive(Clone)]
 struct Application {
     committee: Arc<Committee>,
+    elector: RoundRobinElector<Scheme>,
     vote_registry: VoteRegistry,
     clock: Arc<ConsensusClock>,
     events: EventSender,
@@ -279,6 +293,19 @@ impl Application {
     fn add_certificate(&self, certificate: Certificate) {
         self.clock.record_certificate(certificate.view().get());
         self.vote_registry.add_certificate(certificate);
+    }
+
+    /// Records that Simplex has entered the view after `previous_view`.
+    fn leave_view(&self, previous_view: View) {
+        let view = previous_view.next();
+        if self.clock.view_timer.enter_view(view.get()) {
+            let participant = self.elector.elect(Round::new(self.committee.epoch, view), ());
+            let leader = (self.committee.scheme.participants().key(participant))
+                .and_then(|key| self.committee.find_index(key))
+                .expect("Simplex elects a committee member");
+            let slowdown = self.clock.get_slowdown();
+            self.send_event(Event::Input(Input::ViewStarted { view: view.get(), leader, slowdown }));
+        }
     }
 
     fn send_event(&self, event: Event) -> Feedback {
@@ -330,20 +357,29 @@ impl Reporter for Application {
         let registry = &self.vote_registry;
         match activity {
             Activity::Notarize(vote) => registry.add_vote(Vote::Notarize(vote)),
-            Activity::Nullify(vote) => registry.add_vote(Vote::Nullify(vote)),
+            Activity::Nullify(vote) => {
+                let view = vote.view();
+                registry.add_vote(Vote::Nullify(vote));
+                if registry.should_join_nullification(view) {
+                    self.clock.view_timer.expire_view(view.get());
+                }
+            }
             Activity::Finalize(vote) => registry.add_vote(Vote::Finalize(vote)),
             Activity::Notarization(notarization) => {
                 self.add_certificate(Certificate::Notarization(notarization))
             }
             Activity::Nullification(nullification) => {
-                self.add_certificate(Certificate::Nullification(nullification))
+                let view = nullification.view();
+                self.add_certificate(Certificate::Nullification(nullification));
+                self.leave_view(view);
             }
             Activity::Finalization(finalization) => {
                 let (view, digest) = (finalization.view().get(), Digest(finalization.proposal.payload.0));
                 self.add_certificate(Certificate::Finalization(finalization));
-                return self.send_event(Event::Input(Input::Finalized { view, digest }));
+                self.send_event(Event::Input(Input::Finalized { view, digest }));
+                self.leave_view(View::new(view));
             }
-            Activity::Certification(_) => {}
+            Activity::Certification(notarization) => self.leave_view(notarization.view()),
             Activity::ConflictingNotarize(_)
             | Activity::ConflictingFinalize(_)
             | Activity::NullifyFinalize(_) => {

@@ -24,11 +24,15 @@ use tokio::{task::JoinSet, time::Instant};
 use super::{
     consensus::Context,
     journal_storage::{JournalBlob, JournalStorage},
+    view_timer::ViewTimer,
 };
 use crate::{Slowdown, slowdown::ViewDurations};
 
 /// The kernel repeats a lost SYN only after 1 s, and then 2 s, which would prolong every partition.
 const CONNECT_ATTEMPT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The label under which Simplex creates the context of the task that runs the timers of views.
+const VOTER_LABEL: &str = "voter";
 
 struct State {
     view_durations: ViewDurations,
@@ -49,10 +53,11 @@ impl State {
 pub(super) struct ConsensusClock {
     started_at: Instant,
     state: Mutex<State>,
+    pub view_timer: Arc<ViewTimer>,
 }
 
 impl ConsensusClock {
-    pub fn start() -> Self {
+    pub fn start(view_timer: Arc<ViewTimer>) -> Self {
         let started_at = Instant::now();
         let state = State {
             view_durations: ViewDurations::default(),
@@ -60,7 +65,7 @@ impl ConsensusClock {
             updated_at: started_at,
             reading: SystemTime::now(),
         };
-        Self { started_at, state: Mutex::new(state) }
+        Self { started_at, state: Mutex::new(state), view_timer }
     }
 
     pub fn get_slowdown(&self) -> Slowdown {
@@ -85,12 +90,13 @@ pub(super) struct ConsensusContext {
     inner: Context,
     clock: Arc<ConsensusClock>,
     journal: JournalStorage,
+    is_voter: bool,
 }
 
 impl ConsensusContext {
     /// The context's clock records no view, so it never slows.
     pub fn new(inner: Context, journal: JournalStorage) -> Self {
-        Self { inner, clock: Arc::new(ConsensusClock::start()), journal }
+        Self { inner, clock: Arc::new(ConsensusClock::start(Arc::default())), journal, is_voter: false }
     }
 
     pub fn with_clock(self, clock: Arc<ConsensusClock>) -> Self {
@@ -112,7 +118,15 @@ impl Clock for ConsensusContext {
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
-        self.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+        let sleep = self.sleep(deadline.duration_since(self.current()).unwrap_or_default());
+        let (view_timer, is_voter) = (self.clock.view_timer.clone(), self.is_voter);
+        async move {
+            tokio::select! {
+                biased;
+                () = view_timer.wait_for_expiry(), if is_voter => {}
+                () = sleep => {}
+            }
+        }
     }
 }
 
@@ -132,7 +146,12 @@ impl Supervisor for ConsensusContext {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), clock: self.clock.clone(), journal: self.journal.clone() }
+        Self {
+            inner: self.inner.child(label),
+            clock: self.clock.clone(),
+            journal: self.journal.clone(),
+            is_voter: label == VOTER_LABEL,
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -155,8 +174,8 @@ impl Spawner for ConsensusContext {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, clock, journal } = self;
-        inner.spawn(move |inner| run(Self { inner, clock, journal }))
+        let Self { inner, clock, journal, is_voter } = self;
+        inner.spawn(move |inner| run(Self { inner, clock, journal, is_voter }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

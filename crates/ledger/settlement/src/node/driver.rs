@@ -17,7 +17,7 @@ use super::{Shared, consensus::BlockDigest, metrics::NodeMetrics};
 use crate::{BlockLogCommand, Command, Effects, Input, Now, Replica, StoreCommand, SubmissionLogCommand};
 
 /// The most network inputs between two calls of [`Replica::advance`].
-const MAX_INPUTS_PER_BURST: usize = 64;
+const MAX_INPUTS_PER_BURST: usize = 256;
 
 /// Where the replica's answer to a request of Simplex goes.
 pub(super) enum Responder {
@@ -108,9 +108,13 @@ impl Driver {
                 Some(probe) = probes.recv() => metrics.answer_probe(probe, now.monotonic_ms, &self.shared, &self.replica),
                 () = sleep_until(deadline) => {}
             }
+            // The first yield polls the sockets, and the second lets the ready ones add their messages to this burst.
+            tokio::task::yield_now().await;
+            tokio::task::yield_now().await;
             let queued_inputs =
                 std::iter::from_fn(|| network_inputs.try_recv().ok()).take(MAX_INPUTS_PER_BURST);
             burst.extend(queued_inputs.map(Event::Input));
+            burst.extend(std::iter::from_fn(|| completions.try_recv().ok()).map(Event::Input));
             burst.extend(std::iter::from_fn(|| events.try_recv().ok()));
         }
     }
@@ -135,6 +139,7 @@ impl Driver {
                         responder.send_vote(digest);
                     }
                 }
+                Command::SkipView { view } => self.shared.view_timer.expire_view(view),
                 Command::Run(job) => {
                     let (configuration, priority) =
                         (self.shared.latest.get_configuration(), job.get_priority());

@@ -24,6 +24,7 @@ mod snapshot_sync;
 mod startup;
 mod store_writer;
 mod submission_log;
+mod view_timer;
 mod vote_registry;
 
 use std::{
@@ -61,6 +62,7 @@ use self::{
     snapshot_sync::SnapshotServer,
     store_writer::OpenStore,
     submission_log::SubmissionLog,
+    view_timer::ViewTimer,
     vote_registry::VoteRegistry,
 };
 use crate::{
@@ -85,6 +87,7 @@ struct Shared {
     store_reader: StoreReader,
     history: Arc<HistoryContext>,
     vote_registry: VoteRegistry,
+    view_timer: Arc<ViewTimer>,
     /// Set once the node has caught up after its start. Until then it refuses clients.
     serving: OnceLock<()>,
     /// Set once Simplex runs.
@@ -240,6 +243,7 @@ impl<'a> Node<'a> {
             endpoint,
             store_reader: self.store.reader.clone(),
             vote_registry: self.vote_registry,
+            view_timer: Arc::default(),
             serving: OnceLock::new(),
             voting: OnceLock::new(),
             participation: Participation::default(),
@@ -294,7 +298,15 @@ impl<'a> Node<'a> {
             startup::wait_for_permission(&shared, journal, vote_report_receiver).await;
             shared.voting.get_or_init(|| ());
             history.notify_caught_up();
-            network.run_engine(context, &self.committee, shared.vote_registry.clone(), events).await
+            network
+                .run_engine(
+                    context,
+                    &self.committee,
+                    shared.vote_registry.clone(),
+                    shared.view_timer.clone(),
+                    events,
+                )
+                .await
         };
         tokio::select! {
             result = driver_task => result.context("the replica failed")?,

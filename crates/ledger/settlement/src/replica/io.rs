@@ -38,6 +38,12 @@ pub enum Input {
         request_id: u64,
         blocks: Vec<CertifiedBlock>,
     },
+    /// Consensus has entered `view`. [`Command::SkipView`] may answer it.
+    ViewStarted {
+        view: u64,
+        leader: NodeIndex,
+        slowdown: Slowdown,
+    },
     /// This node leads `view`. It replaces any earlier request of consensus, and [`Command::Conclude`] answers it.
     Propose {
         view: u64,
@@ -151,6 +157,10 @@ pub enum Command {
     Conclude {
         view: u64,
         digest: Option<Digest>,
+    },
+    /// Votes to nullify `view` before its timeout.
+    SkipView {
+        view: u64,
     },
     Run(Job),
     Store(StoreCommand),

@@ -6,6 +6,7 @@
 mod barrier;
 mod consensus_request;
 mod io;
+mod leader_skip;
 mod peers;
 mod recovery;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use vireo_protocol::{
 use self::{
     barrier::Barrier,
     consensus_request::{ConsensusRequest, Proposal, Step},
+    leader_skip::AwaitedProposal,
     window_schedule::WindowSchedule,
 };
 pub use self::{
@@ -38,6 +40,7 @@ use crate::{
     chain::{Chain, RETAINED_BLOCK_COUNT},
     mempool::Mempool,
     pacer::StageTimer,
+    peer_monitor::PeerMonitor,
 };
 
 /// The number of heights between two prunings of the logs, each of which wakes their threads.
@@ -53,6 +56,13 @@ pub struct Replica {
     certifier: Certifier,
     catch_up: CatchUp,
     consensus_request: Option<ConsensusRequest>,
+    awaited_proposal: Option<AwaitedProposal>,
+    /// The last view whose proposal has arrived.
+    proposed_view: u64,
+    peer_monitor: PeerMonitor,
+    finalized_at_ms: u64,
+    /// From the arrival of a block until its certificate is synced.
+    certification_timer: StageTimer,
     window_schedule: WindowSchedule,
     /// The last height whose certificate the store has synced.
     certified_height: u64,
@@ -72,7 +82,10 @@ impl Replica {
     pub fn handle_input(&mut self, now: Now, input: Input, effects: &mut Effects) {
         let now_ms = now.monotonic_ms;
         match input {
-            Input::Submission { source, candidate } => self.mempool.admit(now_ms, source, candidate),
+            Input::Submission { source, candidate } => {
+                self.mempool.set_slow_peers(self.list_slow_peers(now_ms));
+                self.mempool.admit(now_ms, source, candidate);
+            }
             Input::Message { peer, message } => self.handle_message(now_ms, peer, message, effects),
             Input::CatchUpResponse { peer, request_id, blocks } => {
                 if let Some(request) = self.catch_up.accept_response(peer, request_id) {
@@ -80,9 +93,19 @@ impl Replica {
                     effects.commands.push(Command::Run(job));
                 }
             }
+            Input::ViewStarted { view, leader, slowdown } => {
+                self.awaited_proposal = (leader != self.own_index).then_some(AwaitedProposal {
+                    view,
+                    leader,
+                    slowdown,
+                    started_at_ms: now_ms,
+                    deadline_ms: None,
+                });
+            }
             Input::Propose { view, parent } => self
                 .set_consensus_request(Some(ConsensusRequest { view, step: Step::ResolveParent { parent } })),
             Input::Validate { view, leader, parent, digest, slowdown } => {
+                self.proposed_view = view;
                 self.set_consensus_request(Some(ConsensusRequest {
                     view,
                     step: Step::CheckProposal(Proposal { leader, parent, digest, slowdown }),
@@ -96,6 +119,7 @@ impl Replica {
                 {
                     self.set_consensus_request(None);
                 }
+                self.finalized_at_ms = now_ms;
                 self.chain.finalize_view(now_ms, view, digest);
             }
             Input::RoundVerified { is_dispute, results } => {
@@ -131,8 +155,10 @@ impl Replica {
     pub fn advance(&mut self, now: Now, effects: &mut Effects) {
         let now_ms = now.monotonic_ms;
         while let Some(certificate) = self.certifier.take_certificate(&mut self.rng) {
+            self.peer_monitor.record_certificate(now_ms, certificate.header.height);
             effects.commands.push(Command::Store(StoreCommand::AddCertificate(certificate)));
         }
+        self.skip_slow_leader(now_ms, effects);
         self.advance_consensus_request(now, effects);
         self.apply_chain_changes(now_ms, effects);
         self.schedule_execution(now_ms, effects);
@@ -152,6 +178,7 @@ impl Replica {
         let deadlines = [
             self.consensus_request.as_ref().and_then(ConsensusRequest::get_deadline_ms),
             self.mempool.get_next_deadline_ms(),
+            self.awaited_proposal.and_then(|awaited| awaited.deadline_ms),
             self.block_request_at_ms,
             self.catch_up.get_next_deadline_ms().filter(|_| !self.is_catch_up_backlogged()),
         ];
@@ -165,6 +192,7 @@ impl Replica {
     fn apply_chain_changes(&mut self, now_ms: u64, effects: &mut Effects) {
         let changes = self.chain.take_changes();
         for (digest, block) in changes.added {
+            self.certification_timer.start_block(now_ms, block.height);
             effects.commands.push(Command::BlockLog(BlockLogCommand::Append { digest, block }));
         }
         for block in changes.finalized.into_iter().filter(|block| !block.submissions.is_empty()) {
@@ -194,6 +222,7 @@ impl Replica {
     fn record_certified(&mut self, now_ms: u64, headers: &[Header], effects: &mut Effects) {
         let Some(last_header) = headers.last() else { return };
         let previous_height = std::mem::replace(&mut self.certified_height, last_header.height);
+        self.certification_timer.finish_block(now_ms, last_header.height);
         self.barrier.observe_header(last_header);
         tracing::debug!(
             height = last_header.height,

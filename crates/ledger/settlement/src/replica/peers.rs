@@ -50,6 +50,7 @@ impl Replica {
         message: ReplicaMessage,
         effects: &mut Effects,
     ) {
+        self.peer_monitor.record_message(now_ms, peer);
         match message {
             ReplicaMessage::Announce(digests) => {
                 for digest in digests.into_iter().take(MAX_ITEMS_PER_MESSAGE) {
@@ -66,6 +67,8 @@ impl Replica {
             }
             ReplicaMessage::Progress { certified_height, signatures } => {
                 self.catch_up.set_peer_height(peer, certified_height);
+                let signed_height = signatures.last().map_or(0, |&(height, _)| height);
+                self.peer_monitor.record_height(now_ms, peer, certified_height.max(signed_height));
                 for (height, signature) in signatures.into_iter().take(MAX_ITEMS_PER_MESSAGE) {
                     self.certifier.add_signature(peer, height, signature);
                 }

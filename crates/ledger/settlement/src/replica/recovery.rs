@@ -15,6 +15,7 @@ use crate::{
     certification::Certifier,
     chain::{Chain, ChainBase},
     mempool::Mempool,
+    peer_monitor::PeerMonitor,
 };
 
 pub struct ReplicaConfig {
@@ -82,6 +83,11 @@ impl ReplicaRecovery {
             certifier,
             catch_up: CatchUp::new(own_index),
             consensus_request: None,
+            awaited_proposal: None,
+            proposed_view: 0,
+            peer_monitor: PeerMonitor::new(own_index),
+            finalized_at_ms: 0,
+            certification_timer: Default::default(),
             certified_height,
             scheduled_height,
             execution_timer: Default::default(),

@@ -1,9 +1,13 @@
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::wire::Envelope;
 
-use super::{consensus_request::MAX_TIMESTAMP_AGE_MS, *};
+use super::{
+    consensus_request::MAX_TIMESTAMP_AGE_MS,
+    leader_skip::{MAX_DISPUTE_WAIT_MS, MAX_WAIT_MS, PROPOSAL_TIMEOUT_MS},
+    *,
+};
 use crate::{
-    Block, Candidate, PeerMessage, ReplicaMessage, Slowdown, Source, SubmissionRecord,
+    Block, Candidate, Lane, PeerMessage, ReplicaMessage, Slowdown, Source, SubmissionRecord,
     chain::MAX_UNCERTIFIED_BLOCKS, compute_genesis_digest, mempool::TIME_TO_LIVE_BLOCKS, parse_submission,
     test_support::*,
 };
@@ -19,6 +23,7 @@ struct Fixture {
     unsynced_blocks: Vec<Digest>,
     unsynced_submissions: Vec<Digest>,
     conclusions: Vec<Option<Digest>>,
+    skipped_views: Vec<u64>,
     store_commands: Vec<StoreCommand>,
     sent: Vec<Envelope>,
 }
@@ -65,6 +70,7 @@ impl Fixture {
             unsynced_blocks: Vec::new(),
             unsynced_submissions: Vec::new(),
             conclusions: Vec::new(),
+            skipped_views: Vec::new(),
             store_commands: Vec::new(),
             sent: Vec::new(),
         }
@@ -81,6 +87,7 @@ impl Fixture {
         for command in effects.commands {
             match command {
                 Command::Conclude { digest, .. } => self.conclusions.push(digest),
+                Command::SkipView { view } => self.skipped_views.push(view),
                 Command::Run(job) => completions.push(job.run(&create_genesis(), &mut create_rng())),
                 Command::Store(command) => self.store_commands.push(command),
                 Command::BlockLog(BlockLogCommand::Append { digest, .. }) => {
@@ -129,6 +136,30 @@ impl Fixture {
 
     fn validate_block(&mut self, block: &Block) {
         self.request_vote(block.view, block.parent, block);
+    }
+
+    /// Stores a submission in `lane`, and has 10 peers other than [`LEADER`] announce it.
+    fn store_with_quorum(&mut self, lane: Lane) {
+        self.submit(Candidate { lane, ..create_candidate(0) });
+        self.sync_submissions();
+        (2..=11).for_each(|peer| {
+            self.receive_message(peer, ReplicaMessage::Announce(vec![create_candidate(0).digest]))
+        });
+    }
+
+    /// Certifies height 1 with the signature of every node but [`LEADER`].
+    fn certify_without_leader(&mut self) {
+        let header = create_executed_header(&create_first_block(Vec::new()));
+        let digest = header.compute_digest(create_genesis().get_network_id());
+        self.handle_inputs([Input::StoreSynced { executed: vec![header], certified: Vec::new() }]);
+        for peer in 2..16 {
+            let signatures = vec![(1, create_node_key(peer).sign(&digest))];
+            self.receive_message(peer, ReplicaMessage::Progress { certified_height: 0, signatures });
+        }
+    }
+
+    fn start_view(&mut self, view: u64, leader: NodeIndex) {
+        self.handle_inputs([Input::ViewStarted { view, leader, slowdown: self.slowdown }]);
     }
 
     /// Returns and clears the messages sent to node `peer`.
@@ -342,6 +373,58 @@ fn pace_proposals_by_load() {
         fixture.sync_blocks();
         assert_eq!(fixture.conclusions, [Some(compute_digest(&expected))]);
     }
+}
+
+#[test]
+fn skip_a_slow_leader_only_while_nothing_is_overdue() {
+    for (lane, max_wait_ms) in [
+        (None, MAX_WAIT_MS),
+        (Some(Lane::Operations), MAX_WAIT_MS),
+        (Some(Lane::Challenges), MAX_DISPUTE_WAIT_MS),
+        (Some(Lane::Evidence), MAX_DISPUTE_WAIT_MS),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.certify_without_leader();
+        lane.into_iter().for_each(|lane| fixture.store_with_quorum(lane));
+        fixture.advance_to(max_wait_ms - 1);
+        fixture.handle_inputs(lane.map(|_| Input::Finalized { view: 1, digest: create_digest(1) }));
+        fixture.start_view(2, LEADER);
+        fixture.start_view(3, LEADER + 1);
+        fixture.advance_to(max_wait_ms);
+        fixture.start_view(4, LEADER);
+        fixture.advance_to(2 * MAX_WAIT_MS);
+        assert_eq!(fixture.skipped_views, [2], "{lane:?}");
+    }
+}
+
+#[test]
+fn skip_a_leader_that_leaves_a_submission_unproposed() {
+    for has_proposed in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.start_view(1, LEADER);
+        fixture.advance_to(100);
+        fixture.store_with_quorum(Lane::Operations);
+        fixture.advance_to(99 + PROPOSAL_TIMEOUT_MS);
+        assert!(fixture.skipped_views.is_empty());
+        if has_proposed {
+            fixture.validate_block(&create_first_block(Vec::new()));
+        }
+        fixture.advance_to(100 + PROPOSAL_TIMEOUT_MS);
+        assert_eq!(fixture.skipped_views.is_empty(), has_proposed);
+    }
+}
+
+#[test]
+fn skip_a_silent_leader_despite_an_overdue_dispute_once_a_quorum_is_heard() {
+    let mut fixture = Fixture::new();
+    fixture.store_with_quorum(Lane::Challenges);
+    fixture.advance_to(MAX_WAIT_MS);
+    fixture.start_view(1, LEADER);
+    for peer in 2..=11 {
+        assert!(fixture.skipped_views.is_empty());
+        fixture.receive_message(peer, ReplicaMessage::Announce(Vec::new()));
+    }
+    assert_eq!(fixture.skipped_views, [1]);
 }
 
 #[test]

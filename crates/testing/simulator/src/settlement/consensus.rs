@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, rngs::ChaCha8Rng};
 use vireo_crypto::Digest;
-use vireo_protocol::limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM};
+use vireo_protocol::limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM, SETTLEMENT_WEAK_QUORUM};
 use vireo_runtime::simulation::{NodeHandle, Simulation};
 use vireo_settlement::{IDLE_BLOCK_INTERVAL_MS, Input, NodeIndex, Slowdown, compute_genesis_digest};
 
@@ -33,6 +33,7 @@ const DELIVERY_PROBABILITY: f64 = 0.8;
 #[derive(Clone, Copy, Default)]
 struct Participant {
     is_lying: bool,
+    started_view: u64,
     asked_view: u64,
     voted_view: u64,
     finalized_view: u64,
@@ -158,6 +159,9 @@ impl Consensus {
 
     fn request_vote(&mut self, simulation: &mut Simulation, index: NodeIndex) {
         let (view, leader, parent) = (self.view.number, self.get_leader(), self.parent);
+        if std::mem::replace(&mut self.participants[index].started_view, view) < view {
+            self.send_input(simulation, index, Input::ViewStarted { view, leader, slowdown: Slowdown::NONE });
+        }
         let participant = &mut self.participants[index];
         let input = match self.view.proposal {
             _ if participant.asked_view == view || participant.voted_view == view => return,
@@ -207,7 +211,7 @@ impl Consensus {
                 }
             }
         } else if is_leader_silent
-            || self.view.refusal_count >= SETTLEMENT_QUORUM
+            || self.view.refusal_count >= SETTLEMENT_WEAK_QUORUM
             || now_ms >= self.view.started_ms + timeout_ms
         {
             self.recorder.increment_counter(Counter::NullifiedViews);

@@ -345,6 +345,9 @@ impl SettlementNode {
             Command::Conclude { view, digest } => {
                 self.committee.borrow_mut().conclusions.push((self.index, view, digest))
             }
+            Command::SkipView { view } => {
+                self.committee.borrow_mut().conclusions.push((self.index, view, None))
+            }
             Command::Run(job) => {
                 let result = match job {
                     Job::VerifyRound(round) => {

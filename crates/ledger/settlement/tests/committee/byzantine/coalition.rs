@@ -233,7 +233,14 @@ impl Coalition {
                 let announcement = PeerMessage::Replica(ReplicaMessage::Announce(digests));
                 self.links.iter().for_each(|link| link.send_message(sender, &announcement));
             }
-            PeerMessage::Replica(ReplicaMessage::Progress { signatures, .. }) => {
+            PeerMessage::Replica(ReplicaMessage::Progress { certified_height, signatures }) => {
+                // The liars appear prompt even while they withhold, so that no node skips their views.
+                let progress = ReplicaMessage::Progress {
+                    certified_height: certified_height + 1_000,
+                    signatures: Vec::new(),
+                };
+                let progress = PeerMessage::Replica(progress);
+                self.links.iter().for_each(|link| link.send_message(sender, &progress));
                 for (height, signature) in signatures {
                     self.handle_header_signature(sender, height, signature);
                 }
