@@ -49,7 +49,36 @@ type Limbs<S> = <<S as Simd>::Radix as Radix<S>>::Limbs;
 /// A sum or difference, which must be multiplied or carried before it is added again.
 pub(super) type LooseElement<S> = Element<S, false>;
 
+/// An operand of only additions and subtractions. A backend whose sums are carried need not carry it too.
+#[derive(Clone, Copy)]
+pub(super) struct Summand<S: Simd> {
+    simd: S,
+    limbs: Limbs<S>,
+}
+
+impl<S: Simd> Summand<S> {
+    /// Returns `self + other` and `self − other`.
+    #[inline(always)]
+    pub fn add_and_subtract(&self, other: &Self) -> (LooseElement<S>, LooseElement<S>) {
+        let simd = self.simd;
+        (
+            Element { simd, limbs: S::Radix::add(simd, &self.limbs, &other.limbs) },
+            Element { simd, limbs: S::Radix::subtract(simd, &self.limbs, &other.limbs) },
+        )
+    }
+}
+
 impl<S: Simd, const IS_TIGHT: bool> Element<S, IS_TIGHT> {
+    #[inline(always)]
+    pub fn multiply_to_summand(&self, other: &Element<S>) -> Summand<S> {
+        Summand { simd: self.simd, limbs: S::Radix::multiply_uncarried(self.simd, &self.limbs, &other.limbs) }
+    }
+
+    #[inline(always)]
+    pub fn square_to_summand(&self) -> Summand<S> {
+        Summand { simd: self.simd, limbs: S::Radix::square_uncarried(self.simd, &self.limbs) }
+    }
+
     #[inline(always)]
     pub fn square(&self) -> Element<S> {
         Element { simd: self.simd, limbs: S::Radix::square(self.simd, &self.limbs) }
@@ -98,6 +127,11 @@ impl<S: Simd> Element<S> {
     #[inline(always)]
     pub fn square_in_place(&mut self) {
         S::Radix::square_in_place(self.simd, &mut self.limbs);
+    }
+
+    #[inline(always)]
+    pub fn to_summand(self) -> Summand<S> {
+        Summand { simd: self.simd, limbs: self.limbs }
     }
 
     /// Reads the low 255 bits of each of `encodings`. The remaining lanes are zero.

@@ -215,14 +215,16 @@ impl<S: Simd> PointVector<S> {
     pub fn add_affine(&mut self, addend: &AffineAddend<Element<S>>, negative_mask: S::Vector) {
         vectorize!(self.get_simd(), {
             let [x, y, z, t] = &mut self.0;
-            let sums = (*y + *x) * addend[0].replace_masked(negative_mask, addend[1]);
-            let differences = (*y - *x) * addend[1].replace_masked(negative_mask, addend[0]);
-            let cross_term = *t * addend[2].negate_masked(negative_mask);
-            let (x_numerator, x_denominator) = (sums - differences, *z + cross_term);
-            let (y_numerator, y_denominator) = (sums + differences, *z - cross_term);
+            // Negating the addend exchanges its first two elements, and the two denominators.
+            let sums = (*y + *x).multiply_to_summand(&addend[0].replace_masked(negative_mask, addend[1]));
+            let differences =
+                (*y - *x).multiply_to_summand(&addend[1].replace_masked(negative_mask, addend[0]));
+            let (y_numerator, x_numerator) = sums.add_and_subtract(&differences);
+            let (x_denominator, y_denominator) =
+                z.to_summand().add_and_subtract(&t.multiply_to_summand(&addend[2]));
             t.assign_product(&x_numerator, &y_numerator);
-            x.assign_product(&x_numerator, &y_denominator);
-            y.assign_product(&y_numerator, &x_denominator);
+            x.assign_product(&x_numerator, &y_denominator.replace_masked(negative_mask, x_denominator));
+            y.assign_product(&y_numerator, &x_denominator.replace_masked(negative_mask, y_denominator));
             z.assign_product(&x_denominator, &y_denominator);
         });
     }
@@ -247,9 +249,10 @@ impl<S: Simd> PointVector<S> {
         vectorize!(self.get_simd(), {
             let [x, y, z, t] = &mut self.0;
             for remaining_count in (0..exponent).rev() {
-                let (xx, yy, zz) = (x.square(), y.square(), z.square());
-                let (x_numerator, x_denominator) = ((*x + *x) * *y, (yy - xx).carry());
-                let (y_numerator, y_denominator) = (yy + xx, (zz + zz).carry() - x_denominator);
+                let (xx, yy, zz) = (x.square_to_summand(), y.square_to_summand(), z.square_to_summand());
+                let (y_numerator, difference) = yy.add_and_subtract(&xx);
+                let (x_numerator, x_denominator) = ((*x + *x) * *y, difference.carry());
+                let y_denominator = zz.add_and_subtract(&zz).0.carry() - x_denominator;
                 y.assign_product(&y_numerator, &x_denominator);
                 x.assign_product(&x_numerator, &y_denominator);
                 z.assign_product(&x_denominator, &y_denominator);

@@ -32,6 +32,18 @@ pub(super) trait Radix<A: Arithmetic> {
     fn multiply(simd: A, left: &Self::Limbs, right: &Self::Limbs) -> Self::Limbs;
     fn square(simd: A, limbs: &Self::Limbs) -> Self::Limbs;
 
+    /// Like `multiply`, but only `add` and `subtract` accept the result.
+    #[inline(always)]
+    fn multiply_uncarried(simd: A, left: &Self::Limbs, right: &Self::Limbs) -> Self::Limbs {
+        Self::multiply(simd, left, right)
+    }
+
+    /// Like `square`, but only `add` and `subtract` accept the result.
+    #[inline(always)]
+    fn square_uncarried(simd: A, limbs: &Self::Limbs) -> Self::Limbs {
+        Self::square(simd, limbs)
+    }
+
     /// Like `multiply`, but saves a copy of the result where the multiplication is not inlined.
     #[inline(always)]
     fn assign_product(simd: A, product: &mut Self::Limbs, left: &Self::Limbs, right: &Self::Limbs) {

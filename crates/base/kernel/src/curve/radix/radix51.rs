@@ -16,6 +16,11 @@ type Limbs<A> = [<A as Arithmetic>::Vector; 5];
 
 const LIMB_BITS: usize = 51;
 
+/// Repeats `$body` for each pair of limbs. Limb 0 comes last, because its carry has the longest latency.
+macro_rules! unroll_pairs {
+    (($i:ident, $j:ident), $body:expr) => { unroll!($i, unroll!($j, $body, 4 3 2 1 0), 4 3 2 1 0) };
+}
+
 /// Moves the excess of every limb to the next one at once, which leaves each just above `2^51` at most.
 #[inline(always)]
 fn propagate_carries<A: Multiplier52>(simd: A, limbs: Limbs<A>) -> Limbs<A> {
@@ -31,38 +36,56 @@ fn propagate_carries<A: Multiplier52>(simd: A, limbs: Limbs<A>) -> Limbs<A> {
     result
 }
 
-/// The sums of partial products. Column `k` is `low[k] + 2·high[k]`, since a high half starts at bit 52.
+/// The sums of partial products. A high half starts at bit 52, so it counts twice in the next column: callers add the
+/// halves in order of falling weight, and double the sums in between.
 struct Columns<A: Multiplier52> {
     simd: A,
-    low: [A::Vector; 10],
-    high: [A::Vector; 10],
+    left: Limbs<A>,
+    right: Limbs<A>,
+    sums: [A::Vector; 10],
 }
 
 impl<A: Multiplier52> Columns<A> {
     #[inline(always)]
-    fn new(simd: A) -> Self {
-        Self { simd, low: [simd.splat(0); _], high: [simd.splat(0); _] }
+    fn new(simd: A, left: &Limbs<A>, right: &Limbs<A>) -> Self {
+        Self { simd, left: *left, right: *right, sums: [simd.splat(0); _] }
     }
 
     #[inline(always)]
-    fn add_product(&mut self, column: usize, left: A::Vector, right: A::Vector) {
-        self.low[column] = self.simd.add_low_product(self.low[column], left, right);
-        self.high[column + 1] = self.simd.add_high_product(self.high[column + 1], left, right);
+    fn add_high_halves(&mut self, is_included: impl Fn(usize, usize) -> bool) {
+        unroll_pairs!(
+            (i, j),
+            if is_included(i, j) {
+                self.sums[i + j + 1] =
+                    self.simd.add_high_product(self.sums[i + j + 1], self.left[i], self.right[j]);
+            }
+        );
     }
 
     #[inline(always)]
-    fn get_sum(&self, column: usize) -> A::Vector {
-        self.simd.add(self.low[column], self.simd.shift_left(self.high[column], 1))
+    fn add_low_halves(&mut self, is_included: impl Fn(usize, usize) -> bool) {
+        unroll_pairs!(
+            (i, j),
+            if is_included(i, j) {
+                self.sums[i + j] = self.simd.add_low_product(self.sums[i + j], self.left[i], self.right[j]);
+            }
+        );
     }
 
     #[inline(always)]
-    fn reduce(&self) -> Limbs<A> {
-        let (simd, mut limbs) = (self.simd, [self.low[0]; 5]);
+    fn double_sums(&mut self) {
+        unroll!(index < 10, self.sums[index] = self.simd.shift_left(self.sums[index], 1));
+    }
+
+    /// Reduces the ten columns to five, without carrying.
+    #[inline(always)]
+    fn fold_sums(&self) -> Limbs<A> {
+        let (simd, mut limbs) = (self.simd, self.left);
         unroll!(
             index < 5,
-            limbs[index] = simd.add(self.get_sum(index), simd.multiply_by_19(self.get_sum(index + 5)))
+            limbs[index] = simd.add(self.sums[index], simd.multiply_by_19(self.sums[index + 5]))
         );
-        propagate_carries(simd, limbs)
+        limbs
     }
 }
 
@@ -92,7 +115,8 @@ impl<A: Multiplier52> Radix<A> for Radix51 {
         let mut negated = *right;
         unroll!(index < 5, {
             let modulus_limb = (1 << LIMB_BITS) - if index == 0 { 19 } else { 1 };
-            negated[index] = simd.subtract(simd.splat(2 * modulus_limb), right[index]);
+            // This multiple of `p` exceeds an uncarried product in every limb.
+            negated[index] = simd.subtract(simd.splat(1024 * modulus_limb), right[index]);
         });
         Self::add(simd, left, &negated)
     }
@@ -109,27 +133,33 @@ impl<A: Multiplier52> Radix<A> for Radix51 {
 
     #[inline(always)]
     fn multiply(simd: A, left: &Limbs<A>, right: &Limbs<A>) -> Limbs<A> {
-        let mut columns = Columns::new(simd);
-        // Limb 0 comes last, because its carry has the longest latency.
-        unroll!(i < 5, unroll!(j < 5, columns.add_product(8 - i - j, left[4 - i], right[4 - j])));
-        columns.reduce()
+        propagate_carries(simd, Self::multiply_uncarried(simd, left, right))
     }
 
     #[inline(always)]
     fn square(simd: A, limbs: &Limbs<A>) -> Limbs<A> {
-        let mut columns = Columns::new(simd);
-        unroll!(i < 5, {
-            unroll!(j < 5, {
-                if i < j {
-                    columns.add_product(8 - i - j, limbs[4 - i], limbs[4 - j]);
-                }
-            });
-        });
-        unroll!(index < 10, {
-            columns.low[index] = simd.shift_left(columns.low[index], 1);
-            columns.high[index] = simd.shift_left(columns.high[index], 1);
-        });
-        unroll!(index < 5, columns.add_product(2 * index, limbs[index], limbs[index]));
-        columns.reduce()
+        propagate_carries(simd, Self::square_uncarried(simd, limbs))
+    }
+
+    #[inline(always)]
+    fn multiply_uncarried(simd: A, left: &Limbs<A>, right: &Limbs<A>) -> Limbs<A> {
+        let mut columns = Columns::new(simd, left, right);
+        columns.add_high_halves(|_, _| true);
+        columns.double_sums();
+        columns.add_low_halves(|_, _| true);
+        columns.fold_sums()
+    }
+
+    /// A product of different limbs occurs twice, which doubles its weight.
+    #[inline(always)]
+    fn square_uncarried(simd: A, limbs: &Limbs<A>) -> Limbs<A> {
+        let mut columns = Columns::new(simd, limbs, limbs);
+        columns.add_high_halves(|i, j| i > j);
+        columns.double_sums();
+        columns.add_low_halves(|i, j| i > j);
+        columns.add_high_halves(|i, j| i == j);
+        columns.double_sums();
+        columns.add_low_halves(|i, j| i == j);
+        columns.fold_sums()
     }
 }

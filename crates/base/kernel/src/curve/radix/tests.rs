@@ -93,6 +93,13 @@ fn check_limb_bounds<R: Radix<Intervals>>() -> R::Limbs {
         R::subtract(simd, tight, tight),
         R::negate(simd, tight),
     ]);
+    let summand = &join_bounds::<R>(&[
+        *tight,
+        R::multiply_uncarried(simd, loose, loose),
+        R::square_uncarried(simd, loose),
+    ]);
+    let sums = [*loose, R::add(simd, summand, summand), R::subtract(simd, summand, summand)];
+    assert_eq!(join_bounds::<R>(&sums).as_ref(), loose.as_ref());
     let results = [*tight, R::carry(simd, loose), R::multiply(simd, loose, loose), R::square(simd, loose)];
     assert_eq!(join_bounds::<R>(&results).as_ref(), tight.as_ref());
     *loose
@@ -113,6 +120,7 @@ fn detect_a_sum_of_loose_limbs() {
 
 fn apply_operations<S: Simd>(simd: S, left: &Words, right: &Words) -> Vec<(Encoding, [u64; 2])> {
     let (a, b) = (Element::splat(simd, left), Element::splat(simd, right));
+    let (sum, difference) = (a + b).square_to_summand().add_and_subtract(&(-a).multiply_to_summand(&b));
     let results = [
         a,
         (a + b).carry(),
@@ -122,6 +130,8 @@ fn apply_operations<S: Simd>(simd: S, left: &Words, right: &Words) -> Vec<(Encod
         (a + b) * (a - b),
         (a - b).square(),
         -a * -b,
+        sum.carry(),
+        difference.carry(),
     ];
     let describe = |result: &Element<S>| {
         (

@@ -65,6 +65,7 @@ impl Multiplier52 for Ifma {
 
 impl Simd for Ifma {
     const LANE_COUNT: usize = 8;
+    const MIN_POWER_COUNT: usize = 2;
     type Radix = Radix51;
 
     #[inline(always)]
