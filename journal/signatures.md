@@ -1,5 +1,7 @@
 # The Ed25519 library
 
+The [vector kernel](vector-kernel.md) has since replaced this decision.
+
 Signatures took about 3.0 of 24.5 cores in a profile at 2,500 trades/s.
 
 **Decision.** commonware-cryptography-curve25519 signs on every CPU, and verifies on CPUs with AVX-512 IFMA.

@@ -265,6 +265,19 @@ fn name_the_curve_backend_in_the_version() {
 }
 
 #[test]
+fn select_the_backend_that_the_environment_names() {
+    let print_version = |name: &str| Command::new(EXECUTABLE).arg("--version").env(vireo_crypto::BACKEND_VARIABLE, name).output().unwrap();
+    for name in vireo_crypto::Backend::list_available().into_iter().map(vireo_crypto::Backend::get_name) {
+        let version = String::from_utf8(print_version(&name.to_uppercase()).stdout).unwrap();
+        assert!(version.ends_with(&format!("(curve backend: {name})\n")), "{version}");
+    }
+    let output = print_version("avx9");
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(message.contains("\"avx9\"") && message.contains("portable, library"), "{message}");
+}
+
+#[test]
 fn stop_a_node_whose_disk_is_full_and_resume_it_later() {
     let directory = NetworkDirectory::new();
     // With SIGXFSZ ignored, a write past the file size limit fails with an error, as on a full disk.
