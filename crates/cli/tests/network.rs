@@ -266,7 +266,9 @@ fn name_the_curve_backend_in_the_version() {
 
 #[test]
 fn select_the_backend_that_the_environment_names() {
-    let print_version = |name: &str| Command::new(EXECUTABLE).arg("--version").env(vireo_crypto::BACKEND_VARIABLE, name).output().unwrap();
+    let print_version = |name: &str| {
+        Command::new(EXECUTABLE).arg("--version").env(vireo_crypto::BACKEND_VARIABLE, name).output().unwrap()
+    };
     for name in vireo_crypto::Backend::list_available().into_iter().map(vireo_crypto::Backend::get_name) {
         let version = String::from_utf8(print_version(&name.to_uppercase()).stdout).unwrap();
         assert!(version.ends_with(&format!("(curve backend: {name})\n")), "{version}");

@@ -115,6 +115,8 @@ fn measure_signatures(rng: &mut ChaCha20Rng) {
         });
     }
     for size in [1, 5, 11] {
+        // The keys outnumber the cache, so after one pass each has been evicted before it recurs.
+        items.chunks_exact(size).for_each(|chunk| verify_items(chunk, size));
         let mut chunks = items.chunks_exact(size).cycle();
         measure(&format!("signature: verify {size} under new keys, each"), size, || {
             verify_items(chunks.next().expect("a cycle does not end"), size);

@@ -12,7 +12,7 @@ use crate::backend::get_kernel;
 const MAX_RETAINED_BUFFER_SIZE: usize = 1 << 20;
 
 /// Fewer messages than this are faster to hash one by one.
-const MIN_BATCH_SIZE: usize = 4;
+const MIN_BATCH_SIZE: usize = 5;
 
 crate::define_bytes!(
     /// A 256-bit BLAKE3 digest.

@@ -3,6 +3,8 @@
 use pulp::{Arch, Simd, WithSimd};
 use zeroize::DefaultIsZeroes;
 
+use super::transposition::{TILE_WIDTH, Tile, Transposer};
+
 pub(super) const LANE_COUNT: usize = 16;
 pub(super) const IV: [u32; 8] =
     [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a, 0x510e_527f, 0x9b05_688c, 0x1f83_d9ab, 0x5be0_cd19];
@@ -27,29 +29,86 @@ impl<Word: Copy + Default> DefaultIsZeroes for Input<Word> {}
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 pub(super) struct Compressor {
-    pub input: Input<Lanes>,
-    pub output: [Lanes; 16],
+    input: Input<Lanes>,
+    output: [Lanes; 16],
+    /// `output` by lane, as far as [`Self::compress_nodes`] was asked for it.
+    pub rows: [[[u32; TILE_WIDTH]; 2]; LANE_COUNT],
 }
 
 impl DefaultIsZeroes for Compressor {}
 
 impl Compressor {
-    #[inline(always)]
-    pub fn set_input(&mut self, lane: usize, input: &Input) {
-        let lanes = &mut self.input;
-        (0..8).for_each(|index| lanes.chaining_value[index][lane] = input.chaining_value[index]);
-        (0..16).for_each(|index| lanes.block[index][lane] = input.block[index]);
-        (lanes.counter[lane], lanes.byte_count[lane], lanes.flags[lane]) =
-            (input.counter, input.byte_count, input.flags);
+    /// Compresses `nodes[indexes[lane]]` in each lane, and writes the first `word_count` words of each of `rows`.
+    pub fn compress_nodes(&mut self, arch: Arch, nodes: &[Input], indexes: &[usize], word_count: usize) {
+        match arch {
+            #[cfg(target_arch = "x86_64")]
+            Arch::V4(simd) => self.compress_transposed(*simd, arch, nodes, indexes, word_count),
+            #[cfg(target_arch = "x86_64")]
+            Arch::V3(simd) => self.compress_transposed(simd, arch, nodes, indexes, word_count),
+            _ => self.compress_transposed(pulp::Scalar::new(), arch, nodes, indexes, word_count),
+        }
     }
 
-    /// Returns the first `N` words of the output of `lane`.
-    #[inline(always)]
-    pub fn get_output<const N: usize>(&self, lane: usize) -> [u32; N] {
-        std::array::from_fn(|index| self.output[index][lane])
+    fn compress_transposed(
+        &mut self,
+        simd: impl Transposer,
+        arch: Arch,
+        nodes: &[Input],
+        indexes: &[usize],
+        word_count: usize,
+    ) {
+        Simd::vectorize(
+            simd,
+            #[inline(always)]
+            || {
+                for (tile_index, indexes) in indexes.chunks(TILE_WIDTH).enumerate() {
+                    self.load_nodes(simd, tile_index, nodes, indexes);
+                }
+                self.compress(arch);
+                for tile_index in 0..indexes.len().div_ceil(TILE_WIDTH) {
+                    for half in 0..word_count.div_ceil(TILE_WIDTH) {
+                        self.store_rows(simd, tile_index, half);
+                    }
+                }
+            },
+        );
     }
 
-    pub fn compress(&mut self, arch: Arch) {
+    #[inline(always)]
+    fn load_nodes(&mut self, simd: impl Transposer, tile_index: usize, nodes: &[Input], indexes: &[usize]) {
+        let (input, mut selected) = (&mut self.input, [&nodes[indexes[0]]; TILE_WIDTH]);
+        for (row, &index) in indexes.iter().enumerate() {
+            let (node, lane) = (&nodes[index], tile_index * TILE_WIDTH + row);
+            (input.counter[lane], input.byte_count[lane], input.flags[lane]) =
+                (node.counter, node.byte_count, node.flags);
+            selected[row] = node;
+        }
+        for part in 0..3 {
+            let mut tile = Tile::default();
+            for (row, node) in tile.iter_mut().zip(&selected) {
+                *row = *node.block.as_chunks().0.get(part).unwrap_or(&node.chaining_value);
+            }
+            let words = input.block.as_chunks_mut().0.get_mut(part).unwrap_or(&mut input.chaining_value);
+            for (lanes, column) in words.iter_mut().zip(&simd.transpose_tile(tile)) {
+                lanes.as_chunks_mut().0[tile_index] = *column;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn store_rows(&mut self, simd: impl Transposer, tile_index: usize, half: usize) {
+        let mut tile = Tile::default();
+        for (column, lanes) in tile.iter_mut().zip(&self.output.as_chunks::<TILE_WIDTH>().0[half]) {
+            *column = lanes.as_chunks().0[tile_index];
+        }
+        let rows = &mut self.rows.as_chunks_mut::<TILE_WIDTH>().0[tile_index];
+        for (row, words) in rows.iter_mut().zip(&simd.transpose_tile(tile)) {
+            row[half] = *words;
+        }
+    }
+
+    #[inline(never)]
+    fn compress(&mut self, arch: Arch) {
         arch.dispatch(self);
     }
 }
@@ -60,7 +119,7 @@ impl WithSimd for &mut Compressor {
     #[inline(always)]
     #[expect(clippy::needless_range_loop, reason = "closures would not inherit the target features")]
     fn with_simd<S: Simd>(self, _: S) {
-        let Compressor { input, output } = self;
+        let Compressor { input, output, .. } = self;
         for lane in 0..LANE_COUNT {
             let (counter, byte_count, flags) =
                 (input.counter[lane], input.byte_count[lane], input.flags[lane]);

@@ -3,7 +3,9 @@
 //! Branches and memory accesses depend only on the lengths of the messages.
 
 mod compression;
+mod transposition;
 
+use std::cell::Cell;
 use std::ops::Range;
 
 pub use pulp::Arch;
@@ -21,6 +23,14 @@ const KEYED_HASH: u32 = 16;
 /// The length of the extended output of [`HashBatch::sum_expansions`], in 16-bit words.
 pub const EXPANSION_WORD_COUNT: usize = 1024;
 const EXPANSION_GROUP_COUNT: usize = 2 * EXPANSION_WORD_COUNT / (BLOCK_BYTES * LANE_COUNT);
+
+/// The largest buffer of messages that a thread keeps between batches.
+const MAX_RETAINED_BYTES: usize = 1 << 20;
+
+thread_local! {
+    /// The emptied `bytes` of the last batch. A batch cannot foresee its length, and growing it copies and faults.
+    static RETAINED_BYTES: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Messages that are hashed together. If any has a secret key, the buffers are erased on drop.
 pub struct HashBatch {
@@ -42,7 +52,7 @@ impl HashBatch {
     pub fn new(arch: Arch, message_count: usize) -> Self {
         Self {
             arch,
-            bytes: Vec::with_capacity(4 * BLOCK_BYTES * message_count),
+            bytes: RETAINED_BYTES.take(),
             unread_ranges: Vec::with_capacity(message_count),
             nodes: Vec::with_capacity(message_count),
             messages: Vec::with_capacity(message_count),
@@ -70,20 +80,30 @@ impl HashBatch {
     /// Returns the first `N` bytes of each message's output, in order. `N` is a multiple of 4, and at most 64.
     pub fn finalize<const N: usize>(mut self) -> Vec<[u8; N]> {
         const { assert!(N <= BLOCK_BYTES && N.is_multiple_of(4)) };
-        self.reduce_to_roots();
         let mut outputs = vec![[0; N]; self.messages.len()];
-        for (messages, outputs) in self.messages.chunks(LANE_COUNT).zip(outputs.chunks_mut(LANE_COUNT)) {
-            for (lane, message) in messages.iter().enumerate() {
-                self.compressor.set_input(lane, &self.nodes[message.start]);
-            }
-            self.compressor.compress(self.arch);
-            for (lane, output) in outputs.iter_mut().enumerate() {
-                for (bytes, words) in output.as_chunks_mut().0.iter_mut().zip(&self.compressor.output) {
-                    *bytes = words[lane].to_le_bytes();
+        self.write_outputs(outputs.as_flattened_mut(), N);
+        outputs
+    }
+
+    fn write_outputs(&mut self, outputs: &mut [u8], byte_count: usize) {
+        self.reduce_to_roots();
+        for (messages, outputs) in
+            self.messages.chunks(LANE_COUNT).zip(outputs.chunks_mut(LANE_COUNT * byte_count))
+        {
+            let mut indexes = [0; LANE_COUNT];
+            indexes.iter_mut().zip(messages).for_each(|(index, message)| *index = message.start);
+            self.compressor.compress_nodes(
+                self.arch,
+                &self.nodes,
+                &indexes[..messages.len()],
+                byte_count / 4,
+            );
+            for (output, row) in outputs.chunks_mut(byte_count).zip(&self.compressor.rows) {
+                for (bytes, word) in output.as_chunks_mut().0.iter_mut().zip(row.as_flattened()) {
+                    *bytes = word.to_le_bytes();
                 }
             }
         }
-        outputs
     }
 
     /// Reads each message's extended output as little-endian 16-bit words, and returns their wrapping sums by index.
@@ -140,27 +160,24 @@ impl HashBatch {
 
     /// Compresses all but the last block of each chunk. A lane takes the next chunk as soon as its own ends.
     fn absorb_chunks(&mut self) {
-        let (mut lanes, mut next_indexes) = ([None; LANE_COUNT], 0..self.nodes.len());
+        let (mut indexes, mut lane_count, mut next_indexes) = ([0; LANE_COUNT], 0, 0..self.nodes.len());
         loop {
-            for (lane, node_index) in lanes.iter_mut().enumerate() {
-                let has_unread_bytes = |index: &usize| !self.unread_ranges[*index].is_empty();
-                *node_index =
-                    node_index.filter(has_unread_bytes).or_else(|| next_indexes.find(has_unread_bytes));
-                if let Some(index) = *node_index {
-                    self.compressor.set_input(lane, &self.nodes[index]);
-                }
+            let unread_indexes = next_indexes.by_ref().filter(|&index| !self.unread_ranges[index].is_empty());
+            for index in unread_indexes.take(LANE_COUNT - lane_count) {
+                indexes[lane_count] = index;
+                lane_count += 1;
             }
-            if lanes == [None; LANE_COUNT] {
+            if lane_count == 0 {
                 return;
             }
-            self.compressor.compress(self.arch);
-            for (lane, node_index) in lanes.into_iter().enumerate() {
-                if let Some(index) = node_index {
-                    let node = &mut self.nodes[index];
-                    node.chaining_value = self.compressor.get_output(lane);
-                    node.flags &= !CHUNK_START;
-                    take_block(node, &self.bytes, &mut self.unread_ranges[index]);
-                }
+            self.compressor.compress_nodes(self.arch, &self.nodes, &indexes[..lane_count], IV.len());
+            for lane in 0..std::mem::take(&mut lane_count) {
+                let (node, unread) = (&mut self.nodes[indexes[lane]], &mut self.unread_ranges[indexes[lane]]);
+                node.chaining_value = self.compressor.rows[lane][0];
+                node.flags &= !CHUNK_START;
+                take_block(node, &self.bytes, unread);
+                indexes[lane_count] = indexes[lane];
+                lane_count += usize::from(unread.start < unread.end);
             }
         }
     }
@@ -174,15 +191,20 @@ impl HashBatch {
             })
             .collect();
         for pairs in pairs.chunks(LANE_COUNT / 2) {
-            for (pair_index, &(left_index, _)) in pairs.iter().enumerate() {
-                self.compressor.set_input(2 * pair_index, &self.nodes[left_index]);
-                self.compressor.set_input(2 * pair_index + 1, &self.nodes[left_index + chunk_count]);
+            let mut indexes = [[0; 2]; LANE_COUNT / 2];
+            for (children, &(left_index, _)) in indexes.iter_mut().zip(pairs) {
+                *children = [left_index, left_index + chunk_count];
             }
-            self.compressor.compress(self.arch);
-            for (pair_index, &(left_index, template_index)) in pairs.iter().enumerate() {
-                let block = std::array::from_fn(|index| {
-                    self.compressor.output[index % 8][2 * pair_index + index / 8]
-                });
+            self.compressor.compress_nodes(
+                self.arch,
+                &self.nodes,
+                indexes[..pairs.len()].as_flattened(),
+                IV.len(),
+            );
+            for (&(left_index, template_index), [left, right]) in
+                pairs.iter().zip(self.compressor.rows.as_chunks().0)
+            {
+                let block = pulp::cast([left[0], right[0]]);
                 self.nodes[left_index] = Input { block, ..self.nodes[template_index] };
             }
         }
@@ -195,6 +217,10 @@ impl Drop for HashBatch {
             self.bytes.as_mut_slice().zeroize();
             self.nodes.as_mut_slice().zeroize();
             self.compressor.zeroize();
+        }
+        if self.bytes.capacity() <= MAX_RETAINED_BYTES {
+            self.bytes.clear();
+            RETAINED_BYTES.set(std::mem::take(&mut self.bytes));
         }
     }
 }
