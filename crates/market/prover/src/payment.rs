@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::{CryptoRng, seq::SliceRandom};
-use vireo_crypto::{Blinding, Digest, Opening, ProofError, Relation, prove};
+use vireo_crypto::{Blinding, Digest, Opening, ProofError, Relation, commit_all, prove};
 use vireo_market::Address;
 use vireo_protocol::{
     AssetId, Configuration, Output, Payment, PaymentAuthorization, PaymentKind, Payout,
@@ -95,12 +95,12 @@ pub fn create_payment_with_remittance(
     let nullifier =
         compute_payment_nullifier(configuration.get_network_id(), &keys.get_account(), &draft.payment_tag);
     let mut remittance = remittance.filter(|_| configuration.get_rules().allows_remittances());
-    let mut remaining_openings = openings.iter();
+    let mut remaining_openings = openings.iter().zip(commit_all(&openings));
     let mut payouts = Vec::with_capacity(draft.payouts.len());
     for PayoutDraft { payee, amounts } in &draft.payouts {
         let (outputs, memo_entries): (Vec<_>, Vec<_>) = (amounts.iter().zip(&mut remaining_openings))
-            .map(|(&(asset, amount), opening)| {
-                (Output { asset, commitment: opening.commit() }, (amount, opening.blinding))
+            .map(|(&(asset, amount), (opening, commitment))| {
+                (Output { asset, commitment }, (amount, opening.blinding))
             })
             .unzip();
         let memo = seal_payout_memo(

@@ -2,8 +2,9 @@
 
 mod quotes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::{BTreeMap, BTreeSet}, hash::Hash};
 
+use foldhash::HashMap;
 pub use quotes::LeaseId;
 use vireo_protocol::{AssetId, limits::MAX_INPUT_NOTES};
 
@@ -75,8 +76,8 @@ fn get_max_input_count(asset_count: usize) -> usize {
 
 /// `H` names a holder, which has at most one request or reservation at a time.
 pub struct Allocator<H> {
-    pools: BTreeMap<AssetId, NotePool<H>>,
-    reservations: BTreeMap<H, Reservation>,
+    pools: HashMap<AssetId, Box<NotePool<H>>>,
+    reservations: HashMap<H, Reservation>,
     next_ticket: u64,
     /// The pools whose waiters may be servable, each with the time at which to try.
     due_pools: BTreeSet<(u64, AssetId)>,
@@ -89,8 +90,8 @@ pub struct Allocator<H> {
 impl<H> Default for Allocator<H> {
     fn default() -> Self {
         Self {
-            pools: BTreeMap::new(),
-            reservations: BTreeMap::new(),
+            pools: HashMap::default(),
+            reservations: HashMap::default(),
             next_ticket: 0,
             due_pools: BTreeSet::new(),
             leases: BTreeMap::new(),
@@ -99,7 +100,7 @@ impl<H> Default for Allocator<H> {
     }
 }
 
-impl<H: Copy + Ord> Allocator<H> {
+impl<H: Copy + Ord + Hash> Allocator<H> {
     pub fn apply_change(&mut self, change: NoteChange) {
         match change {
             NoteChange::Added { asset, group, amount } => {

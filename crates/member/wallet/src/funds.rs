@@ -1,7 +1,8 @@
 //! Keeps an account's allocator in step with its wallet, and ahead of it by the splits in progress.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, hash::Hash, sync::Arc};
 
+use foldhash::HashMap;
 use vireo_protocol::{AssetId, Nullifier, Payout};
 use vireo_prover::{Funding, ViewingKey, open_payout_memo};
 
@@ -28,14 +29,14 @@ pub struct Funds<H> {
     wallet: Arc<Wallet>,
     expected_splits: BTreeMap<Nullifier, ExpectedSplit>,
     /// The outputs of `expected_splits` that the wallet does not have yet.
-    expected_notes: BTreeMap<GroupId, NoteGroup>,
+    expected_notes: HashMap<GroupId, NoteGroup>,
 }
 
-impl<H: Copy + Ord> Funds<H> {
+impl<H: Copy + Ord + Hash> Funds<H> {
     pub fn new(wallet: impl Into<Arc<Wallet>>) -> Self {
         let (wallet, mut allocator) = (wallet.into(), Allocator::default());
         wallet.list_notes().for_each(|change| allocator.apply_change(change));
-        Self { allocator, wallet, expected_splits: BTreeMap::new(), expected_notes: BTreeMap::new() }
+        Self { allocator, wallet, expected_splits: BTreeMap::new(), expected_notes: HashMap::default() }
     }
 
     pub fn get_wallet(&self) -> &Wallet {

@@ -1,8 +1,8 @@
 //! Decrypts the memos of events, and checks them against their commitments in one batch.
 
 use rand::CryptoRng;
-use vireo_crypto::{Commitment, Opening, OpeningBatch, PublicKey};
-use vireo_protocol::{Event, Party, PaymentEffects, TradeEffects, TradeReference};
+use vireo_crypto::{Commitment, Opening, OpeningBatch, PublicKey, verify_each};
+use vireo_protocol::{Event, Party, PaymentEffects, TradeReference};
 use vireo_prover::{AccountKeys, LineAmounts, TradeMemo, ViewingKey, open_payout_memo};
 
 /// The openings that one memo holds, each with the commitment that it must open.
@@ -29,18 +29,10 @@ pub(crate) fn find_party(reference: &TradeReference, account: PublicKey) -> Opti
     Party::ALL.into_iter().find(|party| reference.get_account(*party) == account)
 }
 
-fn decrypt_trade(
-    account: PublicKey,
-    viewing_key: &ViewingKey,
-    effects: &TradeEffects,
-) -> Option<(Claims, Vec<LineAmounts>)> {
+fn decrypt_trade(account: PublicKey, viewing_key: &ViewingKey, event: &Event) -> Option<TradeMemo> {
+    let (Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. }) = event else { return None };
     let party = find_party(&effects.reference, account)?;
-    let memo = TradeMemo::open(&effects.get_party(party).memo, viewing_key)
-        .filter(|memo| memo.lines.len() == effects.lines.len())?;
-    let claims = (effects.lines.iter().zip(memo.list_openings()))
-        .flat_map(|(line, (quantity, cash))| [(line.quantity, quantity), (line.cash, cash)])
-        .collect();
-    Some((claims, memo.lines))
+    TradeMemo::open(&effects.get_party(party).memo, viewing_key).filter(|memo| memo.lines.len() == effects.lines.len())
 }
 
 fn decrypt_payment(
@@ -58,34 +50,40 @@ fn decrypt_payment(
         .collect()
 }
 
-fn decrypt_event<'a>(account: PublicKey, viewing_key: &ViewingKey, event: &'a Event) -> OpenedEvent<'a> {
-    let (memos, lines) = match event {
-        Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } => {
-            let (claims, lines) = decrypt_trade(account, viewing_key, effects).unzip();
-            (vec![claims], lines.unwrap_or_default())
+fn discard_invalid_memos(events: &mut [OpenedEvent], rng: &mut impl CryptoRng) {
+    let memos: Vec<_> = events.iter_mut().flat_map(|event| &mut event.memos).collect();
+    let results = verify_each(&memos, |group| {
+        let mut batch = OpeningBatch::new();
+        for (commitment, opening) in group.iter().filter_map(|memo| memo.as_ref()).flatten() {
+            batch.add(commitment, opening);
         }
-        Event::PaymentApplied(effects) => (decrypt_payment(account, viewing_key, effects), Vec::new()),
-        _ => (Vec::new(), Vec::new()),
-    };
-    OpenedEvent { event, memos, lines }
+        batch.verify(rng)
+    });
+    memos.into_iter().zip(results).filter(|(_, result)| result.is_err()).for_each(|(memo, _)| *memo = None);
 }
 
-/// Discards each of `memos` that has a wrong opening. Bisection keeps the cost of a few bad memos logarithmic.
-fn discard_invalid_memos(memos: &mut [&mut Option<Claims>], rng: &mut impl CryptoRng) {
-    let mut batch = OpeningBatch::new();
-    for (commitment, opening) in memos.iter().filter_map(|memo| memo.as_ref()).flatten() {
-        batch.add(commitment, opening);
+/// Opens each event for the account and with the viewing key beside it.
+fn open_keyed_events<'a>(
+    events: Vec<(PublicKey, &ViewingKey, &'a Event)>,
+    rng: &mut impl CryptoRng,
+) -> Vec<OpenedEvent<'a>> {
+    let trade_memos: Vec<_> = events.iter().map(|&(account, key, event)| decrypt_trade(account, key, event)).collect();
+    let mut line_openings = TradeMemo::derive_openings(trade_memos.iter().flatten()).into_iter();
+    let mut opened = Vec::with_capacity(events.len());
+    for ((account, viewing_key, event), trade_memo) in events.into_iter().zip(trade_memos) {
+        let memos = match event {
+            Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } => {
+                let claims = (effects.lines.iter().zip(&mut line_openings))
+                    .flat_map(|(line, (quantity, cash))| [(line.quantity, quantity), (line.cash, cash)]);
+                vec![trade_memo.is_some().then(|| claims.collect())]
+            }
+            Event::PaymentApplied(effects) => decrypt_payment(account, viewing_key, effects),
+            _ => Vec::new(),
+        };
+        opened.push(OpenedEvent { event, memos, lines: trade_memo.map(|memo| memo.lines).unwrap_or_default() });
     }
-    if memos.is_empty() || batch.verify(rng).is_ok() {
-        return;
-    }
-    if let [memo] = memos {
-        **memo = None;
-    } else {
-        let (left, right) = memos.split_at_mut(memos.len() / 2);
-        discard_invalid_memos(left, rng);
-        discard_invalid_memos(right, rng);
-    }
+    discard_invalid_memos(&mut opened, rng);
+    opened
 }
 
 /// Opens each event with the keys beside it, which may belong to different accounts.
@@ -93,11 +91,8 @@ pub fn open_events<'a, 'k>(
     events: impl IntoIterator<Item = (&'k AccountKeys, &'a Event)>,
     rng: &mut impl CryptoRng,
 ) -> Vec<OpenedEvent<'a>> {
-    let events = events.into_iter();
-    check_openings(
-        events.map(|(keys, event)| decrypt_event(keys.get_account(), &keys.viewing_key, event)).collect(),
-        rng,
-    )
+    let events = events.into_iter().map(|(keys, event)| (keys.get_account(), &keys.viewing_key, event));
+    open_keyed_events(events.collect(), rng)
 }
 
 /// Opens the events of one account without its signing key.
@@ -107,11 +102,5 @@ pub fn open_account_events<'a>(
     events: impl IntoIterator<Item = &'a Event>,
     rng: &mut impl CryptoRng,
 ) -> Vec<OpenedEvent<'a>> {
-    check_openings(events.into_iter().map(|event| decrypt_event(account, viewing_key, event)).collect(), rng)
-}
-
-fn check_openings<'a>(mut opened: Vec<OpenedEvent<'a>>, rng: &mut impl CryptoRng) -> Vec<OpenedEvent<'a>> {
-    let mut memos: Vec<_> = opened.iter_mut().flat_map(|event| &mut event.memos).collect();
-    discard_invalid_memos(&mut memos, rng);
-    opened
+    open_keyed_events(events.into_iter().map(|event| (account, viewing_key, event)).collect(), rng)
 }

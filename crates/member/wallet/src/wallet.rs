@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use vireo_crypto::{Opening, PublicKey, impl_redacted_debug};
 use vireo_protocol::{
     AssetId, Event, InputNote, Note, Nullifier, PaymentEffects, TradeEffects, list_input_nullifiers,
@@ -14,6 +15,10 @@ use crate::{Holding, OpenedEvent, opening::find_party};
 
 /// Identifies a group of notes by a prefix of the id of its first note.
 pub type GroupId = u128;
+
+fn convert_to_group_id(note_id: &Nullifier) -> GroupId {
+    GroupId::from_le_bytes(std::array::from_fn(|index| note_id.0[index]))
+}
 
 /// Notes of one asset that can only be spent together, because only their total's opening is known.
 ///
@@ -31,8 +36,7 @@ impl NoteGroup {
     }
 
     pub fn compute_id(&self, owner: PublicKey) -> GroupId {
-        let nullifier = Note { owner, body: self.notes[0] }.compute_nullifier();
-        GroupId::from_le_bytes(std::array::from_fn(|index| nullifier.0[index]))
+        convert_to_group_id(&Note { owner, body: self.notes[0] }.compute_nullifier())
     }
 
     pub fn create_change(&self, group: GroupId) -> NoteChange {
@@ -84,9 +88,9 @@ pub enum NoteChange {
 pub struct Wallet {
     account: PublicKey,
     event_count: u64,
-    groups: BTreeMap<GroupId, NoteGroup>,
-    group_ids: BTreeMap<Nullifier, GroupId>,
-    escrows: BTreeMap<Nullifier, Escrow>,
+    groups: HashMap<GroupId, NoteGroup>,
+    group_ids: HashMap<Nullifier, GroupId>,
+    escrows: HashMap<Nullifier, Escrow>,
     unreadable_note_count: u64,
 }
 
@@ -99,9 +103,9 @@ impl Wallet {
         Self {
             account,
             event_count: 0,
-            groups: BTreeMap::new(),
-            group_ids: BTreeMap::new(),
-            escrows: BTreeMap::new(),
+            groups: HashMap::default(),
+            group_ids: HashMap::default(),
+            escrows: HashMap::default(),
             unreadable_note_count: 0,
         }
     }
@@ -125,7 +129,7 @@ impl Wallet {
         self.unreadable_note_count + escrowed_count
     }
 
-    /// Returns the changes that turn an empty wallet's notes into this one's.
+    /// Returns the changes that turn an empty wallet's notes into this one's, in no fixed order.
     pub fn list_notes(&self) -> impl Iterator<Item = NoteChange> {
         self.groups.iter().map(|(&group, notes)| notes.create_change(group))
     }
@@ -167,7 +171,8 @@ impl Wallet {
         });
         let pending_groups =
             outcomes.flat_map(|(key, outcome)| outcome.groups.iter().map(move |group| (Some(key), group)));
-        for (key, group) in self.groups.values().map(|group| (None, group)).chain(pending_groups) {
+        let groups: BTreeMap<_, _> = self.groups.iter().filter(|(_, group)| holdings.contains_key(&group.get_asset())).collect();
+        for (key, group) in groups.into_values().map(|group| (None, group)).chain(pending_groups) {
             match (holdings.get_mut(&group.get_asset()).filter(|_| group.get_amount() > 0), key) {
                 (Some(holding), None) => holding.groups.push(group.clone()),
                 (Some(holding), Some(key)) => {
@@ -228,9 +233,10 @@ impl Wallet {
     }
 
     fn add_group(&mut self, notes: NoteGroup, changes: &mut Vec<NoteChange>) {
-        let group = notes.compute_id(self.account);
+        let mut note_ids = list_input_nullifiers(self.account, &notes.notes).peekable();
+        let group = convert_to_group_id(note_ids.peek().expect("a group has a note"));
         changes.push(notes.create_change(group));
-        self.group_ids.extend(list_input_nullifiers(self.account, &notes.notes).map(|note| (note, group)));
+        self.group_ids.extend(note_ids.map(|note_id| (note_id, group)));
         self.groups.insert(group, notes);
     }
 
@@ -239,8 +245,8 @@ impl Wallet {
         &mut self,
         spent_notes: &[Nullifier],
         changes: &mut Vec<NoteChange>,
-    ) -> Option<BTreeMap<AssetId, Opening>> {
-        let (mut totals, mut removed_count, mut known_count) = (BTreeMap::new(), 0, 0);
+    ) -> Option<HashMap<AssetId, Opening>> {
+        let (mut totals, mut removed_count, mut known_count) = (HashMap::default(), 0, 0);
         let group_ids: Vec<_> = spent_notes.iter().filter_map(|note| self.group_ids.remove(note)).collect();
         for group in group_ids {
             known_count += 1;

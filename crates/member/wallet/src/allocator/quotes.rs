@@ -1,10 +1,14 @@
 //! Funds a dealer's quotes. Until a quote is matched, its amount affects nothing but its own inputs and its own wait.
 
+use std::hash::Hash;
+
 use vireo_protocol::{AssetId, limits::MAX_INPUT_NOTES};
 
 use super::{Allocation, Allocator, Need, Reservation, Shortfall};
 use crate::{GroupId, pool::LeaseRequest};
 
+/// Leases end at multiples of this time, so that one timer ends many.
+const LEASE_END_INTERVAL_MS: u64 = 40;
 /// How often a quote checks whether its lease has notes.
 const LEASE_POLL_MS: u64 = 5;
 /// How often a quote repeats a selection that has failed. Each reads the whole pool, so a large pool adds to it.
@@ -23,12 +27,12 @@ fn get_max_input_count(asset_count: usize) -> usize {
     (MAX_INPUT_NOTES / asset_count.max(1)).max(1)
 }
 
-impl<H: Copy + Ord> Allocator<H> {
-    /// Leases a note of each of the distinct `assets` for `duration_ms`. `seed` must be secret and random.
+impl<H: Copy + Ord + Hash> Allocator<H> {
+    /// Leases a note of each of the distinct `assets` for at least `duration_ms`. `seed` must be secret and random.
     ///
     /// The caller must lease for every answer, also a decline. Only the release of a matched quote ends a lease early.
     pub fn lease_notes(&mut self, now_ms: u64, assets: &[AssetId], duration_ms: u64, seed: u64) -> LeaseId {
-        let (ticket, end_ms) = (self.next_ticket, now_ms + duration_ms);
+        let (ticket, end_ms) = (self.next_ticket, (now_ms + duration_ms).next_multiple_of(LEASE_END_INTERVAL_MS));
         self.next_ticket += 1;
         let (wait_end_ms, max_input_count) = (now_ms + duration_ms / 2, get_max_input_count(assets.len()));
         let request = LeaseRequest { ticket, since_ms: now_ms, wait_end_ms, max_input_count, seed };

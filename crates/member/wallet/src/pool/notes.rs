@@ -2,8 +2,10 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
 };
+
+use foldhash::HashMap;
 
 use crate::GroupId;
 
@@ -21,7 +23,7 @@ struct Slot {
 
 #[derive(Default)]
 pub(crate) struct NoteSet {
-    slots: BTreeMap<GroupId, Slot>,
+    slots: HashMap<GroupId, Slot>,
     free_notes: BTreeSet<(u64, GroupId)>,
     total: u128,
     free_total: u128,
@@ -162,7 +164,7 @@ impl NoteSet {
     /// Returns the least contended note that covers `amount`, or else the largest notes.
     pub fn select_shared(&self, amount: u64, max_input_count: usize) -> Option<Vec<GroupId>> {
         let sufficient_notes = self.slots.iter().filter(|(_, slot)| slot.amount >= amount);
-        let inputs = match sufficient_notes.min_by_key(|(_, slot)| (slot.contention, slot.amount)) {
+        let inputs = match sufficient_notes.min_by_key(|(group, slot)| (slot.contention, slot.amount, **group)) {
             Some((group, _)) => vec![*group],
             None => {
                 let mut notes: Vec<_> =

@@ -1,8 +1,8 @@
 //! Selects the inputs of a quote. This depends on its amount, so it must not change the pool.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::cmp::Reverse;
 
-use rand::{SeedableRng, rngs::ChaCha12Rng, seq::SliceRandom};
+use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng, seq::SliceRandom};
 
 use super::NotePool;
 use crate::GroupId;
@@ -22,6 +22,17 @@ fn count_covering_notes(notes: &[Candidate], amount: u64) -> Option<usize> {
         total >= amount.into()
     });
     last_index.map(|index| index + 1)
+}
+
+/// Moves random ones of `notes` to the front until those total `amount`.
+fn shuffle_covering_prefix(notes: &mut [Candidate], mut amount: u64, rng: &mut ChaCha12Rng) {
+    for index in 0..notes.len() {
+        notes.swap(index, rng.random_range(index..notes.len()));
+        amount = amount.saturating_sub(notes[index].0);
+        if amount == 0 {
+            return;
+        }
+    }
 }
 
 /// Returns the fewest of `notes` that total `amount`, if they are at most `max_input_count`.
@@ -51,15 +62,17 @@ impl<H: Copy> NotePool<H> {
             return Some(notes.into_iter().map(|(_, group)| group).collect());
         }
         let upcoming_count = 1 + self.leases.open_count / LEASES_PER_UPCOMING_LEASE;
-        let upcoming_notes: BTreeSet<_> = self.list_useful_notes().take(upcoming_count).collect();
-        let free_notes = self.notes.list_free_notes().filter(|note| !upcoming_notes.contains(note));
+        let upcoming_notes: Vec<_> = self.list_useful_notes().take(upcoming_count).collect();
+        // The upcoming notes are adjacent in the order of amounts.
+        let bounds = upcoming_notes.iter().min().zip(upcoming_notes.iter().max());
+        let free_notes = self.notes.list_free_notes().filter(|note| bounds.is_none_or(|(min, max)| note < min || note > max));
         let mut free_notes: Vec<_> = free_notes.take(max_input_count).collect();
         let covering_count = free_notes.partition_point(|(note_amount, _)| *note_amount >= amount);
         let min_count = count_covering_notes(&free_notes, amount).unwrap_or(free_notes.len());
         let draw_count =
             covering_count.max(CANDIDATES_PER_INPUT * min_count + upcoming_count).min(free_notes.len());
         let mut rng = ChaCha12Rng::seed_from_u64(seed);
-        free_notes[..draw_count].shuffle(&mut rng);
+        shuffle_covering_prefix(&mut free_notes[..draw_count], amount, &mut rng);
         notes.append(&mut free_notes);
         if count_covering_notes(&notes, amount).is_none_or(|count| count > max_input_count) {
             let list_leased_notes = |is_stale: bool| {
@@ -69,7 +82,7 @@ impl<H: Copy> NotePool<H> {
                     .filter_map(find_candidate)
             };
             let recent_notes = if may_share { list_leased_notes(false).collect() } else { Vec::new() };
-            for mut tier in [list_leased_notes(true).collect(), Vec::from_iter(upcoming_notes), recent_notes]
+            for mut tier in [list_leased_notes(true).collect(), upcoming_notes, recent_notes]
             {
                 tier.shuffle(&mut rng);
                 notes.append(&mut tier);
