@@ -10,6 +10,8 @@ pub(crate) struct Metrics {
     failures: Counts,
     trade_stages: Counts,
     request_count: u64,
+    pub split_count: u64,
+    pub split_output_count: u64,
     auction_latency: Histogram,
     ledger_latency: Histogram,
 }
@@ -21,6 +23,8 @@ impl Default for Metrics {
             failures: Counts::new(Failure::VARIANTS),
             trade_stages: Counts::new(TradeStage::VARIANTS),
             request_count: 0,
+            split_count: 0,
+            split_output_count: 0,
             auction_latency: Histogram::new(),
             ledger_latency: Histogram::new(),
         }
@@ -65,6 +69,16 @@ impl Metrics {
             "vireo_gateway_quote_requests",
             "Requests for quote to hosted dealers",
             self.request_count,
+        );
+        report.add_counter(
+            "vireo_gateway_splits",
+            "Splits and merges that the note pools have started",
+            self.split_count,
+        );
+        report.add_counter(
+            "vireo_gateway_split_outputs",
+            "The outputs of those splits and merges",
+            self.split_output_count,
         );
         report.add_histograms(
             "vireo_gateway_order_seconds",

@@ -2,7 +2,10 @@
 
 mod quotes;
 
-use std::{collections::{BTreeMap, BTreeSet}, hash::Hash};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::Hash,
+};
 
 use foldhash::HashMap;
 pub use quotes::LeaseId;

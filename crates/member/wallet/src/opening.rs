@@ -32,7 +32,8 @@ pub(crate) fn find_party(reference: &TradeReference, account: PublicKey) -> Opti
 fn decrypt_trade(account: PublicKey, viewing_key: &ViewingKey, event: &Event) -> Option<TradeMemo> {
     let (Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. }) = event else { return None };
     let party = find_party(&effects.reference, account)?;
-    TradeMemo::open(&effects.get_party(party).memo, viewing_key).filter(|memo| memo.lines.len() == effects.lines.len())
+    TradeMemo::open(&effects.get_party(party).memo, viewing_key)
+        .filter(|memo| memo.lines.len() == effects.lines.len())
 }
 
 fn decrypt_payment(
@@ -67,7 +68,8 @@ fn open_keyed_events<'a>(
     events: Vec<(PublicKey, &ViewingKey, &'a Event)>,
     rng: &mut impl CryptoRng,
 ) -> Vec<OpenedEvent<'a>> {
-    let trade_memos: Vec<_> = events.iter().map(|&(account, key, event)| decrypt_trade(account, key, event)).collect();
+    let trade_memos: Vec<_> =
+        events.iter().map(|&(account, key, event)| decrypt_trade(account, key, event)).collect();
     let mut line_openings = TradeMemo::derive_openings(trade_memos.iter().flatten()).into_iter();
     let mut opened = Vec::with_capacity(events.len());
     for ((account, viewing_key, event), trade_memo) in events.into_iter().zip(trade_memos) {
@@ -80,7 +82,11 @@ fn open_keyed_events<'a>(
             Event::PaymentApplied(effects) => decrypt_payment(account, viewing_key, effects),
             _ => Vec::new(),
         };
-        opened.push(OpenedEvent { event, memos, lines: trade_memo.map(|memo| memo.lines).unwrap_or_default() });
+        opened.push(OpenedEvent {
+            event,
+            memos,
+            lines: trade_memo.map(|memo| memo.lines).unwrap_or_default(),
+        });
     }
     discard_invalid_memos(&mut opened, rng);
     opened

@@ -171,7 +171,8 @@ impl Wallet {
         });
         let pending_groups =
             outcomes.flat_map(|(key, outcome)| outcome.groups.iter().map(move |group| (Some(key), group)));
-        let groups: BTreeMap<_, _> = self.groups.iter().filter(|(_, group)| holdings.contains_key(&group.get_asset())).collect();
+        let groups: BTreeMap<_, _> =
+            self.groups.iter().filter(|(_, group)| holdings.contains_key(&group.get_asset())).collect();
         for (key, group) in groups.into_values().map(|group| (None, group)).chain(pending_groups) {
             match (holdings.get_mut(&group.get_asset()).filter(|_| group.get_amount() > 0), key) {
                 (Some(holding), None) => holding.groups.push(group.clone()),

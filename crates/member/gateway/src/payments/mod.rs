@@ -109,6 +109,8 @@ impl Payments {
         amounts: &[u64],
     ) {
         tracing::debug!(input_count = inputs.len(), output_count = amounts.len(), "splitting notes");
+        context.metrics.split_count += 1;
+        context.metrics.split_output_count += amounts.len() as u64;
         let purpose = Purpose::PoolSplit { asset, inputs: inputs.to_vec() };
         let request = PaymentRequest::new(account, purpose, String::new());
         let mut operation = Operation::new(request, Digest(context.rng.random()));

@@ -32,7 +32,8 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
     ///
     /// The caller must lease for every answer, also a decline. Only the release of a matched quote ends a lease early.
     pub fn lease_notes(&mut self, now_ms: u64, assets: &[AssetId], duration_ms: u64, seed: u64) -> LeaseId {
-        let (ticket, end_ms) = (self.next_ticket, (now_ms + duration_ms).next_multiple_of(LEASE_END_INTERVAL_MS));
+        let (ticket, end_ms) =
+            (self.next_ticket, (now_ms + duration_ms).next_multiple_of(LEASE_END_INTERVAL_MS));
         self.next_ticket += 1;
         let (wait_end_ms, max_input_count) = (now_ms + duration_ms / 2, get_max_input_count(assets.len()));
         let request = LeaseRequest { ticket, since_ms: now_ms, wait_end_ms, max_input_count, seed };

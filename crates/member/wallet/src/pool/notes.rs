@@ -1,9 +1,6 @@
 //! The amounts of a pool's notes, indexed for best-fit selection.
 
-use std::{
-    cmp::Reverse,
-    collections::BTreeSet,
-};
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use foldhash::HashMap;
 
@@ -164,20 +161,21 @@ impl NoteSet {
     /// Returns the least contended note that covers `amount`, or else the largest notes.
     pub fn select_shared(&self, amount: u64, max_input_count: usize) -> Option<Vec<GroupId>> {
         let sufficient_notes = self.slots.iter().filter(|(_, slot)| slot.amount >= amount);
-        let inputs = match sufficient_notes.min_by_key(|(group, slot)| (slot.contention, slot.amount, **group)) {
-            Some((group, _)) => vec![*group],
-            None => {
-                let mut notes: Vec<_> =
-                    self.slots.iter().map(|(group, slot)| (slot.amount, *group)).collect();
-                notes.sort_unstable_by_key(|note| Reverse(*note));
-                let mut total = 0;
-                let last_index = notes.iter().take(max_input_count).position(|(note_amount, _)| {
-                    total += u128::from(*note_amount);
-                    total >= amount.into()
-                })?;
-                notes[..=last_index].iter().map(|(_, group)| *group).collect()
-            }
-        };
+        let inputs =
+            match sufficient_notes.min_by_key(|(group, slot)| (slot.contention, slot.amount, **group)) {
+                Some((group, _)) => vec![*group],
+                None => {
+                    let mut notes: Vec<_> =
+                        self.slots.iter().map(|(group, slot)| (slot.amount, *group)).collect();
+                    notes.sort_unstable_by_key(|note| Reverse(*note));
+                    let mut total = 0;
+                    let last_index = notes.iter().take(max_input_count).position(|(note_amount, _)| {
+                        total += u128::from(*note_amount);
+                        total >= amount.into()
+                    })?;
+                    notes[..=last_index].iter().map(|(_, group)| *group).collect()
+                }
+            };
         Some(inputs)
     }
 }

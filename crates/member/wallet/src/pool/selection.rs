@@ -65,7 +65,10 @@ impl<H: Copy> NotePool<H> {
         let upcoming_notes: Vec<_> = self.list_useful_notes().take(upcoming_count).collect();
         // The upcoming notes are adjacent in the order of amounts.
         let bounds = upcoming_notes.iter().min().zip(upcoming_notes.iter().max());
-        let free_notes = self.notes.list_free_notes().filter(|note| bounds.is_none_or(|(min, max)| note < min || note > max));
+        let free_notes = self
+            .notes
+            .list_free_notes()
+            .filter(|note| bounds.is_none_or(|(min, max)| note < min || note > max));
         let mut free_notes: Vec<_> = free_notes.take(max_input_count).collect();
         let covering_count = free_notes.partition_point(|(note_amount, _)| *note_amount >= amount);
         let min_count = count_covering_notes(&free_notes, amount).unwrap_or(free_notes.len());
@@ -82,8 +85,7 @@ impl<H: Copy> NotePool<H> {
                     .filter_map(find_candidate)
             };
             let recent_notes = if may_share { list_leased_notes(false).collect() } else { Vec::new() };
-            for mut tier in [list_leased_notes(true).collect(), upcoming_notes, recent_notes]
-            {
+            for mut tier in [list_leased_notes(true).collect(), upcoming_notes, recent_notes] {
                 tier.shuffle(&mut rng);
                 notes.append(&mut tier);
             }
