@@ -1,9 +1,11 @@
 //! The funding of orders and quotes, and the signed responses that dealers send to a venue.
 
 use rand::{CryptoRng, RngExt};
-use vireo_crypto::{Digest, Opening, Secret};
-use vireo_market::{Quote, QuoteTerms, Response, compute_decline_digest, compute_timeout_digest};
-use vireo_protocol::{InputNote, QuoteAuthorization, Signed, list_input_assets};
+use vireo_crypto::{Digest, Opening, Secret, commit_all, sign_all};
+use vireo_market::{
+    Quote, QuoteTerms, Response, compute_decline_digest, compute_timeout_digest, derive_price_openings,
+};
+use vireo_protocol::{InputNote, QuoteAuthorization, Signed, compute_quote_digests};
 
 use crate::AccountKeys;
 
@@ -23,19 +25,27 @@ impl Funding {
     ///
     /// If `notes` is empty.
     pub fn add_notes(&mut self, notes: &[InputNote], total: Opening) {
-        match list_input_assets(&self.inputs).binary_search(&notes[0].asset) {
-            Ok(index) => self.totals[index] += total,
-            Err(index) => self.totals.insert(index, total),
+        let asset = notes[0].asset;
+        let start_index = self.inputs.partition_point(|input| input.asset < asset);
+        let asset_index =
+            self.inputs[..start_index].chunk_by(|left, right| left.asset == right.asset).count();
+        if self.inputs.get(start_index).is_some_and(|input| input.asset == asset) {
+            self.totals[asset_index] += total;
+        } else {
+            self.totals.insert(asset_index, total);
         }
-        self.inputs.extend_from_slice(notes);
-        self.inputs.sort_by_key(|note| (note.asset, note.origin));
+        for note in notes {
+            let index =
+                self.inputs.partition_point(|input| (input.asset, input.origin) <= (note.asset, note.origin));
+            self.inputs.insert(index, *note);
+        }
     }
 
     pub fn get_inputs(&self) -> &[InputNote] {
         &self.inputs
     }
 
-    /// Returns the totals in the order of [`list_input_assets`].
+    /// Returns the totals in the order of [`vireo_protocol::list_input_assets`].
     pub fn get_totals(&self) -> &[Opening] {
         &self.totals
     }
@@ -62,21 +72,45 @@ pub fn create_quote_with_salt(
     memo_salt: [u8; 16],
     rng: &mut impl CryptoRng,
 ) -> Quote {
-    let terms = QuoteTerms {
-        prices,
-        funding: funding.totals,
-        dealer_secret: Secret::generate(rng),
-        memo_key: keys.viewing_key.derive_memo_key(memo_salt),
-    };
-    let body = QuoteAuthorization {
-        dealer: keys.get_account(),
-        prices: terms.list_price_openings().map(|price| price.commit()).collect(),
-        inputs: funding.inputs,
-        expiry_ms,
-        terms_digest: terms.compute_digest(),
-    };
-    let signature = keys.signing_key.sign(&body.compute_digest(order_digest));
-    Quote { authorization: Signed { body, signature }, terms }
+    let draft = QuoteDraft { order_digest: *order_digest, prices, funding, expiry_ms, memo_salt };
+    create_quotes(vec![(keys, draft)], rng).remove(0)
+}
+
+/// A dealer's answer to one attempt at an order, before it is committed and signed.
+pub struct QuoteDraft {
+    pub order_digest: Digest,
+    pub prices: Vec<u64>,
+    pub funding: Funding,
+    pub expiry_ms: u64,
+    /// Precedes the dealer's memo in the trade.
+    pub memo_salt: [u8; 16],
+}
+
+/// Commits to `drafts` and signs them together, each with the keys beside it.
+pub fn create_quotes(mut drafts: Vec<(&AccountKeys, QuoteDraft)>, rng: &mut impl CryptoRng) -> Vec<Quote> {
+    let terms: Vec<_> = (drafts.iter_mut())
+        .map(|(keys, draft)| QuoteTerms {
+            prices: std::mem::take(&mut draft.prices),
+            funding: std::mem::take(&mut draft.funding.totals),
+            dealer_secret: Secret::generate(rng),
+            memo_key: keys.viewing_key.derive_memo_key(draft.memo_salt),
+        })
+        .collect();
+    let mut commitments = commit_all(&derive_price_openings(&terms)).into_iter();
+    let bodies: Vec<_> = (drafts.iter_mut().zip(&terms).zip(QuoteTerms::compute_digests(&terms)))
+        .map(|(((keys, draft), terms), terms_digest)| QuoteAuthorization {
+            dealer: keys.get_account(),
+            prices: commitments.by_ref().take(terms.prices.len()).collect(),
+            inputs: std::mem::take(&mut draft.funding.inputs),
+            expiry_ms: draft.expiry_ms,
+            terms_digest,
+        })
+        .collect();
+    let digests = compute_quote_digests(drafts.iter().map(|(_, draft)| &draft.order_digest).zip(&bodies));
+    let signatures = sign_all(&Vec::from_iter(drafts.iter().map(|(keys, _)| &keys.signing_key).zip(digests)));
+    (bodies.into_iter().zip(signatures).zip(terms))
+        .map(|((body, signature), terms)| Quote { authorization: Signed { body, signature }, terms })
+        .collect()
 }
 
 pub fn create_timeout(keys: &AccountKeys, order_digest: &Digest) -> Response {

@@ -4,7 +4,9 @@
 //! come in bursts, or are few among its trades. So a burst counts as one refusal, and trades offset refusals. See
 //! `journal/auction-abuse.md`.
 
-use std::{collections::HashMap, hash::Hash};
+use std::hash::Hash;
+
+use foldhash::HashMap;
 
 /// The refusals within this time of the first one are one burst.
 pub(crate) const BURST_MS: u64 = 2_000;
@@ -35,7 +37,7 @@ pub(crate) struct RefusalHistory<K>(HashMap<K, AccountHistory>);
 
 impl<K> Default for RefusalHistory<K> {
     fn default() -> Self {
-        Self(HashMap::new())
+        Self(HashMap::default())
     }
 }
 

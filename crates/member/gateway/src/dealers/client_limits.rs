@@ -1,7 +1,8 @@
 //! Limits what one client can learn from a dealer, or cost it, without trading.
 
-use std::collections::{HashMap, VecDeque, hash_map::Entry};
+use std::collections::{VecDeque, hash_map::Entry};
 
+use foldhash::HashMap;
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_market::RequestLine;
 use vireo_protocol::{AssetId, Nullifier};

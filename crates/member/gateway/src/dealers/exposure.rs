@@ -1,7 +1,8 @@
 //! Bounds the number of a dealer's notes that one client's requests can lease.
 
-use std::collections::{HashMap, VecDeque, hash_map::Entry};
+use std::collections::{VecDeque, hash_map::Entry};
 
+use foldhash::HashMap;
 use rand::RngExt;
 use vireo_protocol::{AssetId, OrderAuthorization, Party};
 use vireo_wallet::LeaseId;

@@ -8,6 +8,7 @@ mod controls;
 mod covers;
 mod digest_index;
 mod exposure;
+mod job_queue;
 mod outcomes;
 mod presence;
 mod prices;
@@ -15,17 +16,20 @@ mod quotes;
 mod requests;
 mod timeouts;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use client_limits::ClientLimits;
 pub(crate) use controls::{get_controls, set_limits};
 use digest_index::DigestIndex;
 use exposure::Exposures;
+use foldhash::HashMap;
+use job_queue::JobQueue;
 use outcomes::{EndedRequests, VenueReports};
 pub(crate) use presence::Presence;
 use quotes::UnsignedQuote;
 pub(crate) use quotes::{QuoteCall, SignedQuote};
 pub(crate) use requests::VerifiedQuoteRequests;
+use smallvec::SmallVec;
 use timeouts::AnswerTimers;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Request, Response};
@@ -44,13 +48,13 @@ struct Answer {
     dealer: AccountIndex,
     order_alias: OrderAlias,
     /// The trade in which each decision node, as (venue, index), has reported the quote as the winner.
-    trade_digests: BTreeMap<(VenueId, usize), Digest>,
+    trade_digests: Vec<((VenueId, usize), Digest)>,
     /// By decision node, as (venue, index).
     sealed_covers: BTreeMap<(VenueId, usize), Memo>,
     /// The decision nodes that have asked, each of which gets the same response.
-    requesters: Vec<PublicKey>,
+    requesters: SmallVec<[PublicKey; 1]>,
     /// One for each venue that the order names.
-    reports: Vec<VenueReports>,
+    reports: SmallVec<[VenueReports; 2]>,
     /// `None` until the dealer answers.
     state: Option<QuoteState>,
     /// Whether the dealer takes the request as unanswered or its quote as waiting, so that an event must follow.
@@ -85,7 +89,7 @@ struct OpenRequest {
     expiry_ms: u64,
     /// Whether the request arrived so near its expiry that the client may have intended a match to expire.
     has_short_lifetime: bool,
-    answers: Vec<Answer>,
+    answers: SmallVec<[Answer; 1]>,
 }
 
 /// A request as it arrived from one decision node.
@@ -99,12 +103,10 @@ struct InboundQuoteRequest {
 
 #[derive(Default)]
 pub(crate) struct Dealers {
-    /// The requests of the current burst of inputs, which are verified together.
-    unverified_requests: Vec<InboundQuoteRequest>,
+    unverified_requests: JobQueue<InboundQuoteRequest>,
     /// The number of requests in jobs that have not completed.
     verifying_request_count: usize,
-    /// The funded quotes of the current burst of inputs.
-    unsigned_quotes: Vec<UnsignedQuote>,
+    unsigned_quotes: JobQueue<UnsignedQuote>,
     /// The requests that may be valid only under a market update that this gateway lacks, or once it has caught up.
     deferred_requests: VecDeque<InboundQuoteRequest>,
     /// The quote calls of the current burst of inputs.
@@ -153,8 +155,13 @@ impl Answer {
 
 impl Dealers {
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        let share_ms = self.share_times.first().map(|(due_ms, ..)| *due_ms);
-        share_ms.into_iter().chain(self.answer_timers.get_next_deadline_ms()).min()
+        let deadlines_ms = [
+            self.share_times.first().map(|(due_ms, ..)| *due_ms),
+            self.answer_timers.get_next_deadline_ms(),
+            self.unverified_requests.get_next_deadline_ms(),
+            self.unsigned_quotes.get_next_deadline_ms(),
+        ];
+        deadlines_ms.into_iter().flatten().min()
     }
 
     fn find_answer(&mut self, digest: &Digest, dealer: AccountIndex) -> Option<&mut Answer> {

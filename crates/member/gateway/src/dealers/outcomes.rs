@@ -113,9 +113,11 @@ impl Dealers {
             && answer.find_reports(sender.venue).is_some()
         {
             answer.is_matched = true;
-            let trade_digest =
-                *answer.trade_digests.entry((sender.venue, sender.index)).or_insert(trade_digest);
-            self.matched_digests.insert(trade_digest, *digest);
+            let node = (sender.venue, sender.index);
+            if answer.trade_digests.iter().all(|(other, _)| *other != node) {
+                answer.trade_digests.push((node, trade_digest));
+                self.matched_digests.insert(trade_digest, *digest);
+            }
             context.accounts.update_allocator(dealer).record_match(Holder::Quote(*digest));
             self.client_limits.record_match(self.get_pair(digest, dealer));
         }
@@ -300,7 +302,7 @@ impl Dealers {
             for answer in self.requests.remove(&digest).expect("an expiry belongs to an open request").answers
             {
                 self.digests.remove(answer.order_alias, digest);
-                for trade_digest in answer.trade_digests.into_values() {
+                for (_, trade_digest) in answer.trade_digests {
                     self.matched_digests.remove(trade_digest, digest);
                 }
             }

@@ -1,9 +1,11 @@
 //! Funds and signs a dealer's answer to a request.
 
+use std::sync::Arc;
+
 use vireo_crypto::Digest;
 use vireo_market::{Response, messages::MAX_NOTE_WAIT_PERCENT};
 use vireo_protocol::Party;
-use vireo_prover::{AccountKeys, Funding, create_decline, create_quote_with_salt};
+use vireo_prover::{AccountKeys, QuoteDraft, create_decline, create_quotes};
 use vireo_wallet::{GroupId, Need, Shortfall};
 
 use super::{
@@ -12,22 +14,18 @@ use super::{
 };
 use crate::{
     accounts::{AccountIndex, Holder},
-    api::{ApiError, DeclineReason, ErrorCode, OrderAlias, QuoteState, Reply},
+    api::{ApiError, DeclineReason, ErrorCode, QuoteState, Reply},
     context::{CallResult, Caller, Completed, Context, create_argument_error},
 };
 
-const MAX_QUOTES_PER_JOB: usize = 32;
+const MAX_QUOTES_PER_JOB: usize = 128;
 /// It also replaces a price for a terms amount that stands for no rate.
 const INVALID_PRICE: u64 = 0;
 
 pub(super) struct UnsignedQuote {
-    digest: Digest,
     dealer: AccountIndex,
-    order_alias: OrderAlias,
-    keys: std::sync::Arc<AccountKeys>,
-    prices: Vec<u64>,
-    funding: Funding,
-    expiry_ms: u64,
+    keys: Arc<AccountKeys>,
+    draft: QuoteDraft,
 }
 
 pub(crate) struct SignedQuote {
@@ -141,7 +139,8 @@ impl Dealers {
         let (client, share_ms) =
             (open.request.authorization.body.client, get_share_time_ms(context, open.received_ms));
         let (allocator, lines) = (context.accounts.update_allocator(dealer), &open.request.terms.lines);
-        if !needs.iter().all(|need| {
+        // Every need is counted, so that the budget for one asset does not show the result for another.
+        let admitted_needs = needs.iter().filter(|need| {
             self.client_limits.admit_need(
                 context.now_ms,
                 (dealer, client),
@@ -149,7 +148,8 @@ impl Dealers {
                 need,
                 allocator.get_total(&need.asset),
             )
-        }) {
+        });
+        if admitted_needs.count() < needs.len() {
             self.find_answer(&digest, dealer).expect("the answer was just found").prices = prices;
             self.decline_request(context, &digest, dealer, DeclineReason::ClientLimit);
             return Ok(());
@@ -243,9 +243,9 @@ impl Dealers {
         let Some(order_alias) = self.find_answer(digest, dealer).map(|answer| answer.order_alias) else {
             return;
         };
-        if !context.accounts[dealer].get_funds().are_on_ledger(inputs)
-            && (self.digests.list_digests(order_alias).into_iter())
-                .any(|other| self.find_answer(&other, dealer).is_some_and(|answer| answer.is_withdrawn))
+        if (self.digests.list_digests(order_alias).into_iter())
+            .any(|other| self.find_answer(&other, dealer).is_some_and(|answer| answer.is_withdrawn))
+            && !context.accounts[dealer].get_funds().are_on_ledger(inputs)
         {
             self.deferred_grants.push((*digest, dealer, inputs.to_vec()));
         } else {
@@ -265,27 +265,25 @@ impl Dealers {
         let (prices, expiry_ms, order_alias) = (answer.prices.clone(), answer.expiry_ms, answer.order_alias);
         let account = &context.accounts[dealer];
         let (keys, funding) = (account.keys.clone(), account.create_funding(inputs));
-        self.unsigned_quotes.push(UnsignedQuote {
-            digest: *digest,
-            dealer,
-            order_alias,
-            keys,
-            prices,
-            funding,
-            expiry_ms,
-        });
+        let memo_salt = order_alias.create_memo_salt(&mut context.rng);
+        let draft = QuoteDraft { order_digest: *digest, prices, funding, expiry_ms, memo_salt };
+        self.unsigned_quotes.push(context.now_ms, UnsignedQuote { dealer, keys, draft });
         self.finish_waiting(context, digest, dealer, QuoteState::Sent);
     }
 
     pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
-        context.spawn_jobs(&mut self.unsigned_quotes, MAX_QUOTES_PER_JOB, |quotes, rng| {
-            let sign_quote =
-                |UnsignedQuote { digest, dealer, order_alias, keys, prices, funding, expiry_ms }| {
-                    let salt = order_alias.create_memo_salt(rng);
-                    let quote = create_quote_with_salt(&keys, &digest, prices, funding, expiry_ms, salt, rng);
-                    SignedQuote { digest, dealer, response: Response::Quote(quote) }
-                };
-            Completed::SignedQuotes(quotes.into_iter().map(sign_quote).collect())
+        let Some(mut quotes) = self.unsigned_quotes.take_due_items(context.now_ms) else { return };
+        context.spawn_jobs(&mut quotes, MAX_QUOTES_PER_JOB, |quotes, rng| {
+            let (signers, drafts): (Vec<_>, Vec<_>) = (quotes.into_iter())
+                .map(|UnsignedQuote { dealer, keys, draft }| ((keys, draft.order_digest, dealer), draft))
+                .unzip();
+            let quotes = create_quotes(signers.iter().map(|(keys, ..)| &**keys).zip(drafts).collect(), rng);
+            let quotes = (signers.into_iter().zip(quotes)).map(|((_, digest, dealer), quote)| SignedQuote {
+                digest,
+                dealer,
+                response: Response::Quote(quote),
+            });
+            Completed::SignedQuotes(quotes.collect())
         });
     }
 

@@ -1,11 +1,11 @@
 //! Verifies incoming requests in batches, and passes each to its dealer once.
 
 use rand::rngs::ChaCha12Rng;
-use vireo_crypto::{Digest, PublicKey};
+use vireo_crypto::{Digest, PublicKey, verify_each};
 use vireo_market::{
-    Market, Request, VerificationError, Verifier, check_request, messages::NO_MATCH_DELAY_PERCENT,
+    Request, VerificationError, Verifier, check_request, messages::NO_MATCH_DELAY_PERCENT,
 };
-use vireo_protocol::{Configuration, VenueId};
+use vireo_protocol::VenueId;
 use vireo_prover::create_decline;
 use vireo_runtime::Budget;
 
@@ -25,62 +25,26 @@ pub(super) const EXPIRY_TOLERANCE_MS: u64 = 3_000;
 /// An order that lasts less than this beyond the quote timeout has a short lifetime.
 pub(super) const MIN_EXPIRY_MARGIN_MS: u64 = 2_000;
 /// The requests of one job, which share a batch of signatures and openings.
-const MAX_INBOUND_REQUESTS_PER_JOB: usize = 64;
+const MAX_INBOUND_REQUESTS_PER_JOB: usize = 128;
 /// A correct node forwards orders unverified, so its budget is for each client: no client can use up another's.
 pub(super) const FORGERY_BUDGET: Budget = Budget { capacity: 8, period_ms: 60_000 };
 
-/// The valid ones of the `request_count` requests of one job.
+/// The requests of one job, with the result for each.
 pub(crate) struct VerifiedQuoteRequests {
-    request_count: usize,
-    valid_requests: Vec<InboundQuoteRequest>,
-    forged_requests: Vec<InboundQuoteRequest>,
+    requests: Vec<InboundQuoteRequest>,
+    results: Vec<Result<(), VerificationError>>,
 }
 
-struct VerificationInputs<'a> {
-    configuration: &'a Configuration,
-    market: &'a Market,
-    rng: &'a mut ChaCha12Rng,
-    /// Collects the requests whose errors no market update can explain.
-    forged_requests: Vec<InboundQuoteRequest>,
-}
-
-fn verify_requests(
-    inputs: &mut VerificationInputs,
-    requests: &[InboundQuoteRequest],
+fn verify_requests<'a>(
+    mut verifier: Verifier<'a>,
+    requests: &'a [InboundQuoteRequest],
+    rng: &mut ChaCha12Rng,
 ) -> Result<(), VerificationError> {
-    let mut verifier = Verifier::new(inputs.configuration, inputs.market);
-    for (index, inbound) in requests.iter().enumerate() {
-        let is_repeated = index > 0
-            && requests[index - 1].venue == inbound.venue
-            && requests[index - 1].request == inbound.request;
-        if !is_repeated {
-            verifier.add_request(&inbound.request, inbound.venue)?;
-        }
+    for copies in requests.chunk_by(|left, right| left.venue == right.venue && left.request == right.request)
+    {
+        verifier.add_request(&copies[0].request, copies[0].venue)?;
     }
-    verifier.verify(inputs.rng)
-}
-
-/// Returns the valid ones of `requests`, which it finds by bisection.
-fn select_valid_requests(
-    inputs: &mut VerificationInputs,
-    mut requests: Vec<InboundQuoteRequest>,
-) -> Vec<InboundQuoteRequest> {
-    match verify_requests(inputs, &requests) {
-        Ok(()) => requests,
-        Err(error) if requests.len() == 1 => {
-            tracing::debug!(sender = %requests[0].sender, %error, "dropping an invalid request");
-            if matches!(error, VerificationError::InvalidSignature | VerificationError::InvalidOpening) {
-                inputs.forged_requests.append(&mut requests);
-            }
-            Vec::new()
-        }
-        Err(_) => {
-            let later_requests = requests.split_off(requests.len() / 2);
-            let mut valid_requests = select_valid_requests(inputs, requests);
-            valid_requests.append(&mut select_valid_requests(inputs, later_requests));
-            valid_requests
-        }
-    }
+    verifier.verify(rng)
 }
 
 fn is_request_live(context: &Context, request: &Request) -> bool {
@@ -159,7 +123,7 @@ impl Dealers {
         } else if self.requests.len() + self.unverified_requests.len() + self.verifying_request_count
             < MAX_OPEN_REQUESTS
         {
-            self.unverified_requests.push(inbound);
+            self.unverified_requests.push(context.now_ms, inbound);
         }
     }
 
@@ -180,36 +144,32 @@ impl Dealers {
     }
 
     pub fn spawn_verification_jobs(&mut self, context: &mut Context) {
-        self.unverified_requests.sort_by_key(|inbound| (inbound.digest, inbound.venue));
-        self.verifying_request_count += self.unverified_requests.len();
+        let Some(mut requests) = self.unverified_requests.take_due_items(context.now_ms) else { return };
+        requests.sort_by_cached_key(|inbound| (inbound.digest, inbound.venue));
+        self.verifying_request_count += requests.len();
         let (configuration, market) = (context.configuration.clone(), context.market.clone());
-        context.spawn_jobs(
-            &mut self.unverified_requests,
-            MAX_INBOUND_REQUESTS_PER_JOB,
-            move |requests, rng| {
-                let request_count = requests.len();
-                let mut inputs = VerificationInputs {
-                    configuration: &configuration,
-                    market: &market,
-                    rng,
-                    forged_requests: Vec::new(),
-                };
-                Completed::VerifiedQuoteRequests(VerifiedQuoteRequests {
-                    request_count,
-                    valid_requests: select_valid_requests(&mut inputs, requests),
-                    forged_requests: inputs.forged_requests,
-                })
-            },
-        );
+        context.spawn_jobs(&mut requests, MAX_INBOUND_REQUESTS_PER_JOB, move |requests, rng| {
+            let results = verify_each(&requests, |group| {
+                verify_requests(Verifier::new(&configuration, &market), group, rng)
+            });
+            Completed::VerifiedQuoteRequests(VerifiedQuoteRequests { requests, results })
+        });
     }
 
-    pub fn handle_verified_requests(&mut self, context: &mut Context, requests: VerifiedQuoteRequests) {
-        self.verifying_request_count -= requests.request_count;
-        for InboundQuoteRequest { sender, request, .. } in requests.forged_requests {
-            let key = (sender, request.authorization.body.client);
-            self.forgery_budgets.spend_tokens(context.now_ms, key, FORGERY_BUDGET, 1);
+    pub fn handle_verified_requests(&mut self, context: &mut Context, job: VerifiedQuoteRequests) {
+        self.verifying_request_count -= job.requests.len();
+        for (inbound, result) in job.requests.into_iter().zip(job.results) {
+            let Err(error) = result else {
+                self.add_inbound_request(context, inbound);
+                continue;
+            };
+            tracing::debug!(sender = %inbound.sender, %error, "dropping an invalid request");
+            // No market update can explain these errors.
+            if matches!(error, VerificationError::InvalidSignature | VerificationError::InvalidOpening) {
+                let key = (inbound.sender, inbound.request.authorization.body.client);
+                self.forgery_budgets.spend_tokens(context.now_ms, key, FORGERY_BUDGET, 1);
+            }
         }
-        requests.valid_requests.into_iter().for_each(|inbound| self.add_inbound_request(context, inbound));
     }
 
     /// Adds a request that is verified, or whose digest names one that is.
@@ -252,7 +212,7 @@ impl Dealers {
                 received_ms: context.now_ms,
                 expiry_ms,
                 has_short_lifetime,
-                answers: Vec::new(),
+                answers: Default::default(),
             })
         });
         let Some(answer) = open.answers.iter_mut().find(|answer| answer.dealer == dealer) else {
@@ -267,7 +227,7 @@ impl Dealers {
                 order_alias,
                 trade_digests: Default::default(),
                 sealed_covers: Default::default(),
-                requesters: vec![sender],
+                requesters: [sender].into(),
                 reports: venues.map(|&named| VenueReports::new(named, named == venue)).collect(),
                 state: None,
                 is_wait_reported: false,

@@ -180,14 +180,18 @@ fn sign_and_report_the_shorter_expiry_of_a_quote() {
 
 #[test]
 fn reserve_nothing_for_a_client_past_its_cap() {
-    for (percent, expected_reserved) in [(10, 10 * MILLION), (0, 0)] {
-        let mut fixture = Fixture::new_funded(8);
+    for (percent, expected_reserved) in [(26, 4 * MILLION), (25, 2 * MILLION), (0, 0)] {
+        let mut fixture = Fixture::new(8);
+        fixture.deposit_notes(CLIENT, "USD", &[MILLION; 4]);
+        fixture.deposit_notes(BEST_DEALER, BOND_ID, &[2 * MILLION; 4]);
         set_limits(&mut fixture, DealerLimits { max_client_reserved_percent: percent, ..Default::default() })
             .unwrap();
 
-        let mut order = create_order("a", MILLION, Mode::Proven);
-        order.lines[0].limit_price = fixture.get_bond().parse_price("1").ok();
-        fixture.submit_order(&order).unwrap();
+        for order_id in ["a", "b"] {
+            let mut order = create_order(order_id, MILLION, Mode::Proven);
+            order.lines[0].limit_price = fixture.get_bond().parse_price("1").ok();
+            fixture.submit_order(&order).unwrap();
+        }
         fixture.run_for(100);
 
         assert_eq!(fixture.get_balance(BEST_DEALER, BOND_ID)[1], expected_reserved, "{percent}%");
