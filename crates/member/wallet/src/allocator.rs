@@ -175,9 +175,7 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
     pub fn share_notes(&mut self, now_ms: u64, holder: H) -> Result<Vec<GroupId>, Shortfall> {
         let reservation = self.reservations.get_mut(&holder).ok_or(Shortfall::Insufficient)?;
         if let Some(lease) = reservation.lease {
-            return self
-                .select_quote_inputs(now_ms, holder, lease, true)
-                .inspect_err(|_| self.release(holder));
+            return self.select_quote_inputs(now_ms, holder, lease).inspect_err(|_| self.release(holder));
         }
         let (ticket, max_input_count) =
             (reservation.ticket, MAX_INPUT_NOTES / reservation.parts.len().max(1));

@@ -111,3 +111,16 @@ fn sell_a_whole_holding_while_an_unfilled_quote_has_a_lease() {
         assert_eq!(outputs, [0], "{note_count} notes");
     }
 }
+
+#[test]
+fn fund_a_quote_at_the_same_time_whatever_its_amount() {
+    for note_count in [2, 4, 64] {
+        let times_ms = [1, HOLDING / 2, HOLDING / 2 + 1, HOLDING].map(|amount| {
+            let quotes =
+                [(0, false), (10, true)].map(|(time_ms, is_filled)| Quote { time_ms, amount, is_filled });
+            list_records(note_count, &quotes)[1].0
+        });
+
+        assert_eq!(times_ms, [times_ms[0]; 4], "{note_count} notes");
+    }
+}

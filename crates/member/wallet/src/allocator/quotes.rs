@@ -1,4 +1,4 @@
-//! Funds a dealer's quotes. Until a quote is matched, its amount affects nothing but its own inputs and its own wait.
+//! Funds a dealer's quotes. Until a quote is matched, its amount affects nothing but its own inputs.
 
 use std::hash::Hash;
 
@@ -11,9 +11,6 @@ use crate::{GroupId, pool::LeaseRequest};
 const LEASE_END_INTERVAL_MS: u64 = 40;
 /// How often a quote checks whether its lease has notes.
 const LEASE_POLL_MS: u64 = 5;
-/// How often a quote repeats a selection that has failed. Each reads the whole pool, so a large pool adds to it.
-const MIN_SELECTION_POLL_MS: u64 = 20;
-const NOTES_PER_POLL_MS: usize = 8;
 
 /// Names a lease of [`Allocator::lease_notes`].
 #[derive(Clone, Copy)]
@@ -84,18 +81,15 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
             self.due_quotes.pop_first();
             let reservation = self.reservations.get(&holder).filter(|_| self.is_waiting(holder));
             let Some(&Reservation { lease: Some(lease), ref parts, .. }) = reservation else { continue };
-            let pools = parts.iter().map(|(need, _)| &self.pools[&need.asset]);
-            if pools.clone().any(|pool| pool.find_waiting_lease(lease.ticket).is_some()) {
+            let mut pools = parts.iter().map(|(need, _)| &self.pools[&need.asset]);
+            if pools.any(|pool| pool.find_waiting_lease(lease.ticket).is_some()) {
                 self.due_quotes.insert((now_ms + LEASE_POLL_MS, holder));
                 continue;
             }
-            let note_count: usize = pools.map(|pool| pool.notes.get_count()).sum();
-            match self.select_quote_inputs(now_ms, holder, lease, false) {
+            match self.select_quote_inputs(now_ms, holder, lease) {
                 Ok(inputs) => allocations.push(Allocation::Granted { holder, inputs }),
-                Err(Shortfall::Reserved) => {
-                    let poll_ms = MIN_SELECTION_POLL_MS + (note_count / NOTES_PER_POLL_MS) as u64;
-                    self.due_quotes.insert((now_ms + poll_ms, holder));
-                }
+                // The quote needs too many inputs. `share_notes` selects once more.
+                Err(Shortfall::Reserved) => {}
                 Err(Shortfall::Insufficient) => {
                     self.release(holder);
                     allocations.push(Allocation::Insufficient { holder });
@@ -104,13 +98,12 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         }
     }
 
-    /// With `may_share`, the inputs can be notes of recent leases, or even notes that others are about to spend.
+    /// The inputs can be notes that others hold. To wait for those would show a client how its amount compares with the rest.
     pub(super) fn select_quote_inputs(
         &mut self,
         now_ms: u64,
         holder: H,
         LeaseId { ticket, seed, .. }: LeaseId,
-        may_share: bool,
     ) -> Result<Vec<GroupId>, Shortfall> {
         let reservation = self.reservations.get_mut(&holder).ok_or(Shortfall::Insufficient)?;
         let max_input_count = get_max_input_count(reservation.parts.len());
@@ -120,9 +113,8 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
             if amount < need.minimum {
                 return Err(Shortfall::Insufficient);
             }
-            let inputs =
-                (pool.select_quote_inputs(now_ms, (ticket, seed), amount, max_input_count, may_share))
-                    .or_else(|| may_share.then(|| pool.notes.select_shared(amount, max_input_count))?);
+            let inputs = (pool.select_quote_inputs(now_ms, (ticket, seed), amount, max_input_count))
+                .or_else(|| pool.notes.select_shared(amount, max_input_count));
             Ok((need, inputs.ok_or(Shortfall::Reserved)?))
         };
         reservation.parts = reservation.parts.iter().map(select_part).collect::<Result<_, _>>()?;

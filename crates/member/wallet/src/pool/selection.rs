@@ -46,14 +46,13 @@ impl<H: Copy> NotePool<H> {
     /// Returns the notes of lease `ticket` if they cover `amount`.
     ///
     /// Otherwise it adds the notes that another winner is least likely to spend: random free ones, those of stale
-    /// leases, those that the next leases will get, and, if `may_share`, those of recent leases.
+    /// leases, those that the next leases will get, and those of recent leases.
     pub fn select_quote_inputs(
         &self,
         now_ms: u64,
         (ticket, seed): (u64, u64),
         amount: u64,
         max_input_count: usize,
-        may_share: bool,
     ) -> Option<Vec<GroupId>> {
         let find_candidate = |group: &GroupId| Some((self.notes.find_unmatched_amount(group)?, *group));
         let own_inputs = self.leases.granted.get(&ticket).into_iter().flat_map(|lease| &lease.inputs);
@@ -84,7 +83,7 @@ impl<H: Copy> NotePool<H> {
                     .flat_map(|(_, lease)| &lease.inputs)
                     .filter_map(find_candidate)
             };
-            let recent_notes = if may_share { list_leased_notes(false).collect() } else { Vec::new() };
+            let recent_notes = list_leased_notes(false).collect();
             for mut tier in [list_leased_notes(true).collect(), upcoming_notes, recent_notes] {
                 tier.shuffle(&mut rng);
                 notes.append(&mut tier);
