@@ -59,20 +59,8 @@ pub fn create_quote(
     expiry_ms: u64,
     rng: &mut impl CryptoRng,
 ) -> Quote {
-    create_quote_with_salt(keys, order_digest, prices, funding, expiry_ms, rng.random(), rng)
-}
-
-/// `memo_salt` precedes the dealer's memo in the trade.
-pub fn create_quote_with_salt(
-    keys: &AccountKeys,
-    order_digest: &Digest,
-    prices: Vec<u64>,
-    funding: Funding,
-    expiry_ms: u64,
-    memo_salt: [u8; 16],
-    rng: &mut impl CryptoRng,
-) -> Quote {
-    let draft = QuoteDraft { order_digest: *order_digest, prices, funding, expiry_ms, memo_salt };
+    let draft =
+        QuoteDraft { order_digest: *order_digest, prices, funding, expiry_ms, memo_salt: rng.random() };
     create_quotes(vec![(keys, draft)], rng).remove(0)
 }
 

@@ -2,9 +2,7 @@
 
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::{Digest, PublicKey, verify_each};
-use vireo_market::{
-    Request, VerificationError, Verifier, check_request, messages::NO_MATCH_DELAY_PERCENT,
-};
+use vireo_market::{Request, VerificationError, Verifier, check_request, messages::NO_MATCH_DELAY_PERCENT};
 use vireo_protocol::VenueId;
 use vireo_prover::create_decline;
 use vireo_runtime::Budget;

@@ -13,7 +13,7 @@ use vireo_protocol::{
     wire::Envelope,
 };
 use vireo_prover::{
-    DraftLine, Funding, OrderDraft, PaymentDraft, PayoutDraft, create_payment, create_quote_with_salt,
+    DraftLine, Funding, OrderDraft, PaymentDraft, PayoutDraft, QuoteDraft, create_payment, create_quotes,
     open_payout_memo, testing::*,
 };
 
@@ -57,15 +57,14 @@ impl Fixture {
                     change_quote(&mut quote);
                     let (body, mut funding) = (quote.authorization.body, Funding::default());
                     funding.add_notes(&body.inputs, quote.terms.funding[0]);
-                    create_quote_with_salt(
-                        &keys,
-                        &order_digest,
-                        quote.terms.prices,
+                    let draft = QuoteDraft {
+                        order_digest,
+                        prices: quote.terms.prices,
                         funding,
-                        body.expiry_ms,
-                        quote.terms.memo_key.salt,
-                        &mut rng,
-                    )
+                        expiry_ms: body.expiry_ms,
+                        memo_salt: quote.terms.memo_key.salt,
+                    };
+                    create_quotes(vec![(&keys, draft)], &mut rng).remove(0)
                 });
                 *response = Response::Quote(quote.clone());
             }
