@@ -20,26 +20,23 @@ use crate::{
     watcher::NoticeLookup,
 };
 
-/// A slice takes about as long as a sync, and holds a whole block's updates for all but the busiest gateways.
-const MAX_UPDATES_PER_SLICE: usize = 128;
-/// No read of the ledger starts while this many updates are queued, which bounds the queue.
-const MAX_QUEUED_UPDATES: usize = 4_096;
-/// No attempt starts once updates have been queued for this long, so the core catches up with its receipts first.
-const MAX_BACKLOG_MS: u64 = 150;
-
 impl GatewayCore {
     pub(super) fn queue_ledger_updates(&mut self, updates: Vec<LedgerUpdate>) {
         for update in updates {
             match update {
                 LedgerUpdate::Configuration(_) => self.apply_configuration(),
                 LedgerUpdate::Receipt { stream: Stream::Changes, .. } => {}
-                update => self.ledger_updates.push_back(update),
+                update => self.ledger_updates.push_update(self.context.now_ms, update),
             }
         }
     }
 
     pub(super) fn can_read_ledger(&self) -> bool {
-        self.ledger_updates.len() < if self.is_waiting_for_roll() { 1 } else { MAX_QUEUED_UPDATES }
+        if self.is_waiting_for_roll() {
+            self.ledger_updates.is_empty()
+        } else {
+            !self.ledger_updates.is_full()
+        }
     }
 
     pub(super) fn can_apply_ledger_updates(&self) -> bool {
@@ -52,16 +49,9 @@ impl GatewayCore {
     pub(super) fn apply_ledger_updates(&mut self) {
         self.advance_read_ahead();
         if !self.can_apply_ledger_updates() {
-            (self.backlog_start_ms, self.orders.are_receipts_late) = (None, false);
             return;
         }
-        let update_count = self.ledger_updates.len().min(MAX_UPDATES_PER_SLICE);
-        let updates: Vec<_> = self.ledger_updates.drain(..update_count).collect();
-        let now_ms = self.context.now_ms;
-        self.backlog_start_ms =
-            self.backlog_start_ms.or(Some(now_ms)).filter(|_| !self.ledger_updates.is_empty());
-        self.orders.are_receipts_late =
-            self.backlog_start_ms.is_some_and(|start_ms| now_ms >= start_ms + MAX_BACKLOG_MS);
+        let updates = self.ledger_updates.take_slice();
         let accounts = &self.context.accounts;
         let find_account = |stream: &Stream| match stream {
             Stream::Account(key) => accounts.find_account(key),

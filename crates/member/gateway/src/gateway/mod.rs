@@ -3,17 +3,18 @@
 mod calls;
 mod changes;
 mod ledger_updates;
+mod update_queue;
 
-use std::{collections::VecDeque, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_issuer::api::{IssuerReply, IssuerResponse};
-use vireo_ledger_client::LedgerUpdate;
 use vireo_market::{Market, PriceContent, messages::ToMember};
 use vireo_protocol::wire::{Channel, Envelope};
 use vireo_runtime::{Core, Effects, Input, NodeContext};
 use vireo_wallet::{Allocation, Shortfall};
 
+use self::update_queue::UpdateQueue;
 use crate::{
     accounts::{Accounts, Holder},
     api::{EventKind, Failure, MembersFile, Reply},
@@ -40,10 +41,7 @@ pub struct GatewayCore {
     distributions: Distributions,
     watcher: Watcher,
     reads: Reads,
-    /// Verified and not yet applied, oldest first.
-    ledger_updates: VecDeque<LedgerUpdate>,
-    /// Since when `ledger_updates` has held more than a slice.
-    backlog_start_ms: Option<u64>,
+    ledger_updates: UpdateQueue,
 }
 
 impl GatewayCore {
@@ -90,8 +88,7 @@ impl GatewayCore {
             distributions,
             watcher,
             reads,
-            ledger_updates: VecDeque::new(),
-            backlog_start_ms: None,
+            ledger_updates: UpdateQueue::default(),
         })
     }
 
@@ -316,7 +313,9 @@ impl GatewayCore {
         }
         self.apply_ledger_updates();
         self.dealers.spawn_verification_jobs(&mut self.context);
-        self.orders.advance(&mut self.context);
+        let are_receipts_late =
+            self.can_apply_ledger_updates() && self.ledger_updates.is_late(self.context.now_ms);
+        self.orders.advance(&mut self.context, are_receipts_late);
         self.orders.price_requests.advance(&mut self.context);
         self.serve_allocations();
         let Self { context, orders, dealers, watcher, .. } = self;

@@ -124,8 +124,6 @@ impl OpenOrder {
 #[derive(Default)]
 pub(crate) struct Orders {
     pub price_requests: prices::PriceRequests,
-    /// Whether the gateway is behind with its receipts, which go before new attempts.
-    pub are_receipts_late: bool,
     orders: BTreeMap<Nullifier, OpenOrder>,
     /// The order of each attempt in progress, by the attempt's digest.
     attempts: HashMap<Digest, Nullifier>,
@@ -212,8 +210,8 @@ impl Orders {
         Some((account, stored))
     }
 
-    /// Runs the due timers, and asks for notes for the queued orders that may start.
-    pub fn advance(&mut self, context: &mut Context) {
+    /// Runs the due timers, and asks for notes for the queued orders that may start. None does if `are_receipts_late`.
+    pub fn advance(&mut self, context: &mut Context, are_receipts_late: bool) {
         let now_ms = context.now_ms;
         self.expire_orders(context);
         self.revoke_attempts(context);
@@ -233,7 +231,7 @@ impl Orders {
             self.resume_orders(context, header);
         }
         self.renew_leases(context);
-        let is_blocked = self.are_receipts_late || context.venues.get_idle_time_ms() > now_ms;
+        let is_blocked = are_receipts_late || context.venues.get_idle_time_ms() > now_ms;
         if is_blocked {
             self.admission.require_credits(now_ms);
         }
