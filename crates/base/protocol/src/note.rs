@@ -1,6 +1,7 @@
 //! Notes, which hold all value, and the nullifiers that make each spend unique.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use vireo_crypto::{Commitment, InvalidCommitment, Point, PublicKey, define_bytes, hash, hash_all};
 
 define_bytes! {
@@ -97,8 +98,8 @@ impl Memo {
 /// Returns the distinct assets of `inputs` in order of first appearance.
 ///
 /// Funding totals and change notes are listed in this order.
-pub fn list_input_assets(inputs: &[InputNote]) -> Vec<AssetId> {
-    let mut assets = Vec::new();
+pub fn list_input_assets(inputs: &[InputNote]) -> SmallVec<[AssetId; 2]> {
+    let mut assets = SmallVec::new();
     for input in inputs {
         if !assets.contains(&input.asset) {
             assets.push(input.asset);

@@ -1,6 +1,8 @@
 //! Structural rules for authorizations. The ledger enforces them, and venues apply them on admission so that
 //! one malformed order cannot invalidate a batch.
 
+use smallvec::SmallVec;
+
 use crate::{
     Decision, InputBinding, InputNote, Memo, OrderAuthorization, QuoteAuthorization, Rules, Trade, VenueId,
     limits::{MAX_INPUT_NOTES, MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER, MAX_VENUES_PER_ORDER},
@@ -36,7 +38,7 @@ pub fn check_count(field: &'static str, actual: usize, min: usize, max: usize) -
 /// Checks that `inputs` is a non-empty, bounded list of distinct notes. A note's origin is unique to it.
 pub fn check_inputs(inputs: &[InputNote]) -> Result<(), ShapeError> {
     check_count("input notes", inputs.len(), 1, MAX_INPUT_NOTES)?;
-    let mut origins: Vec<_> = inputs.iter().map(|input| &input.origin).collect();
+    let mut origins: SmallVec<[_; 8]> = inputs.iter().map(|input| &input.origin).collect();
     origins.sort_unstable();
     if origins.windows(2).any(|pair| pair[0] == pair[1]) { Err(ShapeError::DuplicateInput) } else { Ok(()) }
 }

@@ -9,7 +9,10 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rustix::time::ClockId;
 use vireo_ledger_rules::testing::Traffic;
-use vireo_protocol::rpc::{Cursor, Query};
+use vireo_protocol::{
+    Parameters,
+    rpc::{Cursor, Query},
+};
 use vireo_store::{Store, StoreReader};
 
 use crate::support::*;
@@ -21,6 +24,9 @@ struct Arguments {
     /// The number of trades between two lines of output.
     #[arg(long, default_value_t = 100_000)]
     report_interval: usize,
+    /// The number of pending claims, which sets the challenge window.
+    #[arg(long, default_value_t = 100_000)]
+    pending_count: u64,
     /// Passed by `cargo bench`.
     #[arg(long, hide = true)]
     bench: bool,
@@ -48,8 +54,11 @@ fn measure_poll(reader: &StoreReader, name: &str, height: u64, max_cursor_count:
 }
 
 fn main() {
-    let Arguments { trade_count, report_interval, .. } = Arguments::parse();
-    let (directory, configuration) = (tempfile::tempdir().unwrap(), create_genesis());
+    let Arguments { trade_count, report_interval, pending_count, .. } = Arguments::parse();
+    let challenge_window_ms = pending_count / TRADES_PER_BLOCK as u64 * TRAFFIC_OPTIONS.block_interval_ms;
+    let parameters =
+        Parameters { challenge_window_ms, max_evidence_weight: 8 * pending_count, ..Parameters::default() };
+    let (directory, configuration) = (tempfile::tempdir().unwrap(), create_genesis(parameters));
     let (mut store, reader) = Store::open(&directory, configuration.clone()).unwrap();
     let mut traffic = Traffic::new(configuration.clone(), 1, TRAFFIC_OPTIONS);
 

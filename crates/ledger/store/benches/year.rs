@@ -57,7 +57,7 @@ struct Node {
 
 impl Node {
     fn open(directory: &Path) -> Self {
-        let (store, reader) = Store::open(directory, create_genesis()).unwrap();
+        let (store, reader) = Store::open(directory, create_genesis(Default::default())).unwrap();
         Self { store, reader }
     }
 
@@ -77,8 +77,10 @@ impl Node {
 
     /// Submits the ledger's first order, with new notes, and returns its event.
     fn submit_first_order(&mut self) -> Event {
-        let mut builder =
-            SubmissionBuilder::new(create_genesis(), u64::MAX - self.store.get_certified_height());
+        let mut builder = SubmissionBuilder::new(
+            create_genesis(Default::default()),
+            u64::MAX - self.store.get_certified_height(),
+        );
         let (cash_deposit, cash) = builder.create_deposit(PublicKey([1; 32]), CASH_ASSET, 1);
         let (bond_deposit, bonds) = builder.create_deposit(PublicKey([2; 32]), BOND_ASSET, 1);
         let mut trade = builder.create_trade(&cash, &bonds);
@@ -139,7 +141,8 @@ fn measure_store(directory: &Path, trade_count: usize) {
         "{event:?}"
     );
 
-    let mut traffic = Traffic::new(create_genesis(), node.store.get_certified_height(), TRAFFIC_OPTIONS);
+    let mut traffic =
+        Traffic::new(create_genesis(Default::default()), node.store.get_certified_height(), TRAFFIC_OPTIONS);
     let mut execute_trades = |trade_count: usize| {
         let (mut wall_time, mut writer_time, mut slowest_block) = <(Duration, Duration, Duration)>::default();
         let start_background_time = read_background_cpu_time();

@@ -16,7 +16,7 @@ use vireo_runtime::LogPosition;
 use crate::tables::{Table, WriteBatch};
 
 /// The encoded size of the blocks that stay in memory with their record trees. The latest always does.
-const MAX_RECENT_BYTES: usize = 16 << 20;
+const MAX_RECENT_BYTES: usize = 32 << 20;
 /// What a block counts towards a byte limit besides its records.
 pub(crate) const BLOCK_OVERHEAD_BYTES: usize = 1 << 10;
 /// The number of latest heights at which the node can confirm another node's state values.

@@ -48,8 +48,8 @@ pub fn sum_file_bytes(path: &Path) -> u64 {
     }
 }
 
-pub fn create_genesis() -> Arc<Configuration> {
-    let mut spec = create_genesis_spec(Parameters::default());
+pub fn create_genesis(parameters: Parameters) -> Arc<Configuration> {
+    let mut spec = create_genesis_spec(parameters);
     spec.opening_bonds.iter_mut().for_each(|bond| bond.amount = 1 << 40);
     Arc::new(spec.try_into().unwrap())
 }

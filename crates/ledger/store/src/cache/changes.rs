@@ -28,6 +28,12 @@ impl<V: BorshSerialize> TableChanges<V> {
         self.0[get_shard_index(&id)].push((id, value));
     }
 
+    /// Leaves capacity for slightly more changes than it takes, so that the next ones are not copied as they grow.
+    fn take_changes(&mut self) -> Self {
+        let next = self.0.each_ref().map(|shard| Vec::with_capacity(shard.len() + shard.len() / 8));
+        std::mem::replace(self, Self(Box::new(next)))
+    }
+
     /// Returns the net changes in the order of their ids.
     fn into_rows(self) -> impl Iterator<Item = RowChange<V>> {
         Vec::from(self.0 as Box<[_]>).into_iter().flat_map(compute_net_changes)
@@ -64,6 +70,15 @@ impl Changes {
         consumed_nullifiers.into_iter().for_each(|nullifier| self.nullifiers.push(nullifier, Some(())));
         for ClaimUpdate { claim, is_insertion } in claims {
             self.claims.push(claim.reference.nullifier, is_insertion.then_some(claim));
+        }
+    }
+
+    pub fn take_changes(&mut self) -> Self {
+        Self {
+            notes: self.notes.take_changes(),
+            nullifiers: self.nullifiers.take_changes(),
+            claims: self.claims.take_changes(),
+            count: std::mem::take(&mut self.count),
         }
     }
 

@@ -65,7 +65,7 @@ impl Cache {
     /// Returns the changes for a checkpoint.
     pub fn freeze_changes(&mut self) -> Changes {
         self.generation += 1;
-        std::mem::take(&mut self.changes)
+        self.changes.take_changes()
     }
 
     /// Records that the tables hold all frozen changes.
