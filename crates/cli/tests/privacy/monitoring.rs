@@ -5,6 +5,7 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use vireo_harness::network::{Network, NodeEndpoint};
+use vireo_protocol::rpc::{EventKind, PublicRecord};
 
 use super::{
     CLAIM_COUNT, Exposure, LEDGER_POLL_INTERVAL, LEDGER_TIMEOUT, OBSERVED_NODE,
@@ -49,7 +50,7 @@ pub async fn read_overview(network: &Network, exposure: &mut Exposure) -> Result
         .context("the console shows too few challenges")?
 }
 
-/// Adds every node's metrics and log, and the console's page of every record.
+/// Adds every node's metrics and log, and the console's pages of every block that has a record, public or not.
 pub async fn add_final_outputs(network: &Network, exposure: &mut Exposure) -> Result<()> {
     scrape_nodes(network, |_| true, exposure).await?;
     for node in &network.get_endpoints().nodes {
@@ -66,17 +67,23 @@ pub async fn add_final_outputs(network: &Network, exposure: &mut Exposure) -> Re
     network.wait_until_paused(OBSERVED_NODE)?;
     let blocks = read_ledger(network.get_layout(), OBSERVED_NODE)?;
     network.resume_node(OBSERVED_NODE)?;
-    for (header, records) in blocks {
+    for (header, records) in blocks.into_iter().filter(|(_, records)| !records.is_empty()) {
+        let kinds = records.iter().map(|record| PublicRecord::new(0, &record.event).kind);
+        let expected_count = kinds.filter(|kind| kind.is_claim() || *kind == EventKind::TradeSettled).count();
         let mut offset = 0;
-        while offset < records.len() {
+        loop {
             let page = fetch_console(network, &format!("blocks/{}?offset={offset}", header.height), exposure)
                 .await?;
-            offset += page["records"]
-                .as_array()
-                .map(Vec::len)
-                .filter(|count| *count > 0)
-                .context("a page is empty")?;
+            match page["records"].as_array().context("a page has no list of records")?.len() {
+                0 => break,
+                record_count => offset += record_count,
+            }
         }
+        ensure!(
+            offset == expected_count,
+            "block {} lists {offset} records, expected {expected_count}",
+            header.height
+        );
     }
     Ok(())
 }
