@@ -73,9 +73,9 @@ The prototype's tests passed with every `y_i = 0`, because its prover could not 
 and each of 28 mutants of the verifier must accept a forgery that the real one refuses. A mutant is another `Challenger` or another source of equation
 weights, so release code has no switch for it. The mutant that hashes a row too late at first accepted nothing: the forger had hashed the row from before its correction.
 
-No tool has checked this prover for constant time. It relies on `subtle`, and on `black_box` to hide from the optimizer that a digit is a bit.
+For constant time the prover relies on `subtle`, and on `black_box` to hide from the optimizer that a digit is a bit. `scripts/check-constant-time.sh` checks the result.
 
-## Why it is not the default
+## The default
 
-The argument has been reviewed by a model, and the code has not. Moving `#[default]` in `ProofScheme` makes new networks use it. A stored network needs
+It became the default of new networks after one model had reviewed the argument, and another [the code](cryptography-review.md#the-bits-proof). A stored network needs
 `adopt-rules --proof-scheme bits`. Version 1 of the rules refuses it, because release 0.1 cannot decode the variant.

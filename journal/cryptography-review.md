@@ -103,3 +103,52 @@ library leaves to its caller, and the library refuses a polynomial of another de
 - Disputes are ranked fairly in blocks, but share the verification queue and memory of their lane. A flood still delays
   them, and four bond accounts that each send 4,096 challenges a batch can fill that lane's bytes. Neither was measured.
 - Restoring a memory image of a running instruction node would reuse FROST nonces, and reveal its key share.
+
+## The `bits` proof
+
+A later model review, also by a model that did not write the code, and also no audit. It covers `proof/bits`, `field`, the kernel's weighted distances,
+and the ledger's contexts. It found no forgery and no leak through a proof, so `bits` became the default.
+
+| difference from the reviewed design | why it holds |
+| --- | --- |
+| Factor columns come first. | That only renames generators. Each factor is a slot with its own `u^j`, and the `y_i` start after them. |
+| A row narrows to `⌈values / rows⌉`. | The shape alone fixes it, and every value keeps exactly one 64-bit slot. An unused slot keeps its weight in `f` and has no commitment, so it must be zero. |
+| A `y_i` is read from 17 bytes. | Dropping one bit leaves 135 uniform ones, disjoint from those of `λ`. The verifier multiplies by all three words; only the prover uses limbs. |
+| Parts share one transcript. | Each challenge still hashes all earlier points, with lengths that the shape fixes. An earlier part's responses are not hashed, but its points determine them. |
+| Parts share one stream of masks. | They read disjoint ranges. The seed covers the scheme, statement and openings, which fix every challenge, so an equal seed gives an equal proof. |
+| The generators are those of `lookup`. | Binding needs only unknown discrete logarithms. The schemes have different challenge keys and seeds, and never share a batch. |
+
+- **Weights.** Each equation of each part draws its own 127 bits. Reading Montgomery forms as scalars multiplies every term by the same `2^256`.
+- **Lazy reduction.** A sum is below `2^507`, so its Montgomery quotient is below `2^251 + ℓ`. Splitting off bit 252 gives fiat-crypto two operands below `ℓ`.
+- **Hostile shapes.** The limits, indexes and exact length are checked before any allocation for rows or columns. A part has 1 to 128 rows and at most 684 columns.
+- **Contexts.** A trade's digest hashes its whole encoding, including the inputs that a salted order's own digest replaces. Backings, evidence and a payment's
+  body are hashed whole. No context names the rules' revision, but rules 1 and 2 give a trade different shapes, and the other relations do not depend on it.
+- **Further forgeries,** all refused and kept as tests: a change of each column of a used and of an unused row, and two negative factors whose product
+  holds, with their range slots in another part.
+
+| # | severity | finding | fix |
+| --- | --- | --- | --- |
+| 8 | low | The remainders grew by reallocation, and `Relation::check` and a failed check did not erase them. | One allocation, which is erased on every path. |
+| 9 | low | No tool had checked the prover for constant time. | `scripts/check-constant-time.sh` now runs all of `prove` with undefined openings, on 0, 1, 9 and 129 products. |
+
+In a release build, `avx2` and `portable` have three places that branch on undefined data, and `scripts/constant-time.supp` gives the reason for each. One run of the
+`lookup` prover reported four overflow checks that never fail, and the multiplication by public challenges.
+
+## The vector kernel
+
+The same model read the kernel's curve code, its hash batches, and their use in `vireo-crypto`. It found no defect.
+
+- **Limb bounds.** The interval test runs the fields' own code and closes under induction, and the types admit no sum of loose elements. Points move between
+  backends in one stored form, whose bound the test includes.
+- **Ristretto.** Decoding has all five refusals of RFC 9496. The inverse root has an arbitrary sign, which either is squared or meets an absolute value.
+- **ZIP-215.** `s` must be canonical, `R` and the key need not be, and the sum is multiplied by 8. So neither the reduction of scalars, their splitting for cached keys, nor
+  the first signature's weight of 1 lets torsion change a verdict. Padding lanes are not counted.
+- **The second implementation.** `vireo audit` and `vireo check` select `library` before they compute, and only `vireo-crypto` calls the kernel.
+- **Mixed backends.** No test had run them in one network. `trade_and_defend_claims_with_mixed_backends` does.
+
+What remains doubtful in both:
+
+- Valgrind cannot run `ifma`, which is the default where the CPU has it.
+- `library` replaces only the curve and the hash. The verifiers' logic and scalar field are the same on every backend; only the specification tests duplicate those.
+- Callers keep openings in ordinary vectors, and the buffer that encodes them for the seed can be reallocated. Freed memory of a prover can therefore hold amounts and blindings.
+- A proof under an earlier scheme stays valid, so a network that has switched is sound only if both schemes are.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks with Valgrind that no branch or address of commitments, signing and a prover's group operations depends on a
+# Checks with Valgrind that no branch or address of commitments, signing and the `bits` prover depends on a
 # secret. Valgrind cannot run AVX-512, so this leaves out the ifma backend. PROFILE selects the build (default: release).
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -12,7 +12,8 @@ leak_status=9
 # Runs the executable with the remaining arguments, and fails unless its exit status is $1.
 expect_status() {
     local report status=0
-    report=$(valgrind --quiet --error-exitcode=$leak_status "$executable" "${@:2}" 2>&1) || status=$?
+    report=$(valgrind --quiet --error-exitcode=$leak_status --suppressions=scripts/constant-time.supp \
+        "$executable" "${@:2}" 2>&1) || status=$?
     if ((status != $1)); then
         echo "$report"
         echo "error: backend $VIREO_CRYPTO_BACKEND, arguments '${*:2}': exit status $status, expected $1" >&2

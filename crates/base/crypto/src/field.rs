@@ -56,6 +56,8 @@ impl FieldElement {
     }
 
     /// Draws a uniform element by rejection sampling.
+    // Not inlined, so that `scripts/constant-time.supp` exempts only this branch.
+    #[inline(never)]
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
         loop {
             let mut limbs: [u64; 4] = rng.random();

@@ -15,7 +15,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::rngs::ChaCha20Rng;
 use rand::{CryptoRng, SeedableRng};
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
 pub use self::relation::{MAX_RELATION_PRODUCTS, MAX_RELATION_VALUES, PRICE_SCALE, Product, Relation};
 use crate::{Digest, Opening, Point, Secret};
@@ -41,10 +40,10 @@ pub enum ProofScheme {
     /// Tari's Bulletproofs+ range proofs, with a sigma protocol for each product.
     BulletproofsPlus,
     /// The digit lookup argument of `docs/proofs.md`. It needs a small fraction of the CPU, and is unaudited.
-    #[default]
     Lookup,
     /// The bit argument of `docs/proofs.md`, which is unaudited. For large batches it needs a fraction of `Lookup`'s
-    /// bytes and proving time. It becomes the default once its code has been reviewed; see `journal/bit-proof.md`.
+    /// bytes and proving time.
+    #[default]
     Bits,
 }
 
@@ -132,7 +131,7 @@ pub fn prove(
     relation: &Relation<Opening>,
     rng: &mut impl CryptoRng,
 ) -> Result<Proof, ProofError> {
-    let remainders = Zeroizing::new(relation.compute_remainders()?);
+    let remainders = relation.compute_remainders()?;
     // Reused masks reveal the values, so they must differ between statements even if `rng` repeats.
     let statement = (scheme, relation.hash_statement(context), &relation.values);
     let seed = Secret::generate(rng).derive_secret("vireo/proof/masks/v1", &statement);

@@ -1,5 +1,7 @@
 //! The statement that every proof scheme proves.
 
+use zeroize::Zeroizing;
+
 use super::ProofError;
 use crate::{Digest, Opening, hash};
 
@@ -86,14 +88,19 @@ impl Relation<Opening> {
     }
 
     /// Checks the relation and returns the rounding remainder of each product.
-    pub(super) fn compute_remainders(&self) -> Result<Vec<u64>, ProofError> {
+    // Not inlined, so that `scripts/constant-time.supp` exempts only these branches.
+    #[inline(never)]
+    pub(super) fn compute_remainders(&self) -> Result<Zeroizing<Vec<u64>>, ProofError> {
         self.check_shape()?;
         if let Some(index) = self.values.iter().position(|opening| opening.get_amount().is_none()) {
             return Err(ProofError::ValueOutOfRange { index });
         }
-        let compute = |(index, product): (usize, &Product)| {
-            product.compute_remainder(&self.values).ok_or(ProofError::ProductMismatch { index })
-        };
-        self.products.iter().enumerate().map(compute).collect()
+        // A reallocation would leave remainders in freed memory.
+        let mut remainders = Zeroizing::new(Vec::with_capacity(self.products.len()));
+        for (index, product) in self.products.iter().enumerate() {
+            remainders
+                .push(product.compute_remainder(&self.values).ok_or(ProofError::ProductMismatch { index })?);
+        }
+        Ok(remainders)
     }
 }

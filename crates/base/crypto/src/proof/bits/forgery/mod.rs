@@ -200,3 +200,39 @@ fn bind_each_part_to_its_index_and_share_no_mask_between_parts() {
         assert_eq!(verify_proof(&relation, &forged).is_ok(), indexes == [0, 1, 2], "{indexes:?}");
     }
 }
+
+#[test]
+fn refuse_a_change_to_any_column_of_a_used_or_unused_slot() {
+    let relation = create_relation(&[[3, 2 * SCALE, 7, 1]], &[5; 13]);
+    let (layout, remainders) = (Layout::new(&relation), compute_exact_remainders(&relation));
+    assert!(layout.row_count * layout.row_value_count > layout.value_count);
+    for row in [0, layout.row_count - 1] {
+        for column in (0..layout.get_column_count()).map(Some).chain([None]) {
+            let mut witness = Witness::new(layout, &relation, &remainders);
+            // A bit remains a bit, so only its slot or its product can refuse it.
+            if let Some(column) = column {
+                witness.rows[row][column] = ONE - witness.rows[row][column];
+            }
+            let is_accepted = Forger::new(witness).is_accepted(Mutant::None, Strategy::FollowProtocol);
+            assert_eq!(is_accepted, column.is_none(), "row {row}, column {column:?}");
+        }
+    }
+}
+
+#[test]
+fn refuse_negative_factors_whose_range_slots_are_in_another_part() {
+    let create_witness = |sign: i128| {
+        let mut relation = create_relation(&[], &[0, sign, sign * SCALE, 1]);
+        relation.products = create_shared_products(128, 0).products;
+        relation.products.push(Product { quantity: 1, price: 2, cash: 3, accrued: 0 });
+        Witness::new(Layout::new(&relation), &relation, &compute_exact_remainders(&relation))
+    };
+    for signs in 0..8 {
+        let [mut witness, first_part, last_part] =
+            [0, 1, 2].map(|bit| create_witness(1 - 2 * (signs >> bit & 1)));
+        let part_row_count = witness.layout.row_count / 2;
+        witness.rows = [&first_part.rows[..part_row_count], &last_part.rows[part_row_count..]].concat();
+        let is_accepted = Forger::new(witness).is_accepted(Mutant::None, Strategy::FollowProtocol);
+        assert_eq!(is_accepted, signs == 0, "signs {signs:03b}");
+    }
+}
