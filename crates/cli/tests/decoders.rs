@@ -74,7 +74,8 @@ fn decode_every_message_without_a_panic_or_a_second_encoding() {
     fuzz_decoder::<rpc::LedgerResponse>();
     fuzz_decoder::<messages::ToVenue>();
     fuzz_decoder::<messages::ToMember>();
-    fuzz_decoder::<messages::CertifiedBatch>();
+    fuzz_decoder::<vireo_prover::CertifiedBatch>();
+    fuzz_decoder::<vireo_prover::BodyMessage>();
     fuzz_decoder::<messages::CertificateRequest>();
     fuzz_decoder::<vireo_settlement::PeerMessage>();
     fuzz_decoder::<vireo_settlement::HistoryMessage>();

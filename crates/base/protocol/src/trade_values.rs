@@ -2,6 +2,7 @@
 
 use std::ops::{Add, Sub};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, InvalidCommitment, Point, Product, Relation, decompress_all};
 
 use crate::{AssetId, InputNote, LineAssets, OrderLine, Party, Side, Trade, list_input_assets};
@@ -11,7 +12,7 @@ pub trait Committed: Copy + Default + Add<Output = Self> + Sub<Output = Self> {}
 
 impl<T: Copy + Default + Add<Output = T> + Sub<Output = T>> Committed for T {}
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct LineValues<T> {
     pub assets: LineAssets,
     pub quantity: T,
@@ -22,7 +23,7 @@ pub struct LineValues<T> {
 }
 
 /// Every hidden value of a trade.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct TradeValues<T> {
     pub lines: Vec<LineValues<T>>,
     /// The client's inputs minus its legs, in the order of [`list_input_assets`].

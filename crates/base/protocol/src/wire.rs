@@ -38,6 +38,7 @@ pub enum Channel {
     Lease = 26,
     DropCopyRequest = 27,
     DropCopyResponse = 28,
+    BatchBody = 29,
 }
 
 /// A type that travels on exactly one channel.

@@ -6,14 +6,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Blinding, Commitment, Digest, PublicKey, Secret, impl_redacted_debug};
+use vireo_crypto::{Blinding, Digest, PublicKey, Secret, impl_redacted_debug};
 use vireo_protocol::{
-    Decision, DecisionCertificate, Memo, Nullifier, ProvedDecision, Signed, VenueId,
+    DecisionCertificate, Memo, Nullifier, ProvedDecision, Signed, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
     wire::{Channel, Message},
 };
 
-use crate::{Auction, CurrencyValue, Order, PriceMessage, Request, Response, Unmatched};
+use crate::{CurrencyValue, Order, PriceMessage, Request, Response, Unmatched};
 
 /// How far beyond the quote timeout an order may expire. It bounds how long a venue keeps the order's witness.
 pub const MAX_ORDER_LIFETIME_MS: u64 = 120_000;
@@ -155,22 +155,6 @@ pub enum ToMember {
 
 impl Message for ToMember {
     const CHANNEL: Channel = Channel::ToMember;
-}
-
-/// From a decision node to each instruction node of its venue.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CertifiedBatch {
-    pub certificate: DecisionCertificate,
-    /// The leaves of `certificate.root`, in order.
-    pub decisions: Vec<Decision>,
-    /// The auction behind each decision.
-    pub auctions: Vec<Auction>,
-    /// The cash commitments of each trade, which its certified digest covers, so that no recipient computes them.
-    pub cash: Vec<Vec<Commitment>>,
-}
-
-impl Message for CertifiedBatch {
-    const CHANNEL: Channel = Channel::ToInstruction;
 }
 
 /// From a decision node that has signed `root` and lacks its certificate, to each instruction node of its venue.

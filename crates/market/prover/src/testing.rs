@@ -1,6 +1,9 @@
 //! A network whose keys are all known, with builders of valid orders, quotes, batches and certificates.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, MerkleTree, PublicKey, Secret, Signature, SigningKey, hash};
@@ -17,8 +20,9 @@ use vireo_protocol::{
 };
 
 use crate::{
-    AccountKeys, BatchDraft, CertifiedDecision, Defence, DraftLine, Funding, InstructionDraft, OrderDraft,
-    PaymentDraft, PayoutDraft, create_order, create_payment, create_quote, derive_trade, open_payout_memo,
+    AccountKeys, BatchDraft, CertifiedBatch, CertifiedDecision, Defence, DraftLine, Funding,
+    InstructionDraft, OrderDraft, PaymentDraft, PayoutDraft, SealedBatch, create_order, create_payment,
+    create_quote, derive_trade, open_payout_memo,
 };
 
 pub const VENUE_COUNT: VenueId = 2;
@@ -280,9 +284,7 @@ impl TestNetwork {
         self.create_auction(draft, &[&["99.625"], &["99.515625"], &["99.875"]])
     }
 
-    pub fn certify_decisions(&self, venue: VenueId, decisions: Vec<Decision>) -> Vec<CertifiedDecision> {
-        let tree = MerkleTree::new(decisions.iter().map(Decision::compute_digest).collect());
-        let root = tree.get_root();
+    fn certify_root(&self, venue: VenueId, root: Digest) -> DecisionCertificate {
         let revision = self.configuration.get_revisions(venue).decision;
         let digest = DecisionCertificate::compute_signing_digest(
             self.configuration.get_network_id(),
@@ -292,7 +294,22 @@ impl TestNetwork {
         );
         let members = &self.configuration.venues[usize::from(venue)].decision_nodes;
         let signatures = sign_as_committee(&format!("decision-{venue}"), members, DECISION_QUORUM, &digest);
-        let certificate = Arc::new(DecisionCertificate { venue, revision, root, signatures });
+        DecisionCertificate { venue, revision, root, signatures }
+    }
+
+    /// Seals and certifies `auctions`, which must all match.
+    pub fn certify_auctions(&self, venue: VenueId, auctions: &[Auction]) -> CertifiedBatch {
+        let trades: Vec<_> =
+            auctions.iter().map(|auction| derive_trade(auction).expect("the auction matches")).collect();
+        let sealed = SealedBatch::new(trades.iter());
+        let certificate = self.certify_root(venue, sealed.build_tree().get_root());
+        CertifiedBatch { certificate, manifest: sealed.manifest, body: Some(sealed.body) }
+    }
+
+    /// Certifies `decisions` without a seal, which the ledger does not need.
+    pub fn certify_decisions(&self, venue: VenueId, decisions: Vec<Decision>) -> Vec<CertifiedDecision> {
+        let tree = MerkleTree::new(decisions.iter().map(Decision::compute_digest).collect());
+        let certificate = Arc::new(self.certify_root(venue, tree.get_root()));
         let certify = |(index, decision)| CertifiedDecision {
             proved: ProvedDecision { decision, path: tree.create_path(index) },
             certificate: certificate.clone(),
@@ -361,6 +378,32 @@ impl TestNetwork {
             .map(|assets| assets.select_leg(payer, AMOUNT, AMOUNT))
             .collect();
         self.create_funding(member, amounts)
+    }
+}
+
+/// The auctions that coordinators have proposed. A certified batch holds only their winning trades.
+#[derive(Default)]
+pub struct ProposedAuctions {
+    /// By the digest of the auction's decision.
+    auctions: BTreeMap<Digest, Auction>,
+    auction_digests: BTreeSet<Digest>,
+}
+
+impl ProposedAuctions {
+    pub fn add_auctions(&mut self, auctions: &[Arc<Auction>]) {
+        for auction in auctions
+            .iter()
+            .filter(|auction| self.auction_digests.insert(vireo_crypto::hash("vireo/testing", auction)))
+        {
+            if let Ok(derived) = derive_trade(auction) {
+                self.auctions.insert(derived.decision.compute_digest(), Auction::clone(auction));
+            }
+        }
+    }
+
+    /// Returns the auction behind each trade of `batch`, all of which must have been added.
+    pub fn list_auctions(&self, batch: &CertifiedBatch) -> Vec<Auction> {
+        batch.manifest.trades.iter().map(|trade| self.auctions[&trade.decision_digest].clone()).collect()
     }
 }
 

@@ -35,6 +35,13 @@ impl RankingWitness {
         (opened == *decision).then_some(witness)
     }
 
+    /// Appends the encoding of the winner's opening, and then of each rival's.
+    pub fn encode_scores(&self, bytes: &mut Vec<u8>) {
+        for score in [&self.winner].into_iter().chain(&self.rivals) {
+            score.serialize(bytes).expect("encoding into memory cannot fail");
+        }
+    }
+
     pub fn is_winner_best(&self) -> bool {
         let mut relation = Relation::default();
         self.append_to(&mut relation);
@@ -47,7 +54,7 @@ impl RankingWitness {
 }
 
 /// A match as the ledger will see it, with the openings that prove it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct DerivedTrade {
     pub trade: Trade,
     pub decision: Decision,

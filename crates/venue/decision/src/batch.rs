@@ -9,8 +9,8 @@ use vireo_market::{
     Auction, CurrencyValue, Match, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
     select_winners,
 };
-use vireo_protocol::{Decision, Nullifier};
-use vireo_prover::{DerivedTrade, RankingWitness, derive_trades};
+use vireo_protocol::{Decision, Nullifier, compute_decision_digests};
+use vireo_prover::{DerivedTrade, RankingWitness, SealedBatch, build_batch_tree, derive_trades};
 
 use crate::{committee::Committee, drop_copy::TradeTerms, peer::MissingNotes};
 
@@ -88,8 +88,8 @@ impl TradeRecord {
     }
 }
 
-pub(crate) fn build_decision_tree(trades: &[TradeRecord]) -> MerkleTree {
-    MerkleTree::new(trades.iter().map(|trade| trade.decision.compute_digest()).collect())
+pub(crate) fn build_decision_tree(trades: &[TradeRecord], seal: Option<Digest>) -> MerkleTree {
+    build_batch_tree(compute_decision_digests(trades.iter().map(|trade| &trade.decision)), seal)
 }
 
 #[derive(Clone)]
@@ -116,6 +116,7 @@ pub(crate) struct VerifiedBatch {
     pub trades: Vec<TradeRecord>,
     /// One for each of `trades`, if the member has a drop copy.
     pub trade_terms: Vec<TradeTerms>,
+    pub sealed: SealedBatch,
     pub root: Digest,
     pub invalid_parts: Vec<InvalidPart>,
 }
@@ -151,7 +152,9 @@ pub(crate) fn verify_batch(
     outcomes.retain(|(entry, _)| is_valid_entry(entry, &invalid_parts));
 
     let matches = outcomes.iter().flat_map(|(_, outcome)| outcome);
-    let mut derived_trades = derive_trades(&Vec::from_iter(matches)).into_iter();
+    let derived_trades = derive_trades(&Vec::from_iter(matches));
+    let sealed = SealedBatch::new(Vec::from_iter(derived_trades.iter().flatten()).into_iter());
+    let mut derived_trades = derived_trades.into_iter();
 
     let (mut auctions, mut trades) = (Vec::with_capacity(entries.len()), Vec::with_capacity(entries.len()));
     let mut trade_terms = Vec::new();
@@ -178,7 +181,8 @@ pub(crate) fn verify_batch(
     }
     VerifiedBatch {
         auctions,
-        root: build_decision_tree(&trades).get_root(),
+        root: sealed.build_tree().get_root(),
+        sealed,
         trades,
         trade_terms,
         invalid_parts,

@@ -11,6 +11,7 @@ use vireo_runtime::Priority;
 use crate::{
     committee::{Committee, MemberIndex},
     completion::{Completion, CompletionKind, Effects},
+    delivery::Delivery,
     disputes::Disputes,
     metrics::Metrics,
     peer::PeerMessage,
@@ -33,6 +34,7 @@ pub(crate) struct Context {
     pub committee: Arc<Committee>,
     pub rng: ChaCha12Rng,
     pub quotas: WorkQuotas,
+    pub delivery: Delivery,
     pub disputes: Disputes,
     pub metrics: Metrics,
 }

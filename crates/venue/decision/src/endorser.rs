@@ -53,12 +53,12 @@ impl Endorser {
         let mut dispute_sequence = 0;
         for (entry_index, entry) in entries.into_iter().enumerate() {
             match LogEntry::decode(&entry) {
-                Ok(LogEntry::Batch { coordinator, trades })
+                Ok(LogEntry::Batch { coordinator, trades, seal })
                     if usize::from(coordinator) < VENUE_COMMITTEE_SIZE =>
                 {
-                    let root = build_decision_tree(&trades).get_root();
+                    let root = build_decision_tree(&trades, seal).get_root();
                     if endorser.store.get(&root).is_none() {
-                        let batch = endorser.store.insert(root, coordinator, trades);
+                        let batch = endorser.store.insert(root, coordinator, trades, seal);
                         context.disputes.record_retention(batch.get_retention_ms(&parameters));
                         endorser.fetch_timers.insert((FIRST_FETCH_DELAY_MS, root));
                     }
@@ -100,12 +100,12 @@ impl Endorser {
         batch: VerifiedBatch,
         report_times_ms: &[u64],
     ) {
-        let VerifiedBatch { auctions, trades, trade_terms, root, .. } = batch;
+        let VerifiedBatch { auctions, trades, trade_terms, sealed, root, .. } = batch;
         report_no_matches(context, auctioneer, &auctions);
         if !trades.is_empty() && self.store.get(&root).is_none() {
-            let trades: Arc<[_]> = trades.into();
-            let entry = encode(&LogEntry::Batch { coordinator, trades: trades.clone() });
-            let signed = self.store.insert(root, coordinator, trades);
+            let (trades, seal) = (Arc::<[_]>::from(trades), Some(sealed.seal));
+            let entry = encode(&LogEntry::Batch { coordinator, trades: trades.clone(), seal });
+            let signed = self.store.insert(root, coordinator, trades, seal);
             signed.sync_waiters = Some(BTreeSet::new());
             let retention_ms = signed.get_retention_ms(&context.committee.configuration.parameters);
             if !trade_terms.is_empty() {
@@ -131,7 +131,7 @@ impl Endorser {
         let matched_auctions =
             auctions.into_iter().filter(|verified| verified.outcome.is_ok()).map(|verified| verified.auction);
         let expiry_ms = context.now_ms + context.committee.get_auction_retention_ms();
-        self.store.keep_auctions(root, matched_auctions.collect(), expiry_ms);
+        self.store.keep_auctions(root, matched_auctions.collect(), sealed, expiry_ms);
         match self.store.get_mut(&root).and_then(|signed| signed.sync_waiters.as_mut()) {
             Some(waiters) => drop(waiters.insert(id)),
             None => self.send_endorsement(context, id, &root),
@@ -201,9 +201,11 @@ impl Endorser {
     ) -> Option<u64> {
         let batch = self.store.set_certificate(context.now_ms, certificate.clone())?;
         let leaves = batch.trades.iter().map(|trade| (&trade.decision, trade.witness.as_ref()));
-        context
-            .disputes
-            .insert_batch(context.now_ms, DefenceBatch::new(certificate, leaves, batch.get_expiry_ms()));
+        let defences = match &batch.sealed {
+            Some(sealed) => DefenceBatch::from_manifest(certificate, &sealed.manifest, sealed.seal),
+            None => DefenceBatch::new(certificate, leaves, batch.seal, batch.get_expiry_ms()),
+        };
+        context.disputes.insert_batch(context.now_ms, defences);
         Some(batch.get_retention_ms(&context.committee.configuration.parameters))
     }
 

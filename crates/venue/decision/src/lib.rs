@@ -21,6 +21,7 @@ mod committee;
 mod completion;
 mod context;
 mod coordinator;
+mod delivery;
 mod disputes;
 pub mod drop_copy;
 mod endorser;

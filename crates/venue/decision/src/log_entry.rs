@@ -18,7 +18,9 @@ pub(crate) enum LogEntry<'a> {
     Batch {
         coordinator: MemberIndex,
         trades: Arc<[TradeRecord]>,
-    } = 5,
+        /// A batch with discriminant 4 or 5 has none.
+        seal: Option<Digest>,
+    } = 7,
     Certificate(Cow<'a, DecisionCertificate>) = 2,
     /// No challenge before this sequence of the dispute stream is still open.
     DisputeCursor(u64) = 3,
@@ -63,8 +65,14 @@ impl From<TradeRecordV4> for TradeRecord {
 
 impl LogEntry<'_> {
     pub fn decode(bytes: &[u8]) -> borsh::io::Result<Self> {
-        let [4, body @ ..] = bytes else { return borsh::from_slice(bytes) };
-        let (coordinator, trades): (MemberIndex, Vec<TradeRecordV4>) = borsh::from_slice(body)?;
-        Ok(Self::Batch { coordinator, trades: trades.into_iter().map(TradeRecord::from).collect() })
+        let (coordinator, trades) = match bytes {
+            [4, body @ ..] => {
+                let (coordinator, trades): (MemberIndex, Vec<TradeRecordV4>) = borsh::from_slice(body)?;
+                (coordinator, trades.into_iter().map(TradeRecord::from).collect())
+            }
+            [5, body @ ..] => borsh::from_slice(body)?,
+            _ => return borsh::from_slice(bytes),
+        };
+        Ok(Self::Batch { coordinator, trades, seal: None })
     }
 }

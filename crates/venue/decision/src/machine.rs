@@ -25,6 +25,7 @@ use crate::{
     completion::{Completion, CompletionKind, Effects},
     context::Context,
     coordinator::Coordinator,
+    delivery::Delivery,
     disputes::Disputes,
     endorser::Endorser,
     intake::{Assignment, Intake, MAX_BACKLOG_MS},
@@ -64,6 +65,7 @@ impl DecisionCore {
             effects: Effects::default(),
             rng: ChaCha12Rng::from_seed(*seed.derive_secret("vireo/decision", &()).expose_bytes()),
             quotas: WorkQuotas::default(),
+            delivery: Delivery::default(),
             disputes: Disputes::new(&committee, seed),
             metrics: Metrics::new(),
             committee,
@@ -130,6 +132,16 @@ impl DecisionCore {
                     context.quotas.add_cost(context.now_ms, peer, cost);
                     self.handle_peer_message(sender, message, envelope.payload.len());
                 }
+            }
+            Channel::BatchBody => {
+                let Context { now_ms, committee, delivery, effects, .. } = context;
+                delivery.handle_request(
+                    *now_ms,
+                    committee,
+                    self.endorser.get_store(),
+                    envelope,
+                    &mut effects.outbox,
+                );
             }
             Channel::DropCopyRequest => self.endorser.drop_copy.handle_request(
                 &context.committee,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Order, PriceMessage,
-    messages::{CertifiedBatch, OrderRefusal, SealedCover, SealedNotice, ToMember},
+    messages::{OrderRefusal, SealedCover, SealedNotice, ToMember},
 };
 use vireo_protocol::{DecisionCertificate, Memo, ProvedDecision, Signed};
 use vireo_prover::{NoticeKey, seal_cover, seal_quotes};
@@ -62,13 +62,9 @@ fn create_notices(
 
 /// Sends a certified batch to the instruction quorum, and its notices to the parties' gateways.
 pub(crate) fn announce_batch(context: &mut Context, batch: &SignedBatch, certificate: &DecisionCertificate) {
-    let certified_batch = CertifiedBatch {
-        certificate: certificate.clone(),
-        decisions: batch.trades.iter().map(|trade| trade.decision.clone()).collect(),
-        auctions: batch.auctions.iter().map(|auction| (**auction).clone()).collect(),
-        cash: batch.trades.iter().map(|trade| trade.cash.clone()).collect(),
-    };
-    context.effects.outbox.broadcast(context.committee.get_venue().instruction_nodes, &certified_batch);
+    if let Some(sealed) = &batch.sealed {
+        context.delivery.send_batch(&context.committee, certificate, sealed, &mut context.effects.outbox);
+    }
     for (gateway, notices) in create_notices(&context.committee, batch, |_| true) {
         context.send(gateway, &ToMember::Matched { certificate: certificate.clone(), notices });
     }

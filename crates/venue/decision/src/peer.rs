@@ -36,7 +36,7 @@ pub enum RejectReason {
     Invalid,
 }
 
-/// Closed auctions. The decisions of those that match, in order, are the leaves of the root to sign.
+/// Closed auctions. The decisions of those that match, in order, and their seal are the leaves of the root to sign.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     pub batch_id: u64,

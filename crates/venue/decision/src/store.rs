@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use vireo_crypto::{Digest, MerkleTree, PublicKey};
 use vireo_market::Auction;
 use vireo_protocol::{DecisionCertificate, Parameters, limits::VENUE_COMMITTEE_SIZE};
+use vireo_prover::SealedBatch;
 
 use crate::{
     batch::{TradeRecord, build_decision_tree},
@@ -18,7 +19,7 @@ use crate::{
 
 /// Bounds what a coordinator that withholds certificates can make a member store.
 const MAX_UNCERTIFIED_TRADES_PER_COORDINATOR: usize = 32_768;
-/// Bounds the encoded auctions that are kept for sending a certified batch again.
+/// Bounds the encoded auctions and sealed batches that are kept for sending a certified batch again.
 const MAX_RESENDABLE_BYTES: usize = 32 << 20;
 
 pub(crate) struct SignedBatch {
@@ -28,6 +29,10 @@ pub(crate) struct SignedBatch {
     tree: OnceLock<MerkleTree>,
     /// The auction behind each trade. Empty for an old or recovered batch.
     pub auctions: Vec<Arc<Auction>>,
+    /// Kept for as long as `auctions`.
+    pub sealed: Option<SealedBatch>,
+    /// The last leaf under the root. A batch that release 0.1 signed has none.
+    pub seal: Option<Digest>,
     pub certificate: Option<Arc<DecisionCertificate>>,
     /// When this member obtained the certificate.
     pub certified_ms: u64,
@@ -41,7 +46,7 @@ pub(crate) struct SignedBatch {
 
 impl SignedBatch {
     pub fn get_tree(&self) -> &MerkleTree {
-        self.tree.get_or_init(|| build_decision_tree(&self.trades))
+        self.tree.get_or_init(|| build_decision_tree(&self.trades, self.seal))
     }
 
     /// Returns the ledger time from which no trade of the batch can be executed.
@@ -154,6 +159,7 @@ impl Store {
         root: Digest,
         coordinator: MemberIndex,
         trades: Arc<[TradeRecord]>,
+        seal: Option<Digest>,
     ) -> &mut SignedBatch {
         for (key, index) in list_keys(&trades) {
             match self.positions.entry(key) {
@@ -167,6 +173,8 @@ impl Store {
             trades,
             tree: OnceLock::new(),
             auctions: Vec::new(),
+            sealed: None,
+            seal,
             certificate: None,
             certified_ms: 0,
             requested_ms: None,
@@ -177,11 +185,17 @@ impl Store {
         self.batches.entry(root).or_insert(batch)
     }
 
-    /// Keeps the batch's auctions until the local time `expiry_ms`.
-    pub fn keep_auctions(&mut self, root: Digest, auctions: Vec<Arc<Auction>>, expiry_ms: u64) {
+    /// Keeps the batch's auctions and `sealed` until the local time `expiry_ms`.
+    pub fn keep_auctions(
+        &mut self,
+        root: Digest,
+        auctions: Vec<Arc<Auction>>,
+        sealed: SealedBatch,
+        expiry_ms: u64,
+    ) {
         if let Some(batch) = self.batches.get_mut(&root).filter(|batch| batch.auctions.is_empty()) {
-            let byte_count = count_bytes(&auctions);
-            batch.auctions = auctions;
+            let byte_count = count_bytes(&auctions) + sealed.get_byte_count();
+            (batch.auctions, batch.sealed) = (auctions, Some(sealed));
             self.resendable.push_back((expiry_ms, root, byte_count));
             self.resendable_byte_count += byte_count;
         }
@@ -219,7 +233,7 @@ impl Store {
             self.resendable.pop_front();
             self.resendable_byte_count -= byte_count;
             if let Some(batch) = self.batches.get_mut(&root) {
-                batch.auctions = Vec::new();
+                (batch.auctions, batch.sealed) = (Vec::new(), None);
             }
         }
     }

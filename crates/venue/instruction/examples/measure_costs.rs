@@ -2,11 +2,11 @@
 
 use std::time::Instant;
 
+use anyhow::Context;
 use vireo_instruction::{VerifiedBatch, signing::*, simulate_key_generation};
-use vireo_market::messages::CertifiedBatch;
 use vireo_protocol::{Mode, wire::encode};
 use vireo_prover::{
-    BatchDraft, DefenceBatch, derive_trade,
+    BatchDraft, CertifiedBatch,
     testing::{TestNetwork, derive_test_secret},
 };
 
@@ -28,35 +28,35 @@ fn main() -> anyhow::Result<()> {
     let mut network = TestNetwork::default();
     let auctions: Vec<_> =
         (0..TRADE_COUNT).map(|index| network.create_bond_auction(&index.to_string())).collect();
-    let decisions: Vec<_> = auctions.iter().flat_map(derive_trade).map(|derived| derived.decision).collect();
-    let certificate = (*network.certify_decisions(0, decisions.clone())[0].certificate).clone();
-    let cash = auctions.iter().flat_map(derive_trade).map(|derived| derived.trade.cash).collect();
-    let batch = CertifiedBatch { certificate, decisions, auctions, cash };
-    let (configuration, encoded) = (network.configuration.clone(), encode(&batch));
+    let (configuration, batch) = (network.configuration.clone(), network.certify_auctions(0, &auctions));
+    let (body, encoded) =
+        (batch.body.clone().context("no body")?, encode(&CertifiedBatch { body: None, ..batch.clone() }));
     let verified = VerifiedBatch::new(&configuration, 0, &batch, &mut network.rng)?;
     let create_draft = |()| {
-        BatchDraft::new(
-            &configuration,
-            0,
-            (0..TRADE_COUNT).map(|index| verified.create_draft(index, Mode::Optimistic)).collect(),
-        )
+        let trades = body.decode_trades(&batch.manifest, 0..TRADE_COUNT).into_iter().flatten().enumerate();
+        let drafts = trades.map(|(index, derived)| verified.create_draft(index, derived, Mode::Optimistic));
+        BatchDraft::new(&configuration, 0, drafts.collect())
     };
     let digest = create_draft(()).compute_digest(&configuration);
 
-    println!("a batch of {TRADE_COUNT} auctions with three quotes, {} bytes", encoded.len());
-    measure_step("decode (7 members)", || (), |()| borsh::from_slice::<CertifiedBatch>(&encoded));
+    println!(
+        "{TRADE_COUNT} trades with three quotes: {} bytes, and {} in the body",
+        encoded.len(),
+        body.0.len()
+    );
     measure_step(
-        "verify (3 members)",
+        "decode the manifest (7 members)",
+        || (),
+        |()| borsh::from_slice::<CertifiedBatch>(&encoded),
+    );
+    measure_step(
+        "verify (7 members)",
         || (),
         |()| VerifiedBatch::new(&configuration, 0, &batch, &mut network.rng),
     );
-    measure_step(
-        "  of which derive_trade",
-        || (),
-        |()| batch.auctions.iter().map(derive_trade).collect::<Vec<_>>(),
-    );
-    measure_step("extract witnesses (4 members)", || (), |()| DefenceBatch::from_certified(&batch));
-    measure_step("draft (1 member)", || (), create_draft);
+    measure_step("copy witnesses (7 members)", || (), |()| verified.create_defences());
+    measure_step("hash the body (1 member)", || (), |()| body.compute_digest());
+    measure_step("decode the body and draft (1 member)", || (), create_draft);
 
     let shares = simulate_key_generation(
         configuration.venues[0].instruction_nodes,

@@ -25,6 +25,18 @@ impl ClaimLoad {
     }
 }
 
+impl std::ops::AddAssign for ClaimLoad {
+    fn add_assign(&mut self, other: Self) {
+        *self = Self { count: self.count + other.count, weight: self.weight + other.weight };
+    }
+}
+
+impl std::ops::SubAssign for ClaimLoad {
+    fn sub_assign(&mut self, other: Self) {
+        *self = Self { count: self.count - other.count, weight: self.weight - other.weight };
+    }
+}
+
 /// The venue's bond and status at the highest height at which this member has seen them.
 #[derive(Default)]
 pub struct Capacity {

@@ -1,22 +1,24 @@
 //! The instruction quorum node, which proves and threshold-signs certified decisions.
 //!
-//! Every member receives every certified batch. One member at a time has the lease to prove it, and collects a
-//! FROST signature meanwhile; the others watch the ledger and take over if it shows no execution. Nothing here is
-//! needed for uniqueness, which the ledger decides, so a member keeps no log and a duplicate only costs CPU.
+//! Every member receives the manifest of every certified batch. The leader of the current term also receives its
+//! body, proves it, and collects a FROST signature meanwhile; the others watch the ledger, and replace a leader that
+//! is slow or achieves nothing. Nothing here is needed for uniqueness, which the ledger decides, so a member keeps no
+//! log and a duplicate only costs CPU.
 
 mod backlog;
 mod capacity;
 mod core;
-mod executed;
 mod key_generation;
 mod key_share;
+mod leader_history;
 mod liveness;
 pub mod messages;
 mod node;
 mod proposals;
-mod schedule;
+mod selection;
 pub mod signing;
 mod submitter;
+mod term;
 mod verification;
 
 pub use key_generation::*;

@@ -1,88 +1,124 @@
-//! Detects members that are dead, paused or cut off. Heartbeats flow only around work, so an idle quorum is silent.
+//! Finds the members that are slow, dead, paused or cut off, by comparing their answers to probes.
+//!
+//! A member probes only while something is late, so a healthy quorum sends no probe.
 
-use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
+use vireo_protocol::limits::{INSTRUCTION_THRESHOLD, VENUE_COMMITTEE_SIZE};
 
-const HEARTBEAT_INTERVAL_MS: u64 = 100;
-const SILENCE_TIMEOUT_MS: u64 = 350;
-/// How long heartbeats outlast the work, for the sake of members that read the ledger later than this one.
-const LINGER_MS: u64 = 1_500;
-/// How long after a change a coordinator may still send its batches to the replaced member.
-const JOINING_MS: u64 = 1_000;
+const PROBE_INTERVAL_MS: u64 = 250;
+/// The least time between a probe and one that [`Liveness::request_probe`] causes.
+const MIN_PROBE_INTERVAL_MS: u64 = 100;
+/// A peer is slow if its answer takes this much longer than twice the typical round trip.
+const SLOW_MARGIN_MS: u64 = 100;
+/// The same for an absent peer.
+const ABSENT_MARGIN_MS: u64 = 350;
+/// A longer round trip probably includes a pause of this member.
+const MAX_ROUND_TRIP_MS: u64 = 400;
 
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    round_trip_ms: Option<u64>,
+    /// When the first probe since the peer's last answer was sent.
+    unanswered_since_ms: Option<u64>,
+    is_absent: bool,
+}
+
+impl Peer {
+    fn get_silence_ms(&self, now_ms: u64) -> u64 {
+        self.unanswered_since_ms.map_or(0, |sent_ms| now_ms - sent_ms)
+    }
+}
+
+#[derive(Default)]
 pub struct Liveness {
     member_index: usize,
-    /// When each member's silence began: at its last heartbeat, or when this member began to expect one.
-    silent_since_ms: [u64; VENUE_COMMITTEE_SIZE],
-    is_absent: [bool; VENUE_COMMITTEE_SIZE],
-    /// No heartbeat ends a member's absence before this time.
-    joining_until_ms: [u64; VENUE_COMMITTEE_SIZE],
-    has_work: bool,
-    next_heartbeat_ms: u64,
-    active_until_ms: u64,
+    peers: [Peer; VENUE_COMMITTEE_SIZE],
+    /// When the first and the last of the latest consecutive probes were sent.
+    probe_interval_ms: Option<(u64, u64)>,
+    requested_probe_ms: Option<u64>,
 }
 
 impl Liveness {
     pub fn new(member_index: usize) -> Self {
-        Self {
-            member_index,
-            silent_since_ms: Default::default(),
-            is_absent: Default::default(),
-            joining_until_ms: Default::default(),
-            has_work: false,
-            next_heartbeat_ms: 0,
-            active_until_ms: 0,
-        }
+        Self { member_index, ..Self::default() }
     }
 
-    /// A member stays absent until its next heartbeat. This member never is.
+    /// A member stays absent until its next answer. This member never is.
     pub fn get_absent_members(&self) -> [bool; VENUE_COMMITTEE_SIZE] {
-        self.is_absent
+        self.peers.map(|peer| peer.is_absent)
     }
 
-    pub fn record_heartbeat(&mut self, now_ms: u64, peer_index: usize) {
-        self.silent_since_ms[peer_index] = now_ms;
-        self.is_absent[peer_index] = now_ms < self.joining_until_ms[peer_index];
+    /// Returns the third shortest of the peers' latest round trips, which two faulty peers cannot falsify.
+    pub fn get_round_trip_ms(&self) -> u64 {
+        let mut round_trips_ms: Vec<_> = self.peers.iter().filter_map(|peer| peer.round_trip_ms).collect();
+        round_trips_ms.sort_unstable();
+        round_trips_ms
+            .get(INSTRUCTION_THRESHOLD - 1)
+            .map_or(0, |round_trip_ms| MAX_ROUND_TRIP_MS.min(*round_trip_ms))
     }
 
-    /// A successor lacks the batches that went to its predecessor, so it gets no lease at them.
-    pub fn record_replacement(&mut self, now_ms: u64, peer_index: usize) {
-        (self.joining_until_ms[peer_index], self.is_absent[peer_index]) = (now_ms + JOINING_MS, true);
+    pub fn is_slow(&self, now_ms: u64, member_index: usize) -> bool {
+        let peer = &self.peers[member_index];
+        let latency_ms = peer.round_trip_ms.unwrap_or(0).max(peer.get_silence_ms(now_ms));
+        latency_ms >= SLOW_MARGIN_MS + 2 * self.get_round_trip_ms()
+    }
+
+    /// Returns whether this member has probed for long enough for [`Self::is_slow`] to describe the present.
+    pub fn is_current(&self, now_ms: u64) -> bool {
+        let duration_ms = SLOW_MARGIN_MS + 2 * self.get_round_trip_ms();
+        self.probe_interval_ms.is_some_and(|(first_ms, _)| now_ms >= first_ms + duration_ms)
+    }
+
+    /// Returns whether the peer owed an answer.
+    pub fn record_answer(&mut self, now_ms: u64, peer_index: usize, probe_sent_ms: u64) -> bool {
+        let answered = Peer { round_trip_ms: Some(now_ms.saturating_sub(probe_sent_ms)), ..Peer::default() };
+        std::mem::replace(&mut self.peers[peer_index], answered).unanswered_since_ms.is_some()
     }
 
     pub fn record_disconnect(&mut self, peer_index: usize) {
-        self.is_absent[peer_index] = true;
+        self.peers[peer_index].is_absent = true;
     }
 
     /// Forgets the silence so far, which this member was not listening to.
-    pub fn restart_timeouts(&mut self, now_ms: u64) {
-        self.silent_since_ms.fill(now_ms);
+    pub fn restart_timeouts(&mut self) {
+        self.probe_interval_ms = None;
+        self.peers.iter_mut().for_each(|peer| peer.unanswered_since_ms = None);
     }
 
-    /// Sends heartbeats for a while, even without work.
-    pub fn activate(&mut self, now_ms: u64) {
-        self.next_heartbeat_ms = self.next_heartbeat_ms.max(now_ms);
-        self.active_until_ms = now_ms + LINGER_MS;
+    /// Sends one probe soon, even if nothing is late.
+    pub fn request_probe(&mut self) {
+        let probe_ms = self.probe_interval_ms.map_or(0, |(_, last_ms)| last_ms + MIN_PROBE_INTERVAL_MS);
+        self.requested_probe_ms.get_or_insert(probe_ms);
     }
 
-    /// Returns whether to send a heartbeat now. Silence is noticed at the next input or heartbeat.
-    pub fn advance(&mut self, now_ms: u64, has_work: bool) -> bool {
-        if !std::mem::replace(&mut self.has_work, has_work) {
-            self.restart_timeouts(now_ms);
+    pub fn request_immediate_probe(&mut self) {
+        self.requested_probe_ms = Some(0);
+    }
+
+    /// Returns whether to send a probe now. While `is_late`, the caller calls this at short intervals.
+    pub fn advance(&mut self, now_ms: u64, is_late: bool) -> bool {
+        if self.probe_interval_ms.is_some_and(|(_, last_ms)| now_ms > last_ms + 2 * PROBE_INTERVAL_MS) {
+            self.restart_timeouts();
         }
-        if has_work {
-            self.activate(now_ms);
-            for index in (0..VENUE_COMMITTEE_SIZE).filter(|index| *index != self.member_index) {
-                self.is_absent[index] |= now_ms >= self.silent_since_ms[index] + SILENCE_TIMEOUT_MS;
-            }
+        if is_late {
+            let timeout_ms = ABSENT_MARGIN_MS + 2 * self.get_round_trip_ms();
+            self.peers
+                .iter_mut()
+                .for_each(|peer| peer.is_absent |= peer.get_silence_ms(now_ms) >= timeout_ms);
         }
-        let is_due = self.get_next_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= now_ms);
+        let is_due = self.requested_probe_ms.is_some_and(|probe_ms| probe_ms <= now_ms)
+            || (is_late
+                && self.probe_interval_ms.is_none_or(|(_, last_ms)| now_ms >= last_ms + PROBE_INTERVAL_MS));
         if is_due {
-            self.next_heartbeat_ms = now_ms + HEARTBEAT_INTERVAL_MS;
+            self.requested_probe_ms = None;
+            self.probe_interval_ms.get_or_insert((now_ms, now_ms)).1 = now_ms;
+            for index in (0..VENUE_COMMITTEE_SIZE).filter(|index| *index != self.member_index) {
+                self.peers[index].unanswered_since_ms.get_or_insert(now_ms);
+            }
         }
         is_due
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        (self.next_heartbeat_ms < self.active_until_ms).then_some(self.next_heartbeat_ms)
+        self.requested_probe_ms
     }
 }

@@ -14,7 +14,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use vireo_crypto::{PublicKey, Secret};
-use vireo_protocol::wire::Envelope;
+use vireo_protocol::wire::{Channel, Envelope};
 
 use self::node::{Completion, Disk, Node, Process, erase_effects};
 pub use self::node::{DiskCopy, Startup};
@@ -103,6 +103,8 @@ pub struct Simulation {
     failing_dials: BTreeSet<(u64, PublicKey)>,
     side_indexes: BTreeMap<PublicKey, usize>,
     message_filter: MessageFilter,
+    /// Copies of the messages on each recorded channel.
+    recorded_messages: BTreeMap<Channel, Vec<Envelope>>,
 }
 
 impl Simulation {
@@ -121,6 +123,7 @@ impl Simulation {
             failing_dials: BTreeSet::new(),
             side_indexes: BTreeMap::new(),
             message_filter: Box::new(|_, _| true),
+            recorded_messages: BTreeMap::new(),
         }
     }
 
@@ -171,6 +174,7 @@ impl Simulation {
         if !(self.message_filter)(&sender, &mut envelope) || is_lost {
             return;
         }
+        self.recorded_messages.entry(envelope.channel).and_modify(|copies| copies.push(envelope.clone()));
         let recipient = std::mem::replace(&mut envelope.peer, sender);
         let mut time_ms = self.now_ms + self.rng.random_range(self.conditions.message_delay_ms.clone());
         if !self.rng.random_bool(self.conditions.reorder_probability) {
@@ -184,6 +188,11 @@ impl Simulation {
     /// Takes the messages that have reached `recipient`, which is not a node. Each `peer` is the sender.
     pub fn take_messages(&mut self, recipient: PublicKey) -> Vec<Envelope> {
         self.external_inboxes.remove(&recipient).unwrap_or_default()
+    }
+
+    /// Takes copies of the messages sent on `channel` since the last call. The first call starts the recording.
+    pub fn take_recorded_messages(&mut self, channel: Channel) -> Vec<Envelope> {
+        std::mem::take(self.recorded_messages.entry(channel).or_default())
     }
 
     /// Shows every later message to `filter`, with its sender. The filter may alter it, and drops it by

@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
-use vireo_crypto::{Digest, MerkleTree, Secret, SignatureBatch};
-use vireo_protocol::{Configuration, EncodedSubmission, Nullifier, Submission, VenueId};
+use vireo_crypto::{Digest, Secret, commit_all};
+use vireo_protocol::{Configuration, EncodedSubmission, Nullifier, ProvedDecision, Submission};
 
-use super::witnesses::{DefenceBatch, StoredWitness};
-use crate::create_evidence_batch;
+use super::witnesses::StoredWitness;
+use crate::{CertifiedDecision, Defence, create_evidence_batch, trade::rank_scores};
 
 pub(super) struct DefenceTask {
     pub claim: Nullifier,
@@ -18,7 +18,6 @@ pub(super) struct DefenceTask {
 /// Run it as an urgent job, and pass its result to [`super::Defender::complete_job`].
 pub struct DefenceJob {
     pub(super) configuration: Arc<Configuration>,
-    pub(super) venue: VenueId,
     pub(super) seed: Secret,
     pub(super) tasks: Vec<DefenceTask>,
 }
@@ -31,22 +30,13 @@ pub struct DefenceResult {
 
 impl DefenceJob {
     /// Omits a claim that has no valid witness, since one invalid item would invalidate the whole submission.
-    pub fn run(mut self) -> DefenceResult {
+    pub fn run(self) -> DefenceResult {
         let mut rng = ChaCha12Rng::from_seed(*self.seed.expose_bytes());
-        let mut trees = BTreeMap::new();
-        let (mut defences, mut trades) = (Vec::new(), Vec::new());
-        for mut task in std::mem::take(&mut self.tasks) {
-            // The lightest decision fits the claim's evidence weight, whichever one the claim was made from.
-            task.witnesses.sort_by_key(StoredWitness::get_quote_count);
-            let defence = task.witnesses.iter().find_map(|witness| {
-                let tree = trees
-                    .entry(witness.batch_id)
-                    .or_insert_with(|| self.verify_batch(&witness.batch, &mut rng));
-                witness.restore_defence(task.claim, task.trade_digest, tree.as_ref()?)
-            });
-            trades.push((task.trade_digest, defence.is_some()));
-            defences.extend(defence);
-        }
+        let defences = self.restore_defences();
+        let trades = (self.tasks.iter().zip(&defences))
+            .map(|(task, defence)| (task.trade_digest, defence.is_some()))
+            .collect();
+        let defences: Vec<_> = defences.into_iter().flatten().collect();
         let batch =
             (!defences.is_empty()).then(|| create_evidence_batch(&self.configuration, &defences, &mut rng));
         let submission =
@@ -54,12 +44,31 @@ impl DefenceJob {
         DefenceResult { submission, trades }
     }
 
-    /// Returns the tree of `batch` if the venue's decision committee has certified its root.
-    fn verify_batch(&self, batch: &DefenceBatch, rng: &mut ChaCha12Rng) -> Option<MerkleTree> {
-        let (tree, certificate, mut signatures) =
-            (batch.build_tree(), &batch.certificate, SignatureBatch::new());
-        certificate.add_signatures(&self.configuration, &mut signatures).ok()?;
-        signatures.verify(rng).ok()?;
-        (certificate.venue == self.venue && certificate.root == tree.get_root()).then_some(tree)
+    /// Returns the defence of each task, from the lightest of its witnesses whose openings give the certified leaf.
+    /// The lightest decision fits the claim's evidence weight, whichever one the claim was made from.
+    fn restore_defences(&self) -> Vec<Option<Defence>> {
+        let mut candidates = Vec::with_capacity(self.tasks.len());
+        for (task_index, task) in self.tasks.iter().enumerate() {
+            let decode_witness = |stored| Some((task_index, stored, StoredWitness::decode_scores(stored)?));
+            candidates.extend(task.witnesses.iter().filter_map(decode_witness));
+        }
+        candidates.sort_by_key(|(task_index, _, scores)| (*task_index, scores.len()));
+        let commitments =
+            commit_all(&Vec::from_iter(candidates.iter().flat_map(|(.., scores)| scores).copied()));
+        let (mut commitments, mut trees) = (&commitments[..], BTreeMap::new());
+        let mut defences = vec![None; self.tasks.len()];
+        for (task_index, stored, scores) in candidates {
+            let DefenceTask { claim, trade_digest, .. } = self.tasks[task_index];
+            let commitments = commitments.split_off(..scores.len()).expect("each score has a commitment");
+            let (decision, witness) = rank_scores(trade_digest, stored.get_side(), &scores, commitments);
+            let (leaf_index, decision_digest) = stored.get_leaf();
+            if defences[task_index].is_none() && decision.compute_digest() == decision_digest {
+                let tree = trees.entry(stored.batch_id).or_insert_with(|| stored.batch.build_tree());
+                let proved = ProvedDecision { decision, path: tree.create_path(leaf_index) };
+                let decision = CertifiedDecision { proved, certificate: stored.batch.certificate.clone() };
+                defences[task_index] = Some(Defence { claim, decision, witness });
+            }
+        }
+        defences
     }
 }

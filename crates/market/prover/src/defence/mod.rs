@@ -184,13 +184,7 @@ impl Defender {
 
     /// Stores the witnesses of a batch that the caller has verified. A repeated root has no effect.
     pub fn insert_batch(&mut self, now_ms: u64, batch: DefenceBatch) {
-        let keys = self.store.insert_verified(batch);
-        self.reopen_challenges(now_ms, keys);
-    }
-
-    /// Stores the witnesses of a batch that may be invalid, if there is capacity. A job verifies whatever it uses.
-    pub fn insert_unverified_batch(&mut self, now_ms: u64, batch: DefenceBatch) {
-        let keys = self.store.insert_unverified(batch);
+        let keys = self.store.insert_batch(batch);
         self.reopen_challenges(now_ms, keys);
     }
 
@@ -463,6 +457,6 @@ impl Defender {
         self.running_job_count += 1;
         self.started_job_count += 1;
         let seed = self.seed.derive_secret("vireo/defence-job", &self.started_job_count);
-        DefenceJob { configuration: self.configuration.clone(), venue: self.venue, seed, tasks }
+        DefenceJob { configuration: self.configuration.clone(), seed, tasks }
     }
 }

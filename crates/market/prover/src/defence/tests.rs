@@ -92,6 +92,7 @@ fn create_batch(batch_index: usize) -> DefenceBatch {
     DefenceBatch::new(
         Arc::new(certificate),
         decisions.iter().map(|decision| (decision, Some(&witness))),
+        None,
         1_000,
     )
 }
@@ -233,11 +234,11 @@ fn prove_nothing_again_during_a_halt_that_outlasts_the_response_window() {
 }
 
 #[test]
-fn answer_a_challenge_that_precedes_its_witness_and_omit_an_uncertified_witness() {
+fn answer_a_challenge_that_precedes_its_witness_and_omit_a_witness_that_does_not_open_its_leaf() {
     let mut defender = create_defender(&TestNetwork::default().configuration, 13);
     defender.handle_event(0, 0, &create_challenge(compute_trade_digest(0)));
     assert_eq!(defender.get_next_deadline_ms(), None);
-    defender.insert_unverified_batch(100, create_batch(0));
+    defender.insert_batch(100, create_batch(0));
     defender.prune_witnesses(20_000);
     assert!(defender.advance(20_000).is_empty());
     let jobs = defender.advance(29_000);
@@ -248,12 +249,10 @@ fn answer_a_challenge_that_precedes_its_witness_and_omit_an_uncertified_witness(
 }
 
 #[test]
-fn store_a_repeated_batch_once_and_a_verified_copy_beside_an_unverified_one() {
+fn store_a_repeated_batch_once_until_it_expires() {
     let mut defender = create_defender(&TestNetwork::default().configuration, 0);
-    (0..2).for_each(|_| defender.insert_unverified_batch(0, create_batch(0)));
-    assert_eq!(defender.get_witness_count(), CLAIMS_PER_BATCH);
     (0..2).for_each(|_| defender.insert_batch(0, create_batch(0)));
-    for (ledger_time_ms, expected) in [(23_999, 2 * CLAIMS_PER_BATCH), (24_000, 0)] {
+    for (ledger_time_ms, expected) in [(23_999, CLAIMS_PER_BATCH), (24_000, 0)] {
         defender.prune_witnesses(ledger_time_ms);
         assert_eq!(defender.get_witness_count(), expected);
     }
@@ -271,12 +270,13 @@ fn keep_the_witness_of_a_claim_in_a_full_store_and_refuse_new_claims() {
         let root = compute_trade_digest(index);
         let refused = Decision { trade_digest: root, ..decision.clone() };
         let certificate = Arc::new(DecisionCertificate { root, ..DecisionCertificate::clone(certificate) });
-        defender.insert_batch(0, DefenceBatch::new(certificate, [(&refused, Some(&witness)); 100], 10_000));
+        defender
+            .insert_batch(0, DefenceBatch::new(certificate, [(&refused, Some(&witness)); 100], None, 10_000));
     }
     assert!(!defender.can_admit_claims() && !defender.can_sign_claims());
     defender.insert_batch(
         0,
-        DefenceBatch::new(certificate.clone(), [(decision, Some(&defence.witness))], 10_001),
+        DefenceBatch::new(certificate.clone(), [(decision, Some(&defence.witness))], None, 10_001),
     );
     defender.handle_event(0, 0, &create_challenge(decision.trade_digest));
 

@@ -1,21 +1,21 @@
 //! Compact storage of the witnesses behind a venue's claims.
 //!
-//! Few claims are ever challenged, so only leaves and openings are kept. Commitments and Merkle paths are
+//! Few claims are ever challenged, so only leaves and encoded openings are kept. Commitments and Merkle paths are
 //! recomputed for a challenged claim, which also checks the witness against its certificate.
 
 use std::{
-    borrow::Borrow,
     collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
     sync::Arc,
 };
 
 use vireo_crypto::{Digest, MerkleTree, Opening};
-use vireo_market::{messages::CertifiedBatch, select_winners};
-use vireo_protocol::{Decision, DecisionCertificate, Nullifier, ProvedDecision, Ranking, Side};
+use vireo_protocol::{Decision, DecisionCertificate, Side, compute_decision_digests};
 
-use crate::{CertifiedDecision, Defence, RankingWitness, derive_trades};
+use crate::{Manifest, RankingWitness, build_batch_tree};
 
+/// The length of an encoded [`Opening`].
+const OPENING_BYTES: usize = 48;
 /// The bound on a node's stored leaves and openings: about 128 MiB, or 600,000 auctions of three quotes.
 const MAX_STORED_ITEMS: usize = 2_400_000;
 
@@ -33,7 +33,7 @@ fn get_trade_range(key: TradeKey) -> RangeInclusive<(TradeKey, u32, u32)> {
 struct Entry {
     trade_key: TradeKey,
     leaf_index: u32,
-    /// The range in [`DefenceBatch::scores`] of the winner and then the rivals.
+    /// The range of openings in [`DefenceBatch::scores`] of the winner and then the rivals.
     score_range: Range<u32>,
     side: Side,
 }
@@ -41,58 +41,65 @@ struct Entry {
 /// What a node keeps of one certified batch in order to defend its claims.
 pub struct DefenceBatch {
     pub(super) certificate: Arc<DecisionCertificate>,
-    leaves: Box<[Digest]>,
+    decision_digests: Box<[Digest]>,
+    seal: Option<Digest>,
     entries: Box<[Entry]>,
-    scores: Box<[Opening]>,
+    scores: Box<[u8]>,
     /// The ledger time from which no trade of this batch can become a claim.
     expiry_ms: u64,
 }
 
+/// Each of `claims` is the trade digest, the side and the rival count of one leaf, if its order allows a claim.
+fn create_entries(claims: impl Iterator<Item = Option<(Digest, Side, usize)>>) -> Box<[Entry]> {
+    let mut score_range = 0..0;
+    let create_entry = |(leaf_index, claim): (u32, Option<(Digest, Side, usize)>)| {
+        let (trade_digest, side, rival_count) = claim?;
+        score_range = score_range.end..score_range.end + 1 + rival_count as u32;
+        Some(Entry {
+            trade_key: get_trade_key(&trade_digest),
+            leaf_index,
+            score_range: score_range.clone(),
+            side,
+        })
+    };
+    (0..).zip(claims).filter_map(create_entry).collect()
+}
+
 impl DefenceBatch {
-    /// `leaves` are the decisions under `certificate.root` in order, each with its witness if its order allows a
-    /// claim. `expiry_ms` is the ledger time from which none can become a claim.
-    pub fn new<'a, W: Borrow<RankingWitness>>(
+    /// `decisions` and `seal` are the leaves under `certificate.root`. Each decision has its witness if its order
+    /// allows a claim. `expiry_ms` is the ledger time from which none can become a claim.
+    pub fn new<'a>(
         certificate: Arc<DecisionCertificate>,
-        leaves: impl IntoIterator<Item = (&'a Decision, Option<W>)>,
+        decisions: impl IntoIterator<Item = (&'a Decision, Option<&'a RankingWitness>), IntoIter: Clone>,
+        seal: Option<Digest>,
         expiry_ms: u64,
     ) -> Self {
-        let (mut digests, mut entries, mut scores) = (Vec::new(), Vec::new(), Vec::new());
-        for (leaf_index, (decision, witness)) in (0..).zip(leaves) {
-            digests.push(decision.compute_digest());
-            let Some(witness) = witness.as_ref().map(W::borrow) else { continue };
-            let start = scores.len() as u32;
-            scores.push(witness.winner);
-            scores.extend(&witness.rivals);
-            entries.push(Entry {
-                trade_key: get_trade_key(&decision.trade_digest),
-                leaf_index,
-                score_range: start..scores.len() as u32,
-                side: witness.side,
-            });
-        }
-        Self {
-            certificate,
-            leaves: digests.into(),
-            entries: entries.into(),
-            scores: scores.into(),
-            expiry_ms,
-        }
+        let (decisions, mut scores) = (decisions.into_iter(), Vec::new());
+        let decision_digests =
+            compute_decision_digests(decisions.clone().map(|(decision, _)| decision)).into();
+        let entries = create_entries(decisions.map(|(decision, witness)| {
+            let witness = witness.inspect(|witness| witness.encode_scores(&mut scores))?;
+            Some((decision.trade_digest, witness.side, witness.rivals.len()))
+        }));
+        Self { certificate, decision_digests, seal, entries, scores: scores.into(), expiry_ms }
     }
 
-    /// Derives the witnesses from the auctions of `batch`, which need not be verified.
-    pub fn from_certified(batch: &CertifiedBatch) -> Self {
-        let outcomes = select_winners(&Vec::from_iter(&batch.auctions));
-        let trades = derive_trades(&Vec::from_iter(outcomes.iter().flatten())).into_iter().flatten();
-        let witnesses =
-            trades.map(|derived| derived.trade.order.body.is_claim_allowed.then_some(derived.witness));
-        let leaves = batch.decisions.iter().zip(witnesses);
-        let expiry_ms =
-            batch.auctions.iter().map(|auction| auction.order.get_authorization().expiry_ms).max();
-        Self::new(Arc::new(batch.certificate.clone()), leaves, expiry_ms.unwrap_or(0))
+    /// `certificate` must cover `manifest`, whose digest is `seal`.
+    pub fn from_manifest(certificate: Arc<DecisionCertificate>, manifest: &Manifest, seal: Digest) -> Self {
+        Self {
+            certificate,
+            decision_digests: manifest.list_decision_digests().into(),
+            seal: Some(seal),
+            entries: create_entries(manifest.trades.iter().map(|trade| {
+                trade.is_claim_allowed.then_some((trade.trade_digest, trade.side, trade.rival_count.into()))
+            })),
+            scores: manifest.scores[..].into(),
+            expiry_ms: manifest.trades.iter().map(|trade| trade.expiry_ms).max().unwrap_or(0),
+        }
     }
 
     pub(super) fn build_tree(&self) -> MerkleTree {
-        MerkleTree::new(self.leaves.to_vec())
+        build_batch_tree(self.decision_digests.to_vec(), self.seal)
     }
 
     fn list_trade_keys(&self) -> impl Iterator<Item = TradeKey> {
@@ -100,7 +107,7 @@ impl DefenceBatch {
     }
 
     fn get_item_count(&self) -> usize {
-        self.leaves.len() + self.scores.len()
+        self.decision_digests.len() + self.scores.len() / OPENING_BYTES
     }
 }
 
@@ -121,29 +128,21 @@ impl StoredWitness {
         self.get_entry().score_range.len()
     }
 
-    /// Returns `None` unless the openings and `trade_digest` give the stored leaf. `tree` is that of the batch.
-    pub fn restore_defence(
-        &self,
-        claim: Nullifier,
-        trade_digest: Digest,
-        tree: &MerkleTree,
-    ) -> Option<Defence> {
-        let Entry { leaf_index, score_range, side, .. } = self.get_entry();
-        let (winner, rivals) =
-            self.batch.scores[score_range.start as usize..score_range.end as usize].split_first()?;
-        let decision = Decision {
-            trade_digest,
-            ranking: Ranking { side: *side, winner: winner.commit() },
-            rivals: rivals.iter().map(Opening::commit).collect(),
-        };
-        (decision.compute_digest() == self.batch.leaves[*leaf_index as usize]).then(|| Defence {
-            claim,
-            decision: CertifiedDecision {
-                proved: ProvedDecision { decision, path: tree.create_path(*leaf_index as usize) },
-                certificate: self.batch.certificate.clone(),
-            },
-            witness: RankingWitness { side: *side, winner: *winner, rivals: rivals.to_vec() },
-        })
+    pub fn get_side(&self) -> Side {
+        self.get_entry().side
+    }
+
+    /// Returns the index and the digest of the decision.
+    pub fn get_leaf(&self) -> (usize, Digest) {
+        let index = self.get_entry().leaf_index as usize;
+        (index, self.batch.decision_digests[index])
+    }
+
+    /// Returns the winner's opening and then the rivals'.
+    pub fn decode_scores(&self) -> Option<Vec<Opening>> {
+        let Range { start, end } = self.get_entry().score_range;
+        let encodings = self.batch.scores.as_chunks::<OPENING_BYTES>().0.get(start as usize..end as usize)?;
+        encodings.iter().map(|bytes| borsh::from_slice(bytes).ok()).collect()
     }
 }
 
@@ -154,7 +153,7 @@ pub(super) struct WitnessStore {
     trades: BTreeSet<(TradeKey, u32, u32)>,
     /// (expiry, batch id)
     expiries: BTreeSet<(u64, u32)>,
-    verified_roots: BTreeMap<Digest, u32>,
+    roots: BTreeMap<Digest, u32>,
     next_batch_id: u32,
     item_count: usize,
 }
@@ -165,42 +164,34 @@ impl WitnessStore {
     }
 
     /// It never evicts, since any certified trade may be a live claim. The signers enforce the bound instead.
-    pub fn insert_verified(&mut self, batch: DefenceBatch) -> Vec<TradeKey> {
-        if batch.entries.is_empty() || self.verified_roots.contains_key(&batch.certificate.root) {
+    ///
+    /// Returns the keys of the batch's claims, or none if the store has the same root under as late a revision.
+    pub fn insert_batch(&mut self, batch: DefenceBatch) -> Vec<TradeKey> {
+        let DecisionCertificate { root, revision, .. } = *batch.certificate;
+        if batch.entries.is_empty()
+            || self.find_certificate(&root).is_some_and(|held| held.revision >= revision)
+        {
             return Vec::new();
         }
-        self.verified_roots.insert(batch.certificate.root, self.next_batch_id);
-        let entries = batch.list_trade_keys().zip(0..).collect();
-        self.insert_entries(batch, entries)
+        let (batch_id, keys) = (self.next_batch_id, Vec::from_iter(batch.list_trade_keys()));
+        self.next_batch_id = batch_id.wrapping_add(1);
+        if let Some(&replaced_id) = self.roots.get(&root) {
+            self.remove_batch(replaced_id);
+        }
+        self.roots.insert(root, batch_id);
+        self.trades.extend(keys.iter().zip(0..).map(|(&key, index)| (key, batch_id, index)));
+        self.expiries.insert((batch.expiry_ms, batch_id));
+        self.item_count += batch.get_item_count();
+        self.batches.insert(batch_id, Arc::new(batch));
+        keys
     }
 
     pub fn get_used_percent(&self) -> usize {
         self.item_count * 100 / MAX_STORED_ITEMS
     }
 
-    /// Uses only the first quarter of the bound, and only for trades without a witness, so that it displaces no valid one.
-    pub fn insert_unverified(&mut self, batch: DefenceBatch) -> Vec<TradeKey> {
-        let is_new = |(key, _): &(TradeKey, u32)| self.trades.range(get_trade_range(*key)).next().is_none();
-        let entries: Vec<_> = batch.list_trade_keys().zip(0..).filter(is_new).collect();
-        if entries.is_empty() || self.item_count + batch.get_item_count() > MAX_STORED_ITEMS / 4 {
-            return Vec::new();
-        }
-        self.insert_entries(batch, entries)
-    }
-
-    /// Indexes the given entries of `batch`, and returns their keys.
-    fn insert_entries(&mut self, batch: DefenceBatch, entries: Vec<(TradeKey, u32)>) -> Vec<TradeKey> {
-        let batch_id = self.next_batch_id;
-        self.next_batch_id = batch_id.wrapping_add(1);
-        self.trades.extend(entries.iter().map(|&(key, index)| (key, batch_id, index)));
-        self.expiries.insert((batch.expiry_ms, batch_id));
-        self.item_count += batch.get_item_count();
-        self.batches.insert(batch_id, Arc::new(batch));
-        entries.into_iter().map(|(key, _)| key).collect()
-    }
-
     pub fn find_certificate(&self, root: &Digest) -> Option<&DecisionCertificate> {
-        Some(&self.batches[self.verified_roots.get(root)?].certificate)
+        Some(&self.batches[self.roots.get(root)?].certificate)
     }
 
     pub fn list_witnesses(&self, key: TradeKey) -> Vec<StoredWitness> {
@@ -226,9 +217,7 @@ impl WitnessStore {
     fn remove_batch(&mut self, batch_id: u32) {
         let Some(batch) = self.batches.remove(&batch_id) else { return };
         self.item_count -= batch.get_item_count();
-        if self.verified_roots.get(&batch.certificate.root) == Some(&batch_id) {
-            self.verified_roots.remove(&batch.certificate.root);
-        }
+        self.roots.remove(&batch.certificate.root);
         for (key, index) in batch.list_trade_keys().zip(0..) {
             self.trades.remove(&(key, batch_id, index));
         }

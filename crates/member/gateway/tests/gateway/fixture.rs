@@ -7,19 +7,21 @@ use std::{
     sync::Arc,
 };
 
-use vireo_crypto::{Digest, MerkleTree, PublicKey};
+use vireo_crypto::{Digest, PublicKey};
 use vireo_decision::DecisionCore;
 use vireo_gateway::{GatewayCore, api::*};
 use vireo_issuer::IssuerCore;
-use vireo_market::{Auction, Instrument, Market, MemberId, messages::CertifiedBatch};
+use vireo_market::{Auction, Instrument, Market, MemberId};
 use vireo_market_sync::{Joining, MarketFollower, MarketStore};
 use vireo_mock_settlement::MemoryCommittee;
 use vireo_protocol::{
-    Configuration, Decision, Event, Mode, Parameters, ProvedDecision, Side, Submission, VenueId,
+    Configuration, Event, Mode, Parameters, ProvedDecision, Side, Submission, VenueId,
     rpc::SubmitStatus,
     wire::{Channel, Envelope},
 };
-use vireo_prover::{BatchDraft, CertifiedDecision, InstructionDraft, derive_trade, testing::*};
+use vireo_prover::{
+    BatchDraft, CertifiedBatch, CertifiedDecision, InstructionDraft, build_batch_tree, testing::*,
+};
 use vireo_runtime::simulation::{NodeHandle, Simulation};
 
 pub const CLIENT: &str = "client-0";
@@ -94,6 +96,7 @@ pub struct Fixture {
     pub events: Vec<MemberEvent>,
     /// The certified auctions, each once, with their venues.
     pub auctions: Vec<(VenueId, Auction)>,
+    proposed_auctions: ProposedAuctions,
     /// Whether the stand-in for the instruction quorums submits what the decision committees certify.
     pub is_instructing: bool,
     api_key: PublicKey,
@@ -141,6 +144,7 @@ impl Fixture {
         let (network, committee) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
         let api_key = derive_test_key("api");
         let mut simulation = Simulation::new(seed);
+        simulation.take_recorded_messages(Channel::DecisionPeer);
         for (key, key_share) in key_shares {
             let configuration = network.configuration.clone();
             simulation.add_node(key, move |startup| {
@@ -217,6 +221,7 @@ impl Fixture {
             prices: [(DEALERS[0], "99.75"), (DEALERS[1], "99.5")].into(),
             events: Vec::new(),
             auctions: Vec::new(),
+            proposed_auctions: ProposedAuctions::default(),
             is_instructing: true,
             api_key,
             calls: BTreeMap::new(),
@@ -414,6 +419,11 @@ impl Fixture {
             let GatewayResponse(replies) = envelope.decode().unwrap();
             replies.into_iter().for_each(|(call_id, reply)| self.handle_reply(call_id, reply));
         }
+        for envelope in self.simulation.take_recorded_messages(Channel::DecisionPeer) {
+            if let Ok(vireo_decision::peer::PeerMessage::Proposal(proposal)) = envelope.decode() {
+                self.proposed_auctions.add_auctions(&proposal.auctions);
+            }
+        }
         for node in self.instruction_nodes.clone() {
             for envelope in self.simulation.take_messages(node) {
                 if envelope.channel == Channel::ToInstruction {
@@ -458,25 +468,22 @@ impl Fixture {
         }
     }
 
-    fn handle_batch(&mut self, CertifiedBatch { certificate, decisions, auctions, .. }: CertifiedBatch) {
-        let (venue, certificate) = (certificate.venue, Arc::new(certificate));
+    fn handle_batch(&mut self, batch: CertifiedBatch) {
+        let (venue, certificate) = (batch.certificate.venue, Arc::new(batch.certificate.clone()));
         if !self.certified_roots.insert(vireo_crypto::hash("test", &(venue, certificate.root))) {
             return;
         }
-        let tree = MerkleTree::new(decisions.iter().map(Decision::compute_digest).collect());
-        let drafts = (auctions.iter().zip(decisions).enumerate()).map(|(index, (auction, decision))| {
-            InstructionDraft {
-                derived: derive_trade(auction).unwrap(),
-                decision: CertifiedDecision {
-                    proved: ProvedDecision { decision, path: tree.create_path(index) },
-                    certificate: certificate.clone(),
-                },
-                mode: if auction.order.get_authorization().is_claim_allowed {
-                    Mode::Optimistic
-                } else {
-                    Mode::Proven
-                },
-            }
+        let tree =
+            build_batch_tree(batch.manifest.list_decision_digests(), Some(batch.manifest.compute_seal()));
+        let auctions = self.proposed_auctions.list_auctions(&batch);
+        let trades = batch.body.unwrap().decode_trades(&batch.manifest, 0..auctions.len()).unwrap();
+        let drafts = trades.into_iter().enumerate().map(|(index, derived)| InstructionDraft {
+            decision: CertifiedDecision {
+                proved: ProvedDecision { decision: derived.decision.clone(), path: tree.create_path(index) },
+                certificate: certificate.clone(),
+            },
+            mode: if derived.trade.order.body.is_claim_allowed { Mode::Optimistic } else { Mode::Proven },
+            derived,
         });
         if self.is_instructing {
             self.submit_batch(BatchDraft::new(&self.network.configuration, venue, drafts.collect()));

@@ -1,11 +1,14 @@
 //! Three colluding instruction members that claim trades at losing quotes.
 //!
 //! Two of them give their key shares to the third, which runs the production core and beside it a forger. The forger
-//! drops the winner from a certified auction, and proves and signs the runner-up's trade. That instruction is valid,
+//! drops the winner from an auction, and proves and signs the runner-up's trade. That instruction is valid,
 //! since both owners signed it, so the ledger accepts it if it arrives before the honest one. Only a challenge can
 //! stop it: no decision certificate covers it, so nobody can defend it.
+//!
+//! No instruction member receives a losing quote, so the auction's coordinator discloses it.
 
 mod forgery;
+mod leak;
 mod node;
 
 use std::{
@@ -17,10 +20,13 @@ use std::{
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::Digest;
-use vireo_protocol::{Nullifier, VenueId, limits::INSTRUCTION_THRESHOLD};
+use vireo_protocol::{
+    Nullifier, VenueId,
+    limits::{INSTRUCTION_THRESHOLD, VENUE_COMMITTEE_SIZE},
+};
 use vireo_runtime::NodeConfig;
 
-pub(crate) use self::node::run_forging_node;
+pub(crate) use self::{leak::run_leaking_node, node::run_forging_node};
 use crate::{
     faults::CounterFile,
     network::{Layout, NodeId},
@@ -88,8 +94,14 @@ impl Forger {
         Ok(Self { target_count: CounterFile::create(&config.target_count_file)?, config })
     }
 
-    pub fn get_node_name(&self) -> String {
-        NodeId::Instruction(self.config.venue.into(), CORRUPT_MEMBER_INDEXES[0]).to_string()
+    /// Returns the forger's node, and the decision nodes, any of which may coordinate.
+    pub fn list_node_names(&self) -> Vec<String> {
+        let venue = self.config.venue.into();
+        let coordinators = (0..VENUE_COMMITTEE_SIZE).map(|index| NodeId::Decision(venue, index));
+        coordinators
+            .chain([NodeId::Instruction(venue, CORRUPT_MEMBER_INDEXES[0])])
+            .map(|id| id.to_string())
+            .collect()
     }
 
     pub fn get_config(&self) -> &ForgerConfig {

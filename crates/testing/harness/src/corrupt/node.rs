@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, fs::File, io::Write, sync::Arc};
 
 use anyhow::{Context, Result};
 use vireo_crypto::Digest;
+use vireo_decision::peer::PeerMessage;
 use vireo_instruction::{InstructionCore, KeyShare};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
-use vireo_market::messages::CertifiedBatch;
 use vireo_protocol::{
     Configuration, EncodedSubmission, Event, Receipt, Stream, VenueId,
     limits::MAX_PROVED_VALUES,
@@ -78,17 +78,18 @@ impl ForgingCore {
         let pending_count: usize = self.pending_batches.values().map(|batch| batch.claims.len()).sum();
         let missing_count =
             (self.target_count.read_value() as usize).saturating_sub(self.accepted_count + pending_count);
-        let Some(Ok(CertifiedBatch { auctions, .. })) = (missing_count > 0).then(|| envelope.decode()) else {
+        let Some(Ok(PeerMessage::Proposal(proposal))) = (missing_count > 0).then(|| envelope.decode()) else {
             return;
         };
         let mut value_count = 0;
-        let trades: Vec<_> = (auctions.into_iter().filter_map(derive_losing_trade))
-            .take(missing_count.min(MAX_CLAIMS_PER_BATCH))
-            .take_while(|derived| {
-                value_count += derived.trade.count_proved_values();
-                value_count <= MAX_PROVED_VALUES
-            })
-            .collect();
+        let trades: Vec<_> =
+            (proposal.auctions.into_iter().map(Arc::unwrap_or_clone).filter_map(derive_losing_trade))
+                .take(missing_count.min(MAX_CLAIMS_PER_BATCH))
+                .take_while(|derived| {
+                    value_count += derived.trade.count_proved_values();
+                    value_count <= MAX_PROVED_VALUES
+                })
+                .collect();
         let Some(expiry_ms) = trades.iter().map(|derived| derived.trade.order.body.expiry_ms).max() else {
             return;
         };
@@ -161,7 +162,7 @@ impl Core for ForgingCore {
         let honest_input = match input {
             Input::Message(envelope) => {
                 match envelope.channel {
-                    Channel::ToInstruction => self.forge_claims(&envelope, effects),
+                    Channel::DecisionPeer => self.forge_claims(&envelope, effects),
                     // Both ledger clients ignore a response to the other's request.
                     Channel::LedgerResponse => {
                         let updates = self.client.handle_message(now_ms, &envelope);

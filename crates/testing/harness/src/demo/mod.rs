@@ -124,7 +124,7 @@ fn install_forgers(network: &mut Network) -> Result<Vec<Forger>> {
     let install_forger = |venue| {
         let forger = Forger::create(network.get_layout(), venue, &directory)?;
         let faults = NodeFaults { forger: Some(forger.get_config().clone()), ..NodeFaults::default() };
-        faults.install(network, &forger.get_node_name(), &directory)?;
+        forger.list_node_names().iter().try_for_each(|name| faults.install(network, name, &directory))?;
         Ok(forger)
     };
     (0..PROFILE.get_venue_count() as VenueId).map(install_forger).collect()

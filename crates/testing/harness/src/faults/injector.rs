@@ -117,7 +117,9 @@ impl<'a> FaultInjector<'a> {
         let mut forgers = BTreeMap::new();
         for venue in scenario.false_claims.iter().map(|claims| claims.venue).collect::<BTreeSet<_>>() {
             let forger = Forger::create(network.get_layout(), venue, directory.path())?;
-            node_faults.entry(forger.get_node_name()).or_default().forger = Some(forger.get_config().clone());
+            for name in forger.list_node_names() {
+                node_faults.entry(name).or_default().forger = Some(forger.get_config().clone());
+            }
             forgers.insert(venue, forger);
         }
         node_faults.iter().try_for_each(|(name, faults)| faults.install(network, name, directory.path()))?;

@@ -8,11 +8,11 @@ use std::{
 use anyhow::Result;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize};
-use vireo_runtime::{NodeConfig, SystemClock, WallClock, install_sync_throttle, read_json, write_json};
+use vireo_runtime::{NodeConfig, Role, SystemClock, WallClock, install_sync_throttle, read_json, write_json};
 
 use super::{CounterFile, disk_throttle::DiskThrottle};
 use crate::{
-    corrupt::{ForgerConfig, run_forging_node},
+    corrupt::{ForgerConfig, run_forging_node, run_leaking_node},
     network::Network,
 };
 
@@ -70,6 +70,7 @@ impl NodeFaults {
         }
         config.addresses_file = faults.addresses_file.unwrap_or(config.addresses_file);
         match (faults.forger, faults.clock_offset_file) {
+            (Some(forger), _) if config.role == Role::Decision => run_leaking_node(&config, &forger),
             (Some(forger), _) => run_forging_node(&config, &forger),
             (None, Some(path)) => {
                 run_production_node(&config, Arc::new(SkewedClock(CounterFile::open(&path)?)))

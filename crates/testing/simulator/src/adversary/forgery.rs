@@ -6,9 +6,11 @@ use vireo_instruction::{
     VerifiedBatch,
     signing::{NonceGenerator, sign_with_key_shares},
 };
-use vireo_market::{Auction, Response, messages::CertifiedBatch};
+use vireo_market::{Auction, Response};
 use vireo_protocol::{Mode, Side, Submission, VenueId};
-use vireo_prover::{BatchDraft, DerivedTrade, InstructionDraft, derive_trade, testing::TestNetwork};
+use vireo_prover::{
+    BatchDraft, CertifiedBatch, DerivedTrade, InstructionDraft, derive_trade, testing::TestNetwork,
+};
 
 use super::Adversary;
 use crate::{ByzantineBehavior, directory::DIRECTORY};
@@ -24,14 +26,15 @@ fn remove_winner(auction: &Auction) -> Option<Auction> {
 
 impl Adversary {
     pub(super) fn misuse_batch(&mut self, batch: &CertifiedBatch) {
-        let (venue, index) = (batch.certificate.venue, self.rng.random_range(0..batch.auctions.len()));
-        let (plan, auction) = (self.plan.clone(), &batch.auctions[index]);
+        let auctions = self.proposed_auctions.list_auctions(batch);
+        let (venue, index) = (batch.certificate.venue, self.rng.random_range(0..auctions.len()));
+        let (plan, auction) = (self.plan.clone(), &auctions[index]);
         if plan.has_venue_behavior(venue, ByzantineBehavior::FalseClaim) && self.rng.random_bool(0.5) {
             self.submit_false_claim(venue, auction);
         } else if plan.has_venue_behavior(venue, ByzantineBehavior::ConflictingInstructions)
             && self.rng.random_bool(0.5)
         {
-            self.submit_conflicting_instructions(batch, index);
+            self.submit_conflicting_instructions(batch, index, auction);
         } else if plan.has_venue_behavior(venue, ByzantineBehavior::ForgedTrade) {
             self.submit_forged_trade(venue, auction);
         }
@@ -76,14 +79,19 @@ impl Adversary {
         self.submit_instruction(venue, InstructionDraft { derived, decision, mode }, TRIPLES[0]);
     }
 
-    fn submit_conflicting_instructions(&mut self, batch: &CertifiedBatch, index: usize) {
+    fn submit_conflicting_instructions(&mut self, batch: &CertifiedBatch, index: usize, auction: &Auction) {
         let venue = batch.certificate.venue;
         let verified = VerifiedBatch::new(&DIRECTORY.configuration, venue, batch, &mut self.rng)
             .expect("it is certified");
-        if batch.auctions[index].order.get_authorization().is_claim_allowed {
-            self.submit_instruction(venue, verified.create_draft(index, Mode::Optimistic), TRIPLES[0]);
+        let derived = derive_trade(auction).expect("the auction matches");
+        if auction.order.get_authorization().is_claim_allowed {
+            self.submit_instruction(
+                venue,
+                verified.create_draft(index, derived.clone(), Mode::Optimistic),
+                TRIPLES[0],
+            );
         }
-        self.submit_instruction(venue, verified.create_draft(index, Mode::Proven), TRIPLES[1]);
+        self.submit_instruction(venue, verified.create_draft(index, derived, Mode::Proven), TRIPLES[1]);
         self.recorder.record_behavior(ByzantineBehavior::ConflictingInstructions);
     }
 

@@ -14,12 +14,13 @@ use std::{
 
 use rand::{RngExt, rngs::ChaCha8Rng, seq::IndexedRandom};
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::{Response, messages::CertifiedBatch};
+use vireo_market::Response;
 use vireo_protocol::{
     ChallengeBatch, EncodedSubmission, Event, Nullifier, Signed, Submission, VenueId,
     rpc::LedgerRequest,
     wire::{Envelope, Outbox},
 };
+use vireo_prover::{CertifiedBatch, testing::ProposedAuctions};
 
 use self::members::OwnedNote;
 #[cfg(test)]
@@ -50,6 +51,8 @@ pub struct Adversary {
     /// Selects the recipients from which a coordinator withholds each certificate.
     withholding_seed: u64,
     seen_roots: BTreeSet<Digest>,
+    /// A decision member discloses them to a corrupt quorum, which receives no losing quote itself.
+    proposed_auctions: ProposedAuctions,
     /// The certified batches that a corrupt quorum or venue has yet to misuse.
     captured_batches: Vec<CertifiedBatch>,
     /// The number of blocks whose events the adversary has read.
@@ -88,6 +91,7 @@ impl Adversary {
             best_dealers: BTreeMap::new(),
             withholding_seed: rng.random(),
             seen_roots: BTreeSet::new(),
+            proposed_auctions: ProposedAuctions::default(),
             captured_batches: Vec::new(),
             block_count: 0,
             notes: BTreeMap::new(),

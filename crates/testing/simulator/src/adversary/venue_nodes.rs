@@ -2,12 +2,13 @@
 
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_decision::peer::{PeerMessage, RejectReason};
-use vireo_market::messages::{CertifiedBatch, ToMember, ToVenue};
+use vireo_market::messages::{ToMember, ToVenue};
 use vireo_protocol::{
     EncodedSubmission, Submission, VenueId,
     rpc::LedgerRequest,
     wire::{Channel, Envelope},
 };
+use vireo_prover::{BodyMessage, CertifiedBatch};
 
 use super::Adversary;
 use crate::{
@@ -26,6 +27,11 @@ impl Adversary {
         match envelope.channel {
             Channel::SettlementPeer | Channel::LedgerResponse => return true,
             Channel::ToInstruction if is_new_payload => self.capture_batch(envelope),
+            Channel::DecisionPeer if is_new_payload => {
+                if let Ok(PeerMessage::Proposal(proposal)) = envelope.decode() {
+                    self.proposed_auctions.add_auctions(&proposal.auctions);
+                }
+            }
             _ => {}
         }
         let mut behavior = None;
@@ -91,7 +97,10 @@ impl Adversary {
                     !self.faulty_venue_nodes.contains_key(&envelope.peer)
                         && !self.is_favoured(&certificate.root, &envelope.peer)
                 }
-                _ => matches!(envelope.decode(), Ok(ToVenue::Certificate(_))),
+                _ => matches!(
+                    (envelope.decode(), envelope.decode()),
+                    (Ok(ToVenue::Certificate(_)), _) | (_, Ok(BodyMessage::Bodies(_)))
+                ),
             };
         is_withheld.then_some(ByzantineBehavior::WithheldCertificate)
     }

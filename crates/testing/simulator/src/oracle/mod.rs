@@ -17,12 +17,13 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_ledger_rules::{ExecutedBlock, Ledger, MemoryStorage};
-use vireo_market::messages::{CertifiedBatch, ToMember, ToVenue};
+use vireo_market::messages::{ToMember, ToVenue};
 use vireo_protocol::{
     CertifiedHeader, Event, Header, Receipt, Refusal, Stream,
     limits::SETTLEMENT_QUORUM,
     wire::{Channel, Envelope},
 };
+use vireo_prover::CertifiedBatch;
 use vireo_settlement::{Block, MAX_CLOCK_SKEW_MS};
 
 use self::{claims::Claims, exposure::Exposure, notes::Notes, privacy::Scanner};
@@ -139,9 +140,9 @@ impl Oracle {
                 _ => {}
             },
             Channel::ToInstruction => {
-                let decisions =
-                    envelope.decode().into_iter().flat_map(|batch: CertifiedBatch| batch.decisions);
-                self.certified_trades.extend(decisions.map(|decision| decision.trade_digest));
+                if let Ok(CertifiedBatch { manifest, .. }) = envelope.decode() {
+                    self.certified_trades.extend(manifest.trades.iter().map(|trade| trade.trade_digest));
+                }
             }
             // Signers can also complete a certificate among themselves, and serve it to a watcher.
             Channel::ToMember => {

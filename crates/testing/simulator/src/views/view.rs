@@ -10,11 +10,12 @@ use borsh::BorshSerialize;
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::{GatewayRequest, GatewayResponse};
 use vireo_issuer::api::{IssuerRequest, IssuerResponse};
-use vireo_market::messages::{CertificateRequest, CertifiedBatch, ToMember, ToVenue};
+use vireo_market::messages::{CertificateRequest, ToMember, ToVenue};
 use vireo_protocol::{
     rpc::{LedgerRequest, LedgerResponse},
     wire::{Envelope, Message},
 };
+use vireo_prover::{BodyMessage, CertifiedBatch};
 
 use crate::directory::{ASSETS, DIRECTORY, find_name, get_name, parse_literal};
 
@@ -35,7 +36,7 @@ impl View {
     pub fn add_message(&mut self, time_ms: u64, sender: &PublicKey, envelope: &Envelope) {
         let (sender, recipient, byte_count) =
             (get_name(sender), get_name(&envelope.peer), envelope.payload.len());
-        // The digest of a batch selects its prover.
+        // The digest of a batch selects the member that defends it.
         let sender =
             if sender.starts_with("instruction-") { sender.rsplit_once('-').unwrap().0 } else { sender };
         self.lines.push(format!(
@@ -56,6 +57,7 @@ impl View {
             Self::add_fields::<ToMember>,
             Self::add_fields::<vireo_decision::peer::PeerMessage>,
             Self::add_fields::<CertifiedBatch>,
+            Self::add_fields::<BodyMessage>,
             Self::add_fields::<CertificateRequest>,
             Self::add_fields::<vireo_instruction::messages::PeerMessage>,
             Self::add_fields::<GatewayRequest>,

@@ -29,7 +29,9 @@ fn certify_the_best_quote_and_tell_each_party_only_its_part() {
 
     fixture.assert_best_quote_won(order_digest);
     let order = &fixture.orders[&order_digest];
-    let key = vireo_prover::NoticeKey::from_cash(&fixture.certified_batches[0].cash[0]);
+    let key = vireo_prover::NoticeKey::from_cash(
+        &derive_trade(&fixture.certified_batches[0].auctions[0]).unwrap().trade.cash,
+    );
     let [notice, winner_notice] =
         [&order.notice, &order.winner_notice].map(|notice| notice.as_ref().unwrap());
     let quotes = vireo_prover::open_notice(notice, &key).unwrap().quotes;

@@ -7,14 +7,14 @@ use std::{
     sync::Arc,
 };
 
-use vireo_crypto::{Digest, MerkleTree, PublicKey, SignatureBatch, SigningKey};
+use vireo_crypto::{Digest, PublicKey, SignatureBatch, SigningKey};
 use vireo_decision::{
     DecisionCore,
     peer::{PeerMessage, Proposal},
 };
 use vireo_market::{
     Auction, Order, Unmatched,
-    messages::{CertifiedBatch, OrderRefusal, SealedNotice, ToMember, ToVenue},
+    messages::{OrderRefusal, SealedNotice, ToMember, ToVenue},
 };
 use vireo_mock_settlement::MemoryCommittee;
 use vireo_protocol::{
@@ -23,9 +23,10 @@ use vireo_protocol::{
     wire::{Channel, Envelope, Message},
 };
 use vireo_prover::{
-    create_timeout, derive_trade,
+    CertifiedBatch, SealedBatch, create_timeout, derive_trade,
     testing::{
-        DEALER_COUNT, TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys, derive_test_secret,
+        DEALER_COUNT, ProposedAuctions, TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys,
+        derive_test_secret,
     },
 };
 use vireo_rounds::VenueLink;
@@ -96,6 +97,12 @@ pub struct ScriptedOrder {
 /// Alters a message of the given sender, or drops it by returning `false`.
 type Tamper = Box<dyn FnMut(&PublicKey, &mut Envelope) -> bool>;
 
+/// The contents of a certified batch.
+pub struct ReceivedBatch {
+    pub auctions: Vec<Auction>,
+    pub decisions: Vec<Decision>,
+}
+
 pub struct Fixture {
     pub simulation: Simulation,
     pub network: TestNetwork,
@@ -104,7 +111,8 @@ pub struct Fixture {
     pub link: VenueLink,
     pub orders: BTreeMap<Digest, ScriptedOrder>,
     /// What has reached the first instruction node.
-    pub certified_batches: Vec<CertifiedBatch>,
+    pub certified_batches: Vec<ReceivedBatch>,
+    proposed_auctions: ProposedAuctions,
     /// Every message between members, as (sender, recipient, message).
     peer_messages: Rc<RefCell<Vec<(PublicKey, PublicKey, PeerMessage)>>>,
     tamper: Rc<RefCell<Tamper>>,
@@ -122,6 +130,7 @@ impl Fixture {
         });
         let (network, ledger) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
         let mut simulation = Simulation::new(seed);
+        simulation.take_recorded_messages(Channel::DecisionPeer);
         for key in network.configuration.settlement_nodes {
             let ledger = ledger.clone();
             simulation.add_node(key, move |_| ledger.create_node());
@@ -168,6 +177,7 @@ impl Fixture {
             link: VenueLink::new(0),
             orders: BTreeMap::new(),
             certified_batches: Vec::new(),
+            proposed_auctions: ProposedAuctions::default(),
             peer_messages,
             tamper,
             client_gateway,
@@ -344,6 +354,11 @@ impl Fixture {
                 );
             }
         }
+        for envelope in self.simulation.take_recorded_messages(Channel::DecisionPeer) {
+            if let Ok(PeerMessage::Proposal(proposal)) = envelope.decode() {
+                self.proposed_auctions.add_auctions(&proposal.auctions);
+            }
+        }
         for envelope in
             self.simulation.take_messages(self.network.configuration.venues[0].instruction_nodes[0])
         {
@@ -353,10 +368,13 @@ impl Fixture {
             assert_eq!(envelope.channel, Channel::ToInstruction);
             let batch: CertifiedBatch = envelope.decode().expect("the batch is well formed");
             self.verify_certificate(&batch.certificate);
-            let tree = MerkleTree::new(batch.decisions.iter().map(Decision::compute_digest).collect());
-            assert_eq!(tree.get_root(), batch.certificate.root);
-            assert_eq!(batch.auctions.iter().map(derive_decision).collect::<Vec<_>>(), batch.decisions);
-            self.certified_batches.push(batch);
+            let auctions = self.proposed_auctions.list_auctions(&batch);
+            let trades: Vec<_> = auctions.iter().map(|auction| derive_trade(auction).unwrap()).collect();
+            let sealed = SealedBatch::new(trades.iter());
+            assert_eq!(sealed.build_tree().get_root(), batch.certificate.root);
+            assert_eq!((sealed.manifest, Some(sealed.body)), (batch.manifest, batch.body));
+            let decisions = trades.into_iter().map(|derived| derived.decision).collect();
+            self.certified_batches.push(ReceivedBatch { auctions, decisions });
         }
         let now_ms = self.simulation.get_time_ms();
         for (&order_digest, order) in &mut self.orders {

@@ -7,18 +7,10 @@
 use std::sync::Arc;
 
 use vireo_crypto::PublicKey;
-use vireo_market::messages::CertifiedBatch;
-use vireo_protocol::{
-    Configuration, VenueCommittee,
-    wire::{Envelope, Outbox},
-};
+use vireo_protocol::{Configuration, wire::Outbox};
 
 use super::InstructionCore;
-use crate::{KeyShare, proposals::push_bounded};
-
-/// A member reads a change within moments of the decision committee, which certifies ten batches a second.
-const MAX_EARLY_BATCHES: usize = 8;
-const MAX_EARLY_BATCH_BYTES: usize = 4 << 20;
+use crate::{KeyShare, backlog::Entry};
 
 pub(super) type KeyShareSource = Box<dyn FnMut(&PublicKey) -> Option<KeyShare>>;
 
@@ -49,37 +41,32 @@ impl InstructionCore {
         let previous_revision = self.configuration.get_revisions(self.venue_id).instruction;
         let previous_nodes = self.venue.instruction_nodes;
         self.venue = configuration.venues[usize::from(self.venue_id)].clone();
-        self.backlog.set_configuration(configuration.clone());
         self.defender.set_configuration(configuration.clone());
-        self.submitter.set_configuration(configuration.clone());
         self.configuration = configuration;
         let revision = self.configuration.get_revisions(self.venue_id).instruction;
         if revision != previous_revision {
             tracing::info!(revision, has_slot = self.has_slot(), "the instruction quorum has changed");
             // A batch under expired keys has no event, so one that is already signed is proposed again too.
-            let mut ids = self.schedule.list_own_batches();
-            ids.extend(self.submitter.cancel_unsigned_batches());
-            for id in ids {
-                self.backlog.clear_drafts(id);
-                self.schedule.renew_lease(self.get_time(now_ms), id);
+            self.submitter.cancel_unsigned_batches(|_| true);
+            for key in Vec::from_iter(self.backlog.list_open_entries().map(Entry::get_key)) {
+                self.backlog.release_batch(now_ms, &key);
             }
             for (index, previous_key) in previous_nodes.into_iter().enumerate() {
                 if index != self.member_index && previous_key != self.venue.instruction_nodes[index] {
-                    self.liveness.record_replacement(now_ms, index);
+                    self.liveness.record_disconnect(index);
                 }
             }
             self.coordinator.set_quorum(self.key_share.clone(), self.venue.instruction_nodes);
-            self.load_key_share(now_ms);
+            self.load_key_share();
         }
-        for (sender, batch, byte_count) in std::mem::take(&mut self.early_batches) {
-            self.backlog.insert_batch(now_ms, sender, batch, byte_count);
+        for (sender, batch) in std::mem::take(&mut self.early_batches) {
+            self.insert_batch(now_ms, sender, &batch);
         }
-        self.handle_backlog_events(now_ms);
-        self.retry_parked_proposals(outbox);
+        self.retry_parked_proposals(now_ms, outbox);
     }
 
     /// Switches to the share of the current group key, unless this member has it or has no use for it.
-    pub(super) fn load_key_share(&mut self, now_ms: u64) {
+    pub(super) fn load_key_share(&mut self) {
         if self.is_signer() || !self.has_slot() {
             return;
         }
@@ -93,31 +80,6 @@ impl InstructionCore {
         };
         (self.key_share, self.group_key) = (Arc::new(key_share), group_key);
         self.coordinator.set_quorum(self.key_share.clone(), self.venue.instruction_nodes);
-        self.liveness.activate(now_ms);
-    }
-
-    /// Returns the batch in `envelope` if its sender may send one, and this member can verify it now.
-    pub(super) fn admit_batch(&mut self, envelope: &Envelope) -> Option<CertifiedBatch> {
-        let (sender, byte_count) = (envelope.peer, envelope.payload.len());
-        if self.find_peer(&sender).is_none() && !self.venue.decision_nodes.contains(&sender) {
-            // A replaced coordinator delivers its last batches while its committee's keys are valid.
-            self.configuration
-                .find_slot(&sender)
-                .filter(|slot| slot.committee == VenueCommittee::Decision)?;
-            let batch: CertifiedBatch = envelope.decode().ok()?;
-            let key_set = batch.certificate.get_key_set();
-            let is_valid = key_set.venue == self.venue_id
-                && self.configuration.get_key_set(&key_set)?.decision_nodes.contains(&sender)
-                && self.get_certified_time_ms() < self.configuration.find_expiry_ms(&key_set);
-            return is_valid.then_some(batch);
-        }
-        let batch: CertifiedBatch = envelope.decode().ok()?;
-        if batch.certificate.revision <= self.configuration.get_change_count() {
-            return Some(batch);
-        }
-        if byte_count <= MAX_EARLY_BATCH_BYTES {
-            push_bounded(&mut self.early_batches, (sender, batch, byte_count), MAX_EARLY_BATCHES);
-        }
-        None
+        self.liveness.request_probe();
     }
 }

@@ -8,7 +8,7 @@ use vireo_protocol::{
 };
 
 use super::InstructionCore;
-use crate::proposals::Execution;
+use crate::messages::Proposal;
 
 /// How often a venue that is short of bond or weight, and has no batch to report them, reads them again.
 const STATE_READ_INTERVAL_MS: u64 = 1_000;
@@ -44,39 +44,33 @@ impl InstructionCore {
                 LedgerUpdate::Receipt { receipt, .. } => self.handle_receipt(now_ms, &receipt),
                 LedgerUpdate::Withheld { .. } => {}
                 LedgerUpdate::Complete(header) => {
-                    self.backlog.certified_time_ms = header.ledger_time_ms;
+                    self.backlog.complete_time_ms = header.ledger_time_ms;
                     self.defender.prune_witnesses(header.ledger_time_ms);
-                    self.load_key_share(now_ms);
+                    self.load_key_share();
                 }
                 LedgerUpdate::Submission { digest, outcome } => {
-                    let sources = self.deliveries.remove(&digest).unwrap_or_default();
                     if outcome != SubmissionOutcome::Stored {
                         tracing::warn!(%digest, ?outcome, "the ledger did not store a submission");
-                        self.abandon_batches(now_ms, &sources);
                     }
                 }
                 LedgerUpdate::Read { result: Ok(VerifiedRead::State { header, values }), .. } => {
                     self.next_state_read_ms = Some(now_ms + STATE_READ_INTERVAL_MS);
-                    self.handle_state(now_ms, &header, &values);
+                    self.handle_state(&header, &values);
                 }
                 LedgerUpdate::Read { .. } => self.next_state_read_ms = Some(now_ms),
             }
         }
     }
 
-    pub(super) fn apply_execution(&mut self, now_ms: u64, execution: Execution) {
-        let mut refusals = execution.refusals.iter().peekable();
-        for (index, summary) in (0..).zip(&execution.summaries) {
-            let refusal = refusals.next_if(|(refused_index, _)| *refused_index == index);
-            if refusal.is_some_and(|(_, refusal)| refusal.is_claim_throttled()) {
-                for id in self.backlog.throttle_trade(summary.trade_digest) {
-                    self.schedule.renew_lease(self.get_time(now_ms), id);
-                }
-            } else {
-                self.backlog.finish_trade(now_ms, summary.trade_digest, refusal.is_some());
-            }
+    /// Measures the prover of an executed `proposal` by its oldest batch.
+    fn record_latency(&mut self, now_ms: u64, proposal: &Proposal) {
+        if let Some(entry) = proposal.parts.first().and_then(|part| self.backlog.get_entry(&part.batch))
+            && let Some(term) = entry.proposal_term.filter(|term| term.number == proposal.term)
+        {
+            let latency_ms =
+                self.get_time(now_ms).ledger_ms.saturating_sub(entry.get_start_time(term).ledger_ms);
+            self.history.record_execution(now_ms, term.leader, latency_ms);
         }
-        self.handle_backlog_events(now_ms);
     }
 
     fn list_streams(&self) -> [Stream; 2] {
@@ -84,7 +78,7 @@ impl InstructionCore {
     }
 
     /// The first read subscribes from the present on: this process holds nothing that earlier records concern.
-    fn handle_state(&mut self, now_ms: u64, header: &Header, values: &[Option<StateValue>]) {
+    fn handle_state(&mut self, header: &Header, values: &[Option<StateValue>]) {
         let (mut bond, mut status, mut counts) = (Default::default(), Default::default(), [0; 2]);
         for (index, value) in values.iter().enumerate() {
             match (value, counts.get_mut(index)) {
@@ -100,7 +94,7 @@ impl InstructionCore {
                 self.client.subscribe(Cursor { stream, sequence });
             }
             self.client.subscribe_to_changes();
-            self.liveness.activate(now_ms);
+            self.liveness.request_probe();
         }
     }
 
@@ -113,12 +107,12 @@ impl InstructionCore {
             *read_ms = now_ms + STATE_READ_INTERVAL_MS;
         }
         self.submitter.cancel_batch(batch_digest);
-        self.coordinator.close_session(batch_digest);
         self.parked_proposals
             .iter_mut()
             .for_each(|parked| parked.retain(|received| received.batch_digest != *batch_digest));
-        if let Some(execution) = self.proposals.add_execution(*batch_digest, refusals) {
-            self.apply_execution(now_ms, execution);
+        for proposal in self.proposals.add_execution(*batch_digest, refusals) {
+            self.record_latency(now_ms, &proposal);
+            self.backlog.record_execution(now_ms, &proposal, refusals);
         }
     }
 }

@@ -1,32 +1,13 @@
 //! The metrics of an instruction node.
 
-use std::collections::BTreeMap;
-
-use vireo_metrics::{Histogram, Report};
+use vireo_metrics::Report;
 
 use super::InstructionCore;
-use crate::backlog::{BacklogEvent, BatchId};
 
 #[derive(Default)]
 pub(super) struct Metrics {
-    pub lease_timeout_count: u64,
-    /// When each open batch of the backlog arrived.
-    opened_times_ms: BTreeMap<BatchId, u64>,
-    batch_latency: Histogram,
-}
-
-impl Metrics {
-    pub fn record_event(&mut self, now_ms: u64, event: &BacklogEvent) {
-        match event {
-            BacklogEvent::Opened { id, .. } => _ = self.opened_times_ms.insert(*id, now_ms),
-            BacklogEvent::Closed(id) => {
-                if let Some(opened_ms) = self.opened_times_ms.remove(id) {
-                    self.batch_latency.record_interval(opened_ms, now_ms);
-                }
-            }
-            _ => {}
-        }
-    }
+    pub suspicion_count: u64,
+    pub repeated_batch_count: u64,
 }
 
 pub(super) fn report_metrics(core: &InstructionCore, report: &mut Report) {
@@ -34,17 +15,23 @@ pub(super) fn report_metrics(core: &InstructionCore, report: &mut Report) {
     report.add_gauge(
         "vireo_instruction_open_batches",
         "Certified batches that the ledger has not executed",
-        metrics.opened_times_ms.len(),
+        core.backlog.list_open_entries().len(),
     );
     report.add_histogram(
         "vireo_instruction_batch_seconds",
-        "The time from a certified batch's arrival until it is executed, expired or dropped",
-        &metrics.batch_latency,
+        "The time from a certified batch's arrival until it is executed or expired",
+        &core.backlog.latency,
     );
     report.add_counter(
         "vireo_instruction_turn_timeouts",
-        "Leases in which a prover did not get its batch executed",
-        metrics.lease_timeout_count,
+        "Terms whose leader this member has voted to replace",
+        metrics.suspicion_count,
+    );
+    report.add_gauge("vireo_instruction_leader", "The index of the member that proves", core.get_leader());
+    report.add_counter(
+        "vireo_instruction_repeated_batches",
+        "Certified batches that this member has proved after an earlier leader proposed them",
+        metrics.repeated_batch_count,
     );
     report.add_gauge(
         "vireo_instruction_absent_members",

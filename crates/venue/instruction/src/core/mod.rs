@@ -1,41 +1,43 @@
 //! The state machine of an instruction node, which connects its components.
 
 mod changes;
+mod intake;
 mod ledger;
 mod metrics;
-mod peers;
 mod proving;
+mod signing;
+mod supervision;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
-use vireo_crypto::{Digest, PublicKey, Secret};
+use rand::{SeedableRng, rngs::ChaCha12Rng};
+use vireo_crypto::{PublicKey, Secret};
 use vireo_ledger_client::{ClientOptions, LedgerClient};
-use vireo_market::messages::{CertificateRequest, CertifiedBatch, ToVenue};
+use vireo_market::messages::{CertificateRequest, ToVenue};
 use vireo_protocol::{
     Configuration, Slot, Venue, VenueCommittee, VenueId,
     limits::VENUE_COMMITTEE_SIZE,
-    wire::{Channel, Envelope},
+    wire::{Channel, Envelope, Outbox},
 };
-use vireo_prover::{DefenceResult, Defender, Rotation};
+use vireo_prover::{CertifiedBatch, DefenceResult, Defender};
 use vireo_runtime::{Budget, Budgets, Core, Effects, Input, Priority};
 
-use self::{changes::KeyShareSource, peers::ReceivedProposal};
+use self::{changes::KeyShareSource, signing::ReceivedProposal};
 use crate::{
     KeyShare,
-    backlog::{Backlog, BacklogEvent, BatchId},
+    backlog::Backlog,
     capacity::Capacity,
+    leader_history::LeaderHistory,
     liveness::Liveness,
+    messages::{BatchKey, PeerMessage},
     proposals::Proposals,
-    schedule::{Schedule, Time},
     signing::{Coordinator, NoncePool},
     submitter::{ProofResult, Submitter},
+    term::{Election, Time},
 };
 
 /// A timer that fires this late means that the process was paused, and that its view is stale. The member then
-/// reads its inputs for as long again before it acts on any lease.
+/// reads its inputs for as long again before it proves, defends or votes.
 const STALL_MS: u64 = 400;
 /// What one venue node may send, in bytes. Further messages are dropped undecoded.
 const PEER_BUDGET: Budget = Budget { capacity: 128 << 20, period_ms: 1_000 };
@@ -67,8 +69,9 @@ pub struct InstructionCore {
     /// That of `key_share`.
     group_key: PublicKey,
     key_share_source: Option<KeyShareSource>,
-    /// The batches whose certificates name a revision that this member has yet to read, with sender and size.
-    early_batches: VecDeque<(PublicKey, CertifiedBatch, usize)>,
+    /// The batches whose certificates name a revision that this member has yet to read, with their senders.
+    early_batches: VecDeque<(PublicKey, CertifiedBatch)>,
+    rng: ChaCha12Rng,
     client: LedgerClient,
     is_subscribed: bool,
     /// When to read the venue's state, or `None` while a read is outstanding.
@@ -78,15 +81,14 @@ pub struct InstructionCore {
     /// By sender and channel, so that requests for certificates never displace batches.
     budgets: Budgets<(PublicKey, u8)>,
     backlog: Backlog,
-    schedule: Schedule,
+    election: Election,
+    history: LeaderHistory,
     proposals: Proposals,
-    /// Each peer's proposals that name a trade whose batch has not arrived yet.
+    /// Each peer's proposals that name a batch, a term or a revision that this member lacks.
     parked_proposals: [VecDeque<ReceivedProposal>; VENUE_COMMITTEE_SIZE],
     nonce_pool: NoncePool,
     coordinator: Coordinator,
     submitter: Submitter,
-    /// The source batches of each instruction submission that the client is delivering.
-    deliveries: BTreeMap<Digest, Vec<BatchId>>,
     defender: Defender,
     metrics: metrics::Metrics,
     next_deadline_ms: Option<u64>,
@@ -113,7 +115,7 @@ impl InstructionCore {
         {
             return Err(MembershipError::WrongKeyShare { venue: venue_id, member_index });
         }
-        let key_share = Arc::new(key_share);
+        let (key_share, election) = (Arc::new(key_share), Election::new(venue_id, member_index));
         Ok(Self {
             client: LedgerClient::new(configuration.clone(), seed, ClientOptions::for_venue()),
             is_subscribed: false,
@@ -121,14 +123,15 @@ impl InstructionCore {
             capacity: Capacity::default(),
             liveness: Liveness::new(member_index),
             budgets: Budgets::default(),
-            backlog: Backlog::new(configuration.clone(), venue_id, seed),
-            schedule: Schedule::new(member_index),
+            backlog: Backlog::default(),
+            history: LeaderHistory::new(election.get_term().leader),
+            election,
             proposals: Proposals::default(),
             parked_proposals: Default::default(),
             nonce_pool: NoncePool::new(seed),
             coordinator: Coordinator::new(key_share.clone(), venue.instruction_nodes, seed),
-            submitter: Submitter::new(configuration.clone(), seed),
-            deliveries: BTreeMap::new(),
+            submitter: Submitter::default(),
+            rng: ChaCha12Rng::from_seed(*seed.derive_secret("vireo/instruction", &()).expose_bytes()),
             metrics: Default::default(),
             group_key: venue.instruction_key,
             next_deadline_ms: None,
@@ -150,6 +153,11 @@ impl InstructionCore {
         self.backlog.get_batch_count()
     }
 
+    /// Returns the index of the member that this one expects to prove.
+    pub fn get_leader(&self) -> usize {
+        self.election.get_term().leader
+    }
+
     pub fn get_defender(&self) -> &Defender {
         &self.defender
     }
@@ -160,6 +168,10 @@ impl InstructionCore {
 
     fn get_certified_time_ms(&self) -> u64 {
         self.client.get_header().map_or(0, |header| header.ledger_time_ms)
+    }
+
+    fn get_handover_end_ms(&self) -> u64 {
+        self.election.get_handover_end_ms(self.liveness.get_round_trip_ms())
     }
 
     fn find_peer(&self, key: &PublicKey) -> Option<usize> {
@@ -180,13 +192,8 @@ impl InstructionCore {
                 self.handle_ledger_updates(now_ms, updates, &mut effects.outbox);
             }
             _ if !self.budgets.try_spend_tokens(now_ms, budget_key, PEER_BUDGET, byte_count) => {}
-            Channel::ToInstruction => {
-                if let Some(batch) = self.admit_batch(envelope) {
-                    self.backlog.insert_batch(now_ms, envelope.peer, batch, envelope.payload.len());
-                    self.handle_backlog_events(now_ms);
-                    self.retry_parked_proposals(&mut effects.outbox);
-                }
-            }
+            Channel::ToInstruction => self.handle_batch(now_ms, envelope, &mut effects.outbox),
+            Channel::BatchBody => self.handle_bodies(envelope),
             Channel::CertificateRequest if self.venue.decision_nodes.contains(&envelope.peer) => {
                 if let Ok(CertificateRequest { root }) = envelope.decode()
                     && let Some(certificate) = self.defender.find_certificate(&root)
@@ -205,26 +212,37 @@ impl InstructionCore {
         }
     }
 
-    fn handle_backlog_events(&mut self, now_ms: u64) {
-        for event in self.backlog.take_events() {
-            self.metrics.record_event(now_ms, &event);
-            match event {
-                BacklogEvent::Opened { id, root } => {
-                    self.schedule.open_batch(self.get_time(now_ms), id, Rotation::from_digest(&root));
+    fn handle_peer_message(
+        &mut self,
+        now_ms: u64,
+        peer_index: usize,
+        message: PeerMessage,
+        outbox: &mut Outbox,
+    ) {
+        match message {
+            PeerMessage::Probe(probe) => self.answer_probe(now_ms, peer_index, &probe, outbox),
+            PeerMessage::ProbeAnswer(answer) => self.handle_probe_answer(now_ms, peer_index, &answer, outbox),
+            PeerMessage::Proposal(proposal) => self.handle_proposal(now_ms, peer_index, proposal, outbox),
+            PeerMessage::Share { batch_digest, commitment, share, new_commitments } => {
+                if let Some(signature) =
+                    self.coordinator.handle_share(now_ms, peer_index, &batch_digest, commitment, share)
+                    && let Some(submission) = self.submitter.add_signature(batch_digest, signature)
+                {
+                    self.client.submit(now_ms, submission, outbox);
                 }
-                BacklogEvent::Closed(id) => self.schedule.close_batch(self.get_time(now_ms), id),
-                BacklogEvent::Verified(defences) => self.defender.insert_batch(now_ms, defences),
-                BacklogEvent::ExecutedUnverified(defences) => {
-                    self.defender.insert_unverified_batch(now_ms, defences)
-                }
+                self.coordinator.add_commitments(peer_index, &new_commitments);
             }
         }
     }
 
+    fn refresh_batch(&mut self, now_ms: u64, key: &BatchKey) {
+        self.backlog.refresh_batch(now_ms, self.get_certified_time_ms(), &self.configuration, key);
+    }
+
     fn detect_stall(&mut self, now_ms: u64) {
         if self.next_deadline_ms.is_some_and(|deadline_ms| now_ms >= deadline_ms + STALL_MS) {
-            self.liveness.restart_timeouts(now_ms);
-            self.liveness.activate(now_ms);
+            self.liveness.restart_timeouts();
+            self.liveness.request_probe();
             // A second stall does not extend the delay, so that a starved process still makes progress.
             self.resume_ms.get_or_insert(now_ms + STALL_MS);
         }
@@ -238,7 +256,7 @@ impl Core for InstructionCore {
     fn handle_input(&mut self, now_ms: u64, input: Input<Completion>, effects: &mut Effects<Completion>) {
         match input {
             Input::Message(envelope) => self.handle_message(now_ms, &envelope, effects),
-            Input::Connected(peer) if self.find_peer(&peer).is_some() => self.liveness.activate(now_ms),
+            Input::Connected(peer) if self.find_peer(&peer).is_some() => self.liveness.request_probe(),
             Input::Connected(_) => {}
             Input::Disconnected(peer) => match self.find_peer(&peer) {
                 Some(peer_index) => {
@@ -248,8 +266,9 @@ impl Core for InstructionCore {
                 None => self.client.handle_disconnect(now_ms, &peer),
             },
             Input::Completed(Completion::Proof(result)) => {
-                let step = self.submitter.add_proof(result);
-                self.run_steps(now_ms, step, &mut effects.outbox);
+                if let Some(submission) = self.submitter.add_proof(result) {
+                    self.client.submit(now_ms, submission, &mut effects.outbox);
+                }
             }
             Input::Completed(Completion::Evidence(result)) => {
                 if let Some(submission) = self.defender.complete_job(now_ms, result) {
@@ -257,19 +276,16 @@ impl Core for InstructionCore {
                 }
             }
         }
-        self.handle_backlog_events(now_ms);
     }
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
         self.detect_stall(now_ms);
         self.advance_ledger(now_ms, &mut effects.outbox);
         self.backlog.remove_closed_batches(now_ms);
-        self.handle_backlog_events(now_ms);
         let mut deadlines = Vec::new();
-        // A member that cannot follow the ledger or sign sends no heartbeat, so the others skip its leases.
-        if self.is_subscribed && self.is_signer() {
-            self.advance_liveness(now_ms, &mut effects.outbox);
-            deadlines.push(self.liveness.get_next_deadline_ms());
+        let is_active = self.is_subscribed && self.is_signer();
+        if is_active {
+            deadlines.push(self.supervise_leader(now_ms, &mut effects.outbox));
         }
         if self.is_subscribed && self.resume_ms.is_none() {
             for job in self.defender.advance(now_ms) {
@@ -277,13 +293,10 @@ impl Core for InstructionCore {
             }
             deadlines.push(self.defender.get_next_deadline_ms());
         }
-        if self.is_subscribed && self.resume_ms.is_none() && self.is_signer() {
+        if is_active && self.resume_ms.is_none() {
             self.advance_proving(now_ms, effects);
-            deadlines.extend([
-                self.schedule.get_next_deadline_ms(),
-                self.submitter.get_next_deadline_ms(),
-                self.coordinator.get_next_deadline_ms(),
-            ]);
+            let handover_ms = Some(self.get_handover_end_ms()).filter(|end_ms| now_ms < *end_ms);
+            deadlines.extend([self.coordinator.get_next_deadline_ms(), handover_ms]);
         }
         deadlines.extend([self.client.get_next_deadline_ms(), self.next_state_read_ms, self.resume_ms]);
         self.next_deadline_ms =

@@ -1,127 +1,116 @@
-//! This member's part as a prover: ending overdue leases, and drafting the batches whose lease is its own.
+//! This member's part as the leader: taking over its predecessors' batches, fetching bodies, and proving.
 
-use vireo_protocol::{Instruction, wire::Outbox};
-use vireo_prover::BatchDraft;
+use std::sync::Arc;
+
+use rand::{SeedableRng, rngs::ChaCha12Rng};
+use vireo_protocol::limits::MAX_INSTRUCTIONS_PER_BATCH;
+use vireo_prover::BodyMessage;
 use vireo_runtime::{Effects, Priority};
 
 use super::{Completion, InstructionCore};
-use crate::{
-    backlog::BatchId,
-    submitter::{Selection, Step},
-};
+use crate::{backlog::Entry, selection::Selection, submitter::ProofResult};
 
-/// An idle ledger has a block every 500 ms. Leases run on estimated time this far past the latest header, and then stop,
-/// so that neither the gaps between blocks lengthen a lease nor a halt ends one.
-const MAX_HEADER_AGE_MS: u64 = 600;
+/// The time that a decision node has to return a body, besides two round trips.
+const BODY_TIMEOUT_MS: u64 = 60;
+/// A new leader without a batch of its own waits for one for this fraction of the timeout.
+const IDLE_TIMEOUT_DIVISOR: u64 = 5;
 
 impl InstructionCore {
+    /// A former leader still completes the batches that it has proposed.
     pub(super) fn advance_proving(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
-        let steps = self.submitter.advance(now_ms);
-        self.run_steps(now_ms, steps, &mut effects.outbox);
-        self.end_overdue_leases(now_ms, &mut effects.outbox);
-        while !self.submitter.is_proving() && self.schedule.get_ready_batch().is_some() {
-            self.propose_batch(now_ms, effects);
+        let cancelled = (self.submitter).cancel_unsigned_batches(|proposal| {
+            proposal.parts.iter().any(|part| {
+                self.backlog.is_closed(&part.batch) || self.backlog.get_entry(&part.batch).is_none()
+            })
+        });
+        for part in cancelled.iter().flat_map(|proposal| &proposal.parts) {
+            self.backlog.release_batch(now_ms, &part.batch);
         }
-        self.coordinator.advance(now_ms, &mut effects.outbox);
-    }
-
-    pub(super) fn run_steps(
-        &mut self,
-        now_ms: u64,
-        steps: impl IntoIterator<Item = Step>,
-        outbox: &mut Outbox,
-    ) {
-        for step in steps {
-            match step {
-                Step::Submit { submission, sources } => {
-                    self.deliveries.insert(self.client.submit(now_ms, submission, outbox), sources);
-                }
-                Step::Forward { sources } => {
-                    let peers =
-                        self.venue.instruction_nodes.into_iter().filter(|key| self.find_peer(key).is_some());
-                    for batch in sources.into_iter().filter_map(|id| self.backlog.get_batch(id)) {
-                        outbox.broadcast(peers.clone(), batch);
-                    }
-                }
-                Step::Abandon { batch_digest, sources } => {
-                    self.coordinator.close_session(&batch_digest);
-                    self.abandon_batches(now_ms, &sources);
-                }
-            }
-        }
-    }
-
-    pub(super) fn abandon_batches(&mut self, now_ms: u64, ids: &[BatchId]) {
-        for &id in ids {
-            self.backlog.clear_drafts(id);
-            self.schedule.abandon_lease(self.get_time(now_ms), id);
-        }
-    }
-
-    fn end_overdue_leases(&mut self, now_ms: u64, outbox: &mut Outbox) {
-        let ledger_time_ms = self.get_certified_time_ms();
-        let is_expired = |id| self.backlog.is_expired(now_ms, ledger_time_ms, id);
-        let lease_time_ms =
-            self.get_time(now_ms).ledger_ms.clamp(ledger_time_ms, ledger_time_ms + MAX_HEADER_AGE_MS);
-        let (overdue, needs_header) = self.schedule.list_overdue_batches(now_ms, lease_time_ms, is_expired);
-        if needs_header {
-            self.client.request_audit(now_ms);
-        }
-        for id in overdue {
-            // The owner is not at fault for leaving out what is invalid or expired.
-            if self.backlog.prepare_batch(now_ms, ledger_time_ms, id).is_some() {
-                self.backlog.clear_drafts(id);
-                self.metrics.lease_timeout_count += 1;
-                self.schedule.time_out_lease(self.get_time(now_ms), id);
-                self.forward_batch_to_owner(id, outbox);
-            } else {
-                self.schedule.discard_batch(id);
-            }
-        }
-        self.handle_backlog_events(now_ms);
-    }
-
-    /// A faulty coordinator may have withheld batch `id` from the member that now has the lease.
-    fn forward_batch_to_owner(&self, id: BatchId, outbox: &mut Outbox) {
-        if let Some(owner) = self.schedule.get_owner(id).filter(|owner| *owner != self.member_index)
-            && let Some(batch) = self.backlog.get_batch(id)
-        {
-            outbox.send(self.venue.instruction_nodes[owner], batch);
-        }
-    }
-
-    /// Merges ready batches, oldest first, and starts their proof and their signature.
-    fn propose_batch(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
-        let (in_flight, certified_time_ms) =
-            (self.backlog.get_claims_in_flight(), self.get_certified_time_ms());
-        let headroom =
-            self.capacity.compute_headroom(&self.configuration, self.get_time(now_ms).ledger_ms, in_flight);
-        let mut selection = Selection::new(headroom);
-        while selection.has_room()
-            && let Some(id) = self.schedule.get_ready_batch()
-        {
-            if let Some((batch, leaves)) = self.backlog.prepare_batch(now_ms, certified_time_ms, id)
-                && !selection.add_batch(id, batch, leaves)
+        if self.election.is_leader() {
+            self.take_over_batches(now_ms);
+            let timeout_ms = BODY_TIMEOUT_MS + 2 * self.liveness.get_round_trip_ms();
+            for (source, roots) in self.backlog.schedule_body_fetches(now_ms, timeout_ms, &self.configuration)
             {
+                effects.outbox.send(source, &BodyMessage::Fetch { roots });
+            }
+            while now_ms >= self.get_handover_end_ms()
+                && self.submitter.can_start_batch()
+                && let Some(selection) = self.select_trades(now_ms)
+            {
+                self.propose_batch(now_ms, selection, effects);
+            }
+        }
+        self.coordinator.retain_sessions(|batch_digest| self.submitter.has_batch(batch_digest));
+        self.coordinator.advance(now_ms, self.liveness.get_round_trip_ms(), &mut effects.outbox);
+    }
+
+    /// Proposes an earlier term's batches again once it is evident that they will not execute.
+    ///
+    /// Their age is no such evidence, since under an overload all batches are old. So unless their prover is absent,
+    /// a later batch of this member must have overtaken them, or this member must have none.
+    fn take_over_batches(&mut self, now_ms: u64) {
+        let (term, timeout_ms) = (self.election.get_term(), self.history.get_timeout_ms());
+        let mut oldest_batches = std::collections::BTreeMap::new();
+        for entry in
+            self.backlog.list_open_entries().take_while(|entry| entry.arrival.now_ms <= term.started.now_ms)
+        {
+            if let Some(earlier) = entry.proposal_term.filter(|earlier| earlier.number != term.number) {
+                oldest_batches
+                    .entry(earlier.number)
+                    .or_insert((earlier.leader, entry.get_start_time(earlier)));
+            }
+        }
+        let is_in_term =
+            |entry: &Entry, number| entry.proposal_term.is_some_and(|term| term.number == number);
+        for (number, (prover, started)) in oldest_batches {
+            let has_comparison = self.history.has_leader_executed()
+                || (now_ms >= term.started.now_ms + timeout_ms / IDLE_TIMEOUT_DIVISOR
+                    && !self.backlog.list_open_entries().any(|entry| is_in_term(entry, term.number)));
+            let is_abandoned = if self.liveness.get_absent_members()[prover] {
+                self.is_overdue(now_ms, started, self.history.get_expected_latency_ms(prover))
+            } else {
+                has_comparison && self.is_overdue(now_ms, started, timeout_ms)
+            };
+            if is_abandoned {
+                let entries = self.backlog.list_open_entries().filter(|entry| is_in_term(entry, number));
+                let keys: Vec<_> = entries.map(Entry::get_key).collect();
+                tracing::warn!(prover, batch_count = keys.len(), "proving an earlier leader's batches again");
+                self.metrics.repeated_batch_count += keys.len() as u64;
+                keys.iter().for_each(|key| self.backlog.release_batch(now_ms, key));
+            }
+        }
+    }
+
+    /// Merges waiting batches, oldest first.
+    fn select_trades(&mut self, now_ms: u64) -> Option<Selection> {
+        let provable = self.backlog.list_waiting_entries().filter(|entry| entry.body.is_some());
+        let keys: Vec<_> = provable.map(Entry::get_key).take(MAX_INSTRUCTIONS_PER_BATCH).collect();
+        let (in_flight, ledger_time_ms) =
+            (self.backlog.get_claims_in_flight(), self.get_time(now_ms).ledger_ms);
+        let mut selection =
+            Selection::new(self.capacity.compute_headroom(&self.configuration, ledger_time_ms, in_flight));
+        for key in keys {
+            self.refresh_batch(now_ms, &key);
+            if !selection.add_batch(self.backlog.get_entry(&key)?) {
                 break;
             }
-            self.schedule.mark_drafted(id);
         }
-        self.handle_backlog_events(now_ms);
-        if selection.drafts.is_empty() {
-            return;
-        }
-        let draft = BatchDraft::new(&self.configuration, self.venue_id, selection.drafts);
-        let summaries: Vec<_> = draft.instructions.iter().map(Instruction::compute_summary).collect();
-        let Some(batch_digest) =
-            self.register_proposal(now_ms, self.member_index, draft.revisions, &summaries)
-        else {
-            return;
-        };
-        tracing::debug!(%batch_digest, instruction_count = summaries.len(), source_count = selection.sources.len(), "proposing");
-        self.extend_leases(self.get_time(now_ms), self.member_index, &summaries);
-        self.coordinator.open_session(batch_digest, draft.revisions, summaries);
-        let prove = self.submitter.start_batch(now_ms, batch_digest, draft, selection.sources);
-        effects.spawn_job(Priority::Normal, move || Completion::Proof(prove()));
+        Some(selection).filter(|selection| !selection.is_empty())
+    }
+
+    /// Starts the proof and the signature of `selection`.
+    fn propose_batch(&mut self, now_ms: u64, selection: Selection, effects: &mut Effects<Completion>) {
+        let (term, venue) = (self.election.get_term(), self.venue_id);
+        let proposal = Arc::new(selection.create_proposal(&self.configuration, venue, term.number));
+        self.backlog.record_proposal(now_ms, term, &proposal);
+        let Some(batch_digest) = self.register_proposal(now_ms, self.member_index, &proposal) else { return };
+        tracing::debug!(%batch_digest, instruction_count = proposal.count_instructions(), "proposing");
+        self.coordinator.open_session(batch_digest, proposal.clone());
+        self.submitter.start_batch(now_ms, batch_digest, proposal);
+        let (configuration, mut rng) = (self.configuration.clone(), ChaCha12Rng::from_rng(&mut self.rng));
+        effects.spawn_job(Priority::Normal, move || {
+            let batch = selection.prove_batch(&configuration, venue, &mut rng).map(Box::new);
+            Completion::Proof(ProofResult { batch_digest, batch })
+        });
     }
 }

@@ -1,7 +1,8 @@
 //! Collects a signature from this member and two peers, in overlapping attempts.
 //!
 //! A peer that owes a share is not asked again, and an attempt stays open when the next starts. So each silent or
-//! lying peer spoils at most one attempt, and a slow one costs nothing if it answers first after all.
+//! lying peer spoils at most one attempt, and a slow one costs nothing if it answers first after all. Such a
+//! peer is then asked last, until others fail too.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,7 +11,6 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey, Secret, Signature};
 use vireo_protocol::{
-    InstructionSummary, VenueRevisions,
     limits::{INSTRUCTION_THRESHOLD, VENUE_COMMITTEE_SIZE},
     wire::Outbox,
 };
@@ -24,7 +24,7 @@ use crate::{
     messages::{PeerMessage, Proposal},
 };
 
-/// The time before the next attempt starts is this plus 1 ms for each instruction, which is below its proving time.
+/// The time before the next attempt starts is this plus two round trips, plus 1 ms for every four instructions.
 const MIN_ATTEMPT_INTERVAL_MS: u64 = 15;
 /// After this long a request or its answer counts as lost, and the peer may be asked again.
 const SHARE_TIMEOUT_MS: u64 = 300;
@@ -35,8 +35,8 @@ const EXCLUSION_MS: u64 = 30_000;
 struct Peer {
     commitments: VecDeque<NonceCommitment>,
     is_absent: bool,
-    /// The peer has let an attempt interval pass since its last share.
-    is_slow: bool,
+    /// When the peer last refused, or let an attempt interval pass.
+    failed_ms: Option<u64>,
     excluded_until_ms: u64,
 }
 
@@ -49,10 +49,9 @@ struct Attempt {
 }
 
 struct Session {
-    revisions: VenueRevisions,
-    summaries: Vec<InstructionSummary>,
+    proposal: Arc<Proposal>,
     attempts: Vec<Attempt>,
-    /// The peers that have answered, and so have already verified the batch.
+    /// The peers that have answered, and so hold the certified batches.
     has_answered: [bool; VENUE_COMMITTEE_SIZE],
     /// A faulty peer can refuse any number of times, so the peers that have refused less are asked first.
     refusal_counts: [u32; VENUE_COMMITTEE_SIZE],
@@ -97,6 +96,10 @@ impl Coordinator {
         self.peers.iter_mut().zip(is_absent).for_each(|(peer, is_absent)| peer.is_absent = is_absent);
     }
 
+    pub fn has_commitments(&self, peer_index: usize) -> bool {
+        !self.peers[peer_index].commitments.is_empty()
+    }
+
     /// Returns zero until half of the peer's commitments are used, so that refills are few.
     pub fn count_missing_commitments(&self, peer_index: usize) -> u8 {
         let missing_count = COMMITMENTS_PER_PEER - self.peers[peer_index].commitments.len();
@@ -116,15 +119,9 @@ impl Coordinator {
     }
 
     /// Starts signing. The next [`Self::advance`] announces the batch to every peer.
-    pub fn open_session(
-        &mut self,
-        batch_digest: Digest,
-        revisions: VenueRevisions,
-        summaries: Vec<InstructionSummary>,
-    ) {
+    pub fn open_session(&mut self, batch_digest: Digest, proposal: Arc<Proposal>) {
         let session = Session {
-            revisions,
-            summaries,
+            proposal,
             attempts: Vec::new(),
             has_answered: Default::default(),
             refusal_counts: Default::default(),
@@ -134,8 +131,8 @@ impl Coordinator {
         self.sessions.insert(batch_digest, session);
     }
 
-    pub fn close_session(&mut self, batch_digest: &Digest) {
-        self.sessions.remove(batch_digest);
+    pub fn retain_sessions(&mut self, is_needed: impl Fn(&Digest) -> bool) {
+        self.sessions.retain(|batch_digest, _| is_needed(batch_digest));
     }
 
     /// Returns the signature, and closes the session, if `share` completes an attempt.
@@ -148,8 +145,8 @@ impl Coordinator {
         share: Option<SignatureShare>,
     ) -> Option<Signature> {
         let (peer, signer) = (&mut self.peers[peer_index], (peer_index as u8, commitment));
-        peer.is_slow = share.is_none();
         if share.is_none() {
+            peer.failed_ms = Some(now_ms);
             peer.commitments.clear();
         }
         let session = self.sessions.get_mut(batch_digest)?;
@@ -175,11 +172,11 @@ impl Coordinator {
             attempt.aggregate(&self.key_share, &shares)
         });
         let signature = result.map_err(|error| self.exclude_peers(now_ms, error)).ok()?;
-        self.close_session(batch_digest);
+        self.sessions.remove(batch_digest);
         Some(signature)
     }
 
-    pub fn advance(&mut self, now_ms: u64, outbox: &mut Outbox) {
+    pub fn advance(&mut self, now_ms: u64, round_trip_ms: u64, outbox: &mut Outbox) {
         let due_sessions = self.sessions.extract_if(.., |_, session| session.next_attempt_ms <= now_ms);
         for (batch_digest, mut session) in due_sessions.collect::<Vec<_>>() {
             let signers = self.start_attempt(now_ms, &batch_digest, &mut session).unwrap_or_default();
@@ -192,13 +189,12 @@ impl Coordinator {
                 .collect();
             outbox.broadcast(
                 recipients,
-                &PeerMessage::Proposal(Proposal {
-                    revisions: session.revisions,
-                    summaries: session.summaries.clone(),
-                    signers,
-                }),
+                &PeerMessage::Proposal(Proposal { signers, ..Proposal::clone(&session.proposal) }),
             );
-            session.next_attempt_ms = now_ms + MIN_ATTEMPT_INTERVAL_MS + session.summaries.len() as u64;
+            session.next_attempt_ms = now_ms
+                + MIN_ATTEMPT_INTERVAL_MS
+                + 2 * round_trip_ms
+                + session.proposal.count_instructions() as u64 / 4;
             self.sessions.insert(batch_digest, session);
         }
     }
@@ -225,7 +221,7 @@ impl Coordinator {
             session.attempts.iter().filter(|attempt| now_ms < attempt.started_ms + SHARE_TIMEOUT_MS)
         {
             for (index, _) in &attempt.awaited {
-                self.peers[usize::from(*index)].is_slow = true;
+                self.peers[usize::from(*index)].failed_ms = Some(now_ms);
                 candidates.retain(|candidate| *candidate != usize::from(*index));
             }
         }
@@ -235,7 +231,7 @@ impl Coordinator {
         });
         candidates.sort_by_key(|&index| {
             let peer = &peers[index];
-            (!session.has_answered[index], session.refusal_counts[index], peer.is_absent, peer.is_slow)
+            (!session.has_answered[index], session.refusal_counts[index], peer.is_absent, peer.failed_ms)
         });
         let awaited = (candidates.get(..INSTRUCTION_THRESHOLD - 1)?.iter())
             .map(|&index| Some((index as u8, peers[index].commitments.pop_front()?)))
@@ -277,12 +273,12 @@ mod tests {
             Coordinator::new(Arc::new(key_shares[0].clone()), members, &derive_test_secret("seed"));
         let mut pools = members.map(|member| NoncePool::new(&derive_test_secret(&member.to_string())));
         let (digest, faulty_indexes) = (Digest([1; 32]), [1, 2]);
-        coordinator.open_session(digest, VenueRevisions::default(), Vec::new());
+        coordinator.open_session(digest, Arc::default());
         let mut signature = None;
         for now_ms in [0, 50] {
             for index in 1..VENUE_COMMITTEE_SIZE {
                 let commitments = pools[index].create_commitments(now_ms, &key_shares[index], 0, 1);
-                // A share outside any session clears `is_slow`.
+                // A share outside any session must not make up for a refusal.
                 coordinator.handle_share(
                     now_ms,
                     index,
@@ -293,7 +289,7 @@ mod tests {
                 coordinator.add_commitments(index, &commitments);
             }
             let mut outbox = Outbox::default();
-            coordinator.advance(now_ms, &mut outbox);
+            coordinator.advance(now_ms, 0, &mut outbox);
             let Ok(PeerMessage::Proposal(Proposal { signers, .. })) = outbox.envelopes[0].decode() else {
                 panic!("the coordinator sends only proposals");
             };

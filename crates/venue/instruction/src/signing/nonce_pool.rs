@@ -19,6 +19,8 @@ const MIN_REFILL_INTERVAL_MS: u64 = 50;
 struct Requester {
     nonces: VecDeque<Nonces>,
     next_refill_ms: u64,
+    /// The nonces that signing has consumed since the last refill.
+    used_count: usize,
 }
 
 pub struct NoncePool {
@@ -45,7 +47,7 @@ impl NoncePool {
         if count == 0 || now_ms < requester.next_refill_ms {
             return Vec::new();
         }
-        requester.next_refill_ms = now_ms + MIN_REFILL_INTERVAL_MS;
+        (requester.next_refill_ms, requester.used_count) = (now_ms + MIN_REFILL_INTERVAL_MS, 0);
         let create_commitment = |_| {
             if requester.nonces.len() == MAX_NONCES_PER_PEER {
                 requester.nonces.pop_front();
@@ -56,6 +58,20 @@ impl NoncePool {
             commitment
         };
         (0..count.min(COMMITMENTS_PER_PEER)).map(create_commitment).collect()
+    }
+
+    pub fn replace_used_commitments(
+        &mut self,
+        now_ms: u64,
+        key_share: &KeyShare,
+        requester_index: usize,
+    ) -> Vec<NonceCommitment> {
+        self.create_commitments(
+            now_ms,
+            key_share,
+            requester_index,
+            self.requesters[requester_index].used_count,
+        )
     }
 
     /// Consumes the nonces that `signers` lists for this member. Returns `None` if they are used or unknown, or if
@@ -71,6 +87,7 @@ impl NoncePool {
         let (_, commitment) = signers.iter().find(|(index, _)| usize::from(*index) == member_index)?;
         let pool = &mut self.requesters[requester_index].nonces;
         let nonces = pool.remove(pool.iter().position(|nonces| nonces.get_commitment() == *commitment)?)?;
+        self.requesters[requester_index].used_count += 1;
         SigningAttempt::new(digest, signers, &nonces).ok()?.sign(key_share, nonces).ok()
     }
 }

@@ -1,6 +1,12 @@
 use vireo_protocol::{Event, Parameters, Submission};
+use vireo_prover::{CertifiedBatch, Rotation};
 
-use crate::fixture::{Quorum, list_lease_owners};
+use crate::fixture::Quorum;
+
+/// Returns the members in the order in which they defend the claims of `batch`.
+fn list_defenders(batch: &CertifiedBatch) -> Vec<usize> {
+    Rotation::from_digest(&batch.certificate.root).list_members().collect()
+}
 
 fn count_defended(quorum: &Quorum) -> usize {
     quorum.count_events(|event| matches!(event, Event::ClaimDefended { .. }))
@@ -21,7 +27,7 @@ fn defend_every_claim_once_with_two_members_paused() {
     batches.iter().for_each(|batch| quorum.send_batch(batch));
     quorum.wait_for_trades(300, (16, 0));
     quorum.simulation.run_for(3_000);
-    list_lease_owners(&batches[0])[..2]
+    list_defenders(&batches[0])[..2]
         .iter()
         .for_each(|index| quorum.simulation.pause_node(quorum.get_key(*index)));
     quorum.challenge_all_claims();
@@ -37,7 +43,7 @@ fn defend_a_claim_after_two_members_lose_its_witness() {
     let batch = quorum.create_batch(1);
     quorum.send_batch(&batch);
     quorum.wait_for_trades(150, (1, 0));
-    list_lease_owners(&batch)[..2]
+    list_defenders(&batch)[..2]
         .iter()
         .for_each(|index| quorum.simulation.restart_node(quorum.get_key(*index)));
     quorum.simulation.run_for(500);

@@ -4,11 +4,12 @@ use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
+    sync::Arc,
 };
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_instruction::{InstructionCore, KeyShare, messages::PeerMessage, simulate_key_generation};
-use vireo_market::{Auction, messages::CertifiedBatch};
+use vireo_market::Auction;
 use vireo_mock_settlement::MemoryCommittee;
 use vireo_protocol::{
     ChallengeBatch, Event, Nullifier, Parameters, Signed, Submission,
@@ -16,11 +17,11 @@ use vireo_protocol::{
     wire::Envelope,
 };
 use vireo_prover::{
-    Rotation, derive_trade,
+    BatchBody, BodyMessage, CertifiedBatch,
     testing::{TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys, derive_test_secret},
 };
 use vireo_runtime::{
-    Core,
+    Core, Effects, Input,
     simulation::{NodeHandle, Simulation},
 };
 
@@ -42,14 +43,56 @@ pub struct Quorum {
     pub traffic: Rc<RefCell<Traffic>>,
     /// Each member's share of the next group key, by node key.
     pub renewed_shares: Rc<RefCell<BTreeMap<PublicKey, KeyShare>>>,
+    pub bodies: Rc<RefCell<Bodies>>,
     order_count: usize,
 }
 
-/// Returns the members in the order of their leases at `batch`.
-pub fn list_lease_owners(batch: &CertifiedBatch) -> Vec<usize> {
-    Rotation::from_digest(&batch.certificate.root).list_members().collect()
+/// What the mock decision nodes share.
+#[derive(Default)]
+pub struct Bodies {
+    by_root: BTreeMap<Digest, Arc<BatchBody>>,
+    unsubscribed: BTreeSet<PublicKey>,
+    /// The decision nodes that answer no fetch.
+    pub silent_nodes: Vec<PublicKey>,
+    /// The recipient of each body that a decision node has sent.
+    pub recipients: Vec<PublicKey>,
 }
 
+/// A mock decision node.
+struct BodyServer {
+    key: PublicKey,
+    bodies: Rc<RefCell<Bodies>>,
+}
+
+impl Core for BodyServer {
+    type Completion = ();
+
+    fn handle_input(&mut self, _now_ms: u64, input: Input<()>, effects: &mut Effects<()>) {
+        let (Input::Message(envelope), mut bodies) = (input, self.bodies.borrow_mut()) else { return };
+        match envelope.decode() {
+            Ok(BodyMessage::Unsubscribe) => drop(bodies.unsubscribed.insert(envelope.peer)),
+            Ok(BodyMessage::Fetch { roots }) if !bodies.silent_nodes.contains(&self.key) => {
+                bodies.unsubscribed.remove(&envelope.peer);
+                bodies.recipients.extend(roots.iter().map(|_| envelope.peer));
+                let found = roots.into_iter().map(|root| (root, bodies.by_root[&root].clone()));
+                effects.outbox.send(envelope.peer, &BodyMessage::Bodies(found.collect()));
+            }
+            _ => {}
+        }
+    }
+
+    fn advance(&mut self, _now_ms: u64, _effects: &mut Effects<()>) {}
+
+    fn get_next_deadline_ms(&self) -> Option<u64> {
+        None
+    }
+
+    fn is_ready(&self) -> bool {
+        true
+    }
+}
+
+/// The first leader is member 0, and the others follow in order.
 impl Quorum {
     pub fn start(parameters: Parameters) -> Self {
         let mut spec = create_genesis_spec(parameters);
@@ -61,6 +104,11 @@ impl Quorum {
         for key in spec.settlement_nodes {
             let committee = committee.clone();
             simulation.add_node(key, move |_| committee.create_node());
+        }
+        let bodies = Rc::<RefCell<Bodies>>::default();
+        for key in spec.venues[0].decision_nodes {
+            let bodies = bodies.clone();
+            simulation.add_node(key, move |_| BodyServer { key, bodies: bodies.clone() });
         }
         let renewed_shares = Rc::<RefCell<BTreeMap<_, _>>>::default();
         let add_member = |(key, key_share): (PublicKey, KeyShare)| {
@@ -80,6 +128,7 @@ impl Quorum {
             members,
             renewed_shares,
             traffic: Rc::default(),
+            bodies,
             order_count: 0,
         };
         quorum.set_filter(|_, _| true);
@@ -124,11 +173,9 @@ impl Quorum {
         for deposit in std::mem::take(&mut self.network.deposits) {
             assert_eq!(self.committee.submit(&Submission::Payment(deposit)), SubmitStatus::Stored);
         }
-        let decisions: Vec<_> =
-            auctions.iter().map(|auction| derive_trade(auction).unwrap().decision).collect();
-        let certificate = (*self.network.certify_decisions(0, decisions.clone())[0].certificate).clone();
-        let cash = auctions.iter().map(|auction| derive_trade(auction).unwrap().trade.cash).collect();
-        CertifiedBatch { certificate, decisions, auctions, cash }
+        let batch = self.network.certify_auctions(0, &auctions);
+        self.bodies.borrow_mut().by_root.insert(batch.certificate.root, batch.body.clone().unwrap());
+        batch
     }
 
     pub fn create_batch(&mut self, trade_count: usize) -> CertifiedBatch {
@@ -143,7 +190,10 @@ impl Quorum {
         indexes: impl IntoIterator<Item = usize>,
     ) {
         for index in indexes {
-            self.simulation.send_message(derive_test_key(sender), Envelope::new(self.get_key(index), batch));
+            let (key, mut batch, mut bodies) = (self.get_key(index), batch.clone(), self.bodies.borrow_mut());
+            batch.body.take_if(|_| bodies.unsubscribed.contains(&key));
+            bodies.recipients.extend(batch.body.as_ref().map(|_| key));
+            self.simulation.send_message(derive_test_key(sender), Envelope::new(key, &batch));
         }
     }
 
@@ -179,6 +229,10 @@ impl Quorum {
             _ => None,
         };
         self.traffic.borrow().submissions.iter().filter_map(describe).collect()
+    }
+
+    pub fn count_proved_trades(&self) -> usize {
+        self.list_provers().iter().map(|(_, size)| size).sum()
     }
 
     pub fn challenge_all_claims(&mut self) {

@@ -1,7 +1,7 @@
 use vireo_protocol::{Event, Parameters, Side};
 use vireo_prover::testing::{BOND_ID, OPENING_BOND};
 
-use crate::fixture::{Quorum, list_lease_owners};
+use crate::fixture::Quorum;
 
 fn count_throttled_claims(quorum: &Quorum) -> usize {
     let count_refusals = |event: &Event| match event {
@@ -50,11 +50,15 @@ fn stay_within_bond_and_weight_without_a_refusal_and_return_to_claims() {
 fn send_a_throttled_claim_again_as_proven_at_once() {
     let mut quorum = Quorum::start(Parameters { claim_bond: OPENING_BOND, ..Parameters::default() });
     quorum.simulation.conditions.message_delay_ms = 2..=2;
-    let first = quorum.create_batch(1);
-    let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
-    let second = batches.find(|batch| list_lease_owners(batch)[0] != list_lease_owners(&first)[0]).unwrap();
-    quorum.send_batch(&first);
+    let [first, second] = [(); 2].map(|()| quorum.create_batch(1));
+    // The second leader does not know that its predecessor has used up the bond.
+    quorum.committee.set_halted(true);
+    quorum.send_batch_to("decision-0-0", &first, [0, 2, 3]);
+    quorum.simulation.run_for(40);
+    [0, 2, 3].into_iter().for_each(|index| quorum.simulation.crash_node(quorum.get_key(index)));
     quorum.send_batch(&second);
+    quorum.simulation.run_for(60);
+    quorum.committee.set_halted(false);
     quorum.wait_for_trades(250, (1, 1));
     quorum.simulation.run_for(4_000);
     assert_eq!((count_throttled_claims(&quorum), quorum.list_provers().len()), (1, 3));

@@ -1,11 +1,16 @@
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
+
 use vireo_crypto::hash;
-use vireo_instruction::messages::PeerMessage;
+use vireo_instruction::messages::{PeerMessage, Probe};
 use vireo_protocol::{
-    Parameters, Side, limits::MAX_INSTRUCTIONS_PER_BATCH, rpc::LedgerRequest, wire::Channel,
+    Parameters, Side,
+    limits::MAX_INSTRUCTIONS_PER_BATCH,
+    rpc::LedgerRequest,
+    wire::{Channel, Envelope},
 };
 use vireo_prover::testing::BOND_ID;
 
-use crate::fixture::{Quorum, list_lease_owners};
+use crate::fixture::Quorum;
 
 #[test]
 fn prove_each_batch_once_with_two_shares_and_then_fall_silent() {
@@ -20,10 +25,7 @@ fn prove_each_batch_once_with_two_shares_and_then_fall_silent() {
     quorum.send_batch_to("decision-0-3", &batches[0], 0..7);
     let message_count = quorum.traffic.borrow().peer_message_count;
     quorum.simulation.run_for(5_000);
-    assert_eq!(
-        quorum.list_provers(),
-        batches.iter().map(|batch| (list_lease_owners(batch)[0], 1)).collect::<Vec<_>>()
-    );
+    assert_eq!(quorum.list_provers(), [(0, 1); 4]);
     assert_eq!(quorum.traffic.borrow().share_count, 2 * 4);
     assert_eq!(quorum.traffic.borrow().peer_message_count, message_count);
     assert!(quorum.members.iter().all(|member| quorum.simulation.get_core(*member).get_batch_count() == 0));
@@ -33,12 +35,11 @@ fn prove_each_batch_once_with_two_shares_and_then_fall_silent() {
 fn skip_two_paused_members_after_the_first_batch_and_repeat_nothing_when_they_resume() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    let owners = list_lease_owners(&batch);
-    let paused = [quorum.get_key(owners[0]), quorum.get_key(owners[1])];
+    let paused = [quorum.get_key(0), quorum.get_key(1)];
     paused.into_iter().for_each(|key| quorum.simulation.pause_node(key));
     quorum.send_batch(&batch);
     quorum.wait_for_trades(600, (1, 0));
-    assert_eq!(quorum.list_provers(), [(owners[2], 1)]);
+    assert_eq!(quorum.list_provers(), [(2, 1)]);
     for trade_count in 2..=8 {
         let batch = quorum.create_batch(1);
         quorum.send_batch(&batch);
@@ -54,12 +55,11 @@ fn take_over_from_a_member_that_crashes_while_proving() {
     let mut quorum = Quorum::start(Parameters::default());
     quorum.simulation.conditions.job_delay_ms = 100..=100;
     let batch = quorum.create_batch(1);
-    let owners = list_lease_owners(&batch);
     quorum.send_batch(&batch);
     quorum.simulation.run_for(50);
-    quorum.simulation.crash_node(quorum.get_key(owners[0]));
+    quorum.simulation.crash_node(quorum.get_key(0));
     quorum.wait_for_trades(300, (1, 0));
-    assert_eq!(quorum.list_provers(), [(owners[1], 1)]);
+    assert_eq!(quorum.list_provers(), [(1, 1)]);
 }
 
 #[test]
@@ -67,8 +67,7 @@ fn take_over_from_a_present_member_that_never_submits_and_wait_only_once() {
     for is_proposing in [true, false] {
         let mut quorum = Quorum::start(Parameters::default());
         let batch = quorum.create_batch(1);
-        let owners = list_lease_owners(&batch);
-        let faulty_index = owners[0];
+        let faulty_index = 0;
         quorum.set_filter(move |index, envelope| {
             let is_submission = matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)));
             let is_proposal = matches!(envelope.decode(), Ok(PeerMessage::Proposal(_)));
@@ -77,9 +76,8 @@ fn take_over_from_a_present_member_that_never_submits_and_wait_only_once() {
         quorum.send_batch(&batch);
         quorum.wait_for_trades(2_200, (1, 0));
         quorum.simulation.run_for(500);
-        assert_eq!(quorum.list_provers(), [(owners[1], 1)]);
-        let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
-        let batch = batches.find(|batch| list_lease_owners(batch)[0] == faulty_index).unwrap();
+        assert_eq!(quorum.list_provers(), [(1, 1)]);
+        let batch = quorum.create_batch(1);
         quorum.send_batch(&batch);
         quorum.wait_for_trades(250, (2, 0));
     }
@@ -106,7 +104,7 @@ fn take_over_in_the_usual_time_after_a_halt_has_expired_batches() {
     quorum.committee.set_halted(false);
     quorum.simulation.run_for(3_000);
 
-    let faulty_index = list_lease_owners(&batch)[0];
+    let faulty_index = 0;
     drop_submissions(&mut quorum, move |index| index == faulty_index);
     quorum.send_batch(&batch);
 
@@ -114,22 +112,20 @@ fn take_over_in_the_usual_time_after_a_halt_has_expired_batches() {
 }
 
 #[test]
-fn take_over_every_lease_of_a_member_once_one_has_timed_out() {
+fn take_over_every_batch_of_a_leader_once_one_has_timed_out() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    let faulty_index = list_lease_owners(&batch)[0];
-    let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
-    let later_batch = batches.find(|batch| list_lease_owners(batch)[0] == faulty_index).unwrap();
+    let faulty_index = 0;
+    let later_batch = quorum.create_batch(1);
     drop_submissions(&mut quorum, move |index| index == faulty_index);
 
     quorum.send_batch(&batch);
     quorum.simulation.run_for(1_400);
     quorum.send_batch(&later_batch);
-    quorum.wait_for_trades(800, (1, 0));
-    quorum.committee.set_halted(true);
+    quorum.wait_for_trades(800, (2, 0));
     quorum.simulation.run_for(2_000);
 
-    assert_eq!(quorum.list_provers().len(), 2);
+    assert_eq!(quorum.count_proved_trades(), 2);
 }
 
 #[test]
@@ -146,20 +142,9 @@ fn prove_nothing_twice_while_the_ledger_is_halted() {
 
 #[test]
 fn merge_queued_batches_and_prove_nothing_twice_while_every_prover_is_slow() {
-    check_slow_provers(None);
-}
-
-#[test]
-fn take_no_lease_from_equally_slow_provers_as_a_member_without_a_batch() {
-    check_slow_provers(Some(3));
-}
-
-fn check_slow_provers(idle_index: Option<usize>) {
     let mut quorum = Quorum::start(Parameters::default());
     quorum.simulation.conditions.job_delay_ms = 3_000..=3_200;
-    let batches = std::iter::repeat_with(|| quorum.create_batch(1));
-    let batches: Vec<_> =
-        batches.filter(|batch| Some(list_lease_owners(batch)[0]) != idle_index).take(28).collect();
+    let batches: Vec<_> = (0..28).map(|_| quorum.create_batch(1)).collect();
     for batch in &batches {
         quorum.send_batch(batch);
         quorum.simulation.run_for(10);
@@ -168,14 +153,14 @@ fn check_slow_provers(idle_index: Option<usize>) {
     quorum.simulation.run_for(5_000);
     let provers = quorum.list_provers();
     assert_eq!(provers.iter().map(|(_, size)| size).sum::<usize>(), 28);
-    assert!(provers.len() <= 14, "{provers:?}");
+    assert!(provers.len() <= 2, "{provers:?}");
 }
 
 #[test]
-fn settle_a_batch_that_only_its_owner_received() {
+fn settle_a_batch_that_only_its_leader_received() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    quorum.send_batch_to("decision-0-0", &batch, [list_lease_owners(&batch)[0]]);
+    quorum.send_batch_to("decision-0-0", &batch, [0]);
     quorum.wait_for_trades(450, (1, 0));
 }
 
@@ -184,7 +169,7 @@ fn settle_a_batch_that_only_the_last_member_in_line_received() {
     let mut quorum = Quorum::start(Parameters::default());
     quorum.simulation.run_for(2_000);
     let batch = quorum.create_batch(1);
-    quorum.send_batch_to("decision-0-0", &batch, [list_lease_owners(&batch)[6]]);
+    quorum.send_batch_to("decision-0-0", &batch, [6]);
     quorum.wait_for_trades(1_000, (1, 0));
 }
 
@@ -196,38 +181,35 @@ fn drop_submissions_and_batches(quorum: &mut Quorum, faulty_index: usize) {
 }
 
 #[test]
-fn forward_a_batch_to_the_next_owner_when_a_lease_times_out() {
+fn forward_a_batch_to_the_next_leader_when_a_term_times_out() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    let owners = list_lease_owners(&batch);
-    let faulty_index = owners[0];
+    let faulty_index = 0;
     drop_submissions_and_batches(&mut quorum, faulty_index);
-    let mut batches = std::iter::repeat_with(|| quorum.create_batch(1));
-    let other_batch = batches.find(|batch| list_lease_owners(batch)[0] != faulty_index).unwrap();
+    let other_batch = quorum.create_batch(1);
 
-    quorum.send_batch_to("decision-0-0", &batch, (0..7).filter(|index| *index != owners[1]));
+    quorum.send_batch_to("decision-0-0", &batch, (0..7).filter(|index| *index != 1));
     quorum.simulation.run_for(1_000);
-    // Other work makes the next owner send heartbeats, so it is not skipped as absent.
     quorum.send_batch(&other_batch);
 
     quorum.wait_for_trades(1_200, (2, 0));
-    assert_eq!(quorum.list_provers().last(), Some(&(owners[1], 1)));
+    assert!(quorum.list_provers().iter().all(|(prover, _)| *prover == 1));
+    assert_eq!(quorum.count_proved_trades(), 2);
 }
 
 #[test]
-fn count_a_lease_from_a_proposal_that_arrived_before_its_batch() {
+fn take_over_a_batch_that_arrived_after_its_proposal() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
-    let owners = list_lease_owners(&batch);
-    let faulty_index = owners[0];
+    let faulty_index = 0;
     drop_submissions_and_batches(&mut quorum, faulty_index);
 
-    quorum.send_batch_to("decision-0-0", &batch, (0..7).filter(|index| *index != owners[1]));
+    quorum.send_batch_to("decision-0-0", &batch, (0..7).filter(|index| *index != 1));
     quorum.simulation.run_for(1_200);
     quorum.send_batch(&batch);
 
     quorum.wait_for_trades(1_000, (1, 0));
-    assert_eq!(quorum.list_provers(), [(owners[1], 1)]);
+    assert_eq!(quorum.list_provers(), [(1, 1)]);
 }
 
 #[test]
@@ -267,7 +249,7 @@ fn leave_out_expired_trades() {
     quorum.simulation.run_for(4_000);
     batches.iter().for_each(|batch| quorum.send_batch(batch));
     quorum.simulation.run_for(6_000);
-    assert_eq!(quorum.list_provers(), [(list_lease_owners(&batches[0])[0], 1)]);
+    assert_eq!(quorum.list_provers(), [(0, 1)]);
     assert!(quorum.members.iter().all(|member| quorum.simulation.get_core(*member).get_batch_count() == 0));
 }
 
@@ -294,25 +276,142 @@ fn split_a_batch_that_exceeds_the_limit_on_instructions() {
     let batch = quorum.create_batch(MAX_INSTRUCTIONS_PER_BATCH + 3);
     quorum.send_batch(&batch);
     quorum.wait_for_trades(300, (MAX_INSTRUCTIONS_PER_BATCH + 3, 0));
-    let owner = list_lease_owners(&batch)[0];
-    assert_eq!(quorum.list_provers(), [(owner, MAX_INSTRUCTIONS_PER_BATCH), (owner, 3)]);
+    let leader = 0;
+    assert_eq!(quorum.list_provers(), [(leader, MAX_INSTRUCTIONS_PER_BATCH), (leader, 3)]);
 }
 
 #[test]
-fn keep_a_valid_batch_while_invalid_ones_overflow_the_backlog() {
+fn keep_a_valid_batch_and_none_of_many_invalid_ones() {
     const INVALID_BATCH_COUNT: usize = 100;
     let mut quorum = Quorum::start(Parameters::default());
     let (batch, mut invalid_batch) = (quorum.create_batch(1), quorum.create_batch(1));
-    invalid_batch.auctions[0].order.request.terms.reference = "x".repeat(1 << 20);
-    let (owner, other) = (list_lease_owners(&batch)[0], list_lease_owners(&batch)[1]);
-    quorum.simulation.pause_node(quorum.get_key(owner));
+    Arc::make_mut(&mut invalid_batch.manifest).scores = vec![0; 1 << 20];
+    let (leader, other) = (0, 1);
+    quorum.simulation.pause_node(quorum.get_key(leader));
     quorum.send_batch(&batch);
     for index in 0..INVALID_BATCH_COUNT {
         invalid_batch.certificate.root = hash("vireo/testing", &index);
         quorum.send_batch_to("decision-0-6", &invalid_batch, [other]);
     }
     quorum.simulation.run_for(10);
-    assert!(quorum.simulation.get_core(quorum.members[other]).get_batch_count() <= 24);
+    assert_eq!(quorum.simulation.get_core(quorum.members[other]).get_batch_count(), 1);
     quorum.wait_for_trades(600, (1, 0));
     assert_eq!(quorum.list_provers(), [(other, 1)]);
+}
+
+/// Sends a batch of one trade every 100 ms, and runs until all have executed. It calls `run_step` every 10 ms.
+///
+/// Returns for each `n` the time from the `n`th batch to the `n`th execution.
+fn run_steady_load(
+    quorum: &mut Quorum,
+    batch_count: usize,
+    mut run_step: impl FnMut(&mut Quorum),
+) -> Vec<u64> {
+    let mut batches: VecDeque<_> = (0..batch_count).map(|_| quorum.create_batch(1)).collect();
+    let mut latencies_ms = Vec::new();
+    for elapsed_ms in (0..30_000).step_by(10) {
+        if let Some(batch) = batches.pop_front_if(|_| elapsed_ms % 100 == 0) {
+            quorum.send_batch(&batch);
+        }
+        run_step(quorum);
+        quorum.simulation.run_for(10);
+        let indexes = latencies_ms.len()..quorum.count_trades().0;
+        latencies_ms.extend(indexes.map(|index| elapsed_ms + 10 - 100 * index as u64));
+        if latencies_ms.len() == batch_count {
+            return latencies_ms;
+        }
+    }
+    panic!("only {} of batch_count {batch_count} executed", latencies_ms.len());
+}
+
+/// Delays the members' messages that `is_delayed` accepts. Returns the step that sends them.
+fn delay_messages<F: Fn(usize, &Envelope) -> bool + 'static>(
+    quorum: &mut Quorum,
+    delay_ms: u64,
+    is_delayed: F,
+) -> impl FnMut(&mut Quorum) + use<F> {
+    let (captured, mut queue) = (Rc::new(RefCell::new(Vec::new())), VecDeque::new());
+    let filter_captured = captured.clone();
+    // The step borrows `captured` while it sends, so its messages pass.
+    quorum.set_filter(move |index, envelope| {
+        !is_delayed(index, envelope)
+            || filter_captured
+                .try_borrow_mut()
+                .map(|mut captured| captured.push((index, envelope.clone())))
+                .is_err()
+    });
+    move |quorum| {
+        let (now_ms, mut captured) = (quorum.simulation.get_time_ms(), captured.borrow_mut());
+        queue.extend(captured.drain(..).map(|message| (now_ms + delay_ms, message)));
+        while let Some((_, (index, envelope))) = queue.pop_front_if(|(due_ms, _)| *due_ms <= now_ms) {
+            quorum.simulation.send_message(quorum.get_key(index), envelope);
+        }
+    }
+}
+
+#[test]
+fn pass_over_two_members_with_slow_links_and_submit_nothing_twice() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let send_delayed = delay_messages(&mut quorum, 300, |index, _| index < 2);
+    let latencies_ms = run_steady_load(&mut quorum, 20, send_delayed);
+    assert!(latencies_ms.iter().all(|latency_ms| *latency_ms <= 400), "{latencies_ms:?}");
+    assert!(latencies_ms[4..].iter().all(|latency_ms| *latency_ms <= 150), "{latencies_ms:?}");
+    assert_eq!(quorum.count_proved_trades(), 20);
+}
+
+#[test]
+fn replace_a_leader_that_submits_just_within_its_timeout() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let send_delayed = delay_messages(&mut quorum, 1_100, |index, envelope| {
+        index == 0 && matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)))
+    });
+    let latencies_ms = run_steady_load(&mut quorum, 45, send_delayed);
+    assert!(latencies_ms[40..].iter().all(|latency_ms| *latency_ms <= 150), "{latencies_ms:?}");
+    assert_eq!(quorum.count_proved_trades(), 45);
+}
+
+#[test]
+fn prove_nothing_twice_while_the_ledger_takes_four_seconds() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let send_delayed = delay_messages(&mut quorum, 4_000, |_, envelope| {
+        matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)))
+    });
+    run_steady_load(&mut quorum, 70, send_delayed);
+    assert_eq!(quorum.count_proved_trades(), 70);
+}
+
+#[test]
+fn wait_only_once_for_two_consecutive_leaders_that_never_submit() {
+    let mut quorum = Quorum::start(Parameters::default());
+    drop_submissions(&mut quorum, |index| index < 2);
+    let latencies_ms = run_steady_load(&mut quorum, 45, |_| {});
+    assert!(latencies_ms.iter().all(|latency_ms| *latency_ms <= 3_600), "{latencies_ms:?}");
+    assert!(latencies_ms[36..].iter().all(|latency_ms| *latency_ms <= 150), "{latencies_ms:?}");
+}
+
+#[test]
+fn keep_a_leader_that_only_two_members_vote_to_replace() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let probe = PeerMessage::Probe(Probe { vote: 5, ..Probe::default() });
+    run_steady_load(&mut quorum, 3, |quorum| {
+        for (sender, recipient) in (0..5).flat_map(|recipient| [(5, recipient), (6, recipient)]) {
+            quorum
+                .simulation
+                .send_message(quorum.get_key(sender), Envelope::new(quorum.get_key(recipient), &probe));
+        }
+    });
+    assert_eq!(quorum.list_provers(), [(0, 1); 3]);
+}
+
+#[test]
+fn close_a_batch_whose_proposal_was_lost() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let recipient = quorum.get_key(5);
+    quorum.set_filter(move |_, envelope| {
+        envelope.peer != recipient || !matches!(envelope.decode(), Ok(PeerMessage::Proposal(_)))
+    });
+    run_steady_load(&mut quorum, 1, |_| {});
+    quorum.simulation.run_for(3_000);
+    assert_eq!(quorum.simulation.get_core(quorum.members[5]).get_batch_count(), 0);
+    assert_eq!(quorum.list_provers(), [(0, 1)]);
 }

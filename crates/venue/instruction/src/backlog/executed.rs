@@ -1,42 +1,60 @@
 //! The trades that the ledger has executed, by which a member recognizes a batch that arrives late or again.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{HashSet, VecDeque},
+    hash::Hash,
+};
 
 use vireo_crypto::Digest;
+
+use crate::proposals::push_bounded;
 
 const MAX_APPLIED_TRADES: usize = 16_384;
 /// Above the number of trades that a decision member keeps for sending again.
 const MAX_REFUSED_TRADES: usize = 65_536;
 
+/// The latest `MAX_LENGTH` distinct items.
+pub struct RecentSet<T, const MAX_LENGTH: usize> {
+    items: HashSet<T>,
+    /// Oldest first.
+    queue: VecDeque<T>,
+}
+
+impl<T, const MAX_LENGTH: usize> Default for RecentSet<T, MAX_LENGTH> {
+    fn default() -> Self {
+        Self { items: HashSet::new(), queue: VecDeque::new() }
+    }
+}
+
+impl<T: Copy + Eq + Hash, const MAX_LENGTH: usize> RecentSet<T, MAX_LENGTH> {
+    pub fn contains(&self, item: &T) -> bool {
+        self.items.contains(item)
+    }
+
+    pub fn insert(&mut self, item: T) {
+        if self.items.insert(item)
+            && let Some(oldest) = push_bounded(&mut self.queue, item, MAX_LENGTH)
+        {
+            self.items.remove(&oldest);
+        }
+    }
+}
+
 /// Refused trades have their own bound. One that is submitted again can succeed, at a time that its client chooses, so
 /// the flow of applied trades must not displace it.
 #[derive(Default)]
 pub struct ExecutedTrades {
-    digests: BTreeSet<Digest>,
-    /// Oldest first.
-    applied: VecDeque<Digest>,
-    refused: VecDeque<Digest>,
+    applied: RecentSet<Digest, MAX_APPLIED_TRADES>,
+    refused: RecentSet<Digest, MAX_REFUSED_TRADES>,
 }
 
 impl ExecutedTrades {
     pub fn contains(&self, trade_digest: &Digest) -> bool {
-        self.digests.contains(trade_digest)
+        self.applied.contains(trade_digest) || self.refused.contains(trade_digest)
     }
 
     pub fn insert(&mut self, trade_digest: Digest, is_refused: bool) {
-        let (queue, max_length) = if is_refused {
-            (&mut self.refused, MAX_REFUSED_TRADES)
-        } else {
-            (&mut self.applied, MAX_APPLIED_TRADES)
-        };
-        if self.digests.insert(trade_digest) {
-            queue.push_back(trade_digest);
-        }
-        if queue.len() > max_length
-            && let Some(oldest) = queue.pop_front()
-        {
-            self.digests.remove(&oldest);
-        }
+        if is_refused { self.refused.insert(trade_digest) } else { self.applied.insert(trade_digest) }
     }
 }
 

@@ -1,12 +1,15 @@
 //! Builds instruction batches. Proving needs no signature, so the quorum can sign at the same time.
 
+mod sealed;
+
 use rand::CryptoRng;
 use vireo_crypto::{Digest, Opening, Proof, ProofError, Relation, Signature, prove};
 use vireo_protocol::{
-    Backing, Configuration, DecisionCertificate, Instruction, InstructionBatch, InstructionSummary, Mode,
-    Revision, VenueId, VenueRevisions, compute_batch_context, compute_batch_digest, list_change,
+    Backing, Configuration, DecisionCertificate, Instruction, InstructionBatch, Mode, Revision, VenueId,
+    VenueRevisions, compute_batch_context, compute_batch_digest, compute_summaries, list_change,
 };
 
+pub use self::sealed::*;
 use crate::{CertifiedDecision, DerivedTrade, evidence::list_certificates};
 
 /// One certified trade with the mode in which the venue submits it.
@@ -27,12 +30,22 @@ pub struct BatchDraft {
     pub rules_revision: Revision,
 }
 
+/// Returns the revisions of a batch with decisions under `certificates`: the oldest of theirs, and the latest quorum's.
+pub fn select_revisions<'a>(
+    configuration: &Configuration,
+    venue: VenueId,
+    certificates: impl Iterator<Item = &'a DecisionCertificate>,
+) -> VenueRevisions {
+    let latest = configuration.get_revisions(venue);
+    let decision = certificates.map(|certificate| certificate.revision).min();
+    VenueRevisions { decision: decision.unwrap_or(latest.decision), ..latest }
+}
+
 impl BatchDraft {
     /// Drafts a batch for the venue's latest instruction quorum in `configuration` to sign.
     pub fn new(configuration: &Configuration, venue: VenueId, drafts: Vec<InstructionDraft>) -> Self {
-        let latest = configuration.get_revisions(venue);
-        let decision = drafts.iter().map(|draft| draft.decision.certificate.revision).min();
-        let revisions = VenueRevisions { decision: decision.unwrap_or(latest.decision), ..latest };
+        let revisions =
+            select_revisions(configuration, venue, drafts.iter().map(|draft| &*draft.decision.certificate));
         let proven_drafts = drafts.iter().filter(|draft| draft.mode == Mode::Proven);
         let certificates = list_certificates(proven_drafts.map(|draft| &draft.decision));
         let mut relation = Relation::default();
@@ -62,8 +75,7 @@ impl BatchDraft {
 
     /// Returns the digest that the instruction quorum signs.
     pub fn compute_digest(&self, configuration: &Configuration) -> Digest {
-        let summaries: Vec<InstructionSummary> =
-            self.instructions.iter().map(Instruction::compute_summary).collect();
+        let summaries = compute_summaries(&self.instructions);
         compute_batch_digest(configuration.get_network_id(), self.venue, self.revisions, &summaries)
     }
 

@@ -1,0 +1,66 @@
+//! Admits and verifies certified batches, and stores their witnesses before anything can be signed.
+
+use vireo_crypto::PublicKey;
+use vireo_protocol::{
+    VenueCommittee,
+    wire::{Envelope, Outbox},
+};
+use vireo_prover::{BodyMessage, CertifiedBatch, MAX_FETCHED_BODIES};
+
+use super::InstructionCore;
+use crate::{VerifiedBatch, messages::BatchKey, proposals::push_bounded};
+
+/// A member reads a change within moments of the decision committee.
+const MAX_EARLY_BATCHES: usize = 8;
+const MAX_EARLY_BATCH_BYTES: usize = 4 << 20;
+
+impl InstructionCore {
+    pub(super) fn handle_batch(&mut self, now_ms: u64, envelope: &Envelope, outbox: &mut Outbox) {
+        let (sender, is_from_peer) = (envelope.peer, self.find_peer(&envelope.peer).is_some());
+        if !is_from_peer && !self.is_decision_node(&sender) {
+            return;
+        }
+        let Ok(batch) = envelope.decode::<CertifiedBatch>() else { return };
+        if batch.body.is_some() && !is_from_peer && !self.election.is_leader() {
+            outbox.send(sender, &BodyMessage::Unsubscribe);
+        }
+        if batch.certificate.revision <= self.configuration.get_change_count() {
+            self.insert_batch(now_ms, sender, &batch);
+            self.retry_parked_proposals(now_ms, outbox);
+        } else if envelope.payload.len() <= MAX_EARLY_BATCH_BYTES {
+            push_bounded(&mut self.early_batches, (sender, batch), MAX_EARLY_BATCHES);
+        }
+    }
+
+    pub(super) fn handle_bodies(&mut self, envelope: &Envelope) {
+        if self.is_decision_node(&envelope.peer)
+            && let Ok(BodyMessage::Bodies(bodies)) = envelope.decode()
+        {
+            bodies
+                .iter()
+                .take(MAX_FETCHED_BODIES)
+                .for_each(|(root, body)| self.backlog.add_body(*root, body));
+        }
+    }
+
+    pub(super) fn insert_batch(&mut self, now_ms: u64, sender: PublicKey, batch: &CertifiedBatch) {
+        let key = BatchKey::from(&batch.certificate);
+        if self.backlog.get_entry(&key).is_none() {
+            match VerifiedBatch::new(&self.configuration, self.venue_id, batch, &mut self.rng) {
+                Ok(verified) => {
+                    self.defender.insert_batch(now_ms, verified.create_defences());
+                    self.backlog.insert_batch(self.get_time(now_ms), sender, verified);
+                }
+                Err(error) => return tracing::warn!(%sender, %error, "dropping an invalid certified batch"),
+            }
+        }
+        batch.body.iter().for_each(|body| self.backlog.add_body(key.root, body));
+    }
+
+    /// Includes replaced nodes, which deliver their last batches while their committee's keys are valid.
+    fn is_decision_node(&self, key: &PublicKey) -> bool {
+        self.venue.decision_nodes.contains(key)
+            || (self.configuration.find_slot(key))
+                .is_some_and(|slot| (slot.venue, slot.committee) == (self.venue_id, VenueCommittee::Decision))
+    }
+}
