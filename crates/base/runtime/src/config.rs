@@ -74,6 +74,9 @@ pub struct NodeConfig {
     pub addresses_file: PathBuf,
     pub listen_address: SocketAddr,
     pub worker_thread_count: usize,
+    /// Heap memory that the node touches at its start, so that a sudden load does not wait for page faults. It is off
+    /// by default, since an idle node keeps that memory. Set it where CPU is scarce at peak load. See `journal/memory.md`.
+    pub prefaulted_heap_bytes: Option<u32>,
     /// For a settlement node.
     pub consensus_listen_address: Option<SocketAddr>,
     /// For a settlement node: it deletes the proofs that `vireo history archive` has acknowledged with all these keys.
@@ -139,6 +142,7 @@ impl NodeConfig {
             addresses_file: PathBuf::new(),
             listen_address,
             worker_thread_count: available_parallelism().map_or(1, NonZero::get).min(MAX_WORKER_THREADS),
+            prefaulted_heap_bytes: None,
             consensus_listen_address: None,
             archiver_keys: Vec::new(),
             auditor_keys: Vec::new(),

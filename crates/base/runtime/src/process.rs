@@ -7,11 +7,13 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{NodeConfig, logging::initialize_logging};
 
-/// How long the allocator keeps freed memory. With its default, each batch takes page faults for the same memory again.
-const PURGE_DELAY_MS: std::ffi::c_long = 20_000;
+/// The allocator never returns freed memory. Otherwise each batch takes page faults for the same memory again.
+const DISABLED_PURGE_DELAY: std::ffi::c_long = -1;
+/// Small enough that the allocator serves it from its shared arenas, and not from a mapping of its own.
+const PREFAULT_BLOCK_BYTES: u32 = 4 << 20;
 
 /// Hides the process's memory from other processes, ignores SIGHUP, starts the diagnostic log of `config`, makes a panic
-/// on any thread end the process, sizes the pool for parallel iterators, and raises the open-file limit.
+/// on any thread end the process, prepares the heap and the pool for parallel iterators, and raises the open-file limit.
 ///
 /// The executable calls it once, before it runs a node.
 pub fn initialize_node_process(config: &NodeConfig) -> anyhow::Result<()> {
@@ -20,7 +22,8 @@ pub fn initialize_node_process(config: &NodeConfig) -> anyhow::Result<()> {
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     ignore_hangup()?;
     initialize_logging(config)?;
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, DISABLED_PURGE_DELAY);
+    prefault_heap(config.prefaulted_heap_bytes.unwrap_or(0));
     (rayon::ThreadPoolBuilder::new().num_threads(config.worker_thread_count))
         .thread_name(|_| "parallel".into())
         .build_global()?;
@@ -32,6 +35,11 @@ pub fn initialize_node_process(config: &NodeConfig) -> anyhow::Result<()> {
     // A core dump would hold keys and plaintext.
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     Ok(raise_open_file_limit()?)
+}
+
+fn prefault_heap(byte_count: u32) {
+    let create_block = |_| vec![1u8; PREFAULT_BLOCK_BYTES as usize];
+    std::hint::black_box(Vec::from_iter((0..byte_count.div_ceil(PREFAULT_BLOCK_BYTES)).map(create_block)));
 }
 
 /// Tokio never removes a signal's handler, so the default action stays disabled after the stream is dropped.

@@ -233,6 +233,17 @@ impl NodeId {
         Some(venue * VENUE_COMMITTEE_SIZE + index)
     }
 
+    /// Returns about the heap that the node uses in its first seconds under load.
+    pub fn get_prefaulted_heap_bytes(self) -> Option<u32> {
+        match self.get_role() {
+            Role::Settlement => Some(256 << 20),
+            Role::Gateway => Some(64 << 20),
+            Role::Decision => Some(40 << 20),
+            Role::Instruction => Some(20 << 20),
+            Role::Issuer | Role::Challenger | Role::Quoter => None,
+        }
+    }
+
     /// Returns the node's share of this machine's cores. Provers get more, as only a few are busy at a time.
     pub fn get_worker_thread_count(self) -> usize {
         let core_count = available_parallelism().map_or(1, NonZero::get);

@@ -12,6 +12,7 @@ use vireo_ceremony::{
     AllRoles, MarketPlan, NewMember, NodeDescriptors, NodeOptions, add_members, create_key, create_node,
     write_market,
 };
+use vireo_deployment::Profile;
 use vireo_deployment::{NodeId, PortBlock, PortRange, remove_incomplete_marker};
 use vireo_gateway::api::Token;
 use vireo_market::MemberId;
@@ -76,6 +77,8 @@ async fn create_network_at(
             NodeOptions { name: id.to_string(), role, addresses: ports.get_node_addresses(index, role) };
         let adjust_config = |config: &mut NodeConfig| {
             config.worker_thread_count = id.get_worker_thread_count();
+            config.prefaulted_heap_bytes =
+                id.get_prefaulted_heap_bytes().filter(|_| spec.profile != Profile::Small);
             config.log_file = Some(Layout::LOG_FILE.into());
             config.discard_proofs_above_bytes =
                 spec.discard_proofs_above_bytes.filter(|_| role == Role::Settlement);
