@@ -87,6 +87,6 @@ These were estimated and not built:
 `scripts/check-constant-time.sh` passes on `avx2` and `portable`, in an optimized build without LTO. It marks the secrets through `vgdb`, since a client
 request needs `unsafe`. Its first run reported a branch on an iterator's uninitialized state while a public table was built; a plain loop replaced the iterator.
 
-Valgrind cannot run AVX-512. So the same operations ran once on `ifma` under a single-stepping tracer, with the code of commit `f22ef27`. For three secrets, one of
-them zero, all 3,094,349 instruction addresses and the address registers of the executable's 345,017 memory accesses had equal hashes. With a variable-time
-multiplication added, the addresses differed. The tracer is not in the repository, and was not run again after the IFMA arithmetic was shortened.
+Valgrind cannot run AVX-512. So the same operations ran once on `ifma` under a single-stepping tracer, with the code of commit `8d99c15`. For three secrets, one of
+them zero, all 2,897,621 instruction addresses and the address registers of the executable's 486,174 memory accesses had equal hashes. In an earlier run with a variable-time
+multiplication added, the addresses differed. The tracer is not in the repository.
