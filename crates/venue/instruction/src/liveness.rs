@@ -62,6 +62,12 @@ impl Liveness {
         latency_ms >= SLOW_MARGIN_MS + 2 * self.get_round_trip_ms()
     }
 
+    /// Returns whether enough members to sign, this one included, are neither slow nor absent.
+    pub fn has_prompt_quorum(&self, now_ms: u64) -> bool {
+        let is_prompt = |index: &usize| !self.peers[*index].is_absent && !self.is_slow(now_ms, *index);
+        (0..VENUE_COMMITTEE_SIZE).filter(is_prompt).count() >= INSTRUCTION_THRESHOLD
+    }
+
     /// Returns whether this member has probed for long enough for [`Self::is_slow`] to describe the present.
     pub fn is_current(&self, now_ms: u64) -> bool {
         let duration_ms = SLOW_MARGIN_MS + 2 * self.get_round_trip_ms();

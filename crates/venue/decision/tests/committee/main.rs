@@ -3,6 +3,7 @@
 mod admission;
 mod certification;
 mod defence;
+mod delivery;
 mod faults;
 mod fixture;
 mod funding;

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use vireo_crypto::PublicKey;
-use vireo_protocol::{Configuration, InstructionSummary, Revision, limits::VENUE_COMMITTEE_SIZE};
+use vireo_protocol::{
+    Configuration, InstructionSummary, Revision,
+    limits::{DECISION_QUORUM, VENUE_COMMITTEE_SIZE},
+};
 use vireo_prover::{BatchBody, CertifiedBatch, SealedTrade};
 
 use crate::{
@@ -12,6 +15,9 @@ use crate::{
     messages::{BatchKey, ProposalPart},
     term::{Term, Time},
 };
+
+/// Each signer of a certificate is asked twice.
+const MAX_FETCH_COUNT: usize = 2 * DECISION_QUORUM;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum TradeStage {
@@ -90,14 +96,32 @@ impl Entry {
         }
     }
 
-    /// Returns the decision node to ask for the missing body now, if any: first the sender, then each signer in turn.
+    /// Returns whether the batch has a trade that no leader has proposed.
+    pub fn is_waiting(&self) -> bool {
+        self.states.iter().any(|state| state.stage == TradeStage::Waiting)
+    }
+
+    pub fn is_proposed_in(&self, term_number: u64) -> bool {
+        self.proposal_term.is_some_and(|term| term.number == term_number)
+    }
+
+    /// Such a batch is not forwarded, or members would return it to each other after dropping it.
+    pub fn is_awaiting_body(&self) -> bool {
+        self.body.is_none() && self.fetch_count > 0
+    }
+
+    pub(super) fn is_fetch_due(&self, now_ms: u64) -> bool {
+        self.body.is_none() && now_ms >= self.next_fetch_ms
+    }
+
+    /// Returns the decision node to ask for the body: first the sender, then each signer in turn, and finally `None`.
     pub(super) fn select_body_source(
         &mut self,
         now_ms: u64,
         timeout_ms: u64,
         configuration: &Configuration,
     ) -> Option<PublicKey> {
-        if self.body.is_some() || now_ms < self.next_fetch_ms {
+        if self.fetch_count == MAX_FETCH_COUNT {
             return None;
         }
         let certificate = self.batch.get_certificate();

@@ -109,18 +109,23 @@ impl Backlog {
         }
     }
 
-    /// Returns, by decision node, the roots of the oldest waiting batches whose bodies to request now.
+    /// Returns, by decision node, the roots of the missing bodies to request now, of batches that `is_needed` accepts.
+    ///
+    /// It drops a batch whose body no signer returns. A gateway that still waits has the batch sent again.
     pub fn schedule_body_fetches(
         &mut self,
         now_ms: u64,
         timeout_ms: u64,
         configuration: &Configuration,
+        is_needed: impl Fn(&Entry) -> bool,
     ) -> BTreeMap<PublicKey, Vec<Digest>> {
         let mut fetches = BTreeMap::<_, Vec<_>>::new();
-        for id in self.waiting_ids.iter().take(MAX_FETCHED_BODIES) {
-            let entry = self.entries.get_mut(id).expect("every waiting batch is held");
-            if let Some(source) = entry.select_body_source(now_ms, timeout_ms, configuration) {
-                fetches.entry(source).or_default().push(entry.get_key().root);
+        let is_due = |id: &BatchId| self.entries[id].is_fetch_due(now_ms) && is_needed(&self.entries[id]);
+        for id in Vec::from_iter(self.open_ids.iter().copied().filter(is_due).take(MAX_FETCHED_BODIES)) {
+            let entry = self.entries.get_mut(&id).expect("every open batch is held");
+            match entry.select_body_source(now_ms, timeout_ms, configuration) {
+                Some(source) => fetches.entry(source).or_default().push(entry.get_key().root),
+                None => self.remove_entry(id),
             }
         }
         fetches
@@ -221,7 +226,7 @@ impl Backlog {
         self.claims_in_flight -= entry.sum_proposed_claims();
         update(entry, &self.finished_trades);
         self.claims_in_flight += entry.sum_proposed_claims();
-        if entry.states.iter().any(|state| state.stage == TradeStage::Waiting) {
+        if entry.is_waiting() {
             self.waiting_ids.insert(id);
         } else {
             self.waiting_ids.remove(&id);
@@ -238,7 +243,11 @@ impl Backlog {
     fn remove_entry(&mut self, id: BatchId) {
         let Some(entry) = self.entries.remove(&id) else { return };
         if self.open_ids.remove(&id) {
-            tracing::warn!(trade_count = entry.states.len(), "the backlog is full; dropping a batch");
+            tracing::warn!(
+                trade_count = entry.states.len(),
+                byte_count = self.byte_count,
+                "dropping a batch: its body is unavailable, or the backlog is full"
+            );
         }
         self.waiting_ids.remove(&id);
         self.ids.remove(&entry.get_key());

@@ -8,11 +8,13 @@ use vireo_protocol::{
 use vireo_prover::{BodyMessage, CertifiedBatch, MAX_FETCHED_BODIES};
 
 use super::InstructionCore;
-use crate::{VerifiedBatch, messages::BatchKey, proposals::push_bounded};
+use crate::{VerifiedBatch, backlog::Entry, messages::BatchKey, proposals::push_bounded};
 
 /// A member reads a change within moments of the decision committee.
 const MAX_EARLY_BATCHES: usize = 8;
 const MAX_EARLY_BATCH_BYTES: usize = 4 << 20;
+/// The time that a decision node has to return a body, besides two round trips.
+const BODY_TIMEOUT_MS: u64 = 60;
 
 impl InstructionCore {
     pub(super) fn handle_batch(&mut self, now_ms: u64, envelope: &Envelope, outbox: &mut Outbox) {
@@ -29,6 +31,23 @@ impl InstructionCore {
             self.retry_parked_proposals(now_ms, outbox);
         } else if envelope.payload.len() <= MAX_EARLY_BATCH_BYTES {
             push_bounded(&mut self.early_batches, (sender, batch), MAX_EARLY_BATCHES);
+        }
+    }
+
+    /// The leader fetches the bodies that it must prove. Another member fetches one shortly before the leader would
+    /// time out on it, so that a coordinator cannot get a correct leader penalized for a batch that nobody can prove.
+    pub(super) fn fetch_bodies(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        let (term, delay_ms) = (self.election.get_term(), self.history.get_timeout_ms() * 2 / 3);
+        let is_needed = |entry: &Entry| {
+            (self.election.is_leader() && entry.is_waiting())
+                || (!entry.is_proposed_in(term.number)
+                    && now_ms >= entry.get_start_time(term).now_ms + delay_ms)
+        };
+        let timeout_ms = BODY_TIMEOUT_MS + 2 * self.liveness.get_round_trip_ms();
+        for (source, roots) in
+            self.backlog.schedule_body_fetches(now_ms, timeout_ms, &self.configuration, is_needed)
+        {
+            outbox.send(source, &BodyMessage::Fetch { roots });
         }
     }
 

@@ -295,6 +295,7 @@ impl Core for InstructionCore {
         }
         if is_active && self.resume_ms.is_none() {
             self.advance_proving(now_ms, effects);
+            self.fetch_bodies(now_ms, &mut effects.outbox);
             let handover_ms = Some(self.get_handover_end_ms()).filter(|end_ms| now_ms < *end_ms);
             deadlines.extend([self.coordinator.get_next_deadline_ms(), handover_ms]);
         }

@@ -1,17 +1,14 @@
-//! This member's part as the leader: taking over its predecessors' batches, fetching bodies, and proving.
+//! This member's part as the leader: taking over its predecessors' batches, and proving.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_protocol::limits::MAX_INSTRUCTIONS_PER_BATCH;
-use vireo_prover::BodyMessage;
 use vireo_runtime::{Effects, Priority};
 
 use super::{Completion, InstructionCore};
 use crate::{backlog::Entry, selection::Selection, submitter::ProofResult};
 
-/// The time that a decision node has to return a body, besides two round trips.
-const BODY_TIMEOUT_MS: u64 = 60;
 /// A new leader without a batch of its own waits for one for this fraction of the timeout.
 const IDLE_TIMEOUT_DIVISOR: u64 = 5;
 
@@ -28,11 +25,6 @@ impl InstructionCore {
         }
         if self.election.is_leader() {
             self.take_over_batches(now_ms);
-            let timeout_ms = BODY_TIMEOUT_MS + 2 * self.liveness.get_round_trip_ms();
-            for (source, roots) in self.backlog.schedule_body_fetches(now_ms, timeout_ms, &self.configuration)
-            {
-                effects.outbox.send(source, &BodyMessage::Fetch { roots });
-            }
             while now_ms >= self.get_handover_end_ms()
                 && self.submitter.can_start_batch()
                 && let Some(selection) = self.select_trades(now_ms)
@@ -50,7 +42,7 @@ impl InstructionCore {
     /// a later batch of this member must have overtaken them, or this member must have none.
     fn take_over_batches(&mut self, now_ms: u64) {
         let (term, timeout_ms) = (self.election.get_term(), self.history.get_timeout_ms());
-        let mut oldest_batches = std::collections::BTreeMap::new();
+        let mut oldest_batches = BTreeMap::new();
         for entry in
             self.backlog.list_open_entries().take_while(|entry| entry.arrival.now_ms <= term.started.now_ms)
         {
@@ -60,19 +52,17 @@ impl InstructionCore {
                     .or_insert((earlier.leader, entry.get_start_time(earlier)));
             }
         }
-        let is_in_term =
-            |entry: &Entry, number| entry.proposal_term.is_some_and(|term| term.number == number);
         for (number, (prover, started)) in oldest_batches {
             let has_comparison = self.history.has_leader_executed()
                 || (now_ms >= term.started.now_ms + timeout_ms / IDLE_TIMEOUT_DIVISOR
-                    && !self.backlog.list_open_entries().any(|entry| is_in_term(entry, term.number)));
+                    && !self.backlog.list_open_entries().any(|entry| entry.is_proposed_in(term.number)));
             let is_abandoned = if self.liveness.get_absent_members()[prover] {
                 self.is_overdue(now_ms, started, self.history.get_expected_latency_ms(prover))
             } else {
                 has_comparison && self.is_overdue(now_ms, started, timeout_ms)
             };
             if is_abandoned {
-                let entries = self.backlog.list_open_entries().filter(|entry| is_in_term(entry, number));
+                let entries = self.backlog.list_open_entries().filter(|entry| entry.is_proposed_in(number));
                 let keys: Vec<_> = entries.map(Entry::get_key).collect();
                 tracing::warn!(prover, batch_count = keys.len(), "proving an earlier leader's batches again");
                 self.metrics.repeated_batch_count += keys.len() as u64;

@@ -97,7 +97,9 @@ impl InstructionCore {
         if self.liveness.record_answer(now_ms, peer_index, answer.probe_sent_ms) {
             let is_leader = peer_index == self.election.get_term().leader;
             let keys = answer.missing_batches.iter().take(MAX_PROBED_BATCHES);
-            for entry in keys.filter_map(|key| self.backlog.get_entry(key)) {
+            for entry in
+                keys.filter_map(|key| self.backlog.get_entry(key)).filter(|entry| !entry.is_awaiting_body())
+            {
                 outbox.send(self.venue.instruction_nodes[peer_index], &entry.create_message(is_leader));
             }
         }
@@ -162,7 +164,10 @@ impl InstructionCore {
             || self.liveness.get_absent_members()[term.leader]
             || (self.liveness.is_current(now_ms)
                 && (self.liveness.is_slow(now_ms, term.leader) || self.is_leader_unfit(now_ms)));
-        if is_suspected && !self.election.has_voted() && now_ms >= term.started.now_ms + MIN_TERM_MS {
+        // A member to which nearly all peers seem slow is slow itself.
+        let can_vote =
+            !self.election.has_voted() && (has_timed_out || self.liveness.has_prompt_quorum(now_ms));
+        if is_suspected && can_vote && now_ms >= term.started.now_ms + MIN_TERM_MS {
             let (vote, successor) = self.select_next_term(now_ms);
             tracing::info!(leader = term.leader, successor, has_timed_out, "voting to replace the leader");
             self.metrics.suspicion_count += 1;
@@ -170,11 +175,13 @@ impl InstructionCore {
         }
     }
 
-    /// The leader is not at fault for leaving out a trade that has expired, or executed from another batch.
+    /// The leader is not at fault for leaving out a trade that has expired, has executed from another batch, or has no body.
     fn has_leader_timed_out(&mut self, now_ms: u64) -> bool {
+        let term = self.election.get_term();
+        let is_provable = |entry: &&Entry| entry.body.is_some() || entry.is_proposed_in(term.number);
         loop {
-            let Some(entry) = self.backlog.list_open_entries().next() else { return false };
-            let (key, started) = (entry.get_key(), entry.get_start_time(self.election.get_term()));
+            let Some(entry) = self.backlog.list_open_entries().find(is_provable) else { return false };
+            let (key, started) = (entry.get_key(), entry.get_start_time(term));
             if !self.is_overdue(now_ms, started, self.history.get_timeout_ms()) {
                 return false;
             }

@@ -1,5 +1,5 @@
 use vireo_protocol::Parameters;
-use vireo_prover::testing::derive_test_key;
+use vireo_prover::{CertifiedBatch, testing::derive_test_key};
 
 use crate::fixture::Quorum;
 
@@ -33,4 +33,20 @@ fn fetch_a_body_that_two_decision_nodes_withhold() {
     quorum.send_batch(&batch);
     quorum.wait_for_trades(400, (1, 0));
     assert_eq!(quorum.list_provers(), [(0, 1)]);
+}
+
+#[test]
+fn keep_the_leader_and_keep_trading_after_many_batches_whose_bodies_nobody_has() {
+    let mut quorum = Quorum::start(Parameters::default());
+    for is_available in (0..=40).map(|index| index == 40) {
+        let batch = CertifiedBatch { body: None, ..quorum.create_batch(1) };
+        quorum.bodies.borrow_mut().by_root.retain(|_, _| is_available);
+        quorum.send_batch(&batch);
+    }
+    quorum.wait_for_trades(250, (1, 0));
+    quorum.simulation.run_for(6_000);
+    for member in &quorum.members {
+        let core = quorum.simulation.get_core(*member);
+        assert_eq!((core.get_leader(), core.get_batch_count()), (0, 0));
+    }
 }

@@ -50,7 +50,7 @@ pub struct Quorum {
 /// What the mock decision nodes share.
 #[derive(Default)]
 pub struct Bodies {
-    by_root: BTreeMap<Digest, Arc<BatchBody>>,
+    pub by_root: BTreeMap<Digest, Arc<BatchBody>>,
     unsubscribed: BTreeSet<PublicKey>,
     /// The decision nodes that answer no fetch.
     pub silent_nodes: Vec<PublicKey>,
@@ -74,7 +74,8 @@ impl Core for BodyServer {
             Ok(BodyMessage::Fetch { roots }) if !bodies.silent_nodes.contains(&self.key) => {
                 bodies.unsubscribed.remove(&envelope.peer);
                 bodies.recipients.extend(roots.iter().map(|_| envelope.peer));
-                let found = roots.into_iter().map(|root| (root, bodies.by_root[&root].clone()));
+                let found =
+                    roots.into_iter().filter_map(|root| Some((root, bodies.by_root.get(&root)?.clone())));
                 effects.outbox.send(envelope.peer, &BodyMessage::Bodies(found.collect()));
             }
             _ => {}
