@@ -351,7 +351,7 @@ impl VenueLink {
         for order_digest in polled_digests.iter().take(MAX_OVERDUE_ORDERS) {
             let open = self.orders.get_mut(order_digest).expect("the order is open");
             open.poll_count += 1;
-            let needs_backup = open.trade_digest.is_none() && open.poll_count < BACKUP_COUNT;
+            let needs_backup = open.poll_count < BACKUP_COUNT;
             open.due_ms = Some(if needs_backup { next_poll_ms } else { now_ms + MIN_REPEAT_INTERVAL_MS });
             orders.extend(open.order.upgrade());
         }
