@@ -10,4 +10,4 @@ mod queues;
 
 pub use latency::{LatencyEstimator, is_outlier};
 pub use link::VenueLink;
-pub use queues::RoundQueues;
+pub use queues::{ROUND_INTERVAL_MS, RoundQueues};

@@ -7,8 +7,8 @@ use vireo_crypto::PublicKey;
 use vireo_market::messages::MAX_ITEMS_PER_MESSAGE;
 use vireo_protocol::wire::{Message, Outbox};
 
-/// The least time between two rounds to one peer. An item for a peer that has had no round for this long leaves at once.
-pub(crate) const ROUND_INTERVAL_MS: u64 = 20;
+/// The default time between two rounds to one peer. An item for a peer that has had no round for this long leaves at once.
+pub const ROUND_INTERVAL_MS: u64 = 20;
 
 struct Queue<T> {
     items: Vec<T>,
@@ -16,6 +16,8 @@ struct Queue<T> {
 }
 
 pub struct RoundQueues<T> {
+    /// The least time between two rounds to one peer.
+    pub interval_ms: u64,
     queues: HashMap<PublicKey, Queue<T>>,
     /// The next round of each peer that has items.
     due_times: BTreeSet<(u64, PublicKey)>,
@@ -23,7 +25,7 @@ pub struct RoundQueues<T> {
 
 impl<T> Default for RoundQueues<T> {
     fn default() -> Self {
-        Self { queues: HashMap::default(), due_times: BTreeSet::new() }
+        Self { interval_ms: ROUND_INTERVAL_MS, queues: HashMap::default(), due_times: BTreeSet::new() }
     }
 }
 
@@ -54,7 +56,7 @@ impl<T> RoundQueues<T> {
         while let Some(&(_, peer)) = self.due_times.first().filter(|(due_ms, _)| *due_ms <= now_ms) {
             self.due_times.pop_first();
             let queue = self.queues.get_mut(&peer).expect("a due peer has a queue");
-            queue.next_round_ms = now_ms + ROUND_INTERVAL_MS;
+            queue.next_round_ms = now_ms + self.interval_ms;
             let mut items = queue.items.drain(..);
             while items.len() > 0 {
                 outbox.send(peer, &create_message(items.by_ref().take(MAX_ITEMS_PER_MESSAGE).collect()));

@@ -9,6 +9,7 @@ use vireo_market::{
     messages::{NO_MATCH_DELAY_PERCENT, OrderRefusal, ToMember, ToVenue},
 };
 use vireo_protocol::rpc::ReadResult;
+use vireo_rounds::ROUND_INTERVAL_MS;
 
 use crate::{
     batch::{BatchEntry, InvalidPart, Part, VerifiedAuction, is_valid_response},
@@ -25,6 +26,7 @@ pub(crate) struct Auctioneer {
     book: Book,
     requests: DealerRequests,
     funding: FundingChecks,
+    round_interval_ms: u64,
 }
 
 impl Auctioneer {
@@ -34,6 +36,7 @@ impl Auctioneer {
             book: Book::new(retention_ms),
             requests: DealerRequests::default(),
             funding: FundingChecks::new(retention_ms, rng),
+            round_interval_ms: ROUND_INTERVAL_MS,
         }
     }
 
@@ -351,9 +354,14 @@ impl Auctioneer {
         closed_digests
     }
 
+    /// Sets the least time between two requests to one gateway, and between two checks of notes.
+    pub fn set_round_interval(&mut self, interval_ms: u64) {
+        self.round_interval_ms = interval_ms;
+    }
+
     pub fn send_messages(&mut self, context: &mut Context) {
-        self.requests.send_messages(context);
-        self.funding.advance(context, &self.book);
+        self.requests.send_messages(context, self.round_interval_ms);
+        self.funding.advance(context, &self.book, self.round_interval_ms);
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {

@@ -10,6 +10,7 @@ use rand::RngExt;
 use vireo_crypto::{Digest, Signature};
 use vireo_market::{Auction, Response, messages::MAX_EXTENSION_MS};
 use vireo_protocol::limits::MAX_PROVED_VALUES;
+use vireo_rounds::{LatencyEstimator, ROUND_INTERVAL_MS};
 
 use crate::{
     auctioneer::Auctioneer,
@@ -24,10 +25,11 @@ use crate::{
     signer_selector::SignerSelector,
 };
 
-/// Bounds the time between two batches that are not full. Each costs five syncs and a certificate, so within these
-/// bounds the time is twice the latency of a signature: batches grow when CPU or disk time is short.
+/// Bounds the time between two batches that are not full. Each costs five syncs and a certificate.
 const MIN_BATCH_INTERVAL_MS: u64 = 50;
-const MAX_BATCH_INTERVAL_MS: u64 = 100;
+const MAX_BATCH_INTERVAL_MS: u64 = 150;
+/// The batch interval is this many times the latency of a verification, so batches grow when CPU time is short.
+const INTERVAL_TO_LATENCY_RATIO: u64 = 5;
 /// A batch takes no further auction past this many encoded bytes.
 const MAX_BATCH_BYTES: usize = 2 << 20;
 /// How long beyond its signers' longest wait for dealers a batch is retried. A gateway's poll revives its auctions.
@@ -41,6 +43,8 @@ pub(crate) struct Coordinator {
     next_batch_ms: u64,
     /// Until this time a batch is proposed only after this member has verified it.
     verify_first_until_ms: u64,
+    /// From the start of a batch until this member has verified it.
+    verification_latency: LatencyEstimator,
     signers: SignerSelector,
 }
 
@@ -61,6 +65,7 @@ impl Coordinator {
             next_batch_id: rng.random::<u64>() >> 1,
             next_batch_ms: 0,
             verify_first_until_ms: 0,
+            verification_latency: LatencyEstimator::default(),
             signers: SignerSelector::new(committee),
         }
     }
@@ -88,6 +93,11 @@ impl Coordinator {
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
         let timers = self.batches.values().filter(|batch| batch.root.is_some()).map(|batch| batch.timer_ms);
         timers.chain(self.get_next_batch_ms()).min()
+    }
+
+    fn get_batch_interval_ms(&self) -> u64 {
+        let interval_ms = INTERVAL_TO_LATENCY_RATIO * self.verification_latency.get_mean_ms();
+        interval_ms.clamp(MIN_BATCH_INTERVAL_MS, MAX_BATCH_INTERVAL_MS)
     }
 
     fn list_pipelined_batches(&self) -> impl Iterator<Item = &PendingBatch> {
@@ -119,8 +129,7 @@ impl Coordinator {
             let closed_ms = self.queue.front().map_or(now_ms, |(closed_ms, _)| *closed_ms);
             let order_digests = self.dequeue_auctions(auctioneer);
             if !order_digests.is_empty() && self.queue.is_empty() {
-                let interval_ms = 2 * self.signers.get_latency().get_mean_ms();
-                self.next_batch_ms = now_ms + interval_ms.clamp(MIN_BATCH_INTERVAL_MS, MAX_BATCH_INTERVAL_MS);
+                self.next_batch_ms = now_ms + self.get_batch_interval_ms();
             }
             self.start_batch(context, auctioneer, order_digests, closed_ms, false);
         }
@@ -230,6 +239,9 @@ impl Coordinator {
         verified: VerifiedBatch,
     ) {
         let Some(mut batch) = self.batches.remove(&batch_id) else { return };
+        self.verification_latency.add_sample(MAX_BATCH_INTERVAL_MS.min(context.now_ms - batch.started_ms));
+        auctioneer
+            .set_round_interval(ROUND_INTERVAL_MS * self.get_batch_interval_ms() / MIN_BATCH_INTERVAL_MS);
         let mut is_signable = verified.invalid_parts.is_empty();
         if !is_signable {
             self.verify_first_until_ms = context.now_ms + VERIFY_FIRST_MS;

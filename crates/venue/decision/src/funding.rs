@@ -20,8 +20,6 @@ use crate::{
     peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage, RejectReason},
 };
 
-/// The least time between two checks, each of which costs a job and a read.
-const CHECK_INTERVAL_MS: u64 = 20;
 /// This share of the quote timeout before a no-match result is due, all members start to confirm that a note is missing, so that
 /// the no-match result is on time. Until then the note is likely the output of a split that the ledger is about to execute.
 const TALLY_LEAD_PERCENT: u64 = 35;
@@ -63,9 +61,10 @@ impl FundingChecks {
         notes.into_iter().for_each(|note| _ = self.reads.start_tally(now_ms, note));
     }
 
-    pub fn advance(&mut self, context: &mut Context, book: &Book) {
+    /// `interval_ms` is the least time between two checks, each of which costs a job and a read.
+    pub fn advance(&mut self, context: &mut Context, book: &Book, interval_ms: u64) {
         if !self.queue.is_empty() && self.next_check_ms <= context.now_ms {
-            self.next_check_ms = context.now_ms + CHECK_INTERVAL_MS;
+            self.next_check_ms = context.now_ms + interval_ms;
             // A job that shared the auction would make its next response copy the earlier ones too.
             let copy_order = |TrackedAuction { entry, .. }: &TrackedAuction| BatchEntry {
                 order_digest: entry.order_digest,

@@ -130,7 +130,8 @@ impl DealerRequests {
         self.queues.get_next_deadline_ms()
     }
 
-    pub fn send_messages(&mut self, context: &mut Context) {
+    pub fn send_messages(&mut self, context: &mut Context, round_interval_ms: u64) {
+        self.queues.interval_ms = round_interval_ms;
         self.queues.send_due_rounds(context.now_ms, &mut context.effects.outbox, ToMember::Requests);
         let mut watches = self.watches.drain(..);
         while watches.len() > 0 {

@@ -33,10 +33,6 @@ impl SignerSelector {
         self.peers.iter().copied().take(DECISION_QUORUM - usize::from(!self.is_own_signature_slow))
     }
 
-    pub fn get_latency(&self) -> &LatencyEstimator {
-        &self.latency
-    }
-
     pub fn get_widen_timeout_ms(&self) -> u64 {
         self.latency.get_upper_bound_ms().clamp(MIN_WIDEN_TIMEOUT_MS, MAX_WIDEN_TIMEOUT_MS)
     }
