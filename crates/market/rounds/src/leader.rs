@@ -10,9 +10,11 @@ use crate::is_outlier;
 
 /// A poll ends this long after its median answer, or after twice that answer's latency if that is later.
 const MIN_POLL_GRACE_MS: u64 = 100;
-/// The time between two polls while a better leader may exist.
-const POLL_INTERVAL_MS: u64 = 1_000;
-/// A member that was late in this many of the last eight polls is slow.
+/// The time between two polls while a better leader may exist, and while the leader has recently been late. Neither is a
+/// multiple of 100 ms, the usual period of a CPU quota, so polls meet a throttled member in all phases.
+const POLL_INTERVAL_MS: u64 = 930;
+const DOUBT_POLL_INTERVAL_MS: u64 = 130;
+/// A member that was late in this many of the last eight polls is slow, until it was late in none.
 const MAX_LATE_COUNT: u32 = 3;
 /// A deposed leader is suspended for this long. The time doubles, so a faulty member leads ever more rarely.
 const MIN_SUSPENSION_MS: u64 = 2_000;
@@ -26,6 +28,7 @@ struct Member {
     is_silent: bool,
     /// A bit for each of the last polls in which it was late, the latest lowest.
     late_polls: u8,
+    is_slow: bool,
     suspension_ms: u64,
     suspended_until_ms: u64,
     acknowledged_ms: Option<u64>,
@@ -48,8 +51,9 @@ pub(crate) struct LeaderSelector {
 }
 
 impl Member {
-    fn is_slow(&self) -> bool {
-        self.late_polls.count_ones() >= MAX_LATE_COUNT
+    fn record_poll(&mut self, is_late: bool) {
+        self.late_polls = self.late_polls << 1 | u8::from(is_late);
+        self.is_slow = self.late_polls.count_ones() >= if self.is_slow { 1 } else { MAX_LATE_COUNT };
     }
 
     fn start_suspension(&mut self, now_ms: u64) {
@@ -120,14 +124,14 @@ impl LeaderSelector {
         if let Some(median_ms) = poll.median_ms {
             for (member, latency_ms) in self.members.iter_mut().zip(poll.latencies_ms) {
                 let is_late = latency_ms.is_none_or(|latency_ms| is_outlier(latency_ms, median_ms));
-                member.late_polls = member.late_polls << 1 | u8::from(is_late);
+                member.record_poll(is_late);
                 member.is_silent |= latency_ms.is_none();
             }
         }
         self.select_leader(now_ms);
         let leader = &self.members[self.leader];
-        let is_in_doubt = leader.is_silent || leader.late_polls & 1 != 0;
-        self.next_poll_ms = now_ms + if is_in_doubt { MIN_POLL_GRACE_MS } else { POLL_INTERVAL_MS };
+        let is_in_doubt = leader.is_silent || leader.late_polls & 0b111 != 0;
+        self.next_poll_ms = now_ms + if is_in_doubt { DOUBT_POLL_INTERVAL_MS } else { POLL_INTERVAL_MS };
         true
     }
 
@@ -147,12 +151,12 @@ impl LeaderSelector {
             (0..VENUE_COMMITTEE_SIZE).map(|offset| (self.first_index + offset) % VENUE_COMMITTEE_SIZE);
         let get_rank = |index: &usize| {
             let member = &self.members[*index];
-            (member.is_silent, member.suspended_until_ms.saturating_sub(now_ms), member.is_slow())
+            (member.is_silent, member.suspended_until_ms.saturating_sub(now_ms), member.is_slow)
         };
         let leader = indexes.min_by_key(get_rank).expect("a committee has members");
         let is_deposed = !self.is_silent(leader) && leader != self.leader;
         let previous = &mut self.members[std::mem::replace(&mut self.leader, leader)];
-        if is_deposed && (previous.is_silent || previous.is_slow()) {
+        if is_deposed && (previous.is_silent || previous.is_slow) {
             previous.start_suspension(now_ms);
         }
     }
@@ -192,10 +196,8 @@ mod tests {
             let (mut selector, latencies_ms) =
                 (LeaderSelector::new(0), [latency_ms, latency_ms, 5, 5, 5, 5, 5]);
             assert_eq!([0, 1, 2].map(|round| run_poll(&mut selector, round, latencies_ms)), expected_leaders);
-            assert_eq!(
-                [3, 4, 5, 6, 7, 8].map(|round| run_poll(&mut selector, round, [5; 7])),
-                [2, 2, 2, 2, 2, 0]
-            );
+            assert_eq!((3..20).find(|round| run_poll(&mut selector, *round, [5; 7]) != 2), Some(10));
+            assert_eq!(selector.get_leader(), 0);
         }
     }
 

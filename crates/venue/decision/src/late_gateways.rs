@@ -49,9 +49,9 @@ impl LateGateways {
         self.silent_since_ms.remove(dealer_gateway);
     }
 
-    /// Returns whether the gateway is no longer waited for.
-    pub fn is_silent(&self, now_ms: u64, pair: &GatewayPair) -> bool {
-        self.get_silence_ms(now_ms, pair) >= MAX_SILENCE_MS
+    /// Returns whether a new auction will probably close without the gateway's response.
+    pub fn is_likely_down(&self, now_ms: u64, pair: &GatewayPair) -> bool {
+        self.get_silence_ms(now_ms, pair) >= MAX_SILENCE_MS / 2
     }
 
     /// Returns whether a gateway with an overdue response is working through a backlog.

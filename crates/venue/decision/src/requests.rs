@@ -52,7 +52,7 @@ impl DealerRequests {
         let (mut new_dealers, mut silent_dealers) = (0, 0);
         for (mask, pair) in list_awaited_pairs(context, tracked, dealers & !tracked.wait.asked_dealers) {
             new_dealers |= mask;
-            silent_dealers |= if self.gateways.is_silent(timeout_ms, &pair) { mask } else { 0 };
+            silent_dealers |= if self.gateways.is_likely_down(context.now_ms, &pair) { mask } else { 0 };
         }
         if new_dealers != 0 {
             let wait = &mut tracked.wait;
