@@ -40,6 +40,8 @@ struct OpenOrder {
     /// When the order is overdue. `None` until it is first sent.
     due_ms: Option<u64>,
     poll_count: u32,
+    /// A match that another member reports by this time exposes the coordinator. A later one waited for a dealer too.
+    backup_deadline_ms: u64,
     /// Set by a credible report of a match.
     trade_digest: Option<Digest>,
 }
@@ -117,6 +119,7 @@ impl VenueLink {
             last_coordinator: None,
             due_ms: None,
             poll_count: 0,
+            backup_deadline_ms: 0,
             trade_digest: None,
         };
         self.orders.insert(order_digest, open);
@@ -151,7 +154,9 @@ impl VenueLink {
             if open.poll_count == 0 {
                 return;
             }
-            if let Some(coordinator) = open.coordinator.filter(|_| open.trade_digest != Some(trade_digest)) {
+            if let Some(coordinator) = open.coordinator.filter(|_| open.trade_digest != Some(trade_digest))
+                && now_ms <= open.backup_deadline_ms
+            {
                 self.selector.suspend_member(now_ms, coordinator);
                 // The coordinator may only have lost a race, so its other overdue orders move after a delay.
                 self.next_scan_ms = self.next_scan_ms.map(|scan_ms| scan_ms.min(now_ms + MIN_TIMEOUT_MS));
@@ -350,6 +355,9 @@ impl VenueLink {
         let (mut orders, next_poll_ms) = (Vec::new(), now_ms + self.get_outcome_timeout_ms());
         for order_digest in polled_digests.iter().take(MAX_OVERDUE_ORDERS) {
             let open = self.orders.get_mut(order_digest).expect("the order is open");
+            if open.poll_count < BACKUP_COUNT {
+                open.backup_deadline_ms = next_poll_ms;
+            }
             open.poll_count += 1;
             let needs_backup = open.poll_count < BACKUP_COUNT;
             open.due_ms = Some(if needs_backup { next_poll_ms } else { now_ms + MIN_REPEAT_INTERVAL_MS });
