@@ -25,6 +25,8 @@ const MAX_BUFFERED_BYTES: usize = 1 << 20;
 /// Zeros written ahead of small flushes. Overwriting them changes no file metadata, so a sync is cheaper: see
 /// `journal/log.md`. Larger flushes amortize that cost, and would only write everything twice.
 const PADDING_BYTES: usize = 256 << 10;
+/// Padding is written a page at a time. Linux caches a larger write in one folio, which every later flush dirties whole.
+const PAGE_BYTES: usize = 4 << 10;
 const MAX_PADDED_FLUSH_BYTES: usize = PADDING_BYTES / 8;
 /// Padding follows only this many consecutive small flushes, since the next large flush would use it up.
 const MIN_SMALL_FLUSH_COUNT: usize = 8;
@@ -268,10 +270,17 @@ impl Log {
         self.small_flush_count =
             if self.buffer.len() > MAX_PADDED_FLUSH_BYTES { 0 } else { self.small_flush_count + 1 };
         if end_offset > *file_length && self.small_flush_count >= MIN_SMALL_FLUSH_COUNT {
-            self.buffer.resize(self.buffer.len() + PADDING_BYTES, 0);
+            let start_offset = end_offset.next_multiple_of(PAGE_BYTES as u64);
+            *file_length = start_offset + PADDING_BYTES as u64;
+            for offset in (start_offset..*file_length).step_by(PAGE_BYTES) {
+                segment
+                    .file
+                    .write_all_at(&[0; PAGE_BYTES], offset)
+                    .map_err(LogError::from_io(&segment.path))?;
+            }
         }
         segment.file.write_all_at(&self.buffer, *written_length).map_err(LogError::from_io(&segment.path))?;
-        *file_length = (*file_length).max(*written_length + self.buffer.len() as u64);
+        *file_length = (*file_length).max(end_offset);
         *written_length = end_offset;
         self.buffer.clear();
         self.buffer.shrink_to(2 * MAX_BUFFERED_BYTES);
