@@ -382,7 +382,7 @@ impl Mempool {
             self.queue.promote(rank, true);
         } else if is_first_challenge {
             self.queue.promote(rank, false);
-        } else if lane == Lane::Instructions && self.verifier_selector.is_standby(now_ms, &digest) {
+        } else if !lane.is_dispute() && self.verifier_selector.is_standby(now_ms, self.certified_height) {
             self.queue.stand_by(now_ms, rank);
         }
         self.insert(digest, entry);

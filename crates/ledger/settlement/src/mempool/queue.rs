@@ -96,7 +96,7 @@ impl WorkerGroup {
 pub(super) struct Queue {
     /// Indexed by [`Lane::is_dispute`].
     groups: [WorkerGroup; 2],
-    /// Instruction batches that other nodes verify, each with the time at which it joins the queue.
+    /// Submissions that other nodes verify, each with the time at which it joins the queue.
     standby: BTreeMap<Rank, (u64, Queued)>,
     lane_bytes: [usize; Lane::ALL.len()],
     source_bytes: HashMap<PublicKey, usize>,
@@ -139,7 +139,7 @@ impl Queue {
         self.get_group(rank.lane).push_queued(rank, Queued { item, source, charged_bytes });
     }
 
-    /// Delays the verification of the queued instruction batch at `rank`.
+    /// Delays the verification of the queued submission at `rank`.
     pub fn stand_by(&mut self, now_ms: u64, rank: Rank) {
         if let Some(queued) = self.take_queued(rank) {
             self.standby.insert(rank, (now_ms + STANDBY_DELAY_MS, queued));
@@ -177,15 +177,14 @@ impl Queue {
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        let standby_end_ms = self.standby.first_key_value().map(|(_, (end_ms, _))| *end_ms);
+        let standby_end_ms = self.standby.values().map(|(end_ms, _)| *end_ms).min();
         self.groups.iter().filter_map(WorkerGroup::get_next_round_at_ms).chain(standby_end_ms).min()
     }
 
     /// Returns a round if one is due and a worker is idle. [`Queue::finish_round`] frees the worker.
     pub fn take_round(&mut self, now_ms: u64) -> Option<Round> {
-        while let Some(first) = self.standby.first_entry().filter(|first| first.get().0 <= now_ms) {
-            let (rank, (_, queued)) = first.remove_entry();
-            self.get_group(rank.lane).push_queued(rank, queued);
+        for (rank, (_, queued)) in self.standby.extract_if(.., |_, (end_ms, _)| *end_ms <= now_ms) {
+            self.groups[usize::from(rank.lane.is_dispute())].push_queued(rank, queued);
         }
         let is_due = |group: &WorkerGroup| group.get_next_round_at_ms().is_some_and(|at_ms| at_ms <= now_ms);
         let group_index = self.groups.iter().rposition(is_due)?;
