@@ -236,6 +236,10 @@ impl Replica {
             let window_ms = self.window_schedule.get_next_block_ms(now, ancestry).unwrap_or(u64::MAX);
             *deadline_ms =
                 window_ms.clamp(*deadline_ms, ancestry.parent_added_at_ms + IDLE_BLOCK_INTERVAL_MS);
+        } else if let Some(end_ms) =
+            self.window_schedule.find_nearest_end_ms(now, ancestry, *deadline_ms, interval_ms / 3)
+        {
+            *deadline_ms = end_ms;
         }
         (now.monotonic_ms >= *deadline_ms).then_some(submissions)
     }

@@ -57,14 +57,17 @@ impl Replica {
         {
             return Some(now_ms);
         }
+        // If most leaders are slow, the next is no better.
+        if slowdown != Slowdown::NONE {
+            return None;
+        }
         let lag_deadline_ms = match self.list_slow_peers(now_ms).contains(leader) {
             true => Some(now_ms),
             false => (self.peer_monitor.find_lag_deadline_ms(leader, self.compute_max_lag_ms()))
                 .filter(|&deadline_ms| deadline_ms > now_ms),
         };
         let oldest_submission_ms = self.mempool.find_oldest_proposable_ms(|_| true);
-        let timeout_ms =
-            slowdown.scale_ms(PROPOSAL_TIMEOUT_MS) + 2 * self.certification_timer.get_mean().get_ms();
+        let timeout_ms = PROPOSAL_TIMEOUT_MS + 2 * self.certification_timer.get_mean().get_ms();
         let proposal_deadline_ms =
             oldest_submission_ms.map(|time_ms| time_ms.max(started_at_ms) + timeout_ms);
         let skip_time_ms = lag_deadline_ms.into_iter().chain(proposal_deadline_ms).min()?.max(now_ms);

@@ -309,6 +309,25 @@ fn propose_an_empty_block_as_soon_as_it_starts_or_ends_a_window() {
     assert_eq!(fixture.take_proposal().unwrap().wall_time_ms, second.wall_time_ms + window_ms);
 }
 
+#[test]
+fn move_a_block_to_the_end_of_a_nearby_window() {
+    let window_ms = create_genesis().parameters.challenge_window_ms;
+    for (end_ms, expected_ms) in [(60, BLOCK_INTERVAL_MS), (70, 70), (130, 130), (140, BLOCK_INTERVAL_MS)] {
+        let (mut fixture, parent) = (Fixture::new(), create_first_block(Vec::new()));
+        let header = Header { wall_time_ms: START_WALL_TIME_MS + end_ms - window_ms, ..Header::default() };
+        fixture.replica.window_schedule.record_block(&header, 0, true);
+        fixture.replica.window_schedule.record_block(&header, 0, false);
+        fixture.validate_block(&parent);
+        fixture.store_with_quorum(Lane::Operations);
+        fixture.handle_inputs([Input::Propose { view: 2, parent: compute_digest(&parent) }]);
+        let proposal = (1..).find_map(|now_ms| {
+            fixture.advance_to(now_ms);
+            fixture.take_proposal()
+        });
+        assert_eq!(proposal.unwrap().wall_time_ms, START_WALL_TIME_MS + expected_ms);
+    }
+}
+
 /// Returns a fixture with one proposable submission, and a first block that names it.
 fn create_proposable_submission() -> (Fixture, Block) {
     let (mut fixture, digest) = (Fixture::new(), create_candidate(0).digest);

@@ -1,4 +1,4 @@
-//! Tells an idle leader when a block would start or end a challenge window, so that no claim waits for the idle interval.
+//! Tells a leader when a block would start or end a challenge window, so that no claim waits for a block interval.
 //!
 //! The ledger decides every deadline. A schedule that is incomplete, as it is after a restart, only costs that wait.
 
@@ -44,10 +44,28 @@ impl WindowSchedule {
         if self.unstarted_heights.back().is_some_and(|&height| height > ancestry.parent_certified_height) {
             return Some(now.monotonic_ms);
         }
+        self.list_end_times_ms(now, ancestry).next()
+    }
+
+    /// Returns the monotonic time, within `tolerance_ms` of `time_ms` and nearest to it, at which a window ends.
+    pub fn find_nearest_end_ms(
+        &self,
+        now: Now,
+        ancestry: &Ancestry,
+        time_ms: u64,
+        tolerance_ms: u64,
+    ) -> Option<u64> {
+        (self.list_end_times_ms(now, ancestry).take_while(|&end_ms| end_ms <= time_ms + tolerance_ms))
+            .min_by_key(|end_ms| end_ms.abs_diff(time_ms))
+            .filter(|end_ms| end_ms.abs_diff(time_ms) <= tolerance_ms)
+    }
+
+    /// Returns, in ascending order, the monotonic times at which the windows end that the parent leaves open.
+    fn list_end_times_ms(&self, now: Now, ancestry: &Ancestry) -> impl Iterator<Item = u64> {
         let Header { wall_time_ms, ledger_time_ms, .. } = self.certified_header;
-        let timestamp_ms = (self.deadlines_ms.iter())
-            .map(|deadline_ms| wall_time_ms + (deadline_ms - ledger_time_ms))
-            .find(|&timestamp_ms| timestamp_ms > ancestry.parent_wall_time_ms)?;
-        Some(now.monotonic_ms + timestamp_ms.saturating_sub(now.wall_time_ms))
+        (self.deadlines_ms.iter())
+            .map(move |deadline_ms| wall_time_ms + (deadline_ms - ledger_time_ms))
+            .filter(|&timestamp_ms| timestamp_ms > ancestry.parent_wall_time_ms)
+            .map(move |timestamp_ms| (now.monotonic_ms + timestamp_ms).saturating_sub(now.wall_time_ms))
     }
 }
