@@ -12,7 +12,8 @@ A node keeps a leaf digest and the openings of each auction, and one certificate
 three quotes by the sizes of the types, or 6 MB for 25,000 claims. It recomputes commitments and Merkle paths only
 for a challenged claim. Comparing the result with the leaf also detects a corrupt witness, which would otherwise
 invalidate a whole submission. So an instruction node that did not sign a batch stores it unverified, in a part of
-the store where junk can displace nothing.
+the store where junk can displace nothing. Since [sealed batches](sealed-batches.md), every node verifies what it stores, keeps the
+openings encoded, and recomputes the commitments of a whole job together.
 
 ## Turns
 

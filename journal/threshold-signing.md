@@ -1,5 +1,7 @@
 # Who proves a batch, and how the quorum signs it
 
+[Sealed batches](sealed-batches.md) have since replaced what a signer checks, and [a leader](prover-leader.md) the turns.
+
 ## Problem
 
 Seven members hold every certified batch. One should prove it and three must sign it, while any two may be paused
