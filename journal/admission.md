@@ -34,10 +34,26 @@ and an order leaves its venue only if that venue is late while other trades are 
 
 A long average would make the rate grow slowly after a restart, so a trade that took under half a period earns a second credit.
 
+**Wrong at first: the same average and queue from the first moment.** A step to 6,000/s on `full`, whose first second was slow, had 2,287
+orders refused within the capacity. In the model a pause of 900 ms at half the capacity cost 1,342. An average that starts at one period, with
+a queue of half a period, left 417. Refusing nothing for two periods if metering began in a gap of trades left none. The price is a
+later onset of a real overload: 18 to 21% of the first 5 s over 2 s, against 10 to 14%.
+
+## On real processes
+
+Both runs predate that last change, ran once, and had no wrong winner and no short window.
+
+| run | result |
+| --- | --- |
+| `full`, 12,000/s for 20 s, `--on-overload drop` | 6,900/s sustained with 1.6 cores idle. Refusals took 19 ms at the median. From the eighth second on, each second's median was 1.1 to 2.1 s and its p99 1.5 to 3.3 s. The first second's p99 was 5.3 s. |
+| `2x8x8` on 8 cores shared with compilers, 500/s with 4,000/s for 18 s | About 700/s during the burst, at a median of 1.4 to 4.5 s. Latency was as before from the first second after it. |
+
 ## What remains
 
 - **The onset is late.** A queue is visible only once it is a period old, and at twice the capacity it then holds nearly two.
-  In the model, 10 to 14% of the first 5 s of trades take over 2 s, and the slowest 2.5 s. A shorter period would throttle
+  In the model, the slowest trade then takes 2.75 s. A shorter period would throttle
   a step to the peak rate on a ledger that needs 800 ms.
+- **Open auctions have no bound.** A coordinator's credits cover closed auctions, and a client's gateway cannot tell a saturated
+  dealer's gateway from think time. This is the likely reason why real latencies are above the model's; it was not traced.
 - **A slow stage still looks like a full one** if every trade of a venue takes longer than the period. Other venues then get the
   orders. If the ledger is the cause, the rate falls. Only the ledger could tell the two apart.

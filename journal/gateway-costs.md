@@ -16,6 +16,15 @@ responses (4.2%) and the log's thread (2.9%). Sockets and wake-ups took 14%.
   which made a client see an acceptance late. The finished orders are now chunks that a checkpoint shares.
 - **A response's records are hashed together,** and a venue node polls at most every 100 ms.
 
+The first four landed together, so their gains are read from the profiles before (4,000/s) and after (6,000/s). The higher rate also
+enlarges batches. The checkpoint's gain, and those of the last item and of the replies, were not measured.
+
+| us a trade, all gateways | before | after |
+| --- | --- | --- |
+| Creating orders | 74 | 26 |
+| The log's thread | 45 | 20 |
+| Serving polls | 12 | 4, and more at emission |
+
 ## Not done
 
 - Verifying fewer header certificates. Each receipt carries its own block's certificate to the member, so each is checked.

@@ -6,7 +6,7 @@
 //! the operator sets a byte budget. A full segment never changes, so it can be moved elsewhere.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::VecDeque,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::{
@@ -17,6 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use foldhash::HashMap;
 use vireo_crypto::{Digest, Secret};
 use vireo_market::messages::{MatchNotice, QuotedPrices, SealedNotice};
 use vireo_protocol::{
@@ -77,7 +78,7 @@ impl AuctionRecorder {
             directory: Some(directory),
             entries: Some(sender),
             writer: Some(thread::Builder::new().name("auctions".into()).spawn(append_entries)?),
-            senders: HashMap::new(),
+            senders: HashMap::default(),
             attempts: VecDeque::new(),
         })
     }
@@ -307,9 +308,11 @@ mod tests {
 
         let directory = tempfile::tempdir().unwrap();
         Archive::open(directory.path(), None).unwrap().append_entries(&receiver).unwrap();
-        let found =
-            open_notices(directory.path(), &[(decision.proved.decision.trade_digest, key.clone())].into())
-                .unwrap();
+        let found = open_notices(
+            directory.path(),
+            &HashMap::from_iter([(decision.proved.decision.trade_digest, key.clone())]),
+        )
+        .unwrap();
         let expected = MatchNotice {
             order_digest: Digest([1; 32]),
             decision: decision.proved,
@@ -318,7 +321,10 @@ mod tests {
             padding_salt: Secret::from_bytes([0; 32]),
         };
         assert_eq!(found, vec![((*decision.certificate).clone(), expected); 2]);
-        assert_eq!(open_notices(directory.path(), &[(Digest::default(), key)].into()).unwrap(), []);
+        assert_eq!(
+            open_notices(directory.path(), &HashMap::from_iter([(Digest::default(), key)])).unwrap(),
+            []
+        );
     }
 
     #[test]

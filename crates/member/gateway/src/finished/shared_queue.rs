@@ -1,12 +1,9 @@
 //! A queue with look-up by key, whose snapshots and whose growth take no time in proportion to its length.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    io,
-    sync::Arc,
-};
+use std::{collections::VecDeque, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 
 const CHUNK_LENGTH: usize = 1_024;
 /// A hash map rehashes all its entries when it grows, so the index is split by the key's first byte.
@@ -81,7 +78,7 @@ pub(super) struct IndexedQueue<T> {
 
 impl<T: Clone> IndexedQueue<T> {
     pub fn new(queue: SharedQueue<T>) -> Self {
-        let mut shards = vec![HashMap::new(); SHARD_COUNT];
+        let mut shards = vec![HashMap::default(); SHARD_COUNT];
         for ((key, _), position) in queue.iter().zip(queue.start..) {
             shards[usize::from(key[0])].insert(*key, position);
         }

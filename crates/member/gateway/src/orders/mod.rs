@@ -19,11 +19,12 @@ mod signing;
 mod terms;
 mod time_budget;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use admission::Admission;
 use attempt::Attempt;
 pub(crate) use calls::{compare_with_trade, list_order_ids};
+use foldhash::HashMap;
 use funding::compute_needs;
 pub(crate) use lifetime::Lifetime;
 pub use lifetime::get_max_lease_duration_ms;

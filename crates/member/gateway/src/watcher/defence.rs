@@ -4,9 +4,10 @@
 //!
 //! The notices that an earlier process received are only in the auction archive, which is read once a claim needs one.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::Digest;
 use vireo_market::RankedLine;

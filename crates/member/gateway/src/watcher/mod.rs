@@ -9,12 +9,10 @@
 mod defence;
 mod notices;
 
-use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::{HashMap, HashSet};
 use vireo_crypto::Digest;
 use vireo_ledger_client::SubmissionOutcome;
 use vireo_market::messages::{SealedNotice, ToVenue};
@@ -151,7 +149,7 @@ impl Watcher {
 
     /// Requires that the wallets have applied the events of all restored claims.
     pub fn clear_restored_claims(&mut self) {
-        self.backed_claims = HashSet::new();
+        self.backed_claims = HashSet::default();
     }
 
     pub fn resume_checks(&mut self) {

@@ -1,10 +1,8 @@
 //! Match notices that have arrived before their claims, and the verification of notices.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
+use foldhash::HashMap;
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::{Digest, SignatureBatch, verify_each};
 use vireo_market::messages::SealedNotice;

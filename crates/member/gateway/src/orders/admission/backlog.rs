@@ -7,8 +7,6 @@ pub(super) const BASE_CREDITS: f64 = 2.0;
 /// A new attempt holds its credit for this share of a period, and again from its match on. Holding it throughout
 /// would charge a gateway for its dealers' think time.
 const AUCTION_SHARE: f64 = 0.25;
-/// With a shorter average, a burst of trades earns a larger burst of credits, and the gateways oscillate.
-const AVERAGED_PERIOD_COUNT: f64 = 4.0;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -37,8 +35,8 @@ impl Backlog {
         }
     }
 
-    pub fn count_outcome(&mut self) {
-        self.outcome_count += 1.0 / AVERAGED_PERIOD_COUNT;
+    pub fn count_outcome(&mut self, averaged_period_count: f64) {
+        self.outcome_count += 1.0 / averaged_period_count;
     }
 
     pub fn count_prompt_trade(&mut self) {
@@ -81,8 +79,8 @@ pub(super) struct Decay {
 }
 
 impl Decay {
-    pub fn new(period_count: f64) -> Self {
-        let [start_factor, prompt_factor, outcome_factor] = [AUCTION_SHARE, 1.0, AVERAGED_PERIOD_COUNT]
+    pub fn new(period_count: f64, averaged_period_count: f64) -> Self {
+        let [start_factor, prompt_factor, outcome_factor] = [AUCTION_SHARE, 1.0, averaged_period_count]
             .map(|time_constant| (-period_count / time_constant).exp());
         Self { start_factor, prompt_factor, outcome_factor }
     }

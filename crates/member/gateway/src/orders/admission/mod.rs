@@ -23,8 +23,8 @@ const MAX_OPEN_ORDERS: usize = 1 << 17;
 const MIN_PERIOD_MS: u64 = 1_000;
 /// The round trips from a match to its receipt, with a margin.
 const PERIOD_ROUND_TRIP_COUNT: u64 = 10;
-/// The queue holds the orders of a period divided by this, which bridges the gap between two blocks.
-const QUEUE_DIVISOR: usize = 8;
+/// With a shorter average, a burst of trades earns a larger burst of credits, and the gateways oscillate.
+const MAX_AVERAGED_PERIODS: f64 = 4.0;
 const MIN_QUEUE_LENGTH: usize = 4;
 /// Fewer late matches than this do not show a full stage: they may be lost, or a faulty node's false reports.
 const MIN_EXCESS_MATCHES: usize = 8;
@@ -51,6 +51,9 @@ pub(super) struct Admission {
     advanced_ms: u64,
     /// Until this time every order needs a credit. It is a period after a stage was last full.
     metered_until_ms: u64,
+    metered_since_ms: u64,
+    /// Until this time the queue is attributed to a pause of the network, and not to an overload.
+    grace_until_ms: u64,
     height: u64,
     /// When `height` arrived.
     block_ms: Option<u64>,
@@ -119,6 +122,12 @@ impl Admission {
 
     /// Makes the queued orders start by credits, and not all at once.
     pub fn require_credits(&mut self, now_ms: u64) {
+        if !self.is_metered(now_ms) {
+            self.metered_since_ms = now_ms;
+            if self.outcome_ms.is_some_and(|outcome_ms| now_ms >= outcome_ms + self.period_ms / 2) {
+                self.grace_until_ms = now_ms + 2 * self.period_ms;
+            }
+        }
         self.metered_until_ms = now_ms + self.period_ms;
     }
 
@@ -131,7 +140,8 @@ impl Admission {
         self.period_ms = MIN_PERIOD_MS + PERIOD_ROUND_TRIP_COUNT * round_trip_ms;
         let elapsed_ms = now_ms - std::mem::replace(&mut self.advanced_ms, now_ms);
         if elapsed_ms > 0 {
-            let decay = Decay::new(elapsed_ms as f64 / self.period_ms as f64);
+            let decay =
+                Decay::new(elapsed_ms as f64 / self.period_ms as f64, self.count_averaged_periods(now_ms));
             self.backlogs.values_mut().for_each(|backlog| backlog.apply_decay(&decay));
         }
         let excess_counts =
@@ -176,7 +186,8 @@ impl Admission {
 
     /// Counts a trade or a no-match result.
     pub fn count_outcome(&mut self, now_ms: u64, venue: VenueId) {
-        self.backlogs.entry(venue).or_default().count_outcome();
+        let averaged_period_count = self.count_averaged_periods(now_ms);
+        self.backlogs.entry(venue).or_default().count_outcome(averaged_period_count);
         self.outcome_ms = Some(now_ms);
     }
 
@@ -188,10 +199,20 @@ impl Admission {
             .sum::<f64>() as usize
     }
 
+    /// The rate before a stage became full is that of the orders, not its capacity, so the average starts short.
+    fn count_averaged_periods(&self, now_ms: u64) -> f64 {
+        let metered_ms = if self.is_metered(now_ms) { now_ms - self.metered_since_ms } else { 0 };
+        MAX_AVERAGED_PERIODS.min(1.0 + metered_ms as f64 / self.period_ms.max(MIN_PERIOD_MS) as f64)
+    }
+
+    /// The queue holds half a period of orders while the cause may be a pause. It then shrinks to an eighth, which
+    /// bridges the gap between two blocks.
     fn compute_max_queue_length(&self, now_ms: u64) -> usize {
         let outcome_count: usize = self.backlogs.values().map(Backlog::get_outcome_count).sum();
         let venues = self.backlogs.keys().copied().filter(|_| !self.has_waiting_order);
-        MIN_QUEUE_LENGTH + outcome_count / QUEUE_DIVISOR + self.count_credits(now_ms, venues)
+        MIN_QUEUE_LENGTH
+            + outcome_count / (2.0 * self.count_averaged_periods(now_ms)) as usize
+            + self.count_credits(now_ms, venues)
     }
 
     fn is_short_of_notes(&self, now_ms: u64, account: AccountIndex) -> bool {
@@ -201,7 +222,8 @@ impl Admission {
     }
 
     fn is_in_outage(&self, now_ms: u64) -> bool {
-        self.outcome_ms.is_none_or(|outcome_ms| now_ms >= outcome_ms + STALL_TIMEOUT_MS)
+        now_ms < self.grace_until_ms
+            || self.outcome_ms.is_none_or(|outcome_ms| now_ms >= outcome_ms + STALL_TIMEOUT_MS)
             || self.block_ms.is_none_or(|block_ms| now_ms >= block_ms + self.period_ms)
     }
 

@@ -169,6 +169,19 @@ fn queue_orders_during_a_halt_and_start_them_by_credits() {
 }
 
 #[test]
+fn refuse_no_order_after_a_short_pause_within_the_capacity() {
+    let mut model = Model::new(10_000, 300);
+    model.offer_orders(5_000, 3_000);
+    model.trades_per_second = 0;
+    let paused = model.offer_orders(5_000, 900);
+    model.trades_per_second = 10_000;
+
+    let resumed = model.offer_orders(5_000, 5_000);
+
+    assert_eq!((paused.refusal_count, resumed.refusal_count), (0, 0));
+}
+
+#[test]
 fn stop_requiring_credits_soon_after_a_restart() {
     let mut model = Model::new(10_000, 300);
     model.offer_orders(0, 1_000);
