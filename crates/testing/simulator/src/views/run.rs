@@ -254,11 +254,10 @@ impl Run<'_> {
     fn deliver_messages(&mut self) {
         let mut messages = self.held_messages.take().unwrap();
         messages.sort_by_key(|(sender, envelope)| (*sender, envelope.peer));
+        let observed = messages.iter().filter(|(_, envelope)| self.observers.contains(&envelope.peer));
+        self.view.add_messages(self.simulation.get_time_ms(), observed.collect());
         for (sender, envelope) in messages {
             self.recorder.report_result(self.oracle.borrow_mut().record_message(&envelope));
-            if self.observers.contains(&envelope.peer) {
-                self.view.add_message(self.simulation.get_time_ms(), &sender, &envelope);
-            }
             self.simulation.send_message(sender, envelope);
         }
         self.held_messages.replace(Some(Vec::new()));

@@ -32,13 +32,25 @@ pub struct View {
     opaque_indexes: HashMap<Vec<u8>, usize>,
 }
 
+/// The digest of a batch selects the member that defends it, so a view names only an instruction node's committee.
+fn find_instruction_committee(sender: &PublicKey) -> Option<&'static str> {
+    let name = get_name(sender);
+    name.starts_with("instruction-").then(|| name.rsplit_once('-').unwrap().0)
+}
+
 impl View {
-    pub fn add_message(&mut self, time_ms: u64, sender: &PublicKey, envelope: &Envelope) {
-        let (sender, recipient, byte_count) =
-            (get_name(sender), get_name(&envelope.peer), envelope.payload.len());
-        // The digest of a batch selects the member that defends it.
-        let sender =
-            if sender.starts_with("instruction-") { sender.rsplit_once('-').unwrap().0 } else { sender };
+    /// Adds simultaneous `messages`. Those of an instruction committee are in order of size instead of member.
+    pub fn add_messages(&mut self, time_ms: u64, mut messages: Vec<&(PublicKey, Envelope)>) {
+        messages.sort_by_key(|(sender, envelope)| {
+            find_instruction_committee(sender)
+                .map(|committee| (committee, envelope.peer, envelope.payload.len()))
+        });
+        messages.into_iter().for_each(|(sender, envelope)| self.add_message(time_ms, sender, envelope));
+    }
+
+    fn add_message(&mut self, time_ms: u64, sender: &PublicKey, envelope: &Envelope) {
+        let sender = find_instruction_committee(sender).unwrap_or_else(|| get_name(sender));
+        let (recipient, byte_count) = (get_name(&envelope.peer), envelope.payload.len());
         self.lines.push(format!(
             "{time_ms} {sender} to {recipient}, {:?} of {byte_count} bytes:",
             envelope.channel
