@@ -10,6 +10,7 @@ pub(crate) struct Metrics {
     failures: Counts,
     trade_stages: Counts,
     request_count: u64,
+    pub trade_input_count: u64,
     pub split_count: u64,
     pub split_output_count: u64,
     auction_latency: Histogram,
@@ -23,6 +24,7 @@ impl Default for Metrics {
             failures: Counts::new(Failure::VARIANTS),
             trade_stages: Counts::new(TradeStage::VARIANTS),
             request_count: 0,
+            trade_input_count: 0,
             split_count: 0,
             split_output_count: 0,
             auction_latency: Histogram::new(),
@@ -79,6 +81,11 @@ impl Metrics {
             "vireo_gateway_split_outputs",
             "The outputs of those splits and merges",
             self.split_output_count,
+        );
+        report.add_counter(
+            "vireo_gateway_trade_inputs",
+            "Notes that the members have spent in trades",
+            self.trade_input_count,
         );
         report.add_histograms(
             "vireo_gateway_order_seconds",

@@ -110,7 +110,11 @@ impl GatewayCore {
         let debit = context.accounts[account].get_wallet().compute_debit(opened);
         context.accounts.update_funds(account).apply_event(opened);
         if let Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } = receipt.get_event() {
-            if effects.reference.client == own_key {
+            let party = if effects.reference.client == own_key { Party::Client } else { Party::Dealer };
+            if context.complete.is_some() {
+                context.metrics.trade_input_count += effects.get_party(party).spent_notes.len() as u64;
+            }
+            if party == Party::Client {
                 orders.reveal_quotes(context, effects);
             } else {
                 dealers.handle_trade(context, effects, account);
