@@ -193,7 +193,7 @@ impl<H: Copy> NotePool<H> {
             return;
         }
         let (lease_amount, max_count) =
-            (self.compute_lease_amount(), MAX_SPLIT_OUTPUTS.min(2 * target_count as u64));
+            (self.compute_lease_amount(), MAX_SPLIT_OUTPUTS.min(target_count as u64));
         // Leases from before a rise in demand have the notes that are worth splitting.
         let is_oversized = |lease: &Lease| self.notes.sum_amounts(&lease.inputs) / 4 >= lease_amount.into();
         let oversized_leases: Vec<_> = (self.leases.granted)

@@ -9,7 +9,7 @@ use crate::{GroupId, deposit::divide_evenly};
 const MIN_SPLIT_WAITERS: usize = 3;
 const MAX_SPLIT_WAITERS: usize = 512;
 /// The number of spare notes that a split adds for each waiter, since a burst is usually not over yet.
-const SPARE_NOTES_PER_WAITER: u64 = 32;
+const SPARE_NOTES_PER_WAITER: u64 = 8;
 const MAX_SPARE_NOTES: u64 = 256;
 /// A spare note is at least this many times the mean request, so that most requests need one input.
 const SPARE_NOTE_RATIO: u64 = 2;
