@@ -117,8 +117,8 @@ pub(crate) struct Dealers {
     digests: DigestIndex<OrderAlias>,
     /// The open requests of each reported trade digest, by which a refusal on the ledger finds its quote.
     matched_digests: DigestIndex<Digest>,
-    /// The requests in order of arrival, until their auctions must have ended.
-    arrivals: VecDeque<(u64, Digest)>,
+    /// The quotes that hold notes before they are matched, by the arrival of their requests.
+    exclusive_quotes: BTreeSet<(u64, Digest, AccountIndex)>,
     expiries: BTreeSet<(u64, Digest)>,
     /// The quotes that expire before their requests.
     quote_expiries: BTreeSet<(u64, Digest, AccountIndex)>,

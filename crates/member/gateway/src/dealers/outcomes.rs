@@ -273,11 +273,13 @@ impl Dealers {
             self.handle_market_change(context);
         }
         let (now_ms, max_age_ms) = (context.now_ms, context.market.quote_timeout_ms + OUTCOME_GRACE_MS);
-        while let Some((_, digest)) =
-            self.arrivals.pop_front_if(|(time_ms, _)| *time_ms + max_age_ms <= now_ms)
+        while let Some(&(_, digest, dealer)) =
+            self.exclusive_quotes.first().filter(|(time_ms, ..)| time_ms + max_age_ms <= now_ms)
         {
-            let is_undecided = |answer: &Answer| answer.state == Some(QuoteState::Sent) && !answer.is_matched;
-            for dealer in self.list_dealers(&digest, is_undecided) {
+            self.exclusive_quotes.pop_first();
+            let is_undecided =
+                |answer: &mut Answer| answer.state == Some(QuoteState::Sent) && !answer.is_matched;
+            if self.find_answer(&digest, dealer).is_some_and(is_undecided) {
                 self.release_notes(context, &digest, dealer);
             }
         }

@@ -168,6 +168,7 @@ impl Dealers {
         let (allocator, holder) = (context.accounts.update_allocator(dealer), Holder::Quote(digest));
         // Amounts that have been matched were not free to ask for, so they may hold notes exclusively.
         let reservation = if follows_collision {
+            self.exclusive_quotes.insert((self.requests[&digest].received_ms, digest, dealer));
             allocator.request_after_collision(context.now_ms, holder, &needs)
         } else {
             allocator.request_on_lease(holder, &needs, lease)

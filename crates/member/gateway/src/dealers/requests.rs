@@ -203,7 +203,6 @@ impl Dealers {
         }
         let open = self.requests.entry(digest).or_insert_with(|| {
             let has_short_lifetime = has_narrow_bound || has_short_lifetime(context, expiry_ms);
-            self.arrivals.push_back((context.now_ms, digest));
             self.expiries.insert((expiry_ms, digest));
             Box::new(OpenRequest {
                 request,
