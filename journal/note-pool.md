@@ -120,4 +120,26 @@ In the bursts the client has one note, and each dealer has a deposit's four. The
 A burst that needs much of a dealer's holding at once has a third of its orders refused and retried. Avoiding that takes notes that fit the amounts, which is the leak.
 
 The model is sensitive to slow splits. With 200 ms for a split and 100 ms for a decision, the first 4 s of the three flows at 2,500/s had 14, 45 and 180 refusals
-instead of 1, 0 and 0. None of this has been measured on a real network.
+instead of 1, 0 and 0.
+
+## On a real network
+
+One run each of `6c42dfb` on the `full` profile, with a 3 s window. The holdings cover only the run, so a leased note is 15 times smaller than in a run of 300 s.
+
+| Flow | Orders | On time at the best quote | p99 ms | Split outputs | `DealerInputSpent` |
+| --- | --- | --- | --- | --- | --- |
+| `tight-funding`, 20 s | 50,000 | 100% | 466 | 21,243: over half in the first 3 s, then 0.2 a trade | 151, at a constant rate |
+| `bursts`, 18 s with one burst | 84,000 | 76.3%, all at the best quote | 1,744 | 127,850: about half around the start of the burst | 190 |
+
+The burst used 27.5 of the 32 cores. Its splits led to a comparison of spare notes in the model: the first 5 s of 6,000/s with 3 to 5 quotes, holdings for 30 s, and 120 ms for a split.
+
+| Spare notes for each waiting order | Outputs of a dealer's split, in multiples of its target | Clients' outputs | All outputs | Wait ms p99 / p99.9 | Refused |
+| --- | --- | --- | --- | --- | --- |
+| 32 | 2 | 29,865 | 66,397 | 276 / 452 | 14 |
+| 16 | 2 | 19,784 | 56,236 | 277 / 444 | 13 |
+| 8 | 2 | 16,826 | 52,763 | 275 / 444 | 13 |
+| 4 | 2 | 16,238 | 52,268 | 280 / 460 | 13 |
+| 32 | 1 | 29,937 | 60,549 | 280 / 451 | 11 |
+| **8** | **1** (chosen) | 16,874 | 47,553 | 280 / 444 | 9 |
+
+The longest wait for 200 orders in 1 s from one note varied from 530 to 1,395 ms without a trend. It was 1,126 ms in the first row and 1,395 ms in the last.

@@ -4,7 +4,7 @@ A model review by a model that had written none of the code. It used one client'
 sandbox networks, through REST, the command line and the console, and tried to learn another member's trade or holding. It ran no modified gateway.
 The machine's load average was 100 to 240 on 32 cores, so no time here is a performance result.
 
-**The client succeeded.** [Leases](note-pool.md#leases-for-quotes) have since replaced the rounding below, and the review has not been repeated on them. The dealer learned only what the public feed shows. The issuer learned nothing.
+**The client succeeded.** [Leases](note-pool.md#leases-for-quotes) have since replaced the rounding below, and the review was [repeated on them](#the-review-repeated-on-leases). The dealer learned only what the public feed shows. The issuer learned nothing.
 
 ## A client measures a dealer's holding
 
@@ -32,7 +32,29 @@ a known range: 85 to 110% of the deposit, or 40,000,000 above the boundary. That
 
 Splits were listed in the public feed, and are still visible on an idle ledger, and unfilled orders can cause them. By reading, that gives coarse comparisons with a dealer's notes without any trade. It was not measured.
 
-Since this review, a receipt under rules 2 [omits the counterparty's notes](hidden-effects.md). The measurement by time remains.
+Since this review, a receipt under rules 2 [omits the counterparty's notes](hidden-effects.md).
+
+## The review repeated on leases
+
+Another model, which wrote neither the leases nor the redaction, used REST on a sandbox. The load average was 40 to 100.
+
+| Build | Method | Result |
+| --- | --- | --- |
+| With `e53e61b` | The first and the last method above, unchanged | 0 of 4 holdings and 0 of 2 other trades. Each search ran to the end of its range. |
+| With `e53e61b` | Two unfilled orders of 0.000001, 0.3, 0.999 or 3 times the holding, then a trade of 1,000. Six of each, shuffled. | Median 113, 112, 129 and 77 ms, in overlapping ranges of 32 to 325 ms. That excludes a wait of hundreds of ms, and no smaller signal. |
+| With `e53e61b` | The wait of a losing quote, below | **Exact**: 197,673,000 from a range of 40,000,000, in 83 s. Three earlier runs failed: two started a probe before the previous leases had ended, which split the notes, and one misread a slow trade. |
+| `4393169` | The same | Failed. All 16 probes exceeded the boundary, and took 63 to 157 ms. |
+
+**The wait of a losing quote.** The client sells the dealer a note of known size, and leases it with an unfilled order. It then sends a funded order to the dealer and to a
+cheaper rival. If the quantity exceeds the dealer's other notes, its quote waited until that lease was stale: 250 to 352 ms against 57 to 155 ms. The known note
+also lifts the holding into the next power of two, which avoids the limit of four boundary requests. With each slow probe repeated twice, this took 32 round trips of about the holding's size with the rival, and
+0.75% of the holding in spread. The dealer, whose holding was one note, traded once.
+
+Now a quote never waits because of its amount: it signs on leased notes at once. In the model, refusals rose from 5, 3 and 14 to 6, 10 and 23 in flows of 150,000, 150,000 and 200,000 orders.
+By reading, a package that exceeded the boundary budget of one asset also left that of the next unused, which showed the first result. Every need now counts.
+
+**What remains,** by reading. A collision compares a traded amount with the dealer's notes, so the same search works if the dealer wins every probe, and so sees and earns on each.
+The retry after a collision can wait by its amount. A client that can afford the holding learns its power of two from a decline.
 
 ## The earlier leaks, and the issuer
 
