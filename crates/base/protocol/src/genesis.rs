@@ -47,8 +47,17 @@ impl Default for Parameters {
             claim_bond: 1_000,
             challenge_bond: 100,
             suspension_ms: 60_000,
-            max_evidence_weight: 720_000,
+            max_evidence_weight: get_default_evidence_weight(ProofScheme::default()),
         }
+    }
+}
+
+/// Returns the `max_evidence_weight` whose evidence takes all nodes together about 100 s of CPU with `Bits` or `Lookup`.
+/// See `journal/ledger-cost.md`.
+pub fn get_default_evidence_weight(proof_scheme: ProofScheme) -> u64 {
+    match proof_scheme {
+        ProofScheme::Bits => 2_400_000,
+        ProofScheme::Lookup | ProofScheme::BulletproofsPlus => 720_000,
     }
 }
 
