@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
-use vireo_crypto::{Commitment, InvalidCommitment, Point, PublicKey, define_bytes, hash, hash_all};
+use vireo_crypto::{Commitment, PublicKey, define_bytes, hash, hash_all};
 
 define_bytes! {
     /// An issuer index (first byte) and a keyed hash of the asset's name. Settlement nodes lack the key.
@@ -106,15 +106,6 @@ pub fn list_input_assets(inputs: &[InputNote]) -> SmallVec<[AssetId; 2]> {
         }
     }
     assets
-}
-
-/// Returns the sum of the commitments of `inputs` for each asset, in the order of [`list_input_assets`].
-pub fn sum_inputs(inputs: &[InputNote]) -> Result<Vec<Point>, InvalidCommitment> {
-    let sum_asset = |asset| {
-        let mut notes = inputs.iter().filter(|input| input.asset == asset);
-        notes.try_fold(Point::default(), |total, input| Ok(total + input.commitment.decompress()?))
-    };
-    list_input_assets(inputs).into_iter().map(sum_asset).collect()
 }
 
 /// Returns the nullifiers of `inputs`, which belong to `owner`.

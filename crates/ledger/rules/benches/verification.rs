@@ -1,4 +1,4 @@
-//! Measures stateless validation on one thread: `cargo bench -p vireo-ledger-rules`.
+//! Measures stateless validation on one thread: `RAYON_NUM_THREADS=1 cargo bench -p vireo-ledger-rules`.
 
 use std::time::Instant;
 
@@ -31,6 +31,7 @@ fn main() {
         let mut network =
             TestNetwork::new(create_genesis_spec(Parameters { proof_scheme, ..Default::default() }));
         let (mut optimistic, mut proven, mut evidence) = (Vec::new(), Vec::new(), Vec::new());
+        let mut defence_batches = Vec::new();
         for batch_index in 0..BATCH_COUNT {
             let create_auction = |index| network.create_bond_auction(&format!("{batch_index}-{index}"));
             let auctions: Vec<_> = (0..TRADES_PER_BATCH).map(create_auction).collect();
@@ -40,7 +41,14 @@ fn main() {
             proven.push(Submission::Instructions(network.complete_batch(draft)));
             let batch = create_evidence_batch(&network.configuration, &defences, &mut network.rng).unwrap();
             evidence.push(Submission::Evidence(batch));
+            defence_batches.push(defences);
         }
+        let proving_us = measure_trade_us(|| {
+            for defences in &defence_batches {
+                create_evidence_batch(&network.configuration, defences, &mut network.rng).unwrap();
+            }
+        });
+        println!("{proof_scheme:18} proving evidence {proving_us:.1} us");
         for (name, submissions) in [("optimistic", optimistic), ("proven", proven), ("evidence", evidence)] {
             let configuration = &network.configuration;
             let total_us = measure_trade_us(|| {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use vireo_crypto::{Blinding, Opening};
 use vireo_market::{EncryptionKey, Market, MarketError, MarketSpec};
-use vireo_protocol::{AssetId, InputNote, NoteOrigin, Nullifier, sum_inputs};
+use vireo_protocol::{AssetId, InputNote, NoteOrigin, Nullifier};
 use vireo_prover::{
     Funding, open_payout_memo,
     testing::{TestNetwork, derive_test_keys},
@@ -23,7 +23,10 @@ fn list_inputs_in_one_order_however_they_were_selected() {
         selection.into_iter().for_each(|index| funding.add_notes(&[notes[index].0], notes[index].1));
         assert_eq!(funding.get_inputs(), [3, 1, 2, 0].map(|index| notes[index].0));
         let totals: Vec<_> = funding.get_totals().iter().map(Opening::compute_point).collect();
-        assert_eq!(sum_inputs(funding.get_inputs()), Ok(totals));
+        let sum_inputs = |inputs: &[InputNote]| {
+            inputs.iter().map(|input| input.commitment.decompress().unwrap()).sum::<vireo_crypto::Point>()
+        };
+        assert_eq!(Vec::from_iter(funding.get_inputs().chunks(2).map(sum_inputs)), totals);
     }
 }
 

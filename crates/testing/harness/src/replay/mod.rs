@@ -88,7 +88,8 @@ impl ReplayPlan {
                 observer.report_progress(Progress::StartingNetwork);
                 let mut spec = NetworkSpec::from_workload(profile, &self.workload);
                 spec.parameters.proof_scheme = proof_scheme;
-spec.parameters.max_evidence_weight = vireo_protocol::get_default_evidence_weight(proof_scheme);
+                spec.parameters.max_evidence_weight =
+                    vireo_protocol::get_default_evidence_weight(proof_scheme);
                 spec.discard_proofs_above_bytes = self.options.discards_proofs.then_some(0);
                 create_network(output_directory, &spec, executable).await?;
                 let (network, injector) =
