@@ -28,6 +28,11 @@ first exposes the leader. With 30 and with 300 stuck orders a test counts the sa
 
 The second row is the price of not asking seven members about every slow auction.
 
+At first any match from a backup suspended the leader. While a dead dealer held an auction, both finished together, and a correct leader lost the race. Only a prompt match counts now.
+
+In single runs of 14 s at 6,000/s on `full`, the decision cores' threads went from 3.03 to 2.29 cores, and their workers from 2.61 to 2.65. Huge pages came between the two runs, so
+this is an upper bound on the gain. At 7,000/s all decision nodes used 0.78 ms a trade, half of it on the workers.
+
 ## A dealer without a response
 
 Signers used to learn an auction's age from the escalation. With [signed timeouts](late-quotes.md) an auction is incomplete only if a gateway is faulty, and the coordinator then tells the
@@ -39,6 +44,6 @@ None of these was measured alone.
 
 - Loss reports were the most numerous message: five signers sent one to each dealer's gateway every 50 ms. They now go every 200 ms.
 - Signers verify while the coordinator does. A forged quote would then count against a correct coordinator, so such a proposal says that it is unverified, and after a forgery the coordinator verifies first for 10 s.
-- The batch interval was 100 ms. It is now twice the median time to a signature, from 50 to 100 ms. Starting a batch whenever the last one ends had [doubled the CPU](decision-certificates.md).
+- The batch interval was 100 ms. It is now five times the latency of the coordinator's own verification, or 50 ms for each 300 auctions/s if that is more, from 50 to 150 ms. Requests and note checks scale with it. Twice the time to a signature was tried first, but distance raises that as much as load, and at 7,000/s on one machine the log threads' switches suggested that it stayed at 50 ms. The final rule has not been profiled. Starting a batch whenever the last one ends had [doubled the CPU](decision-certificates.md).
 - Ranking signers by smoothed latency was rejected. The senders of a dealer's loss reports would change with other members' batches. The order changes only when a signer is an outlier.
 - A signer no longer tracks a complete auction that matches, and a coordinator forgets it at its certificate.

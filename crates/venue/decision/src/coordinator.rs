@@ -30,6 +30,8 @@ const MIN_BATCH_INTERVAL_MS: u64 = 50;
 const MAX_BATCH_INTERVAL_MS: u64 = 150;
 /// The batch interval is this many times the latency of a verification, so batches grow when CPU time is short.
 const INTERVAL_TO_LATENCY_RATIO: u64 = 5;
+/// Above this many auctions a second the interval also grows in proportion, which leaves the later stages more CPU time.
+const MAX_LIGHT_RATE: u64 = 300;
 /// A batch takes no further auction past this many encoded bytes.
 const MAX_BATCH_BYTES: usize = 2 << 20;
 /// How long beyond its signers' longest wait for dealers a batch is retried. A gateway's poll revives its auctions.
@@ -45,6 +47,9 @@ pub(crate) struct Coordinator {
     verify_first_until_ms: u64,
     /// From the start of a batch until this member has verified it.
     verification_latency: LatencyEstimator,
+    /// The batch interval that the rate of auctions calls for.
+    rate_interval: LatencyEstimator,
+    last_batch_ms: u64,
     signers: SignerSelector,
 }
 
@@ -66,6 +71,8 @@ impl Coordinator {
             next_batch_ms: 0,
             verify_first_until_ms: 0,
             verification_latency: LatencyEstimator::default(),
+            rate_interval: LatencyEstimator::default(),
+            last_batch_ms: 0,
             signers: SignerSelector::new(committee),
         }
     }
@@ -97,7 +104,7 @@ impl Coordinator {
 
     fn get_batch_interval_ms(&self) -> u64 {
         let interval_ms = INTERVAL_TO_LATENCY_RATIO * self.verification_latency.get_mean_ms();
-        interval_ms.clamp(MIN_BATCH_INTERVAL_MS, MAX_BATCH_INTERVAL_MS)
+        interval_ms.max(self.rate_interval.get_mean_ms()).clamp(MIN_BATCH_INTERVAL_MS, MAX_BATCH_INTERVAL_MS)
     }
 
     fn list_pipelined_batches(&self) -> impl Iterator<Item = &PendingBatch> {
@@ -128,6 +135,10 @@ impl Coordinator {
             }
             let closed_ms = self.queue.front().map_or(now_ms, |(closed_ms, _)| *closed_ms);
             let order_digests = self.dequeue_auctions(auctioneer);
+            let elapsed_ms = now_ms - std::mem::replace(&mut self.last_batch_ms, now_ms);
+            let rate = order_digests.len() as u64 * 1_000 / elapsed_ms.max(1);
+            self.rate_interval
+                .add_sample(MAX_BATCH_INTERVAL_MS.min(MIN_BATCH_INTERVAL_MS * rate / MAX_LIGHT_RATE));
             if !order_digests.is_empty() && self.queue.is_empty() {
                 self.next_batch_ms = now_ms + self.get_batch_interval_ms();
             }
