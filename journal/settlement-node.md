@@ -30,6 +30,8 @@ that it is dirtied. The second row is within the noise; it should gain more wher
 **What failed.** On one thread the replica first ran once for each message, since the scheduler runs a woken task next.
 `continue_while_every_view_outlasts_the_initial_timeouts`, which delays each run by 400 ms, then timed out. The replica now yields
 until the ready sockets are read. That test still takes about twice its earlier time, since its delay now stops the sockets too.
+On tokio's scheduler for several threads, the yields raised the replicas' write calls from 8,000 to 12,000 a second at 60 orders/s, probably to wake the
+idle driver. The replica now has the single-threaded scheduler, whose CPU was not measured.
 
 **Not built.** Decoding instructions on the workers would save the allocator's traffic between threads, 0.15 cores at 6,000/s, but admission needs their
 expiry and shape. Sleeping between bursts might save 0.2 cores, and would add about 13 half sleeps to a trade. All 16 nodes still write each submission,
@@ -48,7 +50,8 @@ recent duration, including its wait for a core. For blocks that is local executi
 Blocks of 8 MiB every 40 ms carry 200 MB/s, against about 80 MB/s at 60,000 trades/s. That rate was not run.
 
 A claim also waited half an interval, on average, for the first block after its deadline. A leader now moves a block by up to a third of the
-interval to the nearest deadline, so blocks follow those of one window earlier.
+interval to the nearest deadline, so blocks follow those of one window earlier. On `small` at 60 orders/s, the time from acceptance to
+settlement, net of the window, fell from 177 to 129 ms at the median, and from 263 to 190 ms at the 90th percentile.
 
 ## Slow and failed leaders
 
@@ -88,3 +91,6 @@ The test's liars now answer every progress report. Otherwise those that withhold
 
 Linux repeats a lost SYN after 1 s and 3 s. Simplex's network now starts another attempt every 250 ms, and keeps the earlier ones, so a long round trip still connects.
 A halt counts as one slow view, so it does not raise the timeouts.
+
+With eight nodes cut off for 8.0 s on `small` at 60 orders/s, the gap in receipts was 8.23 s. Orders still took 2 to 4 s for the remaining 4 s of the run, which was not
+traced. The partition was made by relays, so it does not test the kernel's backoff.

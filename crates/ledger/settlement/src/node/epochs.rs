@@ -8,7 +8,10 @@ use std::{fs, io, path::PathBuf, sync::Arc, thread};
 
 use anyhow::Context as _;
 use commonware_runtime::{Runner as _, tokio::Runner};
-use tokio::sync::watch;
+use tokio::{
+    runtime::Handle,
+    sync::{oneshot, watch},
+};
 use vireo_crypto::SigningKey;
 use vireo_protocol::{
     Configuration,
@@ -54,6 +57,19 @@ pub fn run_settlement_node_until(
         let result = Process::new(config, wall_clock, stop).and_then(Process::run_epochs);
         result.and(shutdown_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     })
+}
+
+/// Starts the thread of the replica and its sockets. Dropping the returned sender drops its tasks, which closes the
+/// channels that keep the other threads of `scope` running.
+fn start_replica_runtime<'scope>(
+    scope: &'scope thread::Scope<'scope, '_>,
+) -> io::Result<(Handle, oneshot::Sender<()>)> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (handle, (stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
+    thread::Builder::new()
+        .name("replica".into())
+        .spawn_scoped(scope, move || runtime.block_on(stop_receiver))?;
+    Ok((handle, stop_sender))
 }
 
 /// What outlasts an epoch.
@@ -139,13 +155,7 @@ impl<'a> Process<'a> {
         let (stop, monitor) = (&mut self.stop, &self.monitor);
         let (wall_clock, was_serving) = (self.wall_clock.clone(), self.was_serving);
         self.was_serving = thread::scope(|scope| {
-            // Dropping the runtime closes the channels that keep the threads of `scope` running.
-            let replica_runtime = tokio::runtime::Builder::new_multi_thread()
-                .worker_threads(1)
-                .thread_name("replica")
-                .enable_all()
-                .build()?;
-            let replica_runtime = replica_runtime.handle();
+            let (replica_runtime, _replica_guard) = &start_replica_runtime(scope)?;
             runner.start(|context| async move {
                 journal.import_files(&context).await.context("cannot import the consensus journal")?;
                 let context = ConsensusContext::new(context, journal);
