@@ -33,6 +33,10 @@ At first any match from a backup suspended the leader. While a dead dealer held 
 In single runs of 14 s at 6,000/s on `full`, the decision cores' threads went from 3.03 to 2.29 cores, and their workers from 2.61 to 2.65. Huge pages came between the two runs, so
 this is an upper bound on the gain. At 7,000/s all decision nodes used 0.78 ms a trade, half of it on the workers.
 
+One replay on `small` at 100 orders/s, with a development build at a load average of about 90, slowed each venue's first two decision nodes. The median from order to receipt was about 380 ms
+without a fault. With a tenth of the CPU, the orders of the first 2 s had a median of 760 ms and a 97th percentile of 1.6 s, and latency was normal after 4 s. With 300 ms of delay, the 97th percentile
+stayed under 700 ms. All 3,200 orders settled at the best quote. A leader that acknowledges promptly but verifies slowly is avoided only once it withholds credit.
+
 ## A dealer without a response
 
 Signers used to learn an auction's age from the escalation. With [signed timeouts](late-quotes.md) an auction is incomplete only if a gateway is faulty, and the coordinator then tells the

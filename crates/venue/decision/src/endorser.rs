@@ -188,7 +188,7 @@ impl Endorser {
                 None,
             );
         }
-        if let Some(batch) = self.store.get(&certificate.root).filter(|batch| !batch.auctions.is_empty()) {
+        if let Some(batch) = self.store.get(&certificate.root).filter(|batch| batch.sealed.is_some()) {
             batch.trades.iter().for_each(|trade| auctioneer.remove_auction(&trade.order_digest));
         }
     }

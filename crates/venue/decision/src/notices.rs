@@ -177,7 +177,7 @@ impl Notifier {
                 &ToMember::Refused { order_digest, refusal: OrderRefusal::QuoteExpired { dealer } },
             );
         }
-        let resendable = store.list_certified(order_digest).find(|(batch, _)| !batch.auctions.is_empty());
+        let resendable = store.list_certified(order_digest).find(|(batch, _)| batch.sealed.is_some());
         match resendable {
             Some((batch, certificate))
                 if context.now_ms >= self.next_resend_ms.max(batch.certified_ms + RESEND_INTERVAL_MS) =>

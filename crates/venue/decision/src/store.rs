@@ -27,9 +27,9 @@ pub(crate) struct SignedBatch {
     pub trades: Arc<[TradeRecord]>,
     /// Built at the first notice.
     tree: OnceLock<MerkleTree>,
-    /// The auction behind each trade. Empty for an old or recovered batch.
+    /// The auction behind each trade. Empty for a certified, old or recovered batch.
     pub auctions: Vec<Arc<Auction>>,
-    /// Kept for as long as `auctions`.
+    /// `None` for an old or recovered batch.
     pub sealed: Option<SealedBatch>,
     /// The last leaf under the root. A batch that release 0.1 signed has none.
     pub seal: Option<Digest>,
@@ -150,7 +150,7 @@ impl Store {
     /// Returns the root of a certified batch with the order's trade that this member can send again.
     pub fn find_resendable_root(&self, order_digest: Digest) -> Option<Digest> {
         let mut batches = self.list_certified(order_digest);
-        batches.find(|(batch, _)| !batch.auctions.is_empty()).map(|(_, certificate)| certificate.root)
+        batches.find(|(batch, _)| batch.sealed.is_some()).map(|(_, certificate)| certificate.root)
     }
 
     /// Adds a batch that is not in the store, as if it were on disk.
@@ -193,7 +193,7 @@ impl Store {
         sealed: SealedBatch,
         expiry_ms: u64,
     ) {
-        if let Some(batch) = self.batches.get_mut(&root).filter(|batch| batch.auctions.is_empty()) {
+        if let Some(batch) = self.batches.get_mut(&root).filter(|batch| batch.sealed.is_none()) {
             let byte_count = count_bytes(&auctions) + sealed.get_byte_count();
             (batch.auctions, batch.sealed) = (auctions, Some(sealed));
             self.resendable.push_back((expiry_ms, root, byte_count));
@@ -211,6 +211,7 @@ impl Store {
         let batch = self.batches.get_mut(&root).filter(|batch| batch.certificate.is_none())?;
         (batch.certificate, batch.certified_ms) = (Some(certificate), now_ms);
         batch.signatures.clear();
+        batch.auctions = Vec::new();
         self.uncertified_counts[usize::from(batch.coordinator)] -= batch.trades.len();
         // The defender takes the witnesses, so the batch is needed only while a gateway may challenge.
         self.expiries.remove(&(batch.get_retention_ms(&self.parameters), root));
