@@ -143,3 +143,7 @@ The burst used 27.5 of the 32 cores. Its splits led to a comparison of spare not
 | **8** | **1** (chosen) | 16,874 | 47,553 | 280 / 444 | 9 |
 
 The longest wait for 200 orders in 1 s from one note varied from 530 to 1,395 ms without a trend. It was 1,126 ms in the first row and 1,395 ms in the last.
+
+On `bb801ee4`, with that choice and other changes, the same `bursts` run had 96.4% on time, a p99 of 1,204 ms, 89,876 split outputs, 79 refusals and 3.38 inputs a trade.
+Only the first 3 s of the burst had a p99 above 1 s. On the `small` profile and a busy machine, `benchmarks/stress.py` had 0 and then 200 of 200 on time for `burst`,
+and 163, 117 and 192 for `burst-tight-dealers`, each on a later build. Every order had the best quote.
