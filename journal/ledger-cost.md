@@ -41,6 +41,10 @@ With 600,000 claims pending (`--pending-count`), the benchmark peaked at 1,113 M
 Both include the load generator's copy of each claim. One block of that run took 1.5 s at a load average of 129, for an unknown cause.
 The log takes 686 bytes a trade, of which 64 are salts.
 
+One run of 4 million trades with 200,000 pending went from 22.3 and 8.0 µs in its second half million to 27.5 and 11.4 µs in its last.
+The load average was 60 to 75, and the run was suspended three times, so it does not show whether the store slows down. Its peak of 718 MB
+did not grow after 2 million trades. The tables then took 128 to 201 bytes a trade, and the restart 1 s.
+
 ## Validation
 
 Each submission's points are decoded with one call and its change is encoded with one, and its digests are hashed by kind.
