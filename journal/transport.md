@@ -49,3 +49,9 @@ gains therefore lie in fewer wake-ups, not in fewer copies.
 
 rustls reads 4 KB at a time, so a large message takes many `recvfrom` calls. A read buffer would remove them, but costs
 memory on every idle connection and can save only a part of that 0.1 ms, so there is none.
+
+## Partitions
+
+TCP doubles its retransmission delay, so a partition of 15 s became an outage of 27 s. The kernel now closes a connection to a peer that can be dialed
+after 3 s without an acknowledgement, which is also the age at which queued messages expire. A connection from a caller without an address keeps 30 s, since
+a slow reader closes its window for longer and only that caller could dial again. `TCP_RTO_MAX_MS` would keep the connection, but needs Linux 6.15.

@@ -236,7 +236,7 @@ impl NodeId {
     /// Returns about the heap that the node uses in its first seconds under load.
     pub fn get_prefaulted_heap_bytes(self) -> Option<u32> {
         match self.get_role() {
-            Role::Settlement => Some(256 << 20),
+            Role::Settlement => Some(512 << 20),
             Role::Gateway => Some(64 << 20),
             Role::Decision => Some(40 << 20),
             Role::Instruction => Some(20 << 20),
