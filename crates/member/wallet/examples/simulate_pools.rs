@@ -16,7 +16,7 @@ use vireo_wallet::{Allocation, Allocator, GroupId, Need, NoteChange, split_depos
 
 const DEALER_COUNT: usize = 40;
 const CLIENT_COUNT: usize = 3_000;
-const BOND_COUNT: usize = 400;
+const BOND_COUNT: usize = 5_000;
 /// The base and the quote currency of each pair. Asset 0 is also the cash of every bond.
 const PAIRS: [(usize, usize); 8] = [(1, 0), (0, 2), (3, 0), (0, 4), (5, 0), (0, 6), (1, 3), (1, 2)];
 const CURRENCY_COUNT: usize = 7;
@@ -35,11 +35,11 @@ const SIZES: [(u64, u32); 10] = [
 ];
 const MAX_THINK_MS: u64 = 50;
 /// From the last quote until the winner knows.
-const DECISION_MS: u64 = 30;
+const DECISION_MS: u64 = 200;
 /// From the start of a split until the settlement nodes have stored it, when its outputs can be used.
-const SPLIT_MS: u64 = 80;
+const SPLIT_MS: u64 = 200;
 /// From a match until the gateway has the receipt.
-const LEDGER_MS: u64 = 300;
+const LEDGER_MS: u64 = 400;
 /// From a match until the losers know.
 const LOSS_REPORT_MS: u64 = 750;
 const WINDOW_MS: u64 = 20_000;
@@ -110,7 +110,7 @@ fn generate_orders(
         [client_count, DEALER_COUNT, BOND_COUNT, PAIRS.len()].map(create_zipf);
     let sizes = WeightedIndex::new(SIZES.map(|(_, weight)| weight)).expect("the weights are positive");
     let create_order = |_| {
-        let (traded, cash) = if rng.random_bool(0.4) {
+        let (traded, cash) = if rng.random_bool(0.15) {
             PAIRS[pairs.sample(&mut rng)]
         } else {
             (CURRENCY_COUNT + bonds.sample(&mut rng), 0)

@@ -7,12 +7,13 @@ use vireo_market::{Asset, MemberRole};
 /// Settlement nodes count notes, so the count must not depend on `amount`, even if that makes some notes zero.
 /// Each concurrent order or quote needs a note of its own, and each note costs a range proof. A dealer gets more
 /// than a client because a quote cannot wait, and cash more than a bond because many instruments share it.
+/// A pool splits under pressure only while two notes are held, so with fewer than three an order waits for change.
 pub fn split_deposit(role: MemberRole, asset: &Asset, amount: u64) -> Vec<u64> {
     let note_count = match (role, asset) {
-        (MemberRole::Client, Asset::Bond(_)) => 2,
-        (MemberRole::Client, Asset::Currency(_)) => 4,
-        (MemberRole::Dealer, Asset::Bond(_)) => 4,
-        (MemberRole::Dealer, Asset::Currency(_)) => 64,
+        (MemberRole::Client, Asset::Bond(_)) => 3,
+        (MemberRole::Client, Asset::Currency(_)) => 16,
+        (MemberRole::Dealer, Asset::Bond(_)) => 6,
+        (MemberRole::Dealer, Asset::Currency(_)) => 256,
     };
     divide_evenly(amount, note_count).collect()
 }

@@ -9,23 +9,32 @@ use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 
 use super::{
     HELD_WEIGHT, MIN_FREE_TARGET, NotePool, PoolOutcome,
-    splitting::{GROWTH_CHECK_INTERVAL_MS, MAX_GROWTH_INPUTS, collect_inputs},
+    splitting::{GROWTH_CHECK_INTERVAL_MS, collect_inputs},
 };
 use crate::GroupId;
 
-/// A winner is usually matched by this age, so a pool that is short of notes reuses those of an older lease.
-const STALE_AGE_MS: u64 = 200;
+/// A loaded network matches a winner by this age, so a pool that is short of notes reuses those of an older lease.
+const STALE_AGE_MS: u64 = 400;
 /// How long a lease prefers the outputs of a split in progress to the note of a stale lease.
 const SPLIT_WAIT_MS: u64 = 100;
+/// A proof has a fixed cost, so one split into this many notes is cheaper than several into fewer.
+const MIN_SPLIT_OUTPUTS: u64 = 8;
 const MAX_SPLIT_OUTPUTS: u64 = 512;
+const MAX_SPLIT_INPUTS: usize = 128;
 /// The open leases should hold the total divided by this. The rest is for quotes that exceed their leased note.
-const TOTAL_TO_LEASED_RATIO: usize = 5;
+const TOTAL_TO_LEASED_RATIO: usize = 8;
 /// With fewer open leases than this, waiting for a stale one is cheaper than a split.
 const MIN_SPLIT_LEASES: usize = 3;
 /// With this many open leases, one waits for the split in progress and leaves large notes for the next split.
 const MIN_BUSY_LEASES: usize = 8;
 /// A pool keeps one useful note free for this many open leases.
 const LEASES_PER_SPARE_NOTE: usize = 2;
+/// Up to this many stale leases count as spare notes, so that a short peak in a quiet pool causes no split.
+const MAX_STALE_SPARES: usize = 16;
+/// The leases of this period, which is about the duration of a split, give the current rate of requests.
+const RATE_WINDOW_MS: u64 = 200;
+/// A busy pool keeps this many notes free for each lease of [`RATE_WINDOW_MS`], so it splits early in a rise in demand.
+const SPARE_NOTES_PER_RECENT_LEASE: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) struct LeaseRequest {
@@ -52,12 +61,24 @@ pub(super) struct Leases {
     pub waiting: VecDeque<LeaseRequest>,
     /// By ticket, and so oldest first.
     pub granted: BTreeMap<u64, Lease>,
+    /// The start times of the leases within [`RATE_WINDOW_MS`] of the latest, counted while the pool is busy.
+    recent_times_ms: VecDeque<u64>,
+}
+
+impl Leases {
+    fn compute_spare_count(&self) -> usize {
+        (self.open_count / LEASES_PER_SPARE_NOTE)
+            .max(SPARE_NOTES_PER_RECENT_LEASE * self.recent_times_ms.len())
+    }
 }
 
 impl<H: Copy> NotePool<H> {
     pub fn add_lease(&mut self, request: LeaseRequest) {
         self.leases.open_count += 1;
         self.leases.waiting.push_back(request);
+        let times_ms = &mut self.leases.recent_times_ms;
+        while times_ms.pop_front_if(|time_ms| *time_ms + RATE_WINDOW_MS <= request.since_ms).is_some() {}
+        times_ms.extend((self.leases.open_count >= MIN_BUSY_LEASES).then_some(request.since_ms));
     }
 
     pub fn end_lease(&mut self, ticket: u64) {
@@ -184,8 +205,10 @@ impl<H: Copy> NotePool<H> {
         if open_count < MIN_SPLIT_LEASES || (!is_periodic_check && has_useful_notes(4)) {
             return;
         }
-        let target_count = waiting_count + open_count / LEASES_PER_SPARE_NOTE;
-        let is_due = !has_useful_notes(target_count);
+        let target_count = waiting_count + self.leases.compute_spare_count();
+        let leases = self.leases.granted.values().take(MAX_STALE_SPARES);
+        let stale_count = leases.take_while(|lease| lease.stale_ms <= now_ms).count();
+        let is_due = target_count > stale_count && !has_useful_notes(target_count - stale_count);
         if is_periodic_check {
             self.next_growth_check_ms = now_ms + GROWTH_CHECK_INTERVAL_MS;
         }
@@ -193,7 +216,7 @@ impl<H: Copy> NotePool<H> {
             return;
         }
         let (lease_amount, max_count) =
-            (self.compute_lease_amount(), MAX_SPLIT_OUTPUTS.min(target_count as u64));
+            (self.compute_lease_amount(), (target_count as u64).clamp(MIN_SPLIT_OUTPUTS, MAX_SPLIT_OUTPUTS));
         // Leases from before a rise in demand have the notes that are worth splitting.
         let is_oversized = |lease: &Lease| self.notes.sum_amounts(&lease.inputs) / 4 >= lease_amount.into();
         let oversized_leases: Vec<_> = (self.leases.granted)
@@ -203,7 +226,7 @@ impl<H: Copy> NotePool<H> {
         oversized_leases.iter().for_each(|(_, lease)| self.notes.release(&lease.inputs, HELD_WEIGHT));
         let large_notes = self.notes.list_free_range(lease_amount.saturating_mul(2), u64::MAX).rev();
         let inputs =
-            collect_inputs(large_notes.take(MAX_GROWTH_INPUTS), lease_amount.saturating_mul(max_count));
+            collect_inputs(large_notes.take(MAX_SPLIT_INPUTS), lease_amount.saturating_mul(max_count));
         if !inputs.is_empty() {
             let total =
                 u64::try_from(self.notes.sum_amounts(&inputs)).expect("collect_inputs bounds the total");

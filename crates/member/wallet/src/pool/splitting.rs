@@ -16,7 +16,7 @@ const SPARE_NOTE_RATIO: u64 = 2;
 /// A pool grows ahead of demand once this many notes were held at once.
 const MIN_GROWTH_PEAK: usize = 4;
 pub(super) const GROWTH_CHECK_INTERVAL_MS: u64 = 50;
-pub(super) const MAX_GROWTH_INPUTS: usize = 32;
+const MAX_GROWTH_INPUTS: usize = 32;
 
 /// What the free notes give some waiters. The granted notes are held.
 struct Trial {
