@@ -157,3 +157,22 @@ fn withhold_credit_under_overload_without_a_takeover() {
     };
     assert_eq!(fixture.list_peer_messages().iter().filter(is_takeover).count(), 0);
 }
+
+#[test]
+fn refuse_promptly_under_overload_if_a_gateway_ignores_its_credit() {
+    let mut fixture = Fixture::new(5);
+    fixture.simulation.conditions.job_delay_ms = 1_800..=1_900;
+    for _ in 0..150 {
+        let auction = fixture.create_auction();
+        fixture.script_dealers(&auction, PROMPT_DEALERS);
+        let message = ToVenue::Orders { round: 0, orders: vec![auction.order.into()] };
+        fixture.send(get_gateway_key("client-0"), 0, &message);
+        fixture.run_for(30);
+    }
+
+    let refused = Vec::from_iter(fixture.orders.values().filter(|order| order.refusal.is_some()));
+    assert!((1..150).contains(&refused.len()), "{} orders were refused", refused.len());
+    for order in refused {
+        assert!(matches!(order.refusal, Some(OrderRefusal::Busy { .. })) && order.latency_ms < Some(10));
+    }
+}

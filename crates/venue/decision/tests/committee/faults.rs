@@ -1,7 +1,7 @@
 //! Two members that are paused, killed or lying.
 
 use vireo_crypto::{Digest, SigningKey};
-use vireo_decision::peer::{PeerMessage, RejectReason};
+use vireo_decision::peer::{PeerMessage, Proposal, RejectReason};
 use vireo_market::{Response, messages::ToMember};
 use vireo_protocol::{
     DecisionCertificate,
@@ -118,17 +118,20 @@ fn sign_an_early_timeout_only_after_the_own_timer_also_with_an_empty_disk() {
 
 #[test]
 fn refuse_only_the_invalid_auction_of_a_proposal() {
-    let mut fixture = Fixture::new(5);
-    fixture.silence_member(0);
-    let mut auctions: Vec<_> = (0..5).map(|_| fixture.create_auction()).collect();
-    let Response::Quote(quote) = &mut auctions[3].responses[0] else { panic!("every dealer quotes") };
-    quote.authorization.signature.0[0] ^= 1;
-    let order_digest = fixture.script_dealers(&auctions[3], PROMPT_DEALERS);
-    fixture.forge_proposal(0, 1, &auctions);
-    fixture.run_for(100);
+    for is_verified in [false, true] {
+        let mut fixture = Fixture::new(5);
+        fixture.silence_member(0);
+        let mut auctions: Vec<_> = (0..5).map(|_| fixture.create_auction()).collect();
+        let Response::Quote(quote) = &mut auctions[3].responses[0] else { panic!("every dealer quotes") };
+        quote.authorization.signature.0[0] ^= 1;
+        let order_digest = fixture.script_dealers(&auctions[3], PROMPT_DEALERS);
+        let proposal = PeerMessage::Proposal(Proposal { is_verified, ..create_proposal(1, &auctions) });
+        (1..7).for_each(|member| fixture.send(get_member_key(0), member, &proposal));
+        fixture.run_for(100);
 
-    assert_eq!(count_endorsements(&fixture, 1), 0);
-    assert_eq!(list_rejections(&fixture), vec![(order_digest, RejectReason::Invalid); 6]);
+        assert_eq!(count_endorsements(&fixture, 1), 0);
+        assert_eq!(list_rejections(&fixture), vec![(order_digest, RejectReason::Invalid); 6]);
+    }
 }
 
 #[test]
@@ -204,6 +207,8 @@ fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) 
         DecisionCertificate { venue: 0, revision: 0, root: order_digest, signatures: vec![(0, signature)] };
     let mut lies = vec![
         PeerMessage::Watch(vec![(auction.order.clone(), u64::MAX)]),
+        PeerMessage::FetchCertificate { root: order_digest },
+        PeerMessage::RootSignature { root: order_digest, revision: 0, signature },
         PeerMessage::Proposal(create_proposal(1, &[omit_response(&auction, "dealer-1")])),
     ];
     lies.extend(is_conclusion_claimed.then_some(PeerMessage::Certificate(certificate)));
