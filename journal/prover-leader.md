@@ -23,6 +23,7 @@ overloaded run had 257 of them and a backlog of 30 s. Heartbeats took 420 messag
 | One message for each fetched body | A new leader proved the first 9 of 27 batches, and the rest a whole proof later | One message for each fetch |
 | A new leader proposes at once | 46 instructions for 45 trades: both leaders took a batch that arrived during the change | The old leader's proposals count for 10 ms and a round trip more |
 | Fetch the 32 oldest bodies, and blame the leader for any old batch | Found by reading: manifests without bodies would block later batches, and penalize every correct leader | Fetch those that are due; blame only for a body that this member has obtained; drop a batch after ten fetches |
+| One member's latency raises the timeout up to 10 s | Found by reading: a replaced liar could execute its batches ever later, until its lying successor's batches expired before their timeout | One member raises it to 3 s, and two to 5 s, which is less than an attempt's lifetime |
 | Forward any batch that a peer lacks | Members returned dropped batches to each other | None is forwarded while its body is being fetched |
 
 ## Results

@@ -284,7 +284,7 @@ impl TestNetwork {
         self.create_auction(draft, &[&["99.625"], &["99.515625"], &["99.875"]])
     }
 
-    fn certify_root(&self, venue: VenueId, root: Digest) -> DecisionCertificate {
+    pub fn certify_root(&self, venue: VenueId, root: Digest) -> DecisionCertificate {
         let revision = self.configuration.get_revisions(venue).decision;
         let digest = DecisionCertificate::compute_signing_digest(
             self.configuration.get_network_id(),

@@ -5,10 +5,13 @@
 
 use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
 
-/// Two lying leaders in a row cost at most four times this: the first gets it, and by executing a batch just before
-/// the second times out it can give the second three times as much.
 const MIN_TIMEOUT_MS: u64 = 1_500;
-const MAX_TIMEOUT_MS: u64 = 10_000;
+/// Bounds the timeout that the latency of a single member can cause. A replaced liar can execute its batches at any
+/// time, so two lying leaders in a row cost [`MIN_TIMEOUT_MS`] plus this. An order's default lifetime relies on that.
+const MAX_UNCONFIRMED_TIMEOUT_MS: u64 = 3_000;
+/// Below the 6 s for which an order outlasts its quote timeout. A leader whose batches expire first never times out.
+const MAX_TIMEOUT_MS: u64 = 5_000;
+const MAX_LATENCY_MS: u64 = 10_000;
 /// A leader whose batches execute within this time is never replaced for its latency.
 const ACCEPTABLE_LATENCY_MS: u64 = 400;
 /// How long all of a leader's batches must be late. A single slow block changes no term.
@@ -40,7 +43,7 @@ impl LeaderHistory {
     }
 
     pub fn record_execution(&mut self, now_ms: u64, prover: usize, latency_ms: u64) {
-        let (average_ms, latency_ms) = (&mut self.latencies_ms[prover], latency_ms.clamp(1, MAX_TIMEOUT_MS));
+        let (average_ms, latency_ms) = (&mut self.latencies_ms[prover], latency_ms.clamp(1, MAX_LATENCY_MS));
         if prover != self.leader {
             *average_ms = latency_ms.max(*average_ms);
             return;
@@ -65,7 +68,8 @@ impl LeaderHistory {
 
     /// Returns the time within which the leader must get every batch executed.
     pub fn get_timeout_ms(&self) -> u64 {
-        add_margin(self.list_other_latencies_ms()[0]).clamp(MIN_TIMEOUT_MS, MAX_TIMEOUT_MS)
+        let [longest_ms, confirmed_ms, ..] = self.list_other_latencies_ms().map(add_margin);
+        longest_ms.min(MAX_UNCONFIRMED_TIMEOUT_MS).max(confirmed_ms).clamp(MIN_TIMEOUT_MS, MAX_TIMEOUT_MS)
     }
 
     /// Returns the age by which a batch that `prover` has submitted has probably executed.
@@ -107,5 +111,15 @@ mod tests {
         let results = [(0, 1_400), (1, 1_400), (2, 1_400), (2, 100), (2, 1_400)]
             .map(|(leader, latency_ms)| run_term(&mut history, leader, latency_ms));
         assert_eq!(results, [(true, 1_500), (true, 2_100), (false, 2_100), (false, 1_500), (true, 1_500)]);
+    }
+
+    #[test]
+    fn bound_the_timeout_after_late_executions_by_one_and_by_two_replaced_leaders() {
+        let mut history = LeaderHistory::new(2);
+        let timeouts_ms = [0, 1].map(|prover| {
+            history.record_execution(0, prover, 6_900);
+            history.get_timeout_ms()
+        });
+        assert_eq!(timeouts_ms, [3_000, 5_000]);
     }
 }

@@ -7,9 +7,10 @@ use crate::{api::MAX_LIFETIME_MS, context::Context};
 /// How many attempts of one order any dealer may spoil, with a winning quote that is refused or expires. A correct
 /// dealer's quote is refused when it shared its notes, so one refusal must not cost the client the best price.
 pub(super) const MIN_SPOILED_ATTEMPTS: u64 = 2;
-/// How many attempts a correct dealer's quote may need. Two lying coordinators (about 1 s), two lying provers (1.5 to
-/// 3 s each) and five faulty leaders (up to 1.1 s each) can together outlast one attempt. The gateway then suspects
-/// that venue, and the venue has penalized those provers, so the second attempt does not wait for them.
+/// How many attempts a correct dealer's quote may need. An attempt outlasts its quote timeout by 6 s. Two lying
+/// coordinators (about 1 s) and two lying instruction leaders (1.5 s and at most 3 s) take less, so both leaders are
+/// penalized before it expires. With three proofs and five faulty settlement leaders (up to 1.1 s each) they can
+/// outlast it, but they cannot delay a second attempt. Lying members at each further venue can cost one more.
 const CLEAN_ATTEMPT_COUNT: u64 = 2;
 /// From an attempt's expiry to the start of the next: an idle ledger's block interval.
 const ATTEMPT_GAP_MS: u64 = 500;

@@ -8,7 +8,7 @@ use vireo_protocol::{
     rpc::LedgerRequest,
     wire::{Channel, Envelope},
 };
-use vireo_prover::testing::BOND_ID;
+use vireo_prover::{build_batch_tree, testing::BOND_ID};
 
 use crate::fixture::Quorum;
 
@@ -299,6 +299,21 @@ fn keep_a_valid_batch_and_none_of_many_invalid_ones() {
     assert_eq!(quorum.list_provers(), [(other, 1)]);
 }
 
+#[test]
+fn bound_the_backlog_of_certified_batches() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let mut batch = quorum.create_batch(1);
+    for index in 0..20 {
+        Arc::make_mut(&mut batch.manifest).trades[0].byte_count = (4 << 20) + index;
+        let tree =
+            build_batch_tree(batch.manifest.list_decision_digests(), Some(batch.manifest.compute_seal()));
+        batch.certificate = quorum.network.certify_root(0, tree.get_root());
+        quorum.send_batch_to("decision-0-0", &batch, [1]);
+    }
+    quorum.simulation.run_for(10);
+    assert_eq!(quorum.simulation.get_core(quorum.members[1]).get_batch_count(), 9);
+}
+
 /// Sends a batch of one trade every 100 ms, and runs until all have executed. It calls `run_step` every 10 ms.
 ///
 /// Returns for each `n` the time from the `n`th batch to the `n`th execution.
@@ -387,6 +402,32 @@ fn wait_only_once_for_two_consecutive_leaders_that_never_submit() {
     let latencies_ms = run_steady_load(&mut quorum, 45, |_| {});
     assert!(latencies_ms.iter().all(|latency_ms| *latency_ms <= 3_600), "{latencies_ms:?}");
     assert!(latencies_ms[36..].iter().all(|latency_ms| *latency_ms <= 150), "{latencies_ms:?}");
+}
+
+#[test]
+fn bound_the_delay_of_a_leader_whose_predecessor_submits_late() {
+    let mut quorum = Quorum::start(Parameters::default());
+    let withheld = Rc::new(RefCell::new(Some(Vec::new())));
+    let filter_withheld = withheld.clone();
+    quorum.set_filter(move |index, envelope| match (index, envelope.decode()) {
+        (0, Ok(LedgerRequest::Submit(_))) => {
+            filter_withheld.borrow_mut().as_mut().map(|withheld| withheld.push(envelope.clone())).is_none()
+        }
+        (1, Ok(LedgerRequest::Submit(_))) => false,
+        _ => true,
+    });
+    for duration_ms in [1_700, 1_100] {
+        let batch = quorum.create_batch(1);
+        quorum.send_batch(&batch);
+        quorum.simulation.run_for(duration_ms);
+    }
+    // Member 0 gets the first batch executed just before member 1 would time out.
+    for envelope in withheld.take().unwrap() {
+        quorum.simulation.send_message(quorum.get_key(0), envelope);
+    }
+    quorum.simulation.run_for(200);
+    assert_eq!(quorum.count_trades(), (1, 0));
+    quorum.wait_for_trades(2_700, (2, 0));
 }
 
 #[test]

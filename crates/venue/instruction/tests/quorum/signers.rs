@@ -57,9 +57,11 @@ fn settle_nothing_with_two_members_and_resume_with_three() {
 
 /// Returns copies of `batch` that keep its root, each with one defect.
 fn list_corrupt_copies(batch: &CertifiedBatch) -> Vec<CertifiedBatch> {
-    let corruptions: [fn(&mut CertifiedBatch); 7] = [
+    let corruptions: [fn(&mut CertifiedBatch); 9] = [
         |batch| batch.certificate.signatures[0].1.0[0] ^= 1,
         |batch| batch.certificate.venue = 1,
+        |batch| Arc::make_mut(&mut batch.manifest).trades.clear(),
+        |batch| Arc::make_mut(&mut batch.manifest).trades[0].trade_digest.0[0] ^= 1,
         |batch| Arc::make_mut(&mut batch.manifest).trades[0].rival_count -= 1,
         |batch| Arc::make_mut(&mut batch.manifest).trades[0].expiry_ms = 0,
         |batch| Arc::make_mut(&mut batch.manifest).scores[0] ^= 1,
