@@ -201,7 +201,7 @@ impl DecisionCore {
         let (mut unsigned_claims, mut trade_digests, mut roots) =
             (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (claim, trade_digest) in claims {
-            let mut trade_roots = endorser.get_store().list_roots(trade_digest).peekable();
+            let mut trade_roots = endorser.get_store().list_trade_roots(trade_digest).peekable();
             unsigned_claims.extend(trade_roots.peek().is_none().then_some(claim));
             trade_digests.insert(trade_digest);
             roots.extend(trade_roots);

@@ -122,8 +122,17 @@ impl Store {
     }
 
     /// Returns the roots of the batches that hold a trade with the order digest or trade digest `key`.
-    pub fn list_roots(&self, key: Digest) -> impl Iterator<Item = Digest> {
+    fn list_roots(&self, key: Digest) -> impl Iterator<Item = Digest> {
         self.list_positions(key).map(|(root, _)| root)
+    }
+
+    /// Returns the roots of the batches that hold `trade_digest`. An order digest matches nothing, since every dealer
+    /// that was asked knows it, and must not learn whether the order has a trade.
+    pub fn list_trade_roots(&self, trade_digest: Digest) -> impl Iterator<Item = Digest> {
+        self.list_positions(trade_digest).filter_map(move |(root, index)| {
+            let trade = &self.batches[&root].trades[usize::from(index)];
+            (trade.decision.trade_digest == trade_digest).then_some(root)
+        })
     }
 
     /// Returns the winner of each decision that this member has signed for the order.

@@ -177,3 +177,20 @@ fn serve_a_decision_only_to_the_gateways_of_its_parties() {
         assert_eq!((others.len(), denials.len()), (expected_count, 2), "{name}");
     }
 }
+
+#[test]
+fn hide_a_match_from_a_losing_dealer_that_fetches_by_order_digest() {
+    let mut fixture = Fixture::new(8);
+    let order_digest = fixture.submit_bond_order(PROMPT_DEALERS);
+    fixture.wait_for_outcomes(100);
+    assert_eq!(fixture.certified_batches.len(), 1);
+    let (gateway, nullifier) = (get_gateway_key("dealer-0"), vireo_protocol::Nullifier([0; 32]));
+
+    let fetch = ToVenue::FetchDecisions { claims: vec![(nullifier, order_digest)] };
+    (0..7).for_each(|member| fixture.send(gateway, member, &fetch));
+    fixture.simulation.run_for(20);
+
+    let messages = fixture.simulation.take_messages(gateway).into_iter();
+    let answers: Vec<ToMember> = messages.map(|envelope| envelope.decode().unwrap()).collect();
+    assert_eq!(answers, vec![ToMember::Unsigned { claims: vec![nullifier] }; 7]);
+}
