@@ -5,6 +5,7 @@ sandbox networks, through REST, the command line and the console, and tried to l
 The machine's load average was 100 to 240 on 32 cores, so no time here is a performance result.
 
 **The client succeeded.** [Leases](note-pool.md#leases-for-quotes) have since replaced the rounding below, and the review was [repeated on them](#the-review-repeated-on-leases). The dealer learned only what the public feed shows. The issuer learned nothing.
+A [third review](#the-third-review) has the current result.
 
 ## A client measures a dealer's holding
 
@@ -102,3 +103,40 @@ A block now lists only its claims' records and its number of proven trades, and 
 | A decision node signs the reader a capability | **Chosen.** A capability does not expire, so it has a scope that excludes the venue's streams, which name parties. The command now needs one running decision node that lists its key, even with `--allow-missing-terms`. |
 
 By reading, a header's `record_root` and `set_digest` still show a payment in a block without trades. Claims keep their venues.
+
+## The third review
+
+A model review of `2adb877`, by a model that had written none of the code. It read the messages between gateways and venues after their rewrite into rounds,
+and used each role through REST on sandboxes. The load average was about 100 at the start. It ran no modified gateway on a network, and did not repeat the history export.
+
+**The client succeeded, but only by buying a dealer's whole holding. The dealer had one leak, now fixed. The issuer learned nothing.**
+
+| Role | Attempt | Result |
+| --- | --- | --- |
+| Client | The wait of a losing quote, with the earlier script | Failed: 219,999,000, the end of its range, for 204,797,000. Sixteen probes took 62 to 132 ms. Two took 809 and 855 ms for an unknown cause, and their repeats did not. |
+| Client | Buy 2^17, 2^16, ..., 1 lots of 1,000, and sell the total back | **Exact**: 194,838,000, with 11 trades in 52 s. After another client's trade, 184,191,000 for 184,212,000, with 15 trades in 26 s. That error was not traced. |
+| Client | The difference of those two | **10,647,000 for the other client's 10,626,000**, without its name |
+| Dealer | `FetchDecisions` with an order digest, in a test of the decision committee | **Whether the order had matched** |
+| Dealer | The time of `lost` | No signal, below |
+| All three | 37 REST reads each, after another client's 250 trades | None of their nullifiers. That client's own token finds all 250. |
+| All three | Each token at the three other REST servers | 401 |
+| Anyone | 108 blocks through the console | None of those nullifiers |
+
+**Buying the holding.** Under gross funding a fill shows that the dealer could deliver, and a dealer must be able to sell all that it holds. The client thus learns only
+from quotes that it trades on. Each measurement turns over twice the holding at the dealer's prices. The search by collisions was not run, since it needs the same funds.
+
+**The fetch.** A decision node indexes each trade under its order digest and its trade digest, and answered `Unsigned` for a key that was neither. Every dealer that was asked knows
+the order digest. A match therefore gave two denials instead of seven, at no cost and at any load. Only a trade digest matches now, which a loser cannot compute.
+`hide_a_match_from_a_losing_dealer_that_fetches_by_order_digest` fails without that.
+
+**The time of `lost`.** The area under the ROC curve was 0.67 for 60 orders and 0.56 for 500, each just outside the range of chance, which looked like a leak. The delay mostly follows from the
+request's phase in the signers' 200 ms report interval. Against its ten neighbours in phase, a traded order of the larger run was 1.5 ms later than an untraded one, with a standard error of 1.1 ms, and the area was 0.51.
+
+| Message, by reading | What it shows a gateway |
+| --- | --- |
+| Acknowledgement and credit | One bit: whether the venue has a backlog of 500 ms in which this gateway has more than a minor share |
+| Poll | Outcomes only of orders whose client it hosts |
+| A round of requests | Only its own dealers' requests. A client's request can wait up to one round behind another client's to the same gateway, which hints at that request's time. Not measured. |
+| A signed timeout, and the venue's wait for it | When the last response arrived |
+| A match's path | The batch's number of trades and its own index. The siblings and the seal are digests over blinded commitments. |
+| Signing in batches | Quote jobs start at fixed multiples of 8 ms, whatever the previous answer was |
