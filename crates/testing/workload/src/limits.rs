@@ -6,7 +6,7 @@ pub use vireo_tables::instruments::MAX_INSTRUMENTS;
 pub const MAX_SCENARIO_BYTES: u64 = 1 << 20;
 pub const MAX_MEMBERS: usize = 100_000;
 pub const MAX_HOLDINGS: usize = 2_000_000;
-pub const MAX_ORDERS: usize = 10_000_000;
+pub const MAX_ORDERS: usize = 20_000_000;
 /// Applies to every time, duration, delay and window: one day.
 pub const MAX_TIME_MS: u64 = 86_400_000;
 pub const MAX_QUOTE_TIMEOUT_MS: u64 = 60_000;

@@ -7,7 +7,8 @@ use futures_util::{
     future::{self, LocalBoxFuture},
 };
 use tokio::time::{Interval, MissedTickBehavior};
-use vireo_gateway::api::{Balances, TradeStatus};
+use vireo_gateway::api::Balances;
+use vireo_protocol::Mode;
 use vireo_workload::Workload;
 
 use super::{
@@ -219,10 +220,10 @@ impl Observer for Monitor<'_> {
         })
     }
 
-    fn record_acceptance(&self, order_index: usize, trade: &TradeStatus, now_ms: f64) {
+    fn record_acceptance(&self, order_index: usize, mode: Mode, now_ms: f64) {
         let mut state = self.state.borrow_mut();
         state.record_answer(order_index);
-        state.order_series.add_acceptance(trade, now_ms);
+        state.order_series.add_acceptance(mode, now_ms);
     }
 
     fn record_outcome(&self, order_index: usize, outcome: &Outcome, score: Score) {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use vireo_gateway::api::TradeStatus;
 use vireo_protocol::Mode;
 use vireo_workload::Workload;
 
@@ -109,10 +108,10 @@ impl OrderSeries {
         &mut self.0[index]
     }
 
-    pub fn add_acceptance(&mut self, trade: &TradeStatus, now_ms: f64) {
+    pub fn add_acceptance(&mut self, mode: Mode, now_ms: f64) {
         let bucket = self.get_bucket(now_ms);
         bucket.sample.accepted_count += 1;
-        bucket.opened_claim_count += u64::from(trade.mode == Mode::Optimistic);
+        bucket.opened_claim_count += u64::from(mode == Mode::Optimistic);
     }
 
     pub fn add_outcome(&mut self, outcome: &Outcome, score: Score) {

@@ -1,15 +1,8 @@
 //! Acts as every dealer's pricing engine.
-//!
-//! It shares no mutable state with the clients' side, so a dealer's gateway is served by the thread of its own
-//! connection, and no burst of receipts delays a quote.
 
 use std::{collections::HashMap, sync::Arc};
 
-use anyhow::Context;
-use futures_util::{StreamExt, stream::FuturesUnordered};
-use vireo_gateway::api::{
-    EventKind, EventStream, GatewayClient, MemberEvent, QuoteRequest, QuoteState, StreamItem,
-};
+use vireo_gateway::api::{EventKind, GatewayClient, MemberEvent, QuoteRequest, QuoteState, StreamItem};
 use vireo_market::MemberId;
 use vireo_workload::Workload;
 
@@ -47,26 +40,6 @@ pub(super) struct Dealers {
 }
 
 impl Dealers {
-    /// Serves a gateway that hosts no client. It returns only with an error.
-    pub async fn follow_gateway(
-        self: Arc<Self>,
-        gateway: String,
-        mut events: EventStream,
-    ) -> anyhow::Result<()> {
-        let mut answers = FuturesUnordered::new();
-        loop {
-            tokio::select! {
-                biased;
-                Some(result) = answers.next() => result?,
-                item = events.receive_item() => {
-                    let item = item.with_context(|| format!("cannot read the events of {gateway}"))?;
-                    let request = self.handle_item(&gateway, item)?;
-                    answers.extend(request.map(|(member, request)| self.answer_request(member, request)));
-                }
-            }
-        }
-    }
-
     /// Records `item` unless it is a client's status. Returns it if it is a request, which the caller must answer.
     pub fn handle_item(
         &self,

@@ -4,12 +4,13 @@ use futures_util::{
     FutureExt,
     future::{self, LocalBoxFuture},
 };
-use vireo_gateway::api::{Balances, TradeStatus};
+use vireo_gateway::api::Balances;
+use vireo_protocol::Mode;
 
 use super::{Outcome, Progress, ReplayClock, Score, Session};
 use crate::network::Network;
 
-/// Every method runs on the task that sends the orders, so none may block. Times count from replay time zero.
+/// Every method runs on the task that records the outcomes, so none may block. Times count from replay time zero.
 pub(crate) trait Observer {
     fn report_progress(&self, progress: Progress);
 
@@ -23,7 +24,7 @@ pub(crate) trait Observer {
     }
 
     /// The client has seen the order's trade on the ledger for the first time.
-    fn record_acceptance(&self, _order_index: usize, _trade: &TradeStatus, _now_ms: f64) {}
+    fn record_acceptance(&self, _order_index: usize, _mode: Mode, _now_ms: f64) {}
 
     /// The order is final.
     fn record_outcome(&self, _order_index: usize, _outcome: &Outcome, _score: Score) {}

@@ -1,6 +1,11 @@
 //! Verifies receipts against genesis, and a gateway's account of a trade against its receipt.
 
-use std::{collections::HashMap, sync::Arc, thread, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard},
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use vireo_crypto::PublicKey;
@@ -13,43 +18,66 @@ use crate::history::{Encoded, HistoryRecord, HistoryWriter, ReceiptBody, Receipt
 
 const EPOCH_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Remembers one header for each height, so that its 11 signatures are verified and recorded once.
+/// Remembers one header for each height, so that its 11 signatures are recorded once and seldom verified twice.
+///
+/// Threads share it, and hold no lock while they hash or verify.
 pub(super) struct ReceiptVerifier {
-    configuration: Arc<Configuration>,
+    configuration: Mutex<Arc<Configuration>>,
     addresses: AddressBook,
-    headers: HashMap<u64, Header>,
-    max_height: u64,
+    recorded_headers: Mutex<HashMap<u64, Header>>,
+    verified_headers: Mutex<HashMap<u64, Header>>,
+}
+
+fn acquire_lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
 }
 
 impl ReceiptVerifier {
     pub fn new(configuration: Arc<Configuration>, addresses: AddressBook) -> Self {
-        Self { configuration, addresses, headers: HashMap::new(), max_height: 0 }
+        let (recorded_headers, verified_headers) = Default::default();
+        Self { configuration: Mutex::new(configuration), addresses, recorded_headers, verified_headers }
     }
 
     /// Blocks for one round trip to the settlement nodes, on a thread that is outside the caller's runtime.
     #[tokio::main(flavor = "current_thread")]
-    async fn fetch_epoch(&mut self, header: &Header) -> anyhow::Result<()> {
-        vireo_runtime::fetch_epoch(&mut self.configuration, header, self.addresses.clone(), EPOCH_TIMEOUT)
-            .await
+    async fn fetch_epoch(
+        &self,
+        configuration: &mut Arc<Configuration>,
+        header: &Header,
+    ) -> anyhow::Result<()> {
+        vireo_runtime::fetch_epoch(configuration, header, self.addresses.clone(), EPOCH_TIMEOUT).await
+    }
+
+    /// Returns a configuration that has the epoch of `header`.
+    fn load_configuration(&self, header: &Header) -> anyhow::Result<Arc<Configuration>> {
+        let configuration = &mut *acquire_lock(&self.configuration);
+        if header.epoch > configuration.get_current_epoch().number {
+            let result =
+                thread::scope(|scope| scope.spawn(|| self.fetch_epoch(configuration, header)).join());
+            result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        }
+        Ok(configuration.clone())
     }
 
     /// Returns the height of the latest verified receipt.
     pub fn get_max_height(&self) -> u64 {
-        self.max_height
+        acquire_lock(&self.verified_headers).keys().copied().max().unwrap_or(0)
     }
 
-    /// Returns the history's form of `receipt`, after recording its header unless that has been verified before.
+    /// Returns the history's form of `receipt`, after recording its header unless that has been recorded before.
     pub fn record_receipt(
         &self,
         receipt: &Receipt,
         is_final: bool,
         history: &HistoryWriter,
     ) -> anyhow::Result<ReceiptRecord> {
-        let height = receipt.get_header().height;
-        if self.headers.get(&height) != Some(receipt.get_header()) {
+        let (header, height) = (*receipt.get_header(), receipt.get_header().height);
+        let mut recorded_headers = acquire_lock(&self.recorded_headers);
+        if recorded_headers.insert(height, header) != Some(header) {
             let certificate = Encoded((*receipt.certificate).clone());
             history.append_record(HistoryRecord::Certificate { height, certificate })?;
         }
+        drop(recorded_headers);
         let body = if is_final {
             ReceiptBody::Proved(Encoded(receipt.proved.clone()))
         } else {
@@ -58,19 +86,18 @@ impl ReceiptVerifier {
         Ok(ReceiptRecord { height, body })
     }
 
-    pub fn verify_receipt(&mut self, receipt: &Receipt) -> anyhow::Result<()> {
+    pub fn verify_receipt(&self, receipt: &Receipt) -> anyhow::Result<()> {
         let header = receipt.get_header();
-        if self.headers.get(&header.height) == Some(header) {
+        if acquire_lock(&self.verified_headers).get(&header.height) == Some(header) {
             return Ok(receipt.proved.check_inclusion(header)?);
         }
-        if header.epoch > self.configuration.get_current_epoch().number {
-            let result = thread::scope(|scope| scope.spawn(|| self.fetch_epoch(header)).join());
-            result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-        }
-        receipt.verify(&self.configuration, &mut rand::rng())?;
-        let earlier_header = self.headers.insert(header.height, *header);
-        ensure!(earlier_header.is_none(), "two different headers are certified at height {}", header.height);
-        self.max_height = self.max_height.max(header.height);
+        receipt.verify(&*self.load_configuration(header)?, &mut rand::rng())?;
+        let earlier_header = acquire_lock(&self.verified_headers).insert(header.height, *header);
+        ensure!(
+            earlier_header.is_none_or(|earlier_header| earlier_header == *header),
+            "two different headers are certified at height {}",
+            header.height
+        );
         Ok(())
     }
 }

@@ -1,6 +1,9 @@
 //! A replay's connections, clock and history.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse, collections::HashMap, num::NonZero, sync::Arc, thread::available_parallelism,
+    time::Duration,
+};
 
 use anyhow::Context;
 use tokio::runtime::Handle;
@@ -24,8 +27,8 @@ use crate::{
 /// Each retry of a call waits twice as long as the last, up to this power of two times the gateway's hint.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
-/// Each is busy for about 25 microseconds a trade, the dealers' quotes included.
-const CONNECTION_THREAD_COUNT: usize = 4;
+/// With the thread that records the outcomes, these fill a machine of 8 cores.
+const MAX_CONNECTION_THREADS: usize = 7;
 
 /// What every phase of a replay shares.
 pub(crate) struct Session<'a> {
@@ -47,7 +50,8 @@ pub(crate) struct Session<'a> {
 pub(crate) struct GatewayEvents {
     pub(super) name: String,
     pub(super) events: EventStream,
-    pub(super) has_clients: bool,
+    /// The orders of its clients, ascending.
+    pub(super) order_indexes: Vec<usize>,
     /// That of the thread which carries the connection.
     pub(super) runtime: Handle,
 }
@@ -66,31 +70,37 @@ impl<'a> Session<'a> {
                 market.get_member(&member.id).with_context(|| format!("unknown member {}", member.id))
             })
             .collect::<anyhow::Result<Vec<_>>>()?;
-        let connection_threads =
-            (0..CONNECTION_THREAD_COUNT).map(|_| ConnectionThread::spawn()).collect::<Result<Vec<_>, _>>()?;
-        let (mut clients, mut event_streams) = (HashMap::new(), Vec::new());
-        for node in &network.get_endpoints().nodes {
-            let mut hosted_members =
-                listed_members.iter().filter(|member| member.gateway == node.key).peekable();
-            if hosted_members.peek().is_some() {
-                let config = ClientConfig::new(node.read_operator_key()?, node.key, node.address.clone());
-                let runtime = &connection_threads[clients.len() % CONNECTION_THREAD_COUNT].runtime;
-                let client = runtime.spawn(GatewayClient::start(config)).await??;
-                let has_clients = hosted_members.any(|member| member.role == MemberRole::Client);
-                let _runtime_guard = runtime.enter();
-                // A dealer's receipts are those of its clients, so one copy is enough.
-                let events = client.subscribe_events(has_clients);
-                let (name, runtime) = (node.name.clone(), runtime.clone());
-                event_streams.push(GatewayEvents { name, events, has_clients, runtime });
-                clients.insert(node.key, client);
-            }
-        }
-        let gateways: Vec<_> = (listed_members.iter())
+        let nodes = &network.get_endpoints().nodes;
+        let node_indexes = (listed_members.iter())
             .map(|member| {
-                let client = clients.get(&member.gateway).cloned();
-                client.with_context(|| format!("the gateway of member {} has no endpoint", member.id))
+                let index = nodes.iter().position(|node| node.key == member.gateway);
+                index.with_context(|| format!("the gateway of member {} has no endpoint", member.id))
             })
-            .collect::<anyhow::Result<_>>()?;
+            .collect::<anyhow::Result<Vec<_>>>()?;
+        let thread_count = available_parallelism().map_or(1, NonZero::get).min(MAX_CONNECTION_THREADS);
+        let connection_threads =
+            (0..thread_count).map(|_| ConnectionThread::spawn()).collect::<Result<Vec<_>, _>>()?;
+        let mut thread_call_counts = vec![0; thread_count];
+        let (mut clients, mut event_streams) = (HashMap::new(), Vec::new());
+        for (node_index, GatewayLoad { order_indexes, call_count }) in
+            list_gateway_loads(workload, &node_indexes)
+        {
+            let thread_index = (0..thread_count).min_by_key(|&index| thread_call_counts[index]).unwrap_or(0);
+            thread_call_counts[thread_index] += call_count;
+            let (node, runtime) = (&nodes[node_index], &connection_threads[thread_index].runtime);
+            let config = ClientConfig::new(node.read_operator_key()?, node.key, node.address.clone());
+            let client = runtime.spawn(GatewayClient::start(config)).await??;
+            let has_clients = listed_members
+                .iter()
+                .any(|member| member.gateway == node.key && member.role == MemberRole::Client);
+            let _runtime_guard = runtime.enter();
+            // A dealer's receipts are those of its clients, so one copy is enough.
+            let events = client.subscribe_events(has_clients);
+            let (name, runtime) = (node.name.clone(), runtime.clone());
+            event_streams.push(GatewayEvents { name, events, order_indexes, runtime });
+            clients.insert(node_index, client);
+        }
+        let gateways: Vec<_> = node_indexes.iter().map(|index| clients[index].clone()).collect();
 
         let history_path = plan.get_output_path(HISTORY_FILE_NAME);
         let history = if plan.options.has_history {
@@ -136,6 +146,31 @@ impl<'a> Session<'a> {
         let speed = self.plan.options.speed;
         Ok(ReplayClock { zero_us: self.history.append_record(HistoryRecord::TimeZero { speed })?, speed })
     }
+}
+
+#[derive(Default)]
+struct GatewayLoad {
+    order_indexes: Vec<usize>,
+    /// The number of its members' orders, quotes and balance reads.
+    call_count: usize,
+}
+
+/// Returns the node index and the load of each gateway with a member, busiest first. `node_indexes` is by member index.
+fn list_gateway_loads(workload: &Workload, node_indexes: &[usize]) -> Vec<(usize, GatewayLoad)> {
+    let node_count = node_indexes.iter().max().map_or(0, |max_index| max_index + 1);
+    let mut loads: Vec<_> = (0..node_count).map(|_| GatewayLoad::default()).collect();
+    node_indexes.iter().for_each(|&node_index| loads[node_index].call_count += 1);
+    for (order_index, order) in workload.orders.iter().enumerate() {
+        loads[node_indexes[order.client_index as usize]].order_indexes.push(order_index);
+        for member_index in
+            order.iter_quotes().map(|quote| quote.get_dealer_index()).chain([order.client_index])
+        {
+            loads[node_indexes[member_index as usize]].call_count += 1;
+        }
+    }
+    let mut loads: Vec<_> = loads.into_iter().enumerate().filter(|(_, load)| load.call_count > 0).collect();
+    loads.sort_by_key(|(_, load)| Reverse(load.call_count));
+    loads
 }
 
 /// Converts between the workload's times, replay times and the history's clock.

@@ -94,10 +94,11 @@ pub(super) struct Statistics {
 
 impl Statistics {
     /// A gap counts only if it starts while orders are being sent, because claims are silent during their window.
+    /// Receipts come from several threads, so `now_ms` can precede that of the last call.
     pub fn add_receipt(&mut self, now_ms: f64, has_unsent_orders: bool) {
         let gap_ms = self.gap_start_ms.map_or(0.0, |start_ms| now_ms - start_ms);
         self.longest_receipt_gap_ms = self.longest_receipt_gap_ms.max(gap_ms);
-        self.gap_start_ms = has_unsent_orders.then_some(now_ms);
+        self.gap_start_ms = has_unsent_orders.then_some(now_ms - gap_ms.min(0.0));
     }
 
     pub fn add_outcome(&mut self, workload: &Workload, order: &Order, outcome: &Outcome) -> Score {

@@ -57,6 +57,12 @@ impl<'a> TradesFile<'a> {
         Ok(())
     }
 
+    /// Returns the index of the first order without an outcome.
+    pub fn find_first_open_index(&self) -> usize {
+        let indexes = self.waiting_outcomes.keys().zip(self.next_order_index..);
+        self.next_order_index + indexes.take_while(|&(&actual, expected)| actual == expected).count()
+    }
+
     /// Writes the outcomes that still wait, and closes the file.
     pub fn finish(mut self) -> anyhow::Result<()> {
         for (order_index, outcome) in std::mem::take(&mut self.waiting_outcomes) {
