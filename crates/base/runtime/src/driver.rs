@@ -33,6 +33,9 @@ const MAX_BURST_INPUTS: usize = 1024;
 const MAX_BURST_DURATION: Duration = Duration::from_millis(5);
 /// Keeps any deadline representable as an [`Instant`].
 const MAX_DEADLINE_MS: u64 = 1 << 40;
+/// From this `worker_thread_count` on, a gateway serves its sockets on another thread. That relieves a busy dealer's core
+/// thread, but adds wake-ups, so it needs idle cores. See `journal/separate-machines.md`.
+const MIN_WORKERS_FOR_TRANSPORT_THREAD: usize = 6;
 
 /// What a core is constructed from.
 pub struct NodeContext {
@@ -99,9 +102,15 @@ pub fn run_node_with_services<C: Core + 'static>(
     let runtime = (Builder::new_current_thread().enable_all())
         .on_thread_park(sleep_if_busy)
         .build_local(LocalOptions::default())?;
+    let has_transport_thread =
+        config.role == Role::Gateway && config.worker_thread_count >= MIN_WORKERS_FOR_TRANSPORT_THREAD;
+    let transport_runtime = has_transport_thread
+        .then(|| Builder::new_multi_thread().worker_threads(1).thread_name("transport").enable_all().build())
+        .transpose()?;
+    let transport_handle = transport_runtime.as_ref().map_or(runtime.handle(), |runtime| runtime.handle());
     runtime.block_on(async {
         let termination = wait_for_termination()?;
-        let (endpoint, event_receiver) = Endpoint::start(endpoint_config).await?;
+        let (endpoint, event_receiver) = transport_handle.spawn(Endpoint::start(endpoint_config)).await??;
         endpoint.add_changed_peers(&configuration);
         let monitored_endpoint = endpoint.clone();
         let _source = MetricsSource::register(move |report| monitored_endpoint.report_metrics(report));

@@ -1,9 +1,11 @@
 //! Verifies incoming requests in batches, and passes each to its dealer once.
 
+use std::sync::Arc;
+
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::{Digest, PublicKey, verify_each};
 use vireo_market::{Request, VerificationError, Verifier, check_request, messages::NO_MATCH_DELAY_PERCENT};
-use vireo_protocol::VenueId;
+use vireo_protocol::{VenueId, compute_order_digests};
 use vireo_prover::create_decline;
 use vireo_runtime::Budget;
 
@@ -83,14 +85,27 @@ impl OpenRequest {
 }
 
 impl Dealers {
-    pub fn handle_request(
+    /// `requests` holds the account of each request's dealer.
+    pub fn handle_requests(
         &mut self,
         context: &mut Context,
         sender: PublicKey,
         venue: VenueId,
-        dealer: AccountIndex,
-        request: Request,
+        requests: impl IntoIterator<Item = (PublicKey, Arc<Request>)>,
     ) {
+        let requests: Vec<_> = (requests.into_iter())
+            .filter_map(|(dealer, request)| Some((context.accounts.find_account(&dealer)?, request)))
+            .collect();
+        let orders: Vec<_> = requests.iter().map(|(_, request)| &request.authorization.body).collect();
+        let digests = compute_order_digests(context.configuration.get_network_id(), &orders);
+        for ((dealer, request), digest) in requests.into_iter().zip(digests) {
+            let request = Arc::unwrap_or_clone(request);
+            self.handle_request(context, InboundQuoteRequest { sender, venue, dealer, digest, request });
+        }
+    }
+
+    fn handle_request(&mut self, context: &mut Context, inbound: InboundQuoteRequest) {
+        let InboundQuoteRequest { sender, venue, dealer, digest, ref request } = inbound;
         let authorization = &request.authorization.body;
         let is_catching_up = context.complete.is_none();
         let is_live = is_catching_up || is_request_live(context, &request);
@@ -100,18 +115,16 @@ impl Dealers {
         if !is_live || is_self_trade || !has_budget || !authorization.venues.contains(&venue) {
             return;
         }
-        let digest = authorization.compute_digest(context.configuration.get_network_id());
         if is_catching_up {
-            return self.defer_request(InboundQuoteRequest { sender, venue, dealer, digest, request });
+            return self.defer_request(inbound);
         }
-        if self.find_answer(&digest, dealer).is_none() && !self.is_request_admitted(context, dealer, &request)
+        if self.find_answer(&digest, dealer).is_none() && !self.is_request_admitted(context, dealer, request)
         {
             return send_decline(context, sender, digest, dealer);
         }
         if !context.is_venue_trusted(dealer, venue) {
             return send_decline(context, sender, digest, dealer);
         }
-        let inbound = InboundQuoteRequest { sender, venue, dealer, digest, request };
         if self.requests.contains_key(&digest) {
             self.add_inbound_request(context, inbound);
         } else if inbound.request.terms.market_sequence > context.market.get_sequence()
@@ -134,10 +147,8 @@ impl Dealers {
 
     /// Handles the requests that were ahead of the previous market or configuration, or arrived during the catch-up.
     pub fn handle_market_change(&mut self, context: &mut Context) {
-        for InboundQuoteRequest { sender, venue, dealer, request, .. } in
-            std::mem::take(&mut self.deferred_requests)
-        {
-            self.handle_request(context, sender, venue, dealer, request);
+        for inbound in std::mem::take(&mut self.deferred_requests) {
+            self.handle_request(context, inbound);
         }
     }
 

@@ -176,17 +176,7 @@ impl GatewayCore {
                 }
             }
             ToMember::Requests(requests) => {
-                for (dealer, request) in requests {
-                    if let Some(dealer) = context.accounts.find_account(&dealer) {
-                        dealers.handle_request(
-                            context,
-                            envelope.peer,
-                            sender.venue,
-                            dealer,
-                            Arc::unwrap_or_clone(request),
-                        );
-                    }
-                }
+                dealers.handle_requests(context, envelope.peer, sender.venue, requests)
             }
             ToMember::Matched { certificate, notices } => {
                 let ledger_time_ms = context.estimate_ledger_time_ms();
