@@ -101,9 +101,13 @@ pub fn create_quotes(mut drafts: Vec<(&AccountKeys, QuoteDraft)>, rng: &mut impl
         .collect()
 }
 
-pub fn create_timeout(keys: &AccountKeys, order_digest: &Digest) -> Response {
-    let signature = keys.signing_key.sign(&compute_timeout_digest(order_digest));
-    Response::Timeout { dealer: keys.get_account(), signature }
+/// Signs a timeout for each dealer's keys and order digest.
+pub fn create_timeouts(requests: &[(&AccountKeys, Digest)]) -> Vec<Response> {
+    let digests =
+        requests.iter().map(|(keys, order_digest)| (&keys.signing_key, compute_timeout_digest(order_digest)));
+    (requests.iter().zip(sign_all(&Vec::from_iter(digests))))
+        .map(|((keys, _), signature)| Response::Timeout { dealer: keys.get_account(), signature })
+        .collect()
 }
 
 pub fn create_decline(keys: &AccountKeys, order_digest: &Digest) -> Response {

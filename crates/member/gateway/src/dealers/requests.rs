@@ -108,7 +108,7 @@ impl Dealers {
         let InboundQuoteRequest { sender, venue, dealer, digest, ref request } = inbound;
         let authorization = &request.authorization.body;
         let is_catching_up = context.complete.is_none();
-        let is_live = is_catching_up || is_request_live(context, &request);
+        let is_live = is_catching_up || is_request_live(context, request);
         let is_self_trade = authorization.client == context.accounts[dealer].keys.get_account();
         let has_budget =
             self.forgery_budgets.has_token(context.now_ms, &(sender, authorization.client), FORGERY_BUDGET);

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use vireo_crypto::Digest;
-use vireo_prover::create_timeout;
+use vireo_prover::create_timeouts;
 
 use super::Dealers;
 use crate::{accounts::AccountIndex, context::Context};
@@ -50,14 +50,23 @@ impl Dealers {
             }
             self.answer_timers.timers.pop_front();
         }
+        let mut requests = Vec::new();
         while let Some(&(_, digest, dealer)) =
             self.answer_timers.deferred_timers.first().filter(|(due_ms, ..)| *due_ms <= now_ms)
         {
             self.answer_timers.deferred_timers.pop_first();
             if self.is_unanswered(&digest, dealer) {
-                let response = create_timeout(&context.accounts[dealer].keys, &digest);
-                self.publish_response(context, &digest, dealer, response);
+                requests.push((digest, dealer));
             }
+        }
+        if requests.is_empty() {
+            return;
+        }
+        let signers = requests.iter().map(|&(digest, dealer)| (&*context.accounts[dealer].keys, digest));
+        for (response, (digest, dealer)) in
+            create_timeouts(&Vec::from_iter(signers)).into_iter().zip(requests)
+        {
+            self.publish_response(context, &digest, dealer, response);
         }
     }
 

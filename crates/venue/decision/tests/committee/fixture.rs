@@ -23,7 +23,7 @@ use vireo_protocol::{
     wire::{Channel, Envelope, Message},
 };
 use vireo_prover::{
-    CertifiedBatch, SealedBatch, create_timeout, derive_trade,
+    CertifiedBatch, SealedBatch, create_timeouts, derive_trade,
     testing::{
         DEALER_COUNT, ProposedAuctions, TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys,
         derive_test_secret,
@@ -386,7 +386,7 @@ impl Fixture {
                     (order.think_times_ms[&dealer] >= self.network.market.quote_timeout_ms).then(|| {
                         let id =
                             &self.network.market.get_member_by_account(&dealer).expect("it is a member").id;
-                        create_timeout(&derive_test_keys(id.as_str()), &order_digest)
+                        create_timeouts(&[(&derive_test_keys(id.as_str()), order_digest)]).remove(0)
                     });
                 let answer = order.auction.responses.iter().find(|response| *response.get_dealer() == dealer);
                 if let Some(response) = timeout.or(answer.cloned()) {
