@@ -48,12 +48,34 @@ Both runs predate that last change, ran once, and had no wrong winner and no sho
 | `full`, 12,000/s for 20 s, `--on-overload drop` | 6,900/s sustained with 1.6 cores idle. Refusals took 19 ms at the median. From the eighth second on, each second's median was 1.1 to 2.1 s and its p99 1.5 to 3.3 s. The first second's p99 was 5.3 s. |
 | `2x8x8` on 8 cores shared with compilers, 500/s with 4,000/s for 18 s | About 700/s during the burst, at a median of 1.4 to 4.5 s. Latency was as before from the first second after it. |
 
+## A shorter pipeline in a sustained overload
+
+The guess was that open auctions, which have no bound, held the queue. A trace of every trade refuted it: under metering an auction
+took 0.27 to 0.40 s at the median, and the credits themselves set the length of the rest. One period served both to detect a full stage,
+which needs a margin, and as the target, which does not. Credits now fall by 350 ms over the first three periods of metering. Detection is unchanged.
+
+| `full`, one run each, from the eighth second on | each second's median | each second's p99 | sustained, whole run |
+| --- | --- | --- | --- |
+| Before: 12,000/s for 20 s | 1.1 to 2.1 s | 1.5 to 3.3 s | 6,900/s |
+| Reduced credits: 13,000/s for 15 s | 0.85 to 1.3 s | 1.4 to 2.1 s, and under 1.9 s from the tenth second | 6,150/s, and 6,780/s from the sixth second |
+
+The builds also differ in other work, so the gain was not measured alone. Other programs took 1.6 cores in the second run, which is
+therefore no timing result. It had no wrong winner. In the model the change alone cuts the longest latency at 10,000/s to 1.1 s, from 1.4 s.
+
+**Wrong at first: a fixed reduction.** In the model, a ledger that needs 500 ms then delivered 82% of its capacity, and one that needs 700 ms 34%.
+Credits now cover at least 1.15 times the base latency, the recent minimum of a moving average, and both deliver 100%. The run above
+predates this bound. Applied to its trace, the bound would not have been reached from the fifth second on.
+The estimate rises by 5 ms a second, which has two costs in the model. A ledger that slows from 200 to 600 ms during an overload delivers 70 to 94% for 50 s.
+A queue that never drains becomes the base latency, so a long overload can return to the full period. No real run was long enough to show whether it does.
+
 ## What remains
 
 - **The onset is late.** A queue is visible only once it is a period old, and at twice the capacity it then holds nearly two.
   In the model, the slowest trade then takes 2.75 s. A shorter period would throttle
   a step to the peak rate on a ledger that needs 800 ms.
 - **Open auctions have no bound.** A coordinator's credits cover closed auctions, and a client's gateway cannot tell a saturated
-  dealer's gateway from think time. This is the likely reason why real latencies are above the model's; it was not traced.
+  dealer's gateway from think time. With auctions of 1.1 s the model oscillates: it delivers 96% of the capacity, but the slowest trade takes 5.4 s.
+- **An overload from a cold start is late for four seconds,** with a p99 of 4.3 to 5.3 s. A gateway without a recent outcome assumes an outage, and queues instead of refusing.
+- **The gateway's own wait is the tail:** 16 ms at the median and 0.4 to 0.8 s at p99 before an attempt starts. A shorter queue was not tried.
 - **A slow stage still looks like a full one** if every trade of a venue takes longer than the period. Other venues then get the
   orders. If the ledger is the cause, the rate falls. Only the ledger could tell the two apart.

@@ -79,5 +79,6 @@ fn create_order_body(market: &Market, order: &NewOrder) -> Result<String> {
         "side": if line.side == Side::Buy { "buy" } else { "sell" },
         "quantity": instrument.format_quantity(line.quantity),
     });
-    Ok(json!({ "order_id": order.order_id, "dealers": order.dealers, "mode": "optimistic", "lines": [line] }).to_string())
+    Ok(json!({ "order_id": order.order_id, "dealers": order.dealers, "mode": "optimistic", "lines": [line] })
+        .to_string())
 }

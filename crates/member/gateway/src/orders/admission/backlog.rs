@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 pub(super) const BASE_CREDITS: f64 = 2.0;
 /// A new attempt holds its credit for this share of a period, and again from its match on. Holding it throughout
 /// would charge a gateway for its dealers' think time.
-const AUCTION_SHARE: f64 = 0.25;
+pub(super) const AUCTION_SHARE: f64 = 0.25;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -53,9 +53,9 @@ impl Backlog {
         self.outcome_count *= decay.outcome_factor;
     }
 
-    /// Returns what the venue completes in a period, less what it holds. The result can be negative.
-    pub fn count_credits(&self) -> f64 {
-        BASE_CREDITS + self.outcome_count + self.prompt_count
+    /// Returns what the venue completes in `credit_share` of a period, less what it holds. It can be negative.
+    pub fn count_credits(&self, credit_share: f64) -> f64 {
+        BASE_CREDITS + credit_share * self.outcome_count + self.prompt_count
             - self.start_count
             - self.match_times_ms.len() as f64
     }
@@ -64,7 +64,7 @@ impl Backlog {
     ///
     /// A venue that merely gets more orders than before has no credit either, but none of its matches waits long.
     pub fn count_excess_matches(&self, now_ms: u64, period_ms: u64) -> usize {
-        match self.count_credits() < 1.0 {
+        match self.count_credits(1.0) < 1.0 {
             true => self.match_times_ms.partition_point(|matched_ms| matched_ms + period_ms <= now_ms),
             false => 0,
         }

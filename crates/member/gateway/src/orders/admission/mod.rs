@@ -4,12 +4,14 @@
 //! is refused here, where it costs nothing. See `journal/admission.md`.
 
 mod backlog;
+mod base_latency;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use backlog::{BASE_CREDITS, Backlog, Decay};
+use backlog::{AUCTION_SHARE, BASE_CREDITS, Backlog, Decay};
+use base_latency::BaseLatency;
 use vireo_protocol::{Nullifier, VenueId};
 
 use crate::{
@@ -25,6 +27,11 @@ const MIN_PERIOD_MS: u64 = 1_000;
 const PERIOD_ROUND_TRIP_COUNT: u64 = 10;
 /// With a shorter average, a burst of trades earns a larger burst of credits, and the gateways oscillate.
 const MAX_AVERAGED_PERIODS: f64 = 4.0;
+/// In a sustained overload, credits cover this much less than a period. A full stage must be detected with a margin,
+/// but a queue of that length adds only latency.
+const MAX_CREDIT_REDUCTION_MS: f64 = 350.0;
+/// Reduced credits still cover this multiple of the base latency. With less than 1, the rate would keep falling.
+const BASE_LATENCY_RATIO: f64 = 1.15;
 const MIN_QUEUE_LENGTH: usize = 4;
 /// Fewer late matches than this do not show a full stage: they may be lost, or a faulty node's false reports.
 const MIN_EXCESS_MATCHES: usize = 8;
@@ -45,6 +52,7 @@ pub(super) struct Admission {
     outcome_ms: Option<u64>,
     /// Until this time, a recent trade shows that the ledger has no queue.
     prompt_until_ms: u64,
+    base_latency: BaseLatency,
     /// The orders that wait for notes, each with its account and the time at which it asked.
     note_waiters: BTreeSet<(AccountIndex, u64, Nullifier)>,
     period_ms: u64,
@@ -178,7 +186,8 @@ impl Admission {
 
     /// Records that a trade took `latency_ms` from its match to its receipt.
     pub fn record_ledger_latency(&mut self, now_ms: u64, venue: VenueId, latency_ms: u64) {
-        if latency_ms < self.period_ms / 2 {
+        self.base_latency.add_sample(now_ms, latency_ms);
+        if (latency_ms as f64) < self.period_ms as f64 * self.compute_credit_share(now_ms) / 2.0 {
             self.backlogs.entry(venue).or_default().count_prompt_trade();
             self.prompt_until_ms = now_ms + self.period_ms / 2;
         }
@@ -194,9 +203,19 @@ impl Admission {
     /// The venues' credits are pooled, so that each client's orders can stay at its own venue.
     fn count_credits(&self, now_ms: u64, venues: impl Iterator<Item = VenueId>) -> usize {
         let venues = venues.filter(|venue| !self.is_venue_late(now_ms, *venue));
-        venues
-            .map(|venue| self.backlogs.get(&venue).map_or(BASE_CREDITS, Backlog::count_credits))
-            .sum::<f64>() as usize
+        let credit_share = self.compute_credit_share(now_ms);
+        let count_credits = |backlog: &Backlog| backlog.count_credits(credit_share);
+        venues.map(|venue| self.backlogs.get(&venue).map_or(BASE_CREDITS, count_credits)).sum::<f64>()
+            as usize
+    }
+
+    /// Returns the share of a period that credits cover. It falls gradually, since brief metering is no overload.
+    fn compute_credit_share(&self, now_ms: u64) -> f64 {
+        let progress = (self.count_averaged_periods(now_ms) - 1.0) / (MAX_AVERAGED_PERIODS - 1.0);
+        let period_ms = self.period_ms.max(MIN_PERIOD_MS) as f64;
+        let required_ms = self.base_latency.get_latency_ms().unwrap_or(period_ms) * BASE_LATENCY_RATIO;
+        let spare_ms = (1.0 - AUCTION_SHARE) * period_ms - required_ms;
+        1.0 - progress * spare_ms.clamp(0.0, MAX_CREDIT_REDUCTION_MS) / period_ms
     }
 
     /// The rate before a stage became full is that of the orders, not its capacity, so the average starts short.

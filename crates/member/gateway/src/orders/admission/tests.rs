@@ -31,6 +31,7 @@ struct Model {
     /// 0 halts the ledger.
     trades_per_second: u64,
     ledger_latency_ms: u64,
+    auction_ms: u64,
     gateways: [Gateway; GATEWAY_COUNT],
     auctions: VecDeque<Attempt>,
     matches: VecDeque<Attempt>,
@@ -50,7 +51,16 @@ impl Model {
     fn new(trades_per_second: u64, ledger_latency_ms: u64) -> Self {
         let gateways = std::array::from_fn(|_| Gateway::default());
         let (now_ms, auctions, matches) = Default::default();
-        Self { now_ms, height: 1, trades_per_second, ledger_latency_ms, gateways, auctions, matches }
+        Self {
+            now_ms,
+            height: 1,
+            trades_per_second,
+            ledger_latency_ms,
+            auction_ms: AUCTION_MS,
+            gateways,
+            auctions,
+            matches,
+        }
     }
 
     fn offer_orders(&mut self, orders_per_second: u64, duration_ms: u64) -> Totals {
@@ -88,7 +98,7 @@ impl Model {
             totals.trade_count += 1;
             totals.late_count += u64::from(now_ms - attempt.arrival_ms > 2_000);
             totals.max_latency_ms = totals.max_latency_ms.max(now_ms - attempt.arrival_ms);
-            totals.max_attempt_ms = totals.max_attempt_ms.max(now_ms + AUCTION_MS - attempt.matched_ms);
+            totals.max_attempt_ms = totals.max_attempt_ms.max(now_ms + self.auction_ms - attempt.matched_ms);
         }
     }
 
@@ -115,7 +125,7 @@ impl Model {
                 gateway_index,
                 venue,
                 arrival_ms,
-                matched_ms: now_ms + AUCTION_MS,
+                matched_ms: now_ms + self.auction_ms,
             });
         }
     }
@@ -132,6 +142,8 @@ fn refuse_the_excess_of_twice_the_capacity_and_then_recover() {
         let recovered = model.offer_orders(capacity / 2, 5_000);
 
         assert!(onset.max_attempt_ms <= 2_600 && overload.late_count == 0);
+        assert!(onset.max_latency_ms <= 2_800, "{onset:?}");
+        assert!(overload.refusal_count as u64 >= 55 * capacity * 99 / 100);
         assert!(overload.trade_count >= 55 * capacity * 99 / 100);
         assert!(recovered.refusal_count == 0 && recovered.max_latency_ms <= 500);
         let [busiest, .., quietest] = &model.gateways;
@@ -139,6 +151,40 @@ fn refuse_the_excess_of_twice_the_capacity_and_then_recover() {
             busiest.order_count > 2 * quietest.order_count && quietest.order_count > quietest.refusal_count
         );
     }
+}
+
+#[test]
+fn keep_the_throughput_in_an_overload_with_slow_dealers_or_a_slow_ledger() {
+    for (auction_ms, ledger_latency_ms) in [(1_100, 300), (AUCTION_MS, 500), (AUCTION_MS, 700)] {
+        let mut model = Model { auction_ms, ..Model::new(10_000, ledger_latency_ms) };
+        model.offer_orders(20_000, 10_000);
+
+        let overload = model.offer_orders(20_000, 30_000);
+
+        assert!(overload.trade_count >= 30 * 10_000 * 95 / 100, "{overload:?}");
+    }
+}
+
+#[test]
+fn restore_the_throughput_after_the_ledger_becomes_slower_in_an_overload() {
+    let mut model = Model::new(10_000, 200);
+    model.offer_orders(20_000, 10_000);
+    model.ledger_latency_ms = 600;
+
+    let (adapting, adapted) = (model.offer_orders(20_000, 50_000), model.offer_orders(20_000, 10_000));
+
+    assert!(adapting.trade_count >= 50 * 10_000 * 70 / 100, "{adapting:?}");
+    assert!(adapted.trade_count >= 10 * 10_000 * 99 / 100, "{adapted:?}");
+}
+
+#[test]
+fn shorten_the_queue_of_a_fast_ledger_in_a_sustained_overload() {
+    let mut model = Model::new(10_000, 200);
+    model.offer_orders(20_000, 10_000);
+
+    let overload = model.offer_orders(20_000, 20_000);
+
+    assert!(overload.max_attempt_ms <= 800 && overload.trade_count >= 20 * 10_000 * 99 / 100, "{overload:?}");
 }
 
 #[test]
