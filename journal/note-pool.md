@@ -147,3 +147,39 @@ The longest wait for 200 orders in 1 s from one note varied from 530 to 1,395 ms
 On `bb801ee4`, with that choice and other changes, the same `bursts` run had 96.4% on time, a p99 of 1,204 ms, 89,876 split outputs, 79 refusals and 3.38 inputs a trade.
 Only the first 3 s of the burst had a p99 above 1 s. On the `small` profile and a busy machine, `benchmarks/stress.py` had 0 and then 200 of 200 on time for `burst`,
 and 163, 117 and 192 for `burst-tight-dealers`, each on a later build. Every order had the best quote.
+
+## A loaded network
+
+At 7,000/s on a real network, the first 4 s were late, and most later seconds had an order above 1 s. The model had assumed an idle network. It now has 200 ms for a decision,
+200 ms for a split, 400 ms to a receipt, 5,000 bonds and 15% currency pairs, so the tables above need the earlier constants.
+
+These figures are from an instrumented copy of it: the first 12 s of 7,000/s (84,000 orders) with holdings for 100 s, one seeded run each.
+The base has deposits of 2, 8, 4 and 256 notes (client bond, client cash, dealer bond, dealer cash), leases that are stale after 500 ms and aim at an eighth of the holding,
+and splits of at least 8 outputs and at most 128 inputs that follow the last 200 ms of requests. Each later row changes only what it names.
+
+| Variant | Waits over 350 ms | Orders over 1 s, after the first 4 s | Refused, all / after 4 s | Splits / outputs | Inputs a trade |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1,074 | 202 | 352 / 21 | 3,861 / 60,811 | 2.41 |
+| Base | 673 | 193 | 43 / 12 | 2,013 / 45,812 | 2.47 |
+| Spare notes ignore the recent rate | 865 | 192 | 154 / 13 | 2,004 / 46,083 | 2.47 |
+| 4 spare notes for a recent lease instead of 2 | 684 | 193 | 53 / 12 | 2,151 / 58,551 | 2.48 |
+| Dealer cash in 64 notes | 1,106 | 168 | 373 / 9 | 2,154 / 55,249 | 2.46 |
+| Dealer cash in 128 notes | 777 | 195 | 94 / 12 | 2,077 / 50,504 | 2.47 |
+| Stale after 400 ms (**chosen**) | 645 | 192 | 29 / 11 | 1,894 / 44,605 | 2.47 |
+| Dealer bond in 6 notes (**chosen**) | 635 | 192 | 31 / 11 | 1,528 / 41,853 | 2.56 |
+| Dealer bond in 8 notes | 624 | 192 | 31 / 11 | 1,326 / 40,207 | 2.65 |
+| A client splits with one note held instead of two | 305 | 37 | 44 / 12 | 2,974 / 53,252 | 2.48 |
+| Client bond in 3 notes | 246 | 24 | 42 / 12 | 2,319 / 46,516 | 2.67 |
+| The same, and client cash in 16 (**chosen**) | 227 | 24 | 38 / 12 | 1,928 / 39,380 | 2.79 |
+| Client bond in 4 notes | 240 | 24 | 42 / 12 | 2,353 / 47,074 | 2.87 |
+
+The wrong guess was that collisions cause the steady lateness. In the model most of it came from clients: with two notes of a bond, a third concurrent sale finds no
+free note to split, and waits for a trade's change. The chosen deposits have 1.7 times as many notes, which costs range proofs at funding and inputs in each trade.
+
+What failed, in the first 8 s with holdings for 45 s:
+
+- A later stale age alone raised refusals from 339 to 648. A pool split only once two thirds of its notes were leased, so quotes ran out of time and signed without a leased note.
+- Drawing further inputs from alternate ends of a quiet pool gave 287 refusals instead of 291, and splits of up to 1,024 outputs gave 295.
+- No variant helped a burst at dealers that hold 105%. With an idle network's latencies, 50 of its 200 orders were refused before, and 50 to 69 with the variants.
+
+Splitting several assets in one payment was not built.
