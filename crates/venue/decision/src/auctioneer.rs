@@ -266,6 +266,8 @@ impl Auctioneer {
     ) -> Result<u64, RejectReason> {
         let VerifiedAuction { order_digest, auction, .. } = verified;
         let tracked = self.book.get_mut(order_digest).ok_or(RejectReason::Invalid)?;
+        // While the proposal was held, the book may have forgotten the auction and added it again without its wait.
+        self.requests.ask_dealers(context, tracked, DealerMask::MAX);
         if !tracked.wait.has_ended && tracked.wait.deadline_ms <= context.now_ms {
             self.requests.extend_wait(context, tracked);
         }

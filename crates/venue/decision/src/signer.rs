@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use foldhash::HashMap;
 use vireo_crypto::Digest;
 use vireo_market::{Auction, Order, VerificationError, messages::NO_MATCH_MARGIN_MS};
 use vireo_protocol::limits::{MAX_MESSAGE_BYTES, VENUE_COMMITTEE_SIZE};
@@ -26,6 +27,9 @@ const MIN_REVIEW_BYTES: usize = MAX_REVIEW_BYTES / 128;
 const MAX_SILENT_WAIT_MS: u64 = 60;
 /// A token is one order of a [`PeerMessage::Watch`]. A correct coordinator has not verified it, so no forgery costs more.
 const WATCH_BUDGET: Budget = Budget { capacity: 2_000, period_ms: 1_000 };
+/// The most copies of an order's trade that a member signs for one coordinator. A correct one adds a copy when it splits
+/// or restarts a batch. Each takes memory at all 14 nodes, so a faulty one could otherwise fill that with one order.
+const MAX_TRADE_COPIES: usize = 8;
 
 struct Review {
     byte_count: usize,
@@ -194,6 +198,10 @@ impl Signer {
                     Err(reject_reason) => drop(rejections.insert(verified.order_digest, reject_reason)),
                 }
             }
+            rejections.extend(
+                list_excess_copies(endorser, coordinator, &batch)
+                    .map(|digest| (digest, RejectReason::Decided)),
+            );
             let is_refused = rejections.values().any(|reject_reason| *reject_reason != RejectReason::Early);
             if !rejections.is_empty() {
                 context.send_to_member(
@@ -209,6 +217,24 @@ impl Signer {
             review.held_batch.is_some()
         });
     }
+}
+
+/// Returns the order digest of each trade of `batch` that exceeds [`MAX_TRADE_COPIES`].
+fn list_excess_copies(
+    endorser: &Endorser,
+    coordinator: MemberIndex,
+    batch: &VerifiedBatch,
+) -> impl Iterator<Item = Digest> {
+    let (store, mut copy_counts) = (endorser.get_store(), HashMap::default());
+    let is_counted = move |root: &Digest| {
+        *root != batch.root && store.get(root).is_some_and(|signed| signed.coordinator == coordinator)
+    };
+    batch.trades.iter().map(|trade| trade.order_digest).filter(move |&order_digest| {
+        let copy_count = (copy_counts.entry(order_digest))
+            .or_insert_with(|| store.list_roots(order_digest).filter(is_counted).count());
+        *copy_count += 1;
+        *copy_count > MAX_TRADE_COPIES
+    })
 }
 
 /// Returns the time from which this member may sign the auction under `root`, if nothing changes until then.

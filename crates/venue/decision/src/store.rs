@@ -122,7 +122,7 @@ impl Store {
     }
 
     /// Returns the roots of the batches that hold a trade with the order digest or trade digest `key`.
-    fn list_roots(&self, key: Digest) -> impl Iterator<Item = Digest> {
+    pub fn list_roots(&self, key: Digest) -> impl Iterator<Item = Digest> {
         self.list_positions(key).map(|(root, _)| root)
     }
 
