@@ -365,6 +365,11 @@ impl Orders {
                 {
                     if let Some((_, node)) = attempt.matched {
                         context.venues.get_venue_health(node.venue).record_failure(context.now_ms);
+                        // No backup exposes a coordinator that reports the true trade and withholds its batch.
+                        let link = context.venues.get_link(node.venue);
+                        if let Some(coordinator) = link.get_coordinator(&attempt.digest) {
+                            link.suspend_member(context.now_ms, coordinator);
+                        }
                     }
                     self.retry_order(context, nullifier, 0);
                 }

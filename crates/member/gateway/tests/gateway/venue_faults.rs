@@ -3,7 +3,11 @@
 use std::{cell::RefCell, rc::Rc};
 
 use vireo_gateway::api::*;
-use vireo_protocol::{Mode, Submission};
+use vireo_market::messages::ToVenue;
+use vireo_protocol::{
+    Mode, Submission,
+    wire::{Channel, Envelope},
+};
 
 use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
 
@@ -108,4 +112,22 @@ fn repeat_an_auction_if_one_venue_stops_with_the_quotes_and_the_other_asks_late(
     second_nodes.iter().for_each(|node| fixture.simulation.resume_node(*node));
 
     assert_eq!(fixture.wait_for_settlement("a", DEALERS[1]).venue, 1);
+}
+
+#[test]
+fn replace_a_leader_that_reports_matches_and_withholds_their_batches() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
+    fixture.simulation.set_message_filter(|sender, envelope| {
+        // A poll has room for few of a busy gateway's overdue orders, so this order is left out.
+        if let Ok(ToVenue::Poll { round, backup_index, .. }) = envelope.decode() {
+            let poll = ToVenue::Poll { round, backup_index, overdue_orders: Vec::new() };
+            *envelope = Envelope::new(envelope.peer, &poll);
+        }
+        *sender != get_decision_node(0, 0) || envelope.channel != Channel::ToInstruction
+    });
+
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
 }
