@@ -148,6 +148,7 @@ struct Entry {
     is_quota_charged: bool,
     holders: NodeSet,
     waiters: Vec<PublicKey>,
+    admitted_at_ms: u64,
     admission_height: u64,
     /// The greatest height of a block that names the submission.
     named_height: u64,
@@ -242,6 +243,7 @@ impl Mempool {
                 is_quota_charged: false,
                 holders,
                 waiters,
+                admitted_at_ms: 0,
                 admission_height,
                 named_height,
                 freshness,
@@ -374,6 +376,7 @@ impl Mempool {
             is_quota_charged: signer.is_some(),
             holders: missing.as_ref().map(|missing| missing.holders).unwrap_or_default(),
             waiters: source.get_waiter().into_iter().collect(),
+            admitted_at_ms: now_ms,
             admission_height: self.certified_height,
             named_height: 0,
             freshness,
@@ -448,7 +451,8 @@ impl Mempool {
             self.replies
                 .extend(entry.waiters.drain(..).map(|waiter| (waiter, *digest, SubmitStatus::Stored)));
             // A quorum's announcements suffice. If some reached only this node, the retransmission follows.
-            let is_needed = entry.holders.len() < SETTLEMENT_QUORUM;
+            // That takes up to 1 s, by which liars must not be able to delay a dispute.
+            let is_needed = entry.holders.len() < SETTLEMENT_QUORUM || entry.rank.lane.is_dispute();
             self.add_holder(now_ms, *digest, self.own_index);
             is_needed && !self.is_finalized(digest)
         });
@@ -514,13 +518,26 @@ impl Mempool {
         selected
     }
 
-    /// Returns since when a submission has been proposable in the first lanes, which pass `is_included`.
-    pub fn find_oldest_proposable_ms(&self, is_included: impl Fn(Lane) -> bool) -> Option<u64> {
-        self.proposable
-            .iter()
-            .take_while(|(rank, _)| is_included(rank.lane))
-            .map(|(_, &(_, time_ms))| time_ms)
-            .min()
+    /// Returns since when a submission has been proposable.
+    pub fn find_oldest_proposable_ms(&self) -> Option<u64> {
+        self.proposable.values().map(|&(_, time_ms)| time_ms).min()
+    }
+
+    /// Returns the earliest admission of a proposable dispute.
+    pub fn find_oldest_dispute_ms(&self) -> Option<u64> {
+        let disputes = self.proposable.iter().take_while(|(rank, _)| rank.lane.is_dispute());
+        disputes.map(|(_, (digest, _))| self.entries[digest].admitted_at_ms).min()
+    }
+
+    pub fn defer_small_round(&mut self, start_ms: u64) {
+        self.queue.defer_small_round(start_ms);
+    }
+
+    /// Returns the bytes of those of `digests` that can open a window, if all of them are stored.
+    pub fn count_window_opening_bytes(&self, digests: &[Digest]) -> Option<usize> {
+        let submissions = digests.iter().zip(self.list_verified(digests)?);
+        let opening = submissions.filter(|(_, verified)| verified.can_open_window());
+        Some(opening.map(|(digest, _)| self.entries[digest].encoded.0.len()).sum())
     }
 
     pub fn set_slow_peers(&mut self, slow_peers: NodeSet) {

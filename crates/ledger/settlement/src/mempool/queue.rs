@@ -17,6 +17,8 @@ pub(super) const ROUND_PACING: PacingLimits = PacingLimits {
     small_batch_bytes: 32 << 10,
     full_batch_bytes: MAX_ROUND_BYTES,
 };
+/// The most time from a round to a deferred one, so that frequent blocks cannot defer it forever.
+const MAX_DEFERRED_INTERVAL_MS: u64 = 250;
 /// The bytes at which a lane's share of a round is closed. It bounds how long one round occupies a worker.
 const MAX_ROUND_BYTES: usize = 1 << 20;
 const MAX_QUEUED_BYTES_PER_SOURCE: usize = MAX_SUBMISSION_BYTES;
@@ -53,6 +55,8 @@ struct WorkerGroup {
     idle_count: usize,
     /// `None` if the next round need not wait.
     last_round_at_ms: Option<u64>,
+    /// The preferred start of the next small round.
+    deferred_until_ms: u64,
     round_duration: MeanDuration,
     /// The first digest and the start of each running round that is not urgent.
     running_rounds: Vec<(Digest, u64)>,
@@ -67,6 +71,7 @@ impl WorkerGroup {
         Self {
             idle_count: worker_count,
             last_round_at_ms: None,
+            deferred_until_ms: 0,
             round_duration: MeanDuration::default(),
             running_rounds: Vec::new(),
             queued_bytes: 0,
@@ -87,8 +92,11 @@ impl WorkerGroup {
             Some(0)
         } else {
             let interval_ms = ROUND_PACING.compute_interval_ms(self.round_duration, self.queued_bytes);
-            (!self.queued.is_empty())
-                .then_some(self.last_round_at_ms.map_or(0, |time_ms| time_ms + interval_ms))
+            let is_small = self.queued_bytes < ROUND_PACING.small_batch_bytes;
+            let preferred_ms = if is_small { self.deferred_until_ms } else { 0 };
+            let compute_start_ms =
+                |last_ms| preferred_ms.clamp(last_ms + interval_ms, last_ms + MAX_DEFERRED_INTERVAL_MS);
+            (!self.queued.is_empty()).then_some(self.last_round_at_ms.map_or(0, compute_start_ms))
         }
     }
 }
@@ -117,6 +125,11 @@ impl Queue {
 
     fn get_group(&mut self, lane: Lane) -> &mut WorkerGroup {
         &mut self.groups[usize::from(lane.is_dispute())]
+    }
+
+    /// Defers the next small round until `start_ms`. Disputes and urgent submissions are never deferred.
+    pub fn defer_small_round(&mut self, start_ms: u64) {
+        self.get_group(Lane::Instructions).deferred_until_ms = start_ms;
     }
 
     pub fn get_lane_bytes(&self, lane: Lane) -> usize {

@@ -392,7 +392,60 @@ impl Reporter for Application {
 
 #[cfg(test)]
 mod tests {
+    use commonware_runtime::{Runner as _, tokio::Runner};
+
     use super::*;
+    use crate::{
+        node::journal_storage::JournalStorage,
+        test_support::{create_genesis, create_node_key},
+    };
+
+    /// Fails if Simplex renames its `voter` context, or stops timing views with that context's `sleep_until`.
+    #[test]
+    fn deliver_an_early_expiry_to_the_view_timer_of_simplex() {
+        let (directory, configuration) = (tempfile::tempdir().unwrap(), create_genesis());
+        let committee = Arc::new(Committee::new(&configuration, &create_node_key(0)).unwrap());
+        let listen_address = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+        let silent_peer = std::net::TcpListener::bind(listen_address).unwrap();
+        let peer_address = silent_peer.local_addr().unwrap().to_string();
+        let addresses = configuration.settlement_nodes.map(|key| (key, peer_address.clone())).into();
+        let registry = VoteRegistry::new(committee.clone(), Default::default()).unwrap();
+        let view_timer = Arc::new(ViewTimer::default());
+        view_timer.enter_view(1);
+        view_timer.expire_view(1);
+
+        Runner::new(create_runtime_config(directory.path())).start(async |context| {
+            let context = ConsensusContext::new(context, JournalStorage::open(directory.path()).unwrap());
+            let network_context = context.child("network");
+            let network = ConsensusNetwork::start(
+                network_context,
+                &committee,
+                listen_address,
+                &addresses,
+                &configuration,
+            );
+            let (events, _event_receiver) = tokio::sync::mpsc::unbounded_channel();
+            let engine = network.unwrap().run_engine(
+                context,
+                &committee,
+                registry.clone(),
+                view_timer.clone(),
+                events,
+            );
+            // Without a proposal the only possible vote is to nullify, at the latest after Simplex's own timeout.
+            let wait_for_vote = async {
+                while registry.encode_votes()[0].is_none() {
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
+            };
+            tokio::select! {
+                result = engine => panic!("the engine stopped with {result:?}"),
+                () = wait_for_vote => {}
+            }
+        });
+
+        assert!(!view_timer.take_expiry(), "no task of Simplex under VOTER_LABEL took the expiry");
+    }
 
     #[test]
     fn parse_an_address_without_resolving_its_host() {

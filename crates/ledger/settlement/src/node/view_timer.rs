@@ -41,7 +41,7 @@ impl ViewTimer {
         }
     }
 
-    fn take_expiry(&self) -> bool {
+    pub fn take_expiry(&self) -> bool {
         let stage = &mut self.state.lock().1;
         (*stage == Stage::Expiring).then(|| *stage = Stage::Expired).is_some()
     }

@@ -8,7 +8,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use vireo_crypto::Digest;
 
-use super::{Command, Effects, Now, Replica};
+use super::{Command, Effects, Now, Replica, load_level::LIGHT_BLOCK_INTERVAL_MS};
 use crate::{
     Block, NodeIndex, ReplicaMessage, Slowdown,
     chain::{Ancestry, MAX_UNCERTIFIED_BLOCKS},
@@ -229,9 +229,13 @@ impl Replica {
                 && self.mempool.get_admission_height(digest) >= Some(missing_height)
                 && !self.mempool.is_stale(digest, now.monotonic_ms, wall_time_ms)
         });
-        let interval_ms = BLOCK_PACING
-            .compute_interval_ms(self.execution_timer.get_mean(), self.mempool.count_bytes(&submissions));
-        *deadline_ms = ancestry.parent_added_at_ms + interval_ms;
+        let byte_count = self.mempool.count_bytes(&submissions);
+        let interval_ms = BLOCK_PACING.compute_interval_ms(self.execution_timer.get_mean(), byte_count);
+        let is_light = self.load_level.is_light(now.monotonic_ms)
+            && byte_count < BLOCK_PACING.small_batch_bytes
+            && self.mempool.find_oldest_dispute_ms().is_none();
+        *deadline_ms =
+            ancestry.parent_added_at_ms + if is_light { LIGHT_BLOCK_INTERVAL_MS } else { interval_ms };
         if submissions.is_empty() {
             let window_ms = self.window_schedule.get_next_block_ms(now, ancestry).unwrap_or(u64::MAX);
             *deadline_ms =

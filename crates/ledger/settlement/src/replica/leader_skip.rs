@@ -13,6 +13,7 @@ const MAX_LAG_MS: u64 = 30;
 const MAX_MESSAGE_DELAY_MS: u64 = 250;
 /// How long a leader may leave a submission unproposed, beyond twice the time from a proposal to its certificate.
 pub(super) const PROPOSAL_TIMEOUT_MS: u64 = 250;
+/// Counted from the admission, so that it overlaps the time for storage in [`vireo_protocol::INCLUSION_MARGIN_MS`].
 pub(super) const MAX_DISPUTE_WAIT_MS: u64 = 300;
 /// The wait of any other submission, and the time without a finalization, at which skipping stops.
 pub(super) const MAX_WAIT_MS: u64 = 1_000;
@@ -66,13 +67,13 @@ impl Replica {
             false => (self.peer_monitor.find_lag_deadline_ms(leader, self.compute_max_lag_ms()))
                 .filter(|&deadline_ms| deadline_ms > now_ms),
         };
-        let oldest_submission_ms = self.mempool.find_oldest_proposable_ms(|_| true);
+        let oldest_submission_ms = self.mempool.find_oldest_proposable_ms();
         let timeout_ms = PROPOSAL_TIMEOUT_MS + 2 * self.certification_timer.get_mean().get_ms();
         let proposal_deadline_ms =
             oldest_submission_ms.map(|time_ms| time_ms.max(started_at_ms) + timeout_ms);
         let skip_time_ms = lag_deadline_ms.into_iter().chain(proposal_deadline_ms).min()?.max(now_ms);
         let waits = [
-            (self.mempool.find_oldest_proposable_ms(|lane| lane.is_dispute()), MAX_DISPUTE_WAIT_MS),
+            (self.mempool.find_oldest_dispute_ms(), MAX_DISPUTE_WAIT_MS),
             (oldest_submission_ms, MAX_WAIT_MS),
             (Some(self.finalized_at_ms), MAX_WAIT_MS),
         ];

@@ -7,6 +7,7 @@ mod barrier;
 mod consensus_request;
 mod io;
 mod leader_skip;
+mod load_level;
 mod peers;
 mod recovery;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use self::{
     barrier::Barrier,
     consensus_request::{ConsensusRequest, Proposal, Step},
     leader_skip::AwaitedProposal,
+    load_level::{LIGHT_ROUND_DELAY_MS, LoadLevel},
     window_schedule::WindowSchedule,
 };
 pub use self::{
@@ -64,6 +66,7 @@ pub struct Replica {
     /// From the arrival of a block until its certificate is synced.
     certification_timer: StageTimer,
     window_schedule: WindowSchedule,
+    load_level: LoadLevel,
     /// The last height whose certificate the store has synced.
     certified_height: u64,
     /// The last height that the store has been told to execute or apply.
@@ -193,6 +196,9 @@ impl Replica {
         let changes = self.chain.take_changes();
         for (digest, block) in changes.added {
             self.certification_timer.start_block(now_ms, block.height);
+            if self.load_level.is_light(now_ms) {
+                self.mempool.defer_small_round(now_ms + LIGHT_ROUND_DELAY_MS);
+            }
             effects.commands.push(Command::BlockLog(BlockLogCommand::Append { digest, block }));
         }
         for block in changes.finalized.into_iter().filter(|block| !block.submissions.is_empty()) {
@@ -234,9 +240,9 @@ impl Replica {
         for header in headers {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);
             if let Some((_, block)) = self.chain.get_finalized_block(header.height) {
-                let can_open_window = (self.mempool.list_verified(&block.submissions))
-                    .is_none_or(|submissions| submissions.iter().any(|item| item.can_open_window()));
-                self.window_schedule.record_block(header, block.certified_height, can_open_window);
+                let byte_count = self.mempool.count_window_opening_bytes(&block.submissions);
+                self.window_schedule.record_block(header, block.certified_height, byte_count != Some(0));
+                self.load_level.record_block(now_ms, byte_count.unwrap_or(0));
                 self.mempool.drop_certified(&block.submissions);
             }
         }

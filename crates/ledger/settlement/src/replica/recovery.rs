@@ -75,6 +75,7 @@ impl ReplicaRecovery {
         }
         let replica = Replica {
             window_schedule: WindowSchedule::new(configuration.parameters.challenge_window_ms),
+            load_level: super::LoadLevel::new(configuration.parameters.challenge_window_ms),
             configuration,
             own_index,
             rng: ChaCha12Rng::from_seed(*seed.expose_bytes()),

@@ -2,8 +2,9 @@ use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::wire::Envelope;
 
 use super::{
-    consensus_request::MAX_TIMESTAMP_AGE_MS,
+    consensus_request::{BLOCK_PACING, MAX_TIMESTAMP_AGE_MS},
     leader_skip::{MAX_DISPUTE_WAIT_MS, MAX_WAIT_MS, PROPOSAL_TIMEOUT_MS},
+    load_level::{LIGHT_BLOCK_INTERVAL_MS, LIGHT_ROUND_DELAY_MS},
     *,
 };
 use crate::{
@@ -60,6 +61,12 @@ fn create_executed_header(block: &Block) -> Header {
 impl Fixture {
     fn new() -> Self {
         Self::from_recovery(create_recovery(RecoveredState::default()))
+    }
+
+    fn after_large_block() -> Self {
+        let mut fixture = Self::new();
+        fixture.replica.load_level.record_block(0, BLOCK_PACING.small_batch_bytes);
+        fixture
     }
 
     fn from_recovery(recovery: ReplicaRecovery) -> Self {
@@ -284,7 +291,7 @@ fn vote_for_a_carried_certificate_only_once_a_correct_node_holds_it() {
 #[test]
 fn propose_an_empty_block_as_soon_as_it_starts_or_ends_a_window() {
     let window_ms = create_genesis().parameters.challenge_window_ms;
-    let (mut fixture, first) = (Fixture::new(), create_first_block(vec![create_digest(0)]));
+    let (mut fixture, first) = (Fixture::after_large_block(), create_first_block(vec![create_digest(0)]));
     let certify_block = |fixture: &mut Fixture, block: &Block| {
         let certified = vec![create_executed_header(block)];
         fixture.handle_inputs([Input::StoreSynced { executed: Vec::new(), certified }]);
@@ -313,7 +320,7 @@ fn propose_an_empty_block_as_soon_as_it_starts_or_ends_a_window() {
 fn move_a_block_to_the_end_of_a_nearby_window() {
     let window_ms = create_genesis().parameters.challenge_window_ms;
     for (end_ms, expected_ms) in [(60, BLOCK_INTERVAL_MS), (70, 70), (130, 130), (140, BLOCK_INTERVAL_MS)] {
-        let (mut fixture, parent) = (Fixture::new(), create_first_block(Vec::new()));
+        let (mut fixture, parent) = (Fixture::after_large_block(), create_first_block(Vec::new()));
         let header = Header { wall_time_ms: START_WALL_TIME_MS + end_ms - window_ms, ..Header::default() };
         fixture.replica.window_schedule.record_block(&header, 0, true);
         fixture.replica.window_schedule.record_block(&header, 0, false);
@@ -372,7 +379,7 @@ fn fetch_a_proposed_block_that_its_leader_withheld() {
 fn pace_proposals_by_load() {
     for (holder_count, interval_ms) in [(10, BLOCK_INTERVAL_MS), (9, IDLE_BLOCK_INTERVAL_MS)] {
         let (parent, digest) = (create_first_block(Vec::new()), create_candidate(0).digest);
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture::after_large_block();
         fixture.validate_block(&parent);
         fixture.submit(create_candidate(0));
         fixture.sync_submissions();
@@ -392,6 +399,54 @@ fn pace_proposals_by_load() {
         fixture.sync_blocks();
         assert_eq!(fixture.conclusions, [Some(compute_digest(&expected))]);
     }
+}
+
+#[test]
+fn defer_the_round_and_the_block_under_a_light_load_except_for_a_dispute() {
+    for (lane, round_ms, block_ms) in [
+        (Lane::Operations, LIGHT_ROUND_DELAY_MS, LIGHT_BLOCK_INTERVAL_MS),
+        (Lane::Challenges, 0, BLOCK_INTERVAL_MS),
+    ] {
+        let (parent, mut fixture) = (create_first_block(Vec::new()), Fixture::new());
+        fixture.submit(create_candidate(1));
+        fixture.sync_submissions();
+        fixture.validate_block(&parent);
+        fixture.submit(Candidate { lane, ..create_candidate(0) });
+        while fixture.unsynced_submissions.is_empty() {
+            fixture.advance_to(fixture.replica.get_next_deadline_ms());
+        }
+        assert_eq!(fixture.now_ms, round_ms);
+
+        fixture.store_with_quorum(lane);
+        fixture.handle_inputs([Input::Propose { view: 2, parent: compute_digest(&parent) }]);
+        while fixture.take_proposal().is_none() {
+            fixture.advance_to(fixture.replica.get_next_deadline_ms());
+        }
+        assert_eq!(fixture.now_ms, block_ms);
+    }
+}
+
+#[test]
+fn announce_a_dispute_although_a_quorum_has_announced_it() {
+    for lane in Lane::ALL {
+        let (mut fixture, digest) = (Fixture::new(), create_candidate(0).digest);
+        fixture.submit(Candidate { lane, ..create_candidate(0) });
+        (2..=12).for_each(|peer| fixture.receive_message(peer, ReplicaMessage::Announce(vec![digest])));
+        fixture.sync_submissions();
+        let is_announced = fixture.take_messages(LEADER).contains(&ReplicaMessage::Announce(vec![digest]));
+        assert_eq!(is_announced, lane.is_dispute(), "{lane:?}");
+    }
+}
+
+#[test]
+fn count_the_wait_of_a_dispute_from_its_admission() {
+    let mut fixture = Fixture::new();
+    fixture.certify_without_leader();
+    fixture.submit(Candidate { lane: Lane::Challenges, ..create_candidate(0) });
+    fixture.advance_to(MAX_DISPUTE_WAIT_MS);
+    fixture.store_with_quorum(Lane::Challenges);
+    fixture.start_view(2, LEADER);
+    assert!(fixture.skipped_views.is_empty());
 }
 
 #[test]
