@@ -17,8 +17,8 @@ use vireo_crypto::Digest;
 use vireo_ledger_client::SubmissionOutcome;
 use vireo_market::messages::{SealedNotice, ToVenue};
 use vireo_protocol::{
-    ChallengeBatch, DecisionCertificate, Event, INCLUSION_MARGIN_MS, Nullifier, Signed, Submission, VenueId,
-    check_count,
+    ChallengeBatch, DecisionCertificate, Event, INCLUSION_MARGIN_MS, Nullifier, Parameters, Signed,
+    Submission, VenueId, check_count,
     limits::{DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH},
 };
 use vireo_prover::is_notice_within_limits;
@@ -44,6 +44,9 @@ const MIN_CHECKS_PER_WINDOW: u64 = 20;
 const MIN_FETCH_COUNT: u32 = 8;
 /// The same in the second half.
 const MIN_URGENT_FETCH_COUNT: u32 = 2;
+/// Liars can make one correct leader's view end without a block. That takes ledger time only if `max_time_step_ms`
+/// exceeds its default. See `journal/settlement-node.md`.
+const SKIPPED_VIEW_MARGIN_MS: u64 = 1_000;
 const MAX_FETCHES_PER_CHECK: usize = 16_384;
 const MAX_CLAIMS_PER_FETCH: usize = 1_024;
 /// A challenge that is not on the ledger is repeated after this many checks.
@@ -77,15 +80,17 @@ impl WatchedClaim {
     ///
     /// A gateway that was down finds claims late. A venue that is silent then, because it is down or overloaded, gets
     /// half of what remains. A quorum's denials end that wait, since they include a correct signer of any certificate.
-    fn is_challenge_due(&self, ledger_time_ms: u64, window_ms: u64) -> bool {
+    fn is_challenge_due(&self, ledger_time_ms: u64, parameters: &Parameters) -> bool {
         let remaining_ms = self.claim.challenge_deadline_ms.saturating_sub(ledger_time_ms);
-        if remaining_ms <= window_ms / 2 {
+        if remaining_ms <= parameters.challenge_window_ms / 2 {
             let has_waited =
                 self.initial_remaining_ms.is_some_and(|initial_ms| remaining_ms <= initial_ms / 2);
             let is_denied = self.denying_members.count_ones() as usize >= DECISION_QUORUM;
             (has_waited || is_denied) && self.fetch_count >= MIN_URGENT_FETCH_COUNT
         } else {
-            remaining_ms <= INCLUSION_MARGIN_MS && self.fetch_count >= MIN_FETCH_COUNT
+            let has_long_steps = parameters.max_time_step_ms > Parameters::default().max_time_step_ms;
+            let margin_ms = INCLUSION_MARGIN_MS + if has_long_steps { SKIPPED_VIEW_MARGIN_MS } else { 0 };
+            remaining_ms <= margin_ms && self.fetch_count >= MIN_FETCH_COUNT
         }
     }
 }
@@ -271,8 +276,7 @@ impl Watcher {
     /// Ends a check: each claim that is still unbacked is fetched from its venue, and challenged if that is due.
     pub fn finish_check(&mut self, context: &mut Context, verified: Vec<(Nullifier, Notice)>) {
         self.is_verifying = false;
-        let (ledger_time_ms, window_ms) =
-            (context.estimate_ledger_time_ms(), context.configuration.parameters.challenge_window_ms);
+        let ledger_time_ms = context.estimate_ledger_time_ms();
         for (_, notice) in verified.iter().filter(|(nullifier, _)| self.own_claims.contains_claim(nullifier))
         {
             context.auctions.record_claim_notice(ledger_time_ms, &notice.certificate, &notice.sealed);
@@ -285,7 +289,7 @@ impl Watcher {
             if watched.fetch_count > 0 {
                 self.own_claims.request_search(nullifier);
             }
-            if watched.is_challenge_due(ledger_time_ms, window_ms) {
+            if watched.is_challenge_due(ledger_time_ms, &context.configuration.parameters) {
                 challenges.extend(
                     watched.challenge_age.is_multiple_of(CHALLENGE_REPEAT_CHECKS).then_some(**nullifier),
                 );
