@@ -66,9 +66,9 @@ The measure is how long after a height's certificate a peer's own signature arri
 over as verifiers.
 
 **Liars.** Safety depends on no timeout. But while five liars abstain, one correct node that leaves early defeats a correct leader. So skipping by lag or
-by an unproposed submission stops once a dispute has been proposable for 300 ms, any submission for 1 s, or nothing has been finalized for 1 s. After
+by an unproposed submission stops once a proposable dispute was admitted 300 ms ago, any submission has been proposable for 1 s, or nothing has been finalized for 1 s. After
 that only a leader that has been silent for 750 ms is skipped, which breaks the delay bound of the leader timeout anyway. A correct leader that is skipped in
-those first 300 ms costs one more view, and is then a sixth slow or faulty node. Joining needs one correct node's vote, after which the correct nodes could not
+those first 300 ms costs one more view; see the [review](#review-of-skipping). Joining needs one correct node's vote, after which the correct nodes could not
 finalize the view alone. The certification timeout is 50 ms shorter, so that a view with a relayed certificate still ends within 1,100 ms.
 
 On `small` at 150 orders/s and opt-level 1, five nodes had each fault in turn. The longest gap in receipts of the whole run was 268 ms, and all 7,800 orders settled
@@ -86,6 +86,24 @@ at the best quote. Other work took 29 cores, so even the healthy latency is high
 The first version also skipped while the whole committee was slow, and lost 8 of 24 views in that test. A node whose timeouts have grown now skips only silent leaders.
 
 The test's liars now answer every progress report. Otherwise those that withhold would be skipped, and would never get to equivocate.
+
+### Review of skipping
+
+A model that did not write the skipping reviewed it, by reasoning. No test has liars that provoke a skip.
+
+P4 holds, since every vote checks the timestamp and the carried height, whoever leads. P5 had three weaknesses.
+
+| finding | change |
+| --- | --- |
+| Liars that announce a dispute to one node only made that node omit its own announcement. The other ten then lacked a quorum for up to 1 s. | A dispute is always announced. |
+| The 300 ms began when a dispute became proposable, and so came on top of the time for storage. | They begin at its admission. |
+| A skipped correct leader was counted as a sixth fault, which is wrong. Liars that sign early make the five slowest peers correct ones, and 30 ms is far within the delay bound. One node's skip, while liars abstain, wastes 1.1 s just before their own five views. | See below. |
+
+The wasted view takes real time, but has no block, and ledger time advances by at most one step a block. Five lying blocks and one correct block add 6 s.
+Timestamps (1.85 s), the watcher's interval (0.5 s) and storage (about 0.6 s) make 8.95 s. So `INCLUSION_MARGIN_MS` stays 9 s, with almost no slack; the default window gives a watcher 10 s.
+With a longer `max_time_step_ms` the bound is the real time of 9.95 s, so the watcher then adds 1 s.
+
+A unit test runs Simplex and fails unless it takes an early expiry, which depends on the label of its `voter` context.
 
 ## After a partition
 
