@@ -5,6 +5,8 @@
 
 /// The interval as a multiple of a batch's duration, which includes its wait for a core.
 const INTERVAL_PER_DURATION: u64 = 4;
+/// Under a light load, a round or a block of this size is not deferred.
+pub(crate) const MAX_DEFERRED_BYTES: usize = 384 << 10;
 
 /// An exponentially weighted mean of about the last four durations.
 #[derive(Clone, Copy, Default)]

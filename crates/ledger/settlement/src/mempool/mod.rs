@@ -149,6 +149,8 @@ struct Entry {
     holders: NodeSet,
     waiters: Vec<PublicKey>,
     admitted_at_ms: u64,
+    /// Only for pacing, and zero after a restart.
+    instruction_count: usize,
     admission_height: u64,
     /// The greatest height of a block that names the submission.
     named_height: u64,
@@ -244,6 +246,7 @@ impl Mempool {
                 holders,
                 waiters,
                 admitted_at_ms: 0,
+                instruction_count: 0,
                 admission_height,
                 named_height,
                 freshness,
@@ -363,6 +366,10 @@ impl Mempool {
         let rank = Rank { lane, deadline_ms, sequence: self.next_sequence };
         self.next_sequence += 1;
         let freshness = self.start_freshness(now_ms, &submission);
+        let instruction_count = match &submission {
+            Submission::Instructions(batch) => batch.instructions.len(),
+            _ => 0,
+        };
         let item = RoundItem { digest, submission, is_attested: false };
         self.queue.push(rank, item, source.get_key(), get_charged_bytes(&encoded));
         let missing = self.fetcher.remove(&digest);
@@ -377,6 +384,7 @@ impl Mempool {
             holders: missing.as_ref().map(|missing| missing.holders).unwrap_or_default(),
             waiters: source.get_waiter().into_iter().collect(),
             admitted_at_ms: now_ms,
+            instruction_count,
             admission_height: self.certified_height,
             named_height: 0,
             freshness,
@@ -533,11 +541,12 @@ impl Mempool {
         self.queue.defer_small_round(start_ms);
     }
 
-    /// Returns the bytes of those of `digests` that can open a window, if all of them are stored.
-    pub fn count_window_opening_bytes(&self, digests: &[Digest]) -> Option<usize> {
-        let submissions = digests.iter().zip(self.list_verified(digests)?);
-        let opening = submissions.filter(|(_, verified)| verified.can_open_window());
-        Some(opening.map(|(digest, _)| self.entries[digest].encoded.0.len()).sum())
+    pub fn count_instructions(&self, digests: &[Digest]) -> usize {
+        digests
+            .iter()
+            .filter_map(|digest| self.entries.get(digest))
+            .map(|entry| entry.instruction_count)
+            .sum()
     }
 
     pub fn set_slow_peers(&mut self, slow_peers: NodeSet) {

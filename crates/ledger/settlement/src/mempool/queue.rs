@@ -6,7 +6,7 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{Submission, limits::MAX_SUBMISSION_BYTES};
 
 use super::{Lane, Rank};
-use crate::pacer::{MeanDuration, PacingLimits};
+use crate::pacer::{MAX_DEFERRED_BYTES, MeanDuration, PacingLimits};
 
 /// The least time between a round and a small one. A longer interval shares a round's fixed cost among more proofs.
 pub(super) const ROUND_INTERVAL_MS: u64 = 70;
@@ -92,7 +92,7 @@ impl WorkerGroup {
             Some(0)
         } else {
             let interval_ms = ROUND_PACING.compute_interval_ms(self.round_duration, self.queued_bytes);
-            let is_small = self.queued_bytes < ROUND_PACING.small_batch_bytes;
+            let is_small = self.queued_bytes < MAX_DEFERRED_BYTES;
             let preferred_ms = if is_small { self.deferred_until_ms } else { 0 };
             let compute_start_ms =
                 |last_ms| preferred_ms.clamp(last_ms + interval_ms, last_ms + MAX_DEFERRED_INTERVAL_MS);

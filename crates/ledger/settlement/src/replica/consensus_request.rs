@@ -13,7 +13,7 @@ use crate::{
     Block, NodeIndex, ReplicaMessage, Slowdown,
     chain::{Ancestry, MAX_UNCERTIFIED_BLOCKS},
     mempool::{Availability, Requirement},
-    pacer::PacingLimits,
+    pacer::{MAX_DEFERRED_BYTES, PacingLimits},
 };
 
 /// The least time between a block and a child that has few submissions.
@@ -232,7 +232,7 @@ impl Replica {
         let byte_count = self.mempool.count_bytes(&submissions);
         let interval_ms = BLOCK_PACING.compute_interval_ms(self.execution_timer.get_mean(), byte_count);
         let is_light = self.load_level.is_light(now.monotonic_ms)
-            && byte_count < BLOCK_PACING.small_batch_bytes
+            && byte_count < MAX_DEFERRED_BYTES
             && self.mempool.find_oldest_dispute_ms().is_none();
         *deadline_ms =
             ancestry.parent_added_at_ms + if is_light { LIGHT_BLOCK_INTERVAL_MS } else { interval_ms };

@@ -1,8 +1,8 @@
 //! Tells a light load from a heavier one. Under a light load nearly all cost is for each block and each verification
 //! round, so blocks are further apart, and each has one round just before it. See `journal/settlement-node.md`.
 
-use super::consensus_request::BLOCK_PACING;
-
+/// This many instructions in one block end a light load. Bytes would mostly count the fixed part of each proof.
+pub(super) const LARGE_BLOCK_INSTRUCTION_COUNT: usize = 40;
 /// Under a light load, the time between a block and a small child without a dispute.
 pub(super) const LIGHT_BLOCK_INTERVAL_MS: u64 = 200;
 /// The time from a block to the round for its child. The rest of the interval is for verifying, syncing and announcing.
@@ -20,10 +20,9 @@ impl LoadLevel {
         Self { challenge_window_ms, light_from_ms: 0 }
     }
 
-    /// Records a certified block with `byte_count` bytes of submissions that can open a window. After a large one the
-    /// load is not light until those windows have ended.
-    pub fn record_block(&mut self, now_ms: u64, byte_count: usize) {
-        if byte_count >= BLOCK_PACING.small_batch_bytes {
+    /// Records a certified block. After a large one the load is not light until its windows have ended.
+    pub fn record_block(&mut self, now_ms: u64, instruction_count: usize) {
+        if instruction_count >= LARGE_BLOCK_INSTRUCTION_COUNT {
             self.light_from_ms = now_ms + self.challenge_window_ms + WINDOW_MARGIN_MS;
         }
     }

@@ -240,9 +240,10 @@ impl Replica {
         for header in headers {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);
             if let Some((_, block)) = self.chain.get_finalized_block(header.height) {
-                let byte_count = self.mempool.count_window_opening_bytes(&block.submissions);
-                self.window_schedule.record_block(header, block.certified_height, byte_count != Some(0));
-                self.load_level.record_block(now_ms, byte_count.unwrap_or(0));
+                let can_open_window = (self.mempool.list_verified(&block.submissions))
+                    .is_none_or(|submissions| submissions.iter().any(|item| item.can_open_window()));
+                self.window_schedule.record_block(header, block.certified_height, can_open_window);
+                self.load_level.record_block(now_ms, self.mempool.count_instructions(&block.submissions));
                 self.mempool.drop_certified(&block.submissions);
             }
         }

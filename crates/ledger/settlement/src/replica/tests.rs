@@ -2,9 +2,9 @@ use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::wire::Envelope;
 
 use super::{
-    consensus_request::{BLOCK_PACING, MAX_TIMESTAMP_AGE_MS},
+    consensus_request::MAX_TIMESTAMP_AGE_MS,
     leader_skip::{MAX_DISPUTE_WAIT_MS, MAX_WAIT_MS, PROPOSAL_TIMEOUT_MS},
-    load_level::{LIGHT_BLOCK_INTERVAL_MS, LIGHT_ROUND_DELAY_MS},
+    load_level::{LARGE_BLOCK_INSTRUCTION_COUNT, LIGHT_BLOCK_INTERVAL_MS, LIGHT_ROUND_DELAY_MS},
     *,
 };
 use crate::{
@@ -65,7 +65,7 @@ impl Fixture {
 
     fn after_large_block() -> Self {
         let mut fixture = Self::new();
-        fixture.replica.load_level.record_block(0, BLOCK_PACING.small_batch_bytes);
+        fixture.replica.load_level.record_block(0, LARGE_BLOCK_INSTRUCTION_COUNT);
         fixture
     }
 
