@@ -53,6 +53,19 @@ A claim also waited half an interval, on average, for the first block after its 
 interval to the nearest deadline, so blocks follow those of one window earlier. On `small` at 60 orders/s, the time from acceptance to
 settlement, net of the window, fell from 177 to 129 ms at the median, and from 263 to 190 ms at the 90th percentile.
 
+## Light loads
+
+At 60 orders/s `full` used 4.1 cores, with ten blocks a second and nearly one submission an order. Under a light load blocks are now 200 ms apart, and one
+round runs 135 ms after each, so that the two waits overlap. A block of 40 trades ends that for a window and 1 s, which leaves heavier loads as they were.
+The profile suggests a gain of about 1 core. The final rule has not been measured.
+
+| option | result |
+| --- | --- |
+| A block of 64 KiB ends a light load | No gain in one run: 4.4 cores, 547 packets an order against 606, and p99 548 ms against 448. The block log woke as often as before, probably because the fixed parts of proofs make most blocks that large. |
+| Decision batches of under eight auctions 150 ms apart | Six tests of the committee failed, among them limits on latency under faults. |
+| One venue at a time | By default each client has its own venue, so the gateways' rotation does not apply. |
+| Blocks 300 ms apart | Not run. Peers skip a leader after 250 ms, and a claim waits for three blocks. |
+
 ## Slow and failed leaders
 
 | option | assessment |
