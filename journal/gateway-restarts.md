@@ -31,6 +31,36 @@ writes that as `no_trade`.
 
 An auction that another dealer wins is not repeated. In the run of 840 orders, 91 missed the best quote while one of two dealers' gateways restarted.
 
+## Worse quotes after a power loss
+
+`full/kill-everything.toml` had 43 wrong winners in 100,000 orders on `762522d`. Its output was not available, and it has not been run since. Two causes were found
+by reading and reproduced on virtual time, each by its own test. Neither is proved to be the cause in that run.
+
+**The best dealer's gateway returns last.** The venue waited 4 s for it, so the worse quote won if it started 5 s after the other nodes.
+
+| Option | Result |
+| --- | --- |
+| The gateway reports that it is catching up | Not built: a dishonest dealer could report that at any time. |
+| A restarted client's order requires every response | Not built: a client and a dealer together could keep any auction open. |
+| A restarted node extends the auction to the attempt's expiry | Not built: a match could follow the client's release of its notes. |
+| Restarted signers refuse an incomplete auction | Not built: it would also delay the complete auctions of that batch. |
+| A restarted coordinator drops an incomplete auction for 15 s | Chosen. No member of the market can start or lengthen that time. |
+
+The best quote now wins if its gateway starts 5, 8 or 12 s late. If it never starts, the order trades within 20 s. If only the coordinators have restarted,
+a backup closes a single auction within 5 s. A poll carries few overdue orders, so under load most orders that name a silent gateway would wait for their next attempt.
+Within the 15 s a backup can also accept a later response than the first coordinator would, up to the attempt's end.
+
+**The dealer's program reconnects late.** The gateway started the quote timeout when it queued the request's event, although no program was polling yet and
+the events of the catch-up preceded it. A program that reconnected after 2 s lost to its own gateway's signed timeout. After a restart the timer now starts at the event's delivery.
+
+## The order of a restored backlog
+
+In `full/dual-path-different-notes.toml`, orders quoted at 7 s were accepted at 39 s. The instruction quorums are paused for 12 of the first 19 s, and every gateway is
+killed twice. About 46,000 orders at the [2,300/s of an earlier run](fault-runs.md) would take the remaining 20 s, so the schedule explains the delay. This is an estimate, not a trace.
+
+The oldest orders waited as long as the newest because a gateway resumed them by nullifier: of 40 orders, numbers 19, 32, 5 and 22 started first. It now resumes
+them by deadline. That does not shorten the backlog.
+
 ## Defending a claim
 
 | Option | Result |

@@ -29,9 +29,12 @@ struct KeyEvents {
     first_sequence: u64,
     /// The index of each event among all that the gateway has emitted.
     indexes: VecDeque<u64>,
+    /// The sequence of the first event that no poll has returned.
+    delivered_sequence: u64,
 }
 
-static NO_EVENTS: KeyEvents = KeyEvents { first_sequence: 0, indexes: VecDeque::new() };
+static NO_EVENTS: KeyEvents =
+    KeyEvents { first_sequence: 0, indexes: VecDeque::new(), delivered_sequence: 0 };
 
 pub(crate) struct EventBuffer {
     epoch: u64,
@@ -86,7 +89,7 @@ impl EventBuffer {
             self.events.pop_front();
             self.first_index += 1;
         }
-        let index = self.first_index + self.events.len() as u64;
+        let index = self.get_next_index();
         for key in &accounts[account].api_keys {
             let indexes = &mut self.events_by_key.entry(*key).or_default().indexes;
             // A members file may list a key twice.
@@ -121,6 +124,9 @@ impl EventBuffer {
             let is_waiting = had_cursor && batch.is_empty() && !batch.is_reset && now_ms < *deadline_ms;
             if !is_waiting {
                 self.answer_times_ms.insert(key, now_ms);
+                if let Some(retained) = self.events_by_key.get_mut(&key) {
+                    retained.delivered_sequence = retained.delivered_sequence.max(batch.next_cursor.sequence);
+                }
                 answers.push((Caller { key, call_id: *call_id }, batch));
             }
             is_waiting
@@ -144,6 +150,18 @@ impl EventBuffer {
 
     fn get_poll_gap_ms(&self, now_ms: u64, key: &PublicKey) -> u64 {
         self.get_last_poll_ms(now_ms, key).map_or(0, |poll_ms| now_ms - poll_ms)
+    }
+
+    /// Returns the index of the next event among all that the gateway has emitted.
+    pub fn get_next_index(&self) -> u64 {
+        self.first_index + self.events.len() as u64
+    }
+
+    /// Returns whether polls of `key` have returned each of its retained events up to `event_index`.
+    pub fn is_delivered(&self, key: &PublicKey, event_index: u64) -> bool {
+        let retained = self.get_key_events(key);
+        let delivered_count = retained.delivered_sequence.saturating_sub(retained.first_sequence);
+        retained.indexes.get(delivered_count as usize).is_none_or(|index| *index > event_index)
     }
 
     /// Returns the cursor of the next event that `key` may read.

@@ -19,7 +19,7 @@ use crate::{
     funding::FundingChecks,
     peer::{DealerMask, RejectReason},
     quotas::{MAX_UNCOUNTED_RESPONSE_BYTES, VERIFICATION_COST, estimate_auction_bytes},
-    requests::DealerRequests,
+    requests::{DealerRequests, is_awaiting_recovery},
 };
 
 pub(crate) struct Auctioneer {
@@ -348,6 +348,8 @@ impl Auctioneer {
                 || (tracked.completed_ms.is_none() && tracked.get_due_ms() > now_ms)
             {
                 self.update_timer(now_ms, &order_digest);
+            } else if is_awaiting_recovery(context, tracked) {
+                self.release_auction(&order_digest);
             } else if !self.funding.start_check(tracked) {
                 self.book.set_state(&order_digest, AuctionState::Proposing, None);
                 closed_digests.push(order_digest);

@@ -25,6 +25,10 @@ pub(crate) struct Disputes {
     ledger: LedgerClient,
     /// Whether the ledger has been read up to a header that a quorum has shown to be recent.
     pub is_complete: bool,
+    /// Whether an earlier process of this member has followed the ledger.
+    pub has_restarted: bool,
+    /// When the member caught up with the ledger, if it has restarted.
+    pub resumed_ms: Option<u64>,
     defender: Defender,
     /// The next sequence of the dispute stream.
     next_sequence: u64,
@@ -45,6 +49,8 @@ impl Disputes {
             defender: Defender::new(configuration.clone(), committee.venue, &own_key, seed)
                 .expect("a committee holds its member's key"),
             is_complete: false,
+            has_restarted: false,
+            resumed_ms: None,
             next_sequence: 0,
             checkpoints: VecDeque::new(),
             logged_sequence: 0,
@@ -130,6 +136,7 @@ impl Disputes {
             }
             LedgerUpdate::Complete(header) => {
                 self.is_complete = true;
+                self.resumed_ms = self.resumed_ms.or(self.has_restarted.then_some(now_ms));
                 self.defender.prune_witnesses(header.ledger_time_ms);
                 self.prune_log(header.ledger_time_ms, parameters.get_max_response_period_ms(), effects);
             }
@@ -163,7 +170,10 @@ impl Disputes {
             effects.append_entry(
                 encode(&LogEntry::DisputeCursor(self.logged_sequence)),
                 ledger_time_ms,
-                None,
+                // The first cursor is synced, so that a member that has signed nothing also detects its restart.
+                // No batch has the zero root, so the completion has no effect.
+                (self.pruned_ms == 0)
+                    .then_some(Completion(CompletionKind::Synced { root: vireo_crypto::Digest([0; 32]) })),
             );
             effects.prune_log(ledger_time_ms);
             self.pruned_ms = ledger_time_ms;

@@ -50,8 +50,9 @@ impl Endorser {
         let (losses, drop_copy, fetch_timers, own_endorsements) = Default::default();
         let mut endorser =
             Self { store: Store::new(parameters.clone()), losses, drop_copy, fetch_timers, own_endorsements };
-        let mut dispute_sequence = 0;
-        for (entry_index, entry) in entries.into_iter().enumerate() {
+        let (mut dispute_sequence, mut entries) = (0, entries.into_iter().peekable());
+        context.disputes.has_restarted = entries.peek().is_some();
+        for (entry_index, entry) in entries.enumerate() {
             match LogEntry::decode(&entry) {
                 Ok(LogEntry::Batch { coordinator, trades, seal })
                     if usize::from(coordinator) < VENUE_COMMITTEE_SIZE =>

@@ -18,6 +18,8 @@ use crate::{
 
 /// Any extension but the first leaves this much of the order's lifetime for settlement.
 const SETTLEMENT_RESERVE_MS: u64 = 3_000;
+/// How long after a member's restart a silent gateway may still be recovering from the same outage.
+const RECOVERY_WINDOW_MS: u64 = 15_000;
 
 #[derive(Default)]
 pub(crate) struct DealerRequests {
@@ -43,6 +45,16 @@ fn list_awaited_pairs<'a>(
             },
         ))
     })
+}
+
+/// Returns whether this member must not close the auction, because a missing response may be due to the outage that
+/// restarted it. A member that has not restarted closes it as a backup. See `journal/gateway-restarts.md`.
+pub(crate) fn is_awaiting_recovery(context: &Context, tracked: &TrackedAuction) -> bool {
+    context
+        .disputes
+        .resumed_ms
+        .is_some_and(|resumed_ms| tracked.wait.timeout_ms < resumed_ms + RECOVERY_WINDOW_MS)
+        && list_awaited_pairs(context, tracked, DealerMask::MAX).next().is_some()
 }
 
 impl DealerRequests {

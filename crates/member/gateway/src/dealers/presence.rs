@@ -24,6 +24,11 @@ impl Presence {
         self.ready_ms.get_or_insert(now_ms);
     }
 
+    /// Returns whether an event that `key` has read reaches a program of `dealer`.
+    pub(super) fn reaches_program(&self, key: &PublicKey, dealer: &PublicKey) -> bool {
+        !self.front_end_keys.contains(key) || self.sessions.is_connected(dealer)
+    }
+
     pub(super) fn is_connected(&self, context: &Context, dealer: AccountIndex) -> bool {
         let account = &context.accounts[dealer];
         let native_keys = account.api_keys.iter().filter(|key| !self.front_end_keys.contains(key));

@@ -259,7 +259,7 @@ impl Dealers {
             if self.quote_accepted_price(context, digest, dealer) {
                 return;
             }
-            self.answer_timers.start_timer(context, digest, dealer);
+            self.schedule_timeout(context, digest, dealer);
             let open = &self.requests[&digest];
             self.client_limits
                 .record_unfilled_request(context, (dealer, open.request.authorization.body.client));

@@ -2,7 +2,7 @@
 //!
 //! The time counts from the request's event, so no delay between the venue and this gateway counts against the dealer.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use vireo_crypto::Digest;
 use vireo_prover::create_timeouts;
@@ -24,10 +24,12 @@ pub(super) struct AnswerTimers {
     timers: VecDeque<Timer>,
     /// The timers that have run out while an answer could be in transit.
     deferred_timers: BTreeSet<Timer>,
+    /// Each dealer's requests that have no timer yet, as (event index, order digest), oldest first.
+    undelivered_requests: BTreeMap<AccountIndex, VecDeque<(u64, Digest)>>,
 }
 
 impl AnswerTimers {
-    pub fn start_timer(&mut self, context: &Context, digest: Digest, dealer: AccountIndex) {
+    fn start_timer(&mut self, context: &Context, digest: Digest, dealer: AccountIndex) {
         self.timers.push_back((context.now_ms + context.market.quote_timeout_ms, digest, dealer));
     }
 
@@ -37,6 +39,46 @@ impl AnswerTimers {
 }
 
 impl Dealers {
+    /// Must immediately precede the request's event.
+    ///
+    /// After a restart the timer waits for that event's delivery, since the program first has to reconnect and to
+    /// read the events of the catch-up.
+    pub(super) fn schedule_timeout(&mut self, context: &Context, digest: Digest, dealer: AccountIndex) {
+        if self.is_recovering(context.now_ms) {
+            let requests = self.answer_timers.undelivered_requests.entry(dealer).or_default();
+            requests.push_back((context.events.get_next_index(), digest));
+        } else {
+            self.answer_timers.start_timer(context, digest, dealer);
+        }
+    }
+
+    /// Starts the timer of each request that its program has just received, and of all once the recovery has ended.
+    pub fn start_delivered_timers(&mut self, context: &Context) {
+        let is_recovering = self.is_recovering(context.now_ms);
+        let mut undelivered_requests = std::mem::take(&mut self.answer_timers.undelivered_requests);
+        undelivered_requests.retain(|&dealer, requests| {
+            let account = &context.accounts[dealer];
+            let is_delivered = |event_index| {
+                account.api_keys.iter().any(|key| {
+                    context.events.is_delivered(key, event_index)
+                        && (self.presence.as_ref())
+                            .is_none_or(|presence| presence.reaches_program(key, &account.keys.get_account()))
+                })
+            };
+            while let Some((_, digest)) =
+                requests.pop_front_if(|(event_index, _)| !is_recovering || is_delivered(*event_index))
+            {
+                self.answer_timers.start_timer(context, digest, dealer);
+            }
+            !requests.is_empty()
+        });
+        self.answer_timers.undelivered_requests = undelivered_requests;
+    }
+
+    fn is_recovering(&self, now_ms: u64) -> bool {
+        self.recovery_end_ms.is_some_and(|end_ms| now_ms < end_ms)
+    }
+
     pub fn send_timeouts(&mut self, context: &mut Context) {
         let now_ms = context.now_ms;
         while let Some(&(due_ms, digest, dealer)) = self.answer_timers.timers.front() {

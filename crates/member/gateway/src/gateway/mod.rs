@@ -321,6 +321,7 @@ impl GatewayCore {
         for (caller, batch) in context.events.serve_polls(context.now_ms) {
             context.send_reply(caller, Ok(Reply::Events(batch)));
         }
+        dealers.start_delivered_timers(context);
         let Context { now_ms, venues, configuration, market, effects, .. } = context;
         venues.send_rounds(*now_ms, configuration, market.quote_timeout_ms, &mut effects.outbox);
         context.replies.send_replies(&mut context.effects.outbox);

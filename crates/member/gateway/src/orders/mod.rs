@@ -408,7 +408,9 @@ impl Orders {
 
     fn resume_orders(&mut self, context: &Context, header: &Header) {
         self.has_resumed = true;
-        for nullifier in self.list_nullifiers(|order| matches!(order.phase, Phase::Restored)) {
+        let mut nullifiers = self.list_nullifiers(|order| matches!(order.phase, Phase::Restored));
+        nullifiers.sort_by_cached_key(|nullifier| self.orders[nullifier].stored.lifetime.wall_deadline_ms);
+        for nullifier in nullifiers {
             let bounds = self.orders[&nullifier].stored.lifetime.resume(context.now_ms, header);
             self.queue_order(nullifier, bounds);
             self.admission.require_credits(context.now_ms);

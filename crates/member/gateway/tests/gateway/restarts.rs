@@ -1,10 +1,15 @@
 //! An order survives restarts of its own and its dealers' gateways, and a renewed lease lets no disk trade a finally failed order.
 
+use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
-use vireo_protocol::{Event, Mode, Refusal};
+use vireo_market::messages::get_coordinator_index;
+use vireo_protocol::{Event, Mode, Refusal, wire::Channel};
 use vireo_prover::testing::BOND_ID;
 
 use crate::{deadlines::create_long_order, fixture::*};
+
+/// By this time each decision node has logged a cursor, so its next start counts as a restart.
+const FIRST_CURSOR_MS: u64 = 7_000;
 
 fn restart_gateway(fixture: &mut Fixture, downtime_ms: u64) {
     fixture.simulation.crash_node(get_gateway(CLIENT));
@@ -166,4 +171,114 @@ fn report_a_quote_timeout_if_a_dealers_gateway_stays_down() {
         let is_request = |event: &&MemberEvent| matches!(&event.kind, EventKind::Request(request) if request.reference == order_id);
         assert_eq!(fixture.events.iter().filter(is_request).count(), expected_attempt_count);
     }
+}
+
+fn list_decision_nodes(fixture: &Fixture) -> Vec<PublicKey> {
+    fixture.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes).collect()
+}
+
+/// Polls as a program does when it reconnects.
+fn reconnect_program(fixture: &mut Fixture, member: &'static str) {
+    let poll = EventPoll { cursor: None, with_receipts: true, cached_heights: Vec::new() };
+    fixture.start_call(member, Call::PollEvents(poll));
+}
+
+/// Crashes all gateways and decision nodes for 10 s with order "a" open, and restarts all but the best dealer's gateway.
+fn create_power_loss() -> Fixture {
+    let mut fixture = Fixture::new_funded(7);
+    fixture.run_for(FIRST_CURSOR_MS);
+    let mut nodes = list_decision_nodes(&fixture);
+    nodes.iter().for_each(|node| fixture.simulation.crash_node(*node));
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(get_gateway);
+    gateways.iter().for_each(|gateway| fixture.simulation.crash_node(*gateway));
+    fixture.run_for(10_000);
+    nodes.extend(&gateways[..2]);
+    nodes.iter().for_each(|node| fixture.simulation.restart_node(*node));
+    [CLIENT, DEALERS[0]].into_iter().for_each(|member| reconnect_program(&mut fixture, member));
+    fixture
+}
+
+#[test]
+fn keep_the_best_quote_if_its_gateway_is_the_last_to_return_from_a_power_loss() {
+    for delay_ms in [5_000, 8_000, 12_000] {
+        let mut fixture = create_power_loss();
+        fixture.run_for(delay_ms);
+
+        fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+        reconnect_program(&mut fixture, DEALERS[1]);
+
+        fixture.wait_for_settlement("a", DEALERS[1]);
+    }
+}
+
+#[test]
+fn trade_without_a_gateway_that_stays_silent_after_a_power_loss() {
+    let mut fixture = create_power_loss();
+
+    fixture.run_for(20_000);
+
+    assert_eq!(fixture.count_trades(), 1);
+    fixture.wait_for_settlement("a", DEALERS[0]);
+}
+
+#[test]
+fn wait_no_longer_for_a_silent_gateway_if_only_the_coordinators_have_restarted() {
+    let mut fixture = create_dealer_outage();
+    fixture.run_for(FIRST_CURSOR_MS);
+    for venue in (0..).take(fixture.network.configuration.venues.len()) {
+        fixture.simulation.restart_node(get_decision_node(venue, get_coordinator_index(venue)));
+    }
+    fixture.run_for(1_000);
+
+    fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(5_000);
+
+    assert_eq!(fixture.count_trades(), 2);
+}
+
+#[test]
+fn start_the_quote_timeout_when_the_program_reconnects_to_its_restarted_gateway() {
+    for (is_answering, expected_dealer) in [(true, DEALERS[1]), (false, DEALERS[0])] {
+        let (mut fixture, gateway) = (create_dealer_outage(), get_gateway(DEALERS[1]));
+        fixture.prices.retain(|dealer, _| is_answering || *dealer != DEALERS[1]);
+        fixture.simulation.set_message_filter(move |_, envelope| {
+            envelope.peer != gateway || envelope.channel != Channel::GatewayRequest
+        });
+        fixture.simulation.restart_node(gateway);
+        fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
+        fixture.run_for(2_000);
+
+        fixture.simulation.set_message_filter(|_, _| true);
+        reconnect_program(&mut fixture, DEALERS[1]);
+        fixture.run_for(1_400);
+
+        assert_eq!(fixture.count_trades(), 2, "is_answering {is_answering}");
+        fixture.wait_for_settlement("b", expected_dealer);
+    }
+}
+
+#[test]
+fn resume_restored_orders_by_deadline() {
+    const ORDER_COUNT: usize = 40;
+    let mut fixture = Fixture::new(8);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; ORDER_COUNT]);
+    fixture.simulation.set_message_filter(|_, envelope| envelope.channel != Channel::ToVenue);
+    for index in 0..ORDER_COUNT {
+        fixture.submit_order(&create_long_order(&index.to_string())).unwrap();
+        fixture.run_for(50);
+    }
+    fixture.simulation.set_message_filter(|_, _| true);
+
+    restart_gateway(&mut fixture, 0);
+
+    let list_requested_indexes = |fixture: &Fixture| {
+        Vec::from_iter(fixture.events.iter().filter_map(|event| match &event.kind {
+            EventKind::Request(request) => request.reference.parse::<usize>().ok(),
+            _ => None,
+        }))
+    };
+    fixture.run_until(|fixture| list_requested_indexes(fixture).len() >= 4 * DEALERS.len());
+    let indexes = list_requested_indexes(&fixture);
+    assert!(indexes.iter().all(|index| *index < ORDER_COUNT / 4), "{indexes:?}");
 }
