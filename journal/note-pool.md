@@ -183,3 +183,8 @@ What failed, in the first 8 s with holdings for 45 s:
 - No variant helped a burst at dealers that hold 105%. With an idle network's latencies, 50 of its 200 orders were refused before, and 50 to 69 with the variants.
 
 Splitting several assets in one payment was not built.
+
+**A real network did not confirm the gain.** One run of 7,000/s for 15 s on the `full` profile, with a 3 s window and a profiler from the first second, stayed overloaded:
+21% on time, 5,939/s sustained and 5.0 ms of CPU a trade. The matching run of the earlier code never started its network, so there is no baseline.
+Holdings for 15 s are the worst case for larger deposits. The model's inputs a trade rise from 3.15 to 4.30 there, and from 2.26 to 2.52 with holdings for 300 s.
+With those, the orders over 1 s after the first 4 s fall from 153 to 6 of 56,000. Both comparisons change only the deposits.
