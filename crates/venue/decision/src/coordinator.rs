@@ -32,6 +32,8 @@ const MAX_BATCH_INTERVAL_MS: u64 = 150;
 const INTERVAL_TO_LATENCY_RATIO: u64 = 5;
 /// Above this many auctions a second the interval also grows in proportion, which leaves the later stages more CPU time.
 const MAX_LIGHT_RATE: u64 = 300;
+/// From this `worker_thread_count` on, the interval stays at its minimum, which costs CPU time and saves latency.
+const MIN_WORKERS_FOR_FIXED_INTERVAL: usize = 6;
 /// A batch takes no further auction past this many encoded bytes.
 const MAX_BATCH_BYTES: usize = 2 << 20;
 /// How long beyond its signers' longest wait for dealers a batch is retried. A gateway's poll revives its auctions.
@@ -50,6 +52,7 @@ pub(crate) struct Coordinator {
     /// The batch interval that the rate of auctions calls for.
     rate_interval: LatencyEstimator,
     last_batch_ms: u64,
+    max_batch_interval_ms: u64,
     signers: SignerSelector,
 }
 
@@ -73,6 +76,7 @@ impl Coordinator {
             verification_latency: LatencyEstimator::default(),
             rate_interval: LatencyEstimator::default(),
             last_batch_ms: 0,
+            max_batch_interval_ms: MAX_BATCH_INTERVAL_MS,
             signers: SignerSelector::new(committee),
         }
     }
@@ -102,9 +106,16 @@ impl Coordinator {
         timers.chain(self.get_next_batch_ms()).min()
     }
 
+    pub fn set_worker_count(&mut self, worker_count: usize) {
+        let is_fixed = worker_count >= MIN_WORKERS_FOR_FIXED_INTERVAL;
+        self.max_batch_interval_ms = if is_fixed { MIN_BATCH_INTERVAL_MS } else { MAX_BATCH_INTERVAL_MS };
+    }
+
     fn get_batch_interval_ms(&self) -> u64 {
         let interval_ms = INTERVAL_TO_LATENCY_RATIO * self.verification_latency.get_mean_ms();
-        interval_ms.max(self.rate_interval.get_mean_ms()).clamp(MIN_BATCH_INTERVAL_MS, MAX_BATCH_INTERVAL_MS)
+        interval_ms
+            .max(self.rate_interval.get_mean_ms())
+            .clamp(MIN_BATCH_INTERVAL_MS, self.max_batch_interval_ms)
     }
 
     fn list_pipelined_batches(&self) -> impl Iterator<Item = &PendingBatch> {

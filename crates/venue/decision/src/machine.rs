@@ -89,6 +89,12 @@ impl DecisionCore {
         self
     }
 
+    /// Paces the batches for a node with `worker_count` worker threads.
+    pub fn with_worker_count(mut self, worker_count: usize) -> Self {
+        self.coordinator.set_worker_count(worker_count);
+        self
+    }
+
     /// Returns the number of auctions in memory that have no certified match.
     pub fn get_auction_count(&self) -> usize {
         self.auctioneer.get_book().get_auction_count()
