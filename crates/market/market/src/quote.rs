@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, Opening, PublicKey, Secret, Signature, hash, impl_redacted_debug};
-use vireo_protocol::{QuoteAuthorization, Signed};
+use vireo_protocol::{QuoteAuthorization, Signed, VenueId};
 
 use crate::{MemoKey, derive_price_openings};
 
@@ -57,20 +57,28 @@ pub enum Response {
         dealer: PublicKey,
         signature: Signature,
     },
+    /// A decline that only one venue accepts, since the dealer may quote to another. Signed over
+    /// [`compute_venue_decline_digest`].
+    VenueDecline {
+        dealer: PublicKey,
+        signature: Signature,
+    },
 }
 
 impl Response {
     pub fn get_dealer(&self) -> &PublicKey {
         match self {
             Self::Quote(quote) => &quote.authorization.body.dealer,
-            Self::Decline { dealer, .. } | Self::Timeout { dealer, .. } => dealer,
+            Self::Decline { dealer, .. }
+            | Self::Timeout { dealer, .. }
+            | Self::VenueDecline { dealer, .. } => dealer,
         }
     }
 
     pub fn as_quote(&self) -> Option<&Quote> {
         match self {
             Self::Quote(quote) => Some(quote),
-            Self::Decline { .. } | Self::Timeout { .. } => None,
+            Self::Decline { .. } | Self::Timeout { .. } | Self::VenueDecline { .. } => None,
         }
     }
 
@@ -85,4 +93,8 @@ pub fn compute_timeout_digest(order_digest: &Digest) -> Digest {
 
 pub fn compute_decline_digest(order_digest: &Digest) -> Digest {
     hash("vireo/decline", order_digest)
+}
+
+pub fn compute_venue_decline_digest(order_digest: &Digest, venue: VenueId) -> Digest {
+    hash("vireo/venue-decline", &(order_digest, venue))
 }

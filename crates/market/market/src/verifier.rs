@@ -10,7 +10,7 @@ use vireo_protocol::{
 use crate::{
     Auction, AuctionTerms, MAX_REFERENCE_BYTES, Market, MemberRole, Order, Quote, QuoteTerms, Request,
     RequestTerms, Response, auction::is_funded, compute_decline_digest, compute_timeout_digest,
-    derive_limit_openings, derive_price_openings, derive_request_openings,
+    compute_venue_decline_digest, derive_limit_openings, derive_price_openings, derive_request_openings,
 };
 
 /// No variant holds a plaintext value, so that any process may log it.
@@ -245,8 +245,9 @@ impl<'a> Verifier<'a> {
         order: &Order,
         order_digest: &Digest,
         response: &'a Response,
+        venue: VenueId,
     ) -> Result<(), VerificationError> {
-        self.add_signed_prices(order, order_digest, response)?;
+        self.add_signed_prices(order, order_digest, response, venue)?;
         response.as_quote().into_iter().for_each(|quote| self.add_quote_funding(quote));
         Ok(())
     }
@@ -257,6 +258,7 @@ impl<'a> Verifier<'a> {
         order: &Order,
         order_digest: &Digest,
         response: &'a Response,
+        venue: VenueId,
     ) -> Result<(), VerificationError> {
         check_response_fields(order, response)?;
         match response {
@@ -274,6 +276,9 @@ impl<'a> Verifier<'a> {
             Response::Decline { dealer, signature } => {
                 self.signatures.add(dealer, &compute_decline_digest(order_digest), signature);
             }
+            Response::VenueDecline { dealer, signature } => {
+                self.signatures.add(dealer, &compute_venue_decline_digest(order_digest, venue), signature);
+            }
         }
         Ok(())
     }
@@ -290,7 +295,7 @@ impl<'a> Verifier<'a> {
             auction.order.get_authorization().compute_digest(self.configuration.get_network_id());
         self.add_order(&auction.order, &order_digest, venue)?;
         for response in &auction.responses {
-            self.add_response(&auction.order, &order_digest, response)?;
+            self.add_response(&auction.order, &order_digest, response, venue)?;
         }
         Ok(order_digest)
     }

@@ -3,9 +3,10 @@
 use rand::{CryptoRng, RngExt};
 use vireo_crypto::{Digest, Opening, Secret, commit_all, sign_all};
 use vireo_market::{
-    Quote, QuoteTerms, Response, compute_decline_digest, compute_timeout_digest, derive_price_openings,
+    Quote, QuoteTerms, Response, compute_decline_digest, compute_timeout_digest,
+    compute_venue_decline_digest, derive_price_openings,
 };
-use vireo_protocol::{InputNote, QuoteAuthorization, Signed, compute_quote_digests};
+use vireo_protocol::{InputNote, QuoteAuthorization, Signed, VenueId, compute_quote_digests};
 
 use crate::AccountKeys;
 
@@ -113,4 +114,9 @@ pub fn create_timeouts(requests: &[(&AccountKeys, Digest)]) -> Vec<Response> {
 pub fn create_decline(keys: &AccountKeys, order_digest: &Digest) -> Response {
     let signature = keys.signing_key.sign(&compute_decline_digest(order_digest));
     Response::Decline { dealer: keys.get_account(), signature }
+}
+
+pub fn create_venue_decline(keys: &AccountKeys, order_digest: &Digest, venue: VenueId) -> Response {
+    let signature = keys.signing_key.sign(&compute_venue_decline_digest(order_digest, venue));
+    Response::VenueDecline { dealer: keys.get_account(), signature }
 }

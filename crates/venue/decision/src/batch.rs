@@ -222,7 +222,7 @@ pub(crate) fn is_valid_response(
     rng: &mut impl CryptoRng,
 ) -> bool {
     let mut verifier = Verifier::new(&committee.configuration, &committee.market);
-    verifier.add_response(&entry.auction.order, &entry.order_digest, response).is_ok()
+    verifier.add_response(&entry.auction.order, &entry.order_digest, response, committee.venue).is_ok()
         && verifier.verify(rng).is_ok()
 }
 
@@ -251,7 +251,7 @@ fn verify_parts(
             Part::Order => verifier.add_order(order, &entry.order_digest, committee.venue)?,
             Part::Response(dealer) => {
                 let response = entry.get_response(dealer).expect("an entry holds each of its parts");
-                verifier.add_signed_prices(order, &entry.order_digest, response)?;
+                verifier.add_signed_prices(order, &entry.order_digest, response, committee.venue)?;
             }
             Part::Funding(dealer) => {
                 let quote = entry.get_response(dealer).and_then(Response::as_quote);

@@ -98,7 +98,9 @@ impl Losses {
             let is_reported = !winners.contains(dealer)
                 && match response {
                     Some(Response::Quote(_)) => self.record_loss(verified, dealer),
-                    Some(Response::Decline { .. } | Response::Timeout { .. }) => false,
+                    Some(
+                        Response::Decline { .. } | Response::Timeout { .. } | Response::VenueDecline { .. },
+                    ) => false,
                     None => true,
                 };
             if is_reported && let Some(gateway) = committee.find_gateway(dealer) {

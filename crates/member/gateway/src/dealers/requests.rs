@@ -6,7 +6,7 @@ use rand::rngs::ChaCha12Rng;
 use vireo_crypto::{Digest, PublicKey, verify_each};
 use vireo_market::{Request, VerificationError, Verifier, check_request, messages::NO_MATCH_DELAY_PERCENT};
 use vireo_protocol::{VenueId, compute_order_digests};
-use vireo_prover::create_decline;
+use vireo_prover::create_venue_decline;
 use vireo_runtime::Budget;
 
 use super::{Answer, Dealers, InboundQuoteRequest, OpenRequest, VenueReports};
@@ -55,9 +55,15 @@ pub(super) fn has_short_lifetime(context: &Context, expiry_ms: u64) -> bool {
     expiry_ms < context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_EXPIRY_MARGIN_MS
 }
 
-/// Declines to one decision node, and stores nothing.
-fn send_decline(context: &mut Context, node: PublicKey, order_digest: Digest, dealer: AccountIndex) {
-    let response = create_decline(&context.accounts[dealer].keys, &order_digest);
+/// Declines to one decision node of `venue`, and stores nothing. No other venue accepts the decline.
+fn send_decline(
+    context: &mut Context,
+    node: PublicKey,
+    venue: VenueId,
+    order_digest: Digest,
+    dealer: AccountIndex,
+) {
+    let response = create_venue_decline(&context.accounts[dealer].keys, &order_digest, venue);
     context.venues.queue_response(node, order_digest, response);
 }
 
@@ -118,12 +124,18 @@ impl Dealers {
         if is_catching_up {
             return self.defer_request(inbound);
         }
-        if self.find_answer(&digest, dealer).is_none() && !self.is_request_admitted(context, dealer, request)
-        {
-            return send_decline(context, sender, digest, dealer);
+        if self.find_answer(&digest, dealer).is_none() {
+            let request = self.requests.get(&digest).map_or(request, |open| &open.request);
+            if !self.is_request_admitted(context, dealer, request) {
+                // Admission depends on the terms, so altered terms must not obtain a decline of `digest`.
+                if request.terms.compute_digest() == authorization.terms_digest {
+                    send_decline(context, sender, venue, digest, dealer);
+                }
+                return;
+            }
         }
         if !context.is_venue_trusted(dealer, venue) {
-            return send_decline(context, sender, digest, dealer);
+            return send_decline(context, sender, venue, digest, dealer);
         }
         if self.requests.contains_key(&digest) {
             self.add_inbound_request(context, inbound);
@@ -192,7 +204,7 @@ impl Dealers {
             return;
         }
         if self.ended_requests.contains(dealer, digest, &request.authorization.body) {
-            return send_decline(context, sender, digest, dealer);
+            return send_decline(context, sender, venue, digest, dealer);
         }
         let max_expiry_ms =
             context.estimate_ledger_time_ms() + context.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS;
@@ -209,7 +221,7 @@ impl Dealers {
             if has_narrow_bound
                 && self.client_limits.is_excluded(context.now_ms, (dealer, authorization.client))
             {
-                return send_decline(context, sender, digest, dealer);
+                return send_decline(context, sender, venue, digest, dealer);
             }
         }
         let open = self.requests.entry(digest).or_insert_with(|| {
@@ -272,7 +284,7 @@ impl Dealers {
         let is_withdrawn = answer.is_withdrawn;
         let Some(reports) = answer.find_reports(venue) else { return };
         if is_withdrawn || (is_closed_to_new_venues && !reports.has_asked) {
-            return send_decline(context, sender, digest, dealer);
+            return send_decline(context, sender, venue, digest, dealer);
         }
         reports.has_asked = true;
         if !answer.requesters.contains(&sender) {

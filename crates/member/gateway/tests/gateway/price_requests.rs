@@ -167,3 +167,26 @@ fn trade_a_terms_amount_on_either_side_at_the_accepted_rate() {
         assert_eq!([line.quantity, line.cash], [92_276_460, MILLION]);
     }
 }
+
+#[test]
+fn sign_no_decline_of_an_accepted_price_for_a_request_with_altered_terms() {
+    let mut fixture = Fixture::new_funded(7);
+    let limits = DealerLimits { max_client_unfilled_requests: 1, ..DealerLimits::default() };
+    fixture
+        .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
+        .unwrap();
+    assert_eq!(count_quotes(&request_prices(&mut fixture, "a")), 2);
+    // The coordinator sends an altered copy before each request.
+    fixture.simulation.set_message_filter(|_, envelope| {
+        if let Ok(ToMember::Requests(mut requests)) = envelope.decode() {
+            requests.insert(0, requests[0].clone());
+            std::sync::Arc::make_mut(&mut requests[0].1).terms.lines[0].quantity += MILLION;
+            *envelope = Envelope::new(envelope.peer, &ToMember::Requests(requests));
+        }
+        true
+    });
+
+    accept_price(&mut fixture, "a", DEALERS[1]).unwrap();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}

@@ -1,9 +1,13 @@
 //! Which venues see a member's orders.
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 use vireo_gateway::api::*;
-use vireo_protocol::{Mode, VenueId};
+use vireo_market::messages::ToVenue;
+use vireo_protocol::{Mode, VenueId, wire::Envelope};
 
 use crate::fixture::*;
 
@@ -88,4 +92,31 @@ fn decline_for_a_dealer_at_a_venue_that_it_has_not_listed() {
         let quote_count = responses.iter().filter_map(|response| response.as_quote()).count();
         assert_eq!((responses.len(), quote_count), (2, expected_quote_count));
     }
+}
+
+#[test]
+fn refuse_a_decline_that_the_dealer_gave_to_another_venue() {
+    let mut fixture = Fixture::new_funded(4);
+    set_venues(&mut fixture, DEALERS[1], &[0]).unwrap();
+    let (gateway, messages) = (get_gateway(DEALERS[1]), Rc::new(RefCell::new(Vec::new())));
+    let held_messages = messages.clone();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        let (true, Ok(ToVenue::Responses(responses))) = (*sender == gateway, envelope.decode()) else {
+            return true;
+        };
+        held_messages.borrow_mut().push((envelope.peer, responses));
+        false
+    });
+    fixture.submit_order(&NewOrder { path_count: 2, ..create_order("a", MILLION, Mode::Proven) }).unwrap();
+    fixture.run_for(300);
+    let (quotes, declines): (Vec<_>, Vec<_>) =
+        messages.take().into_iter().partition(|(_, responses)| responses[0].1.as_quote().is_some());
+
+    // The coordinator of venue 0 gets the decline for venue 1 instead of the quote.
+    (0..7).for_each(|index| fixture.simulation.crash_node(get_decision_node(1, index)));
+    fixture.simulation.set_message_filter(|_, _| true);
+    let envelope = Envelope::new(quotes[0].0, &ToVenue::Responses(declines[0].1.clone()));
+    fixture.simulation.send_message(gateway, envelope);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
 }
