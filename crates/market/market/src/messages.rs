@@ -28,6 +28,8 @@ pub const NO_MATCH_DELAY_PERCENT: u64 = MAX_NOTE_WAIT_PERCENT + 20;
 pub const NO_MATCH_MARGIN_MS: u64 = 200;
 /// The longest time beyond the quote timeout for which a venue waits for the response of a dealer's gateway.
 pub const MAX_EXTENSION_MS: u64 = 3_000;
+/// Any extension but the first leaves this much of the order's lifetime for settlement.
+pub const SETTLEMENT_RESERVE_MS: u64 = 3_000;
 /// Bounds the orders, requests or responses of one message.
 pub const MAX_ITEMS_PER_MESSAGE: usize = 128;
 /// Bounds the orders of a [`ToVenue::Poll`]. One is enough to expose a leader that withholds outcomes.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vireo_crypto::PublicKey;
 use vireo_market::{
     Order, Request,
-    messages::{MAX_EXTENSION_MS, MAX_ITEMS_PER_MESSAGE, ToMember},
+    messages::{MAX_EXTENSION_MS, MAX_ITEMS_PER_MESSAGE, SETTLEMENT_RESERVE_MS, ToMember},
 };
 use vireo_rounds::RoundQueues;
 
@@ -16,8 +16,6 @@ use crate::{
     peer::{DealerMask, PeerMessage},
 };
 
-/// Any extension but the first leaves this much of the order's lifetime for settlement.
-const SETTLEMENT_RESERVE_MS: u64 = 3_000;
 /// How long after a member's restart a silent gateway may still be recovering from the same outage.
 const RECOVERY_WINDOW_MS: u64 = 15_000;
 

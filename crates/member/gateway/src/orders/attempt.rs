@@ -20,8 +20,8 @@ const CREDIT_TIMEOUT_MS: u64 = 500;
 /// How long after the quote timeout a venue without an outcome counts as unresponsive. While five of its
 /// members answer, it also has [`MAX_EXTENSION_MS`].
 const OUTCOME_GRACE_MS: u64 = 2_000;
-/// A no-match result that comes later than this after the quote timeout shows that the venue was disrupted.
-const NO_MATCH_GRACE_MS: u64 = 500;
+/// A result that comes later than this after the quote timeout shows that the auction was extended or disrupted.
+const CLOSE_GRACE_MS: u64 = 500;
 /// The longest time after which a match that is not on the ledger is overdue.
 const MAX_LEDGER_TIMEOUT_MS: u64 = 4_000;
 const MAX_BUSY_DELAY_MS: u64 = 1_000;
@@ -144,6 +144,15 @@ impl Attempt {
                 if path.expired_winners.values().filter(|winner| **winner == dealer).count()
                     >= DECISION_WEAK_QUORUM
                 {
+                    // After a match in time, no dealer has extended the auction, but its coordinator may have
+                    // withheld the batch. It must not spoil the next attempt too.
+                    let max_match_ms = self.sent_ms + context.market.quote_timeout_ms + CLOSE_GRACE_MS;
+                    let link = context.venues.get_link(sender.venue);
+                    if self.matched.is_some_and(|(matched_ms, _)| matched_ms < max_match_ms)
+                        && let Some(coordinator) = link.get_coordinator(&self.digest)
+                    {
+                        link.suspend_member(context.now_ms, coordinator);
+                    }
                     // A dealer sends every venue the same quote.
                     for path in &mut self.paths {
                         path.set_outcome(context, &self.digest, AttemptOutcome::QuoteExpired(dealer));
@@ -179,7 +188,7 @@ impl Attempt {
             >= DECISION_QUORUM
         {
             let was_disrupted =
-                context.now_ms >= self.sent_ms + context.market.quote_timeout_ms + NO_MATCH_GRACE_MS;
+                context.now_ms >= self.sent_ms + context.market.quote_timeout_ms + CLOSE_GRACE_MS;
             let link = context.venues.get_link(sender.venue);
             if let Some(coordinator) = link.get_coordinator(&self.digest)
                 && was_disrupted

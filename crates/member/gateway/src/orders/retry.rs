@@ -41,6 +41,8 @@ pub(super) struct RetryHistory {
     spoiling_dealers: Vec<PublicKey>,
     /// When the latest of `spoiling_dealers` was added.
     spoiled_ms: u64,
+    /// Whether the next attempt is too short for a venue to extend its auction.
+    pub is_next_attempt_short: bool,
     /// The order's failure unless its last attempt, which asks all dealers, trades.
     deferred_failure: Option<Failure>,
     invalid_count: u32,
@@ -57,7 +59,9 @@ impl RetryHistory {
         }
     }
 
-    fn record_spoiled_attempt(&mut self, now_ms: u64, dealer: PublicKey) {
+    fn record_spoiled_attempt(&mut self, now_ms: u64, dealer: PublicKey, has_quote_expired: bool) {
+        // A rival may have responded late so that the quote expires. A second expiry would leave `dealer` out.
+        self.is_next_attempt_short = has_quote_expired && !self.spoiling_dealers.contains(&dealer);
         self.spoiling_dealers.push(dealer);
         self.spoiled_ms = now_ms;
     }
@@ -119,7 +123,11 @@ impl Orders {
             tracing::warn!(dealer = %trade.dealer, exclusion_ms, "leaving out a dealer whose quotes the ledger refuses");
         }
         if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
-            order.history.record_spoiled_attempt(context.now_ms, trade.dealer);
+            order.history.record_spoiled_attempt(
+                context.now_ms,
+                trade.dealer,
+                refusal == Refusal::QuoteExpired,
+            );
         }
         self.retry_with_remaining_dealers(context, nullifier);
     }
@@ -215,7 +223,7 @@ impl Orders {
                 return self.delay_outcome(nullifier, context.now_ms + BACKOFF_STEP_MS);
             }
             AttemptOutcome::QuoteExpired(dealer) => {
-                history.record_spoiled_attempt(context.now_ms, dealer);
+                history.record_spoiled_attempt(context.now_ms, dealer, true);
                 return self.retry_with_remaining_dealers(context, nullifier);
             }
             AttemptOutcome::Unresponsive => {}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use vireo_crypto::Digest;
-use vireo_market::{Order, messages::REQUIRED_QUOTE_MARGIN_MS};
+use vireo_market::{Order, messages::REQUIRED_QUOTE_MARGIN_MS, messages::SETTLEMENT_RESERVE_MS};
 use vireo_protocol::{DateBound, InputBinding, Mode, Nullifier};
 use vireo_prover::{AccountKeys, DraftLine, OrderDraft, UnsignedOrder, create_orders};
 use vireo_wallet::GroupId;
@@ -55,9 +55,13 @@ impl Orders {
     pub fn start_attempt(&mut self, context: &mut Context, nullifier: Nullifier, inputs: &[GroupId]) {
         let ledger_time_ms = context.estimate_ledger_time_ms();
         let Some(open) = self.orders.get_mut(&nullifier) else { return };
-        let Some(expiry_ms) = open.bounds.compute_expiry_ms(context) else {
+        let Some(mut expiry_ms) = open.bounds.compute_expiry_ms(context) else {
             return self.fail_order(context, nullifier, Failure::Expired);
         };
+        if std::mem::take(&mut open.history.is_next_attempt_short) {
+            expiry_ms =
+                expiry_ms.min(ledger_time_ms + context.market.quote_timeout_ms + SETTLEMENT_RESERVE_MS);
+        }
         let instruments = open.stored.order.lines.iter().map(|line| &line.instrument);
         let (market, configuration) = (&context.market, &context.configuration);
         let is_bound_required = market.requires_date_bound(configuration, instruments.clone());

@@ -106,3 +106,29 @@ fn wait_only_once_for_a_silent_gateway() {
 
     assert!(latencies_ms[0] < 4_500 && latencies_ms[1].max(latencies_ms[2]) < 1_300, "{latencies_ms:?}");
 }
+
+#[test]
+fn keep_the_best_dealer_if_a_rival_extends_each_auction_past_its_quotes_expiry() {
+    let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+    let limits = DealerLimits { quote_lifetime_ms: Some(2_500), ..Default::default() };
+    fixture
+        .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
+        .unwrap();
+    let (gateway, messages) = (get_gateway(DEALERS[0]), Rc::new(RefCell::new(Vec::new())));
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    for _ in 0..3 {
+        let delayed_messages = messages.clone();
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            let is_delayed = *sender == gateway && envelope.channel == Channel::ToVenue;
+            delayed_messages.borrow_mut().extend(is_delayed.then(|| envelope.clone()));
+            !is_delayed
+        });
+        fixture.run_until(|fixture| fixture.count_trades() > 0 || !messages.borrow().is_empty());
+        fixture.run_for(3_000);
+        fixture.simulation.set_message_filter(|_, _| true);
+        messages.take().into_iter().for_each(|message| fixture.simulation.send_message(gateway, message));
+        fixture.run_for(20);
+    }
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}

@@ -2,6 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc};
 
+use vireo_decision::peer::PeerMessage;
 use vireo_gateway::api::*;
 use vireo_market::messages::ToVenue;
 use vireo_protocol::{
@@ -128,6 +129,41 @@ fn replace_a_leader_that_reports_matches_and_withholds_their_batches() {
     });
 
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn keep_the_best_dealer_if_a_leader_delays_its_quote_past_its_expiry() {
+    let mut fixture = Fixture::with_instruction_nodes(1).fund_members();
+    fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
+    let limits = DealerLimits { quote_lifetime_ms: Some(2_000), ..Default::default() };
+    fixture
+        .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
+        .unwrap();
+    // The leader delays each proposal by 900 ms, and withholds each batch.
+    let (leader, proposals) = (get_decision_node(0, 0), Rc::new(RefCell::new(Vec::new())));
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    for is_delayed in [true, false].repeat(4) {
+        let delayed_proposals = proposals.clone();
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            if *sender == leader && is_delayed && matches!(envelope.decode(), Ok(PeerMessage::Proposal(_))) {
+                delayed_proposals.borrow_mut().push(envelope.clone());
+                return false;
+            }
+            *sender != leader || envelope.channel != Channel::ToInstruction
+        });
+        if is_delayed {
+            fixture.run_until(|fixture| fixture.count_trades() > 0 || !proposals.borrow().is_empty());
+            fixture.run_for(900);
+        } else {
+            proposals
+                .take()
+                .into_iter()
+                .for_each(|envelope| fixture.simulation.send_message(leader, envelope));
+            fixture.run_for(100);
+        }
+    }
 
     fixture.wait_for_settlement("a", DEALERS[1]);
 }
