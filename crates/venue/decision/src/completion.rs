@@ -23,6 +23,7 @@ pub(crate) enum CompletionKind {
     OrdersVerified(Vec<BatchEntry>),
     WatchesVerified { coordinator: MemberIndex, entries: Vec<BatchEntry>, dealer_masks: Vec<DealerMask> },
     Synced { root: Digest },
+    CursorSynced,
     Defended(DefenceResult),
     Archived(Result<Archived, LogError>),
 }

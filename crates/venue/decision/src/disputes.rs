@@ -171,9 +171,7 @@ impl Disputes {
                 encode(&LogEntry::DisputeCursor(self.logged_sequence)),
                 ledger_time_ms,
                 // The first cursor is synced, so that a member that has signed nothing also detects its restart.
-                // No batch has the zero root, so the completion has no effect.
-                (self.pruned_ms == 0)
-                    .then_some(Completion(CompletionKind::Synced { root: vireo_crypto::Digest([0; 32]) })),
+                (self.pruned_ms == 0).then_some(Completion(CompletionKind::CursorSynced)),
             );
             effects.prune_log(ledger_time_ms);
             self.pruned_ms = ledger_time_ms;

@@ -281,6 +281,7 @@ impl DecisionCore {
                 }
             }
             CompletionKind::Synced { root } => endorser.handle_synced_batch(context, root),
+            CompletionKind::CursorSynced => {}
             CompletionKind::Archived(result) => {
                 endorser.drop_copy.handle_archived(result, &mut context.effects)
             }
