@@ -74,7 +74,7 @@ The gateways are in one site. Each venue's nodes are spread over all three.
 
 ## Rate
 
-The current peak is **15,000 a second**: see "Stalls" below. This section covers the builds before that.
+This section covers the first builds. "Stalls" and "After the batched protocol" cover later ones.
 
 Settlement nodes have 8 cores unless stated. "Passed" is the share of orders on time at the best quote; peak rate needs
 99.9% for 300 s. With 12 venues there are 12 venue machines and 5 gateway machines, all of 8 cores, and one driver.
@@ -194,3 +194,62 @@ The slow machine held a third of every venue's nodes. The ledger kept up, but th
 the busiest needs 330, and their orders queued. A window shrinks for any latency above its target, also one that a smaller window does not reduce, and all
 gateways tend to the same window whatever their demand. That is inferred from the refusals, and is not fixed. A run at 2,900/s on one machine had the same
 signature: a median of 0.85 s and a p99 of 25 s.
+
+## After the batched protocol
+
+These runs used optimized builds with frame pointers and without LTO, and the bit proof. Each row is one run on a new network. Builds were made before
+their rebase: **A** is `86583b23` and **B** is `31d5ac87`, each without the few commits that landed meanwhile. Neither has `82debb6d`, which changes recovery
+from a power loss. Some machine lost over 3% to steal in each sampled run on 45 machines, so none of those is a clean timing result. No run gave a wrong answer.
+
+| build | venues | rate | seconds | passed | p50 | p99 | busiest threads |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `e3510cf` | 18 | 25,000 | 30 | 11.4% | 2.4 s | 10 s | driver 98%, dealer 97% |
+| the same | 12 | 18,000 | 30 | 95.2% | 679 ms | 1,966 ms | driver 94%, dealer 63% |
+| + a driver task for each gateway | 18 | 22,000 | 20 | 99.31% | 539 ms | 961 ms | driver 55%, dealer 82% |
+| + transport thread, batched digests, `4679e5ef` | 18 | 30,000 | 30 | 10.0% | 3.1 s | 29 s | dealer 96%; 43 machines |
+| the same | 18 | 30,000 | 12 | 37.6% | 1.3 s | 8.1 s | dealer 100%, on a machine without steal |
+| the same | 12 | 25,000 | 40 | 95.3% | 774 ms | 1,134 ms | dealer 90%, store 65 to 79% |
+| A: + batched timeouts | 18 | 20,000 | 300 | 99.09% | 706 ms | 997 ms | dealer 69% |
+| B: + fixed batch interval | 18 | 20,000 | 300 | 99.41% | 660 ms | 960 ms | dealer 70%, store 34 to 53% |
+| B | 18 | 15,000 | 300 | **99.94%** | 628 ms | 891 ms | |
+| B, five settlement nodes down | 18 | 19,000 | 300 | 93.98% | 711 ms | 2,008 ms | dealer 71% |
+| the same | 18 | 14,250 | 180 | 99.66% | 615 ms | 928 ms | |
+
+- **The driver's main thread** sent every order and verified every receipt. Each gateway now has a task on one of seven connection threads, and
+  the main thread only scores outcomes. At 25,000 a second it fell from 98% to 29%.
+- **The busiest dealer's core thread** spent about 30% on sockets and 8% on single order digests. I expected that removing both would allow 30,000 a second.
+  It only went from saturated at 20,700 sustained to 90% at 25,000, and the two were not measured apart. The remaining profile is flat: ledger updates 31%
+  (memos 6%), the note allocator 12%, quotes 10%, requests 7%, record proofs 5%. Allocation and copying lead by symbol, at 8% each. A higher rate needs
+  a dealer's assets split over threads, which was not built.
+- **Overload collapses.** At 30,000 a second the rate fell to 4,000 within 30 s, and one settled trade in seven missed the best quote. The venues'
+  machines went from 2 busy cores to 7, probably because every signer asks an overdue dealer itself. The dealer spent a quarter of its thread signing
+  timeouts one by one. They are now signed in a batch, whose gain was not measured.
+- **Pacing that saves CPU on one machine costs latency here.** The decision interval grew to 150 ms on machines that were three quarters idle. Keeping it at
+  50 ms from six workers on took 46 ms off the median. A claim's settlement still adds 190 ms at 20,000 a second, against 65 ms at 2,500. The pacing of blocks is
+  the next candidate, and was not tried.
+- **With five nodes down** at 19,000 a second, the ledger stalled for 1 to 2 s about every 20 s from second 160 on, and gateways refused 20,968 orders. Any one node's
+  stall then stops the quorum. Its cause was not traced.
+- **The evidence cap is shared equally by the venues,** so 6% of the orders went proven while only 364,000 of 600,000 claims were pending.
+- **Machines of one core** held 2,500 a second with five nodes down for 180 s, often late, and then fell to 300 to 2,000. With two cores, none used over 0.9.
+
+### Faults at 2,500 orders a second
+
+A tenth of the CPU is SIGSTOP for 90 ms of every 100. Each slow fault lasts 12 s, so its first seconds decide p99. The slow venue machines hold each
+committee's first leader and its successor; after an earlier fault of the same run, those may no longer lead. Figures are p99 in ms.
+
+| fault | third build above, 8 cores | A, 4 cores | B, 4 cores |
+| --- | --- | --- | --- |
+| none | about 420 | 568 | 452 |
+| one settlement node: delay, CPU, disk | | 569, 576, 551 | |
+| five settlement nodes: delay, CPU, disk | 1,130, 539, 433 | | 2,097, 779, 641 |
+| two of each committee: delay | 851 | | 1,671 |
+| two of each committee: CPU | 1,101 to the first receipt (second fault) | 2,737 | |
+| two of each committee: disk | | 589 (second fault) | |
+
+A claim settles 20 s after its order, so a figure can include the start of a later fault. For B's delayed committees, p99 to the first receipt was 805 ms.
+
+After every halt, the first receipt came promptly and the rate did not. It stayed near 500 a second for 4 s after a partition of 8 s, for 6 s after one of
+60 s, and for 8 s after a power loss (those two on A), and the backlog then drained in waves. Suspended leaders and the probes of suspected venues are candidates, but
+this was not traced. A first power-loss run was void, because I had not synced the copied keys and configuration.
+
+Three sites 80 ms apart ran build B on 21 machines, with an MTU of 1,500. The median was 984 ms and p99 1,442 ms, so the batched protocol did not shorten that path. One venue machine's nodes were then confined to 4 of its 8 cores, which gave 974 and 1,548 ms. They used under 3 cores, so this is milder than steal.
