@@ -115,7 +115,10 @@ fn keep_final_answers_ids_cursors_and_venue_lists_on_an_old_or_empty_disk() {
     );
     test.submit_order("lost", SELL, 1);
     let mut cursor = "start".to_owned();
-    assert_eq!(test.read_failures(&mut cursor), ["failed", "lost"]);
+    // Failures become final in the order of their lease ends, which need not be the order of submission.
+    let mut order_ids = test.read_failures(&mut cursor);
+    order_ids.sort();
+    assert_eq!(order_ids, ["failed", "lost"]);
     deposit("client-1", "ZZ0000000016");
     let long_sell = format!("{SELL} --lifetime-ms 600000");
     let trade = test.submit_order("traded", &long_sell, 0);
