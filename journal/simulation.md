@@ -119,6 +119,25 @@ On `0a700fb`, with those changes, only seed 6229 of the 10,000 failed: the secon
 at the best dealer, just before their first trade. A first trade now ends such an exclusion. Without that trade the exclusion is intended, and the oracle does not model it.
 On `dca4b21`, **seeds 0 to 9,999 pass**.
 
+### Seeds 10,000 to 19,999
+
+No seed failed on `ca144956`. On `31d5ac87` only **seed 14867** did: the ledger refused a correct dealer's best quote twice, and the order went on without it (P12).
+A settlement node was paused, and the dealer's first split took 600 ms to reach the ledger. A temporary trace of the dealer's inputs and splits showed:
+
+| virtual ms | event |
+| --- | --- |
+| 4,823 | The first quote spends an output of a stored split, and is refused. |
+| 5,142 | The dealer starts another split, which is stored at 5,242. The repeated quote waits for its input. |
+| 5,538 | The wait ends at 40% of the quote timeout, and the quote is signed on a note that is not on the ledger. |
+| about 5,560 | The gateway learns that the ledger has not applied a split. |
+
+The first guess, that the second split was only late, was half right: a stored split can also fail, so the quote must be able to select other notes.
+A quote that follows a collision now selects again every 10 ms until its inputs are on the ledger, up to the quote timeout. In this seed it is sent after 640 ms, on another note, and wins.
+The same wait covers a case that the seed does not show: a quote could share the inputs of a split that was not stored yet. Each case has a test that fails without the wait.
+
+Two options were not built. A wait beyond the quote timeout would use the venue's extension budget and let short quotes expire, which counts like a refusal.
+A longer wait after a lost quote would let the time of a no-match result depend on an amount that was never matched. A split that outlasts the quote timeout can still cause a second refusal.
+
 ## Comparing views
 
 Two histories differ in every digest, so their bytes cannot be compared, and sizes alone would miss a plaintext number. A view therefore

@@ -169,6 +169,15 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         reservation.is_some_and(|reservation| reservation.parts.iter().any(|(_, inputs)| inputs.is_empty()))
     }
 
+    /// Returns whether [`Self::share_notes`] could grant `holder` the inputs of a split in progress.
+    pub fn is_waiting_for_split(&self, holder: H) -> bool {
+        let mut parts = self.reservations.get(&holder).into_iter().flat_map(|reservation| &reservation.parts);
+        parts.any(|(need, inputs)| {
+            let pool = &self.pools[&need.asset];
+            pool.is_splitting() && (inputs.is_empty() || !pool.notes.contains_all(inputs))
+        })
+    }
+
     /// Ends the wait of `holder` by granting it notes that others may hold too.
     ///
     /// The ledger spends a note once, so if two of its holders both win, it refuses one and that order is retried.

@@ -21,6 +21,8 @@ use crate::{
 const MAX_QUOTES_PER_JOB: usize = 128;
 /// It also replaces a price for a terms amount that stands for no rate.
 const INVALID_PRICE: u64 = 0;
+/// How often a quote that is past its share time checks whether a split has ended.
+const SPLIT_POLL_MS: u64 = 10;
 
 pub(super) struct UnsignedQuote {
     dealer: AccountIndex,
@@ -313,11 +315,24 @@ impl Dealers {
         self.decline_request(context, digest, dealer, reason);
     }
 
+    /// Sends the waiting quote on shared notes. After a collision it first waits for a split, up to the quote timeout.
+    ///
+    /// The ledger refuses a split's inputs after it and its outputs before it, and a second refusal can exclude `dealer`.
     fn share_notes(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
-        match context.accounts.update_allocator(dealer).share_notes(context.now_ms, Holder::Quote(*digest)) {
-            Ok(inputs) => self.send_quote(context, digest, dealer, &inputs),
-            Err(shortfall) => self.handle_shortfall(context, digest, dealer, shortfall),
+        let (now_ms, received_ms) = (context.now_ms, self.requests[digest].received_ms);
+        let wait_end_ms = received_ms + context.market.quote_timeout_ms;
+        // The wait depends on the amounts, so it is only for those that have been matched.
+        let may_wait =
+            now_ms < wait_end_ms && self.exclusive_quotes.contains(&(received_ms, *digest, dealer));
+        let (funds, holder) = (context.accounts.update_funds(dealer), Holder::Quote(*digest));
+        if !(may_wait && funds.allocator.is_waiting_for_split(holder)) {
+            match funds.allocator.share_notes(now_ms, holder) {
+                Ok(inputs) if may_wait && !funds.are_on_ledger(&inputs) => {}
+                Ok(inputs) => return self.send_quote(context, digest, dealer, &inputs),
+                Err(shortfall) => return self.handle_shortfall(context, digest, dealer, shortfall),
+            }
         }
+        self.share_times.insert((wait_end_ms.min(now_ms + SPLIT_POLL_MS), *digest, dealer));
     }
 
     pub(super) fn decline_request(

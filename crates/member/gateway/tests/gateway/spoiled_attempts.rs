@@ -1,7 +1,14 @@
 //! A dealer may spoil an order's attempts only while another dealer still has time to trade.
 
-use vireo_gateway::api::{Failure, NewOrder};
-use vireo_protocol::Mode;
+use std::{cell::RefCell, rc::Rc};
+
+use vireo_gateway::api::{Call, EventKind, Failure, NewOrder};
+use vireo_protocol::{
+    Mode,
+    rpc::{LedgerRequest, LedgerResponse, SubmitStatus},
+    wire::Envelope,
+};
+use vireo_prover::testing::BOND_ID;
 
 use crate::fixture::*;
 
@@ -78,4 +85,97 @@ fn trade_within_the_default_lifetime_if_every_attempt_is_delayed_almost_to_its_e
 
     fixture.wait_for_settlement("b", DEALERS[0]);
     assert_eq!(fixture.count_refusals(), 2);
+}
+
+/// Returns a fixture whose best dealer has been refused once for order `a`, and answers the second attempt while it
+/// splits the only note that covers it. The split's submissions are withheld, and returned too.
+fn repeat_quote_during_split() -> (Fixture, Rc<RefCell<Vec<Envelope>>>) {
+    let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
+    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 7]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION; 2]);
+    spoil_quotes(&mut fixture, 1);
+    fixture.submit_order(&create_order("a", 5 * MILLION, Mode::Proven)).unwrap();
+    fixture.run_until(|fixture| fixture.count_refusals() == 1);
+
+    let (member, price) = (parse_member(DEALERS[1]), fixture.prices.remove(DEALERS[1]).unwrap());
+    let find_request_id = |fixture: &Fixture| {
+        fixture.events.iter().find_map(|event| match &event.kind {
+            EventKind::Request(request) if event.member == member => Some(request.request_id),
+            _ => None,
+        })
+    };
+    fixture.events.clear();
+    fixture.run_until(|fixture| find_request_id(fixture).is_some());
+    let request_id = find_request_id(&fixture).unwrap();
+
+    let (gateway, submissions) = (get_gateway(DEALERS[1]), Rc::new(RefCell::new(Vec::new())));
+    let withheld_submissions = submissions.clone();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        let is_withheld = *sender == gateway && matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)));
+        withheld_submissions.borrow_mut().extend(is_withheld.then(|| envelope.clone()));
+        !is_withheld
+    });
+    fixture.prices.insert(DEALERS[1], price);
+    for order_id in ["unfilled-0", "unfilled-1", "unfilled-2"] {
+        let mut order = create_order(order_id, MILLION, Mode::Proven);
+        order.lines[0].limit_price = Some(fixture.get_bond().parse_price("90").unwrap());
+        fixture.start_order(&order);
+    }
+    fixture.run_until(|_| !submissions.borrow().is_empty());
+
+    let prices = vec![fixture.get_bond().parse_price(price).unwrap()];
+    fixture.send_call(DEALERS[1], Call::Quote { member, request_id, prices, lifetime_ms: None }).unwrap();
+    (fixture, submissions)
+}
+
+fn deliver_submissions(fixture: &mut Fixture, submissions: Vec<Envelope>) {
+    fixture.simulation.set_message_filter(|_, _| true);
+    for envelope in submissions {
+        fixture.simulation.send_message(get_gateway(DEALERS[1]), envelope);
+    }
+}
+
+#[test]
+fn keep_the_best_dealer_if_a_slow_split_spends_the_notes_for_its_repeated_quote() {
+    let (mut fixture, submissions) = repeat_quote_during_split();
+
+    fixture.committee.set_halted(true);
+    fixture.run_for(600);
+    deliver_submissions(&mut fixture, submissions.take());
+    fixture.run_for(50);
+    fixture.committee.set_halted(false);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert_eq!(fixture.count_refusals(), 1);
+}
+
+#[test]
+fn keep_the_best_dealer_if_a_slow_split_creates_the_notes_for_its_repeated_quote() {
+    let (mut fixture, submissions) = repeat_quote_during_split();
+
+    let mut stored_submissions = Vec::new();
+    for _ in 0..65 {
+        for envelope in submissions.take() {
+            let Ok(LedgerRequest::Submit(split)) = envelope.decode() else { unreachable!() };
+            let response =
+                LedgerResponse::Submitted { digest: split.compute_digest(), status: SubmitStatus::Stored };
+            fixture.simulation.send_message(envelope.peer, Envelope::new(get_gateway(DEALERS[1]), &response));
+            stored_submissions.push(envelope);
+        }
+        fixture.run_for(10);
+    }
+    deliver_submissions(&mut fixture, stored_submissions);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert_eq!(fixture.count_refusals(), 1);
+}
+
+#[test]
+fn send_a_repeated_quote_at_the_quote_timeout_if_its_split_is_lost() {
+    let (mut fixture, _) = repeat_quote_during_split();
+
+    fixture.run_for(fixture.network.market.quote_timeout_ms + 300);
+
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (1, 1));
+    fixture.wait_for_settlement("a", DEALERS[1]);
 }

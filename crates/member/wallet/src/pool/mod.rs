@@ -102,6 +102,10 @@ impl<H: Copy> NotePool<H> {
         !self.waiters.is_empty() || !self.leases.waiting.is_empty()
     }
 
+    pub fn is_splitting(&self) -> bool {
+        self.split_inputs.is_some()
+    }
+
     pub fn finish_split(&mut self) {
         self.notes.release(&self.split_inputs.take().unwrap_or_default(), SPENDING_WEIGHT);
     }
