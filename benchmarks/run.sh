@@ -18,7 +18,7 @@ case $case_name in
     top-dealer) options=(--rate 2500 --seconds 30 --top-dealer-share 0.65 --proven-fraction 0) ;;
     tight-funding) options=(--rate 2500 --seconds 30 --top-dealer-share 0.65 --proven-fraction 0 --tight-funding) ;;
     bursts) options=(--rate 3000 --seconds 60 --quotes-per-order 5 --burst-factor 2) ;;
-    overload) options=(--rate 6000 --seconds 60 --on-overload drop) ;;
+    overload) options=(--rate 12000 --seconds 60 --on-overload drop) ;;
     out-of-bond | kill-five | pause-five | challenge-immediately | challenge-in-bursts | challenge-late | \
         slow-@(cpu|link|disk)-@(one|five|venues))
         options=(--rate 2500 --seconds 40 --scenario "$directory/$case_name.toml") ;;
