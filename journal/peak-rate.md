@@ -66,4 +66,4 @@ On `762522d` and a machine with AVX2 only, `vireo check` passed all 26 scenarios
 | `wipe-gateways`, `full/dual-path-different-notes`, `full/partition-8-8` | 344, 341 and 40 short windows |
 
 A short window is one that a client observes. A late report of the acceptance is the likely cause, and was not traced. Two causes of wrong winners after a restart
-were [fixed afterwards](gateway-restarts.md).
+were [fixed afterwards](gateway-restarts.md). On `f842d4c2` with IFMA, one run of `full/kill-everything` had no wrong winner and 7,995 short windows.
