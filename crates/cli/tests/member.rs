@@ -46,8 +46,8 @@ const WORKLOAD_FILES: [(&str, &str); 6] = [
 const DEALER_PRICES: [(&str, [&str; 2]); 2] = [("D1", ["99-16+", "1.09"]), ("D2", ["99.75", "1.08"])];
 
 const ORDER_FILE: &str = "Order ID;Line;Instrument ID;Side;Quantity;Limit Price;Dealers;Mode\r\n\
-                          =P1;1;US91282CLF67;Buy;9.000,00;;;Proven\r\n\
-                          =P1;2;EURUSD;Buy;1.000,50;;;Proven\r\n\
+                          -1;1;US91282CLF67;Buy;9.000,00;;;Proven\r\n\
+                          -1;2;EURUSD;Buy;1.000,50;;;Proven\r\n\
                           F1;;EURUSD;Buy;200;1,1;D1;Proven\r\n";
 
 impl TestNetwork {
@@ -161,7 +161,7 @@ fn submit_orders(test: &TestNetwork) {
     fs::write(test.get_path("orders-today.csv"), ORDER_FILE).unwrap();
     assert_eq!(
         select_fields(&test.read_json("order submit-file orders-today.csv", 0), "order_id status dealer net"),
-        ["=P1 settled D1 9030.41", "=P1 settled D1 1090.55", "F1 settled D1 218.00"]
+        ["-1 settled D1 9030.41", "-1 settled D1 1090.55", "F1 settled D1 218.00"]
     );
     test.run_vireo(&format!(
         "order submit --id B1 --side buy --instrument {NOTE} --quantity 90000 --dealer D2 --mode optimistic --no-wait"
@@ -173,7 +173,7 @@ fn refuse_invalid_orders(test: &TestNetwork) {
     let order = "order submit --id X1 --side buy --quantity 1000 --instrument";
     test.check_error(&format!("{order} US91282CLF68"), 2, "not a valid ISIN");
     test.check_error(&format!("{order} {NOTE} --limit 99-32"), 2, "expected 32nds");
-    fs::write(test.get_path("invalid.csv"), ORDER_FILE.replace("=P1", "X1").replace("Buy;200", "Hold;200"))
+    fs::write(test.get_path("invalid.csv"), ORDER_FILE.replace("-1", "X1").replace("Buy;200", "Hold;200"))
         .unwrap();
     test.check_error("order submit-file invalid.csv", 2, "invalid.csv, line 4, column 4 (side)");
     test.check_error("order status X1", 1, "is unknown");
@@ -193,7 +193,7 @@ fn write_statements(test: &TestNetwork) -> u64 {
             "USD 5000000.00 913379.59 4086620.41 90515.00 0.00",
         ]
     );
-    assert!(test.read_file("first/blotter.csv").contains("\n'=P1,2,"));
+    assert!(test.read_file("first/blotter.csv").contains("\n'-1,2,"));
     test.check_error("statement --output first", 2, "is not an empty directory");
     test.check_error("statement --output future --height 999999", 2, "above the ledger's height");
     assert_eq!(
@@ -203,7 +203,7 @@ fn write_statements(test: &TestNetwork) -> u64 {
     let order_ids = select_fields(&test.read_json("trade list --gateway-orders", 0), "order_id");
     assert_eq!(
         order_ids.iter().map(String::as_str).collect::<BTreeSet<_>>(),
-        ["=P1", "A1", "B1", "F1"].into()
+        ["-1", "A1", "B1", "F1"].into()
     );
     summary["closing_height"].as_u64().unwrap()
 }
@@ -273,7 +273,7 @@ fn export_evidence(test: &TestNetwork) {
     test.run_vireo("receipt export --payment W1 --output payment-receipt.json");
     test.check_error("receipt export --order X1 --output none.json", 1, "no trade or payment");
     test.run_vireo("trade disclose --order A1 --output trade.json");
-    test.run_vireo("trade disclose --order =P1 --output package.json");
+    test.run_vireo("trade disclose --order=-1 --output package.json");
     test.run_vireo("history export --output history.bin");
 }
 

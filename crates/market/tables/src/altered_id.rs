@@ -2,10 +2,15 @@
 
 use vireo_market::is_scientific_notation;
 
-use crate::{Column, InputError, Row, Table};
+use crate::{
+    Column, FORMULA_PREFIXES, InputError, Row, Table,
+    number::{DecimalMark, rewrite_number},
+};
 
 /// A spreadsheet keeps this many significant digits of a number, and writes zeros for the rest.
 const SPREADSHEET_DIGITS: usize = 15;
+/// What a spreadsheet accepts around a number, and need not write again.
+const NUMBER_AFFIXES: [char; 11] = ['+', '.', ',', '%', '(', ')', '$', '€', '£', '¥', ' '];
 const MONTH_NAMES: [&str; 12] =
     ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
 
@@ -36,17 +41,31 @@ impl Table {
 }
 
 fn find_alteration(id: &str) -> Option<&'static str> {
-    let number_parts: Vec<_> = id.strip_prefix(['+', '-']).unwrap_or(id).split(['.', ',']).collect();
+    let unsigned = id.strip_prefix('-').unwrap_or(id);
+    let number = unsigned.trim_matches(NUMBER_AFFIXES);
+    let number_parts: Vec<_> = number.split(['.', ',']).collect();
     let is_number = number_parts.iter().all(|part| is_digits(part))
         && (number_parts.len() <= 2 || number_parts[1].len() == 3);
+    let is_grouped_number = !number.bytes().all(|byte| byte.is_ascii_digit())
+        && [DecimalMark::Point, DecimalMark::Comma]
+            .into_iter()
+            .any(|mark| rewrite_number(number, mark).is_some());
     if is_scientific_notation(id) {
         Some("a spreadsheet has rounded this number")
     } else if is_date(id) {
         Some("a spreadsheet writes this as a date, in any of several formats")
-    } else if is_number && (number_parts.len() > 1 || id.starts_with('+')) {
+    } else if is_time(id) {
+        Some("a spreadsheet writes this as a time, in any of several formats")
+    } else if is_grouped_number || (is_number && (number_parts.len() > 1 || number != unsigned)) {
         Some("a spreadsheet writes this as a number, in any of several formats")
     } else if is_number && id.len() > 1 && number_parts[0].starts_with('0') {
         Some("a spreadsheet drops the leading zeros of this number")
+    } else if !is_number && (id.starts_with(FORMULA_PREFIXES) || id.starts_with('\'')) {
+        Some("a spreadsheet reads the first character as the start of a formula or of quoted text")
+    } else if id.starts_with('#') && (id.ends_with(['!', '?', '#']) || id == "#N/A") {
+        Some("a spreadsheet has replaced this cell with an error")
+    } else if ["true", "false"].iter().any(|name| name.eq_ignore_ascii_case(id)) {
+        Some("a spreadsheet writes this as a truth value, in its own letter case and language")
     } else {
         None
     }
@@ -63,6 +82,14 @@ fn is_date(id: &str) -> bool {
     let pattern: String =
         id.split(['-', '/', '.', ' ']).filter(|part| !part.is_empty()).map(classify_part).collect();
     ["NM", "MN", "NNN", "NNY", "YNN", "NMN", "NMY"].contains(&pattern.as_str())
+}
+
+/// Matches a time of day, alone or after a date, such as `9:30 AM` or `2027-01-29 09:30:15.250`.
+fn is_time(id: &str) -> bool {
+    let id = id.to_ascii_lowercase();
+    let text = id.strip_suffix("am").or(id.strip_suffix("pm")).unwrap_or(&id).trim_end();
+    let (date, time) = text.rsplit_once([' ', 't']).unwrap_or(("", text));
+    time.contains(':') && time.split([':', '.', ',']).all(is_digits) && (time == text || is_date(date))
 }
 
 fn is_digits(text: &str) -> bool {

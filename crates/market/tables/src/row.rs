@@ -162,8 +162,7 @@ impl<'a> Row<'a> {
         let mark = match column.kind {
             ColumnKind::Percent if text.contains(',') => Some(DecimalMark::Comma),
             ColumnKind::Percent => Some(DecimalMark::Point),
-            // Programs that group thousands with points do not delimit with commas.
-            ColumnKind::Amount if self.table.header.delimiter != b',' => self.table.get_decimal_mark(),
+            ColumnKind::Amount => self.table.get_decimal_mark(),
             _ => self.table.get_decimal_mark().or(Some(DecimalMark::Point)),
         };
         let text = normalize_number(text, mark).or_else(|error| {

@@ -110,3 +110,36 @@ fn read_spellings_of_a_day_count_and_refuse_ambiguous_ones() {
         assert_eq!(read_day_count(text).unwrap_err().field, Some("day_count"), "{text}");
     }
 }
+
+#[test]
+fn refuse_ids_that_a_spreadsheet_reads_as_times_formulas_or_formatted_numbers() {
+    let read_id = |id: &str| read_ids(&format!("id;amount\n{id};1\n"), &[]);
+    let altered_ids = "2027-01-29 09:30:15|1/29/2027 9:30|2027-01-29T09:30:15|09:31:07|9:31 AM|30:15.2|=\"ORD-1\"|\
+                       +ORD|-ORD|'ORD-1|#NAME?|true|(5)|5%|$5|5.|1 000";
+    for id in altered_ids.split('|') {
+        assert!(read_id(id).expect_err(id).message.contains("spreadsheet"), "{id}");
+    }
+    for id in ["ORD 09:30:15", "T09:30", "DESK:1", "#12", "A=1", "10.20.30.40", "12 34"] {
+        assert_eq!(read_id(id).unwrap(), [id]);
+    }
+}
+
+fn read_amounts(text: &str) -> Result<Vec<u64>, InputError> {
+    let (table, mut amounts) = (Table::open(write_file(text).path(), &SCHEMA)?, Vec::new());
+    table.visit_rows(|row| row.parse_integer(AMOUNT, 0..=u64::MAX).map(|amount| amounts.push(amount)))?;
+    Ok(amounts)
+}
+
+#[test]
+fn read_three_digits_after_a_point_only_if_the_file_shows_its_decimal_mark() {
+    assert!(read_amounts("id,amount,price\nA,250.000,\n").unwrap_err().message.contains("ambiguous"));
+    assert_eq!(read_amounts("id,amount,price\nA,250.000,99.5\n").unwrap(), [250]);
+    assert_eq!(read_amounts("id,amount,price\nA,250.000,\"99,5\"\n").unwrap(), [250_000]);
+}
+
+#[test]
+#[should_panic(expected = "a truncated file is read as complete")]
+fn refuse_a_file_that_is_truncated_inside_its_last_cell() {
+    let text = "id,amount\nA,250000\nB,100\n";
+    assert!(read_amounts(&text[..15]).is_err(), "a truncated file is read as complete");
+}

@@ -1,0 +1,12 @@
+# A truncated CSV file can read as complete (open)
+
+**Found by** a model review of the table reader. A file that ends after `A,250` instead of `A,250000` gives an amount of 250.
+
+**Cause.** CSV has no terminator. A file that is cut between rows or inside a last cell is, byte for byte, another valid file.
+
+**Fix.** None is possible from the bytes alone. Requiring a final line end would catch the second case only, and would refuse ordinary files, since many editors
+write none.
+
+**Cost.** None.
+
+**Test.** `refuse_a_file_that_is_truncated_inside_its_last_cell` is expected to fail.
